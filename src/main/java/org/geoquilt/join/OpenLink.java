@@ -69,7 +69,7 @@ final class OpenLink implements AutoCloseable {
   /** Whether a stored point in the task's ranges has all its possible partners at its own key. */
   boolean isLocalForPoints(Segment points) {
     if (stored != null) {
-      return test.needsContact() && !stored.geometry().hasPoints();
+      return plan.findsStoredPartnersAtPoints();
     }
     return plan.probe().distance() == null
         && Widening.isFaithful(plan.predicate().reach(), SegmentIndex.of(points).runs.bounds());

@@ -84,8 +84,7 @@ final class Pipeline implements BatchSource {
     for (OpenLink link : links) {
       boolean computed = link.plan.partner() instanceof Partner.Computed;
       if (link.plan.needsPartner()
-          && link.plan.probe().geometry() instanceof Expr.Input(int column, _)
-          && column == tiled
+          && link.plan.probesWith(tiled)
           && pieces.stream().allMatch(piece -> link.isLocalForPoints(piece.segment))
           && (points
               ? !isDense(link.plan.partner())

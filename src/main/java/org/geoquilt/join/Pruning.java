@@ -6,7 +6,6 @@ import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.Column;
-import org.geoquilt.expression.Expr;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Cell;
 import org.geoquilt.geometry.GeometrySummary;
@@ -52,10 +51,7 @@ public final class Pruning {
             .reduce(KeyRanges.NONE, KeyRanges::union);
     int tiled = scan.columns().indexOf(Column.tiledAmong(table.columns()));
     for (Link link : links) {
-      if (link.needsPartner()
-          && link.probe().distance() == null
-          && link.probe().geometry() instanceof Expr.Input(int column, _)
-          && column == tiled) {
+      if (link.needsPartner() && link.probe().distance() == null && link.probesWith(tiled)) {
         ranges = ranges.intersection(near(link, table.geometry()));
       }
     }

@@ -32,6 +32,18 @@ public record Link(
     return kind == JoinKind.INNER || kind == JoinKind.SEMI;
   }
 
+  /** Whether the probe is this column of the input, as it is: a scan's tiled column, say. */
+  public boolean probesWith(int column) {
+    return probe.geometry() instanceof Expr.Input(int index, _) && index == column;
+  }
+
+  /** Whether the partner is stored, and all that a point can find of it is at the point's key. */
+  public boolean findsStoredPartnersAtPoints() {
+    return partner instanceof Partner.Stored stored
+        && predicate.reach() == SpatialPredicate.Reach.CONTACT
+        && !stored.geometry().hasPoints();
+  }
+
   Link mapComputed(UnaryOperator<Plan> rewrite) {
     return new Link(
         kind, probe, predicate, partner.mapComputed(rewrite), residual, atReferencePoint);

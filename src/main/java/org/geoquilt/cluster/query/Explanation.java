@@ -32,7 +32,6 @@ import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.Sort;
 import org.geoquilt.plan.SortKey;
 import org.geoquilt.plan.SpatialJoin;
-import org.geoquilt.plan.SpatialPredicate.Reach;
 import org.geoquilt.plan.Union;
 import org.geoquilt.plan.Values;
 import org.geoquilt.plan.Window;
@@ -168,18 +167,14 @@ record Explanation(Snapshot snapshot) {
     }
     return source instanceof Scan scan
         && table(scan).geometry().shapes() == 0
-        && join.link().probe().geometry() instanceof Expr.Input(int column, _)
-        && column == scan.columns().indexOf(Column.tiledAmong(table(scan).columns()));
+        && join.link().probesWith(scan.columns().indexOf(Column.tiledAmong(table(scan).columns())));
   }
 
   private static String movement(Link link, boolean points) {
     if (link.partner() instanceof Partner.Computed) {
       return "the second input, to every task";
     }
-    if (points
-        && link.predicate().reach() == Reach.CONTACT
-        && link.partner() instanceof Partner.Stored stored
-        && !stored.geometry().hasPoints()) {
+    if (points && link.findsStoredPartnersAtPoints()) {
       return "nothing; a point's partners are all in its tile";
     }
     return link.atReferencePoint()

@@ -161,8 +161,7 @@ final class Branch {
   private static boolean canBeOwned(Link link) {
     return link.kind() == JoinKind.INNER
         && link.predicate().reach() == Reach.CONTACT
-        && link.probe().geometry() instanceof Expr.Input(int column, _)
-        && column == 0
+        && link.probesWith(0)
         && link.partner() instanceof Partner.Stored partner
         && partner.geometry().shapes() > 0;
   }
