@@ -23,8 +23,10 @@ many groups there will be.
 An outbox is only a memo of (exchange, key ranges). Reading one is an ordinary task that prefers the
 worker that wrote it, and computes it again if it is not there. So the rule that each key counts through
 one complete attempt is all the protocol there is. With a worker killed by `kill -9` 4 s into that query,
-the answer was right after 29.7 s and 149 retries. The design assumes that the source gives the same
-rows each time: a key made by `random()` could be counted wrongly after a failure.
+the answer was right after 29.7 s and 149 retries. That needs a source which gives the same
+rows each time. It was first merely assumed, and a grouping by `random()` that lost outboxes counted 29,984 of
+30,000 rows. Now `Repeatability` decides: what depends on chance or on the order of rows is never exchanged.
+Such a grouping finishes at the gateway, and such a join broadcasts its right side.
 
 The small case is tried first. Tasks send their partial rows under a limit of 262,144, and if the
 total stays below that, none was cut short and the gateway merges them: one round, as before. Otherwise

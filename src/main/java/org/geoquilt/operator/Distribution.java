@@ -96,8 +96,7 @@ public final class Distribution {
         rows -> new PartialAggregate(rows, keys, whole.calls(), grouping.stateTypes());
     UnaryOperator<Plan> merge =
         states -> new FinalAggregate(states, keys.size(), whole.calls(), grouping.rowTypes());
-    if (keys.isEmpty()) {
-      return input.merged(partial, merge);
+    if (keys.isEmpty() || !Repeatability.holds(input.plan)) { return input.merged(partial, merge);
     }
     List<Integer> stateKeys = IntStream.range(0, keys.size()).boxed().toList();
     return input.then(partial).then(states -> new Shuffle(states, stateKeys)).then(merge);
@@ -154,7 +153,7 @@ public final class Distribution {
   private static Placed window(Window window) {
     Placed input = place(window.input());
     UnaryOperator<Plan> step = rows -> window.mapInputs(_ -> rows);
-    return input.inTasks && !window.partition().isEmpty()
+    return input.inTasks && !window.partition().isEmpty() && Repeatability.holds(input.plan)
         ? input.then(rows -> new Shuffle(rows, window.partition())).then(step)
         : input.merged(UnaryOperator.identity(), step);
   }

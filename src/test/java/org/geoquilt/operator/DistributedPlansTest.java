@@ -1,5 +1,6 @@
 package org.geoquilt.operator;
 
+import org.geoquilt.plan.Project;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.geoquilt.operator.Plans.across;
@@ -172,6 +173,16 @@ class DistributedPlansTest {
       Scan table = table(cluster, 8000);
       assertSameRows(cluster, everyKindOfCall(table, List.of(WIDE)));
       assertThat(cluster.rowsScanned).as("recomputed").isGreaterThan(3 * 8000);
+    }
+  }
+
+  @Test
+  void rowsWithKeysOfChanceAreCountedOnceThoughOutboxesAreLost() {
+    try (var cluster = new SimulatedCluster(directory, TIGHT).withFaults()) {
+      Plan drawn = new Project(table(cluster, 30_000), List.of(Functions.call("random")));
+      Plan groups = new Aggregate(drawn, List.of(0), List.of(call(drawn, "count")));
+      assertThat(cluster.run(groups).stream().mapToLong(row -> (Long) row.get(1)).sum())
+          .isEqualTo(30_000);
     }
   }
 

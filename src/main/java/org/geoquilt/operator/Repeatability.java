@@ -1,0 +1,67 @@
+package org.geoquilt.operator;
+
+import java.util.Set;
+import java.util.stream.Stream;
+import org.geoquilt.expression.Expr;
+import org.geoquilt.expression.Functions;
+import org.geoquilt.plan.Broadcast;
+import org.geoquilt.plan.Exchange;
+import org.geoquilt.plan.Filter;
+import org.geoquilt.plan.FinalAggregate;
+import org.geoquilt.plan.Generate;
+import org.geoquilt.plan.Join;
+import org.geoquilt.plan.Link;
+import org.geoquilt.plan.PartialAggregate;
+import org.geoquilt.plan.Partner;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.Project;
+import org.geoquilt.plan.Scan;
+import org.geoquilt.plan.Shuffle;
+import org.geoquilt.plan.SpatialJoin;
+import org.geoquilt.plan.Union;
+import org.geoquilt.plan.Values;
+
+/**
+ * Whether a task gives the same rows whenever and wherever it runs. Only such rows may be
+ * exchanged, since some partitions may be read from an outbox and the rest from its replacement.
+ * Chance breaks that, and so does the order of rows, in which replicas differ.
+ */
+final class Repeatability {
+  private static final Set<String> BLIND_TO_ORDER =
+      Set.of("count", "sum", "avg", "min", "max", "bool_and", "bool_or");
+
+  private Repeatability() {}
+
+  static boolean holds(Plan task) {
+    // A broadcast is computed once, and a pull reads what was repeatable.
+    return task instanceof Broadcast
+        || (holdsOfStep(task) && task.inputs().stream().allMatch(Repeatability::holds));
+  }
+
+  private static boolean holdsOfStep(Plan step) {
+    return switch (step) {
+      case Values _, Union _, Generate _, Shuffle _, PartialAggregate _, Exchange.Pull _ -> true;
+      case Scan scan -> areStable(Stream.of(scan.filter()));
+      case Filter filter -> areStable(Stream.of(filter.condition()));
+      case Project project -> areStable(project.expressions().stream());
+      case Join join -> areStable(Stream.of(join.condition()));
+      case SpatialJoin join -> holdsOf(join.link());
+      case FinalAggregate groups ->
+          groups.calls().stream().allMatch(call -> BLIND_TO_ORDER.contains(call.function()));
+      default -> false;
+    };
+  }
+
+  private static boolean holdsOf(Link link) {
+    Partner partner = link.partner();
+    return areStable(Stream.of(link.residual(), link.probe().geometry(), link.probe().distance()))
+        && holds(partner.asPlan())
+        && (!(partner instanceof Partner.Computed computed)
+            || areStable(Stream.of(computed.operand().geometry(), computed.operand().distance())));
+  }
+
+  /** Some may be null. */
+  private static boolean areStable(Stream<Expr> expressions) {
+    return expressions.noneMatch(Functions::isVolatile);
+  }
+}
