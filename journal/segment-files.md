@@ -58,9 +58,16 @@ touched, and marked. The options for when a mark stops being true, weighed on pa
 | marks lapse after 10 s | a write to the file, for up to 10 s |
 | `stat` the file before and after each task | a disk that returns other bytes for an evicted page |
 
-We do the last two together, and scrub in the background. A lease, a view and its confirmation cost
-2 to 4 µs for one segment. What is left: bytes that change with no trace in the file's size or time
-can be served for up to 10 s after their block was last checked.
+We first did the last two together, and scrubbed in the background. That left a hole: bytes that changed
+with no trace in the file's size or time could be served for up to 10 s. Two cheap looks close nearly all of it.
+
+- The *status* time replaced the modification time, since a program can set the second back and not the first.
+- An evicted page can only come back by a read from the disk, and Linux counts those for each process. If the
+  count has moved, a task checks again every marked block of its segments before its rows count. While all is
+  in memory this costs one small read of `/proc` for each task; when it is not, one more checksum of what was used.
+
+What is left, for up to 10 s: memory that goes bad, and a bad page that *another* process brings back in. A
+buffer pool of our own would end the second, at the price of managing all memory by hand; it was not built.
 
 The checksum goes through a small heap buffer. As we read the JVM, it turns a fault in a copy from a
 truncated mapping into an `InternalError`, but does not guard its CRC routine; we did not provoke

@@ -96,7 +96,8 @@ public final class Distribution {
         rows -> new PartialAggregate(rows, keys, whole.calls(), grouping.stateTypes());
     UnaryOperator<Plan> merge =
         states -> new FinalAggregate(states, keys.size(), whole.calls(), grouping.rowTypes());
-    if (keys.isEmpty() || !Repeatability.holds(input.plan)) { return input.merged(partial, merge);
+    if (keys.isEmpty() || !Repeatability.holds(input.plan)) {
+      return input.merged(partial, merge);
     }
     List<Integer> stateKeys = IntStream.range(0, keys.size()).boxed().toList();
     return input.then(partial).then(states -> new Shuffle(states, stateKeys)).then(merge);

@@ -117,8 +117,9 @@ final class Stages extends PhasedSource {
     }
     JoinKeys keys = JoinKeys.of(join);
     Plan right = broadcast instanceof Gather(Plan task) ? prepare(task) : broadcast;
-    if (keys.left().isEmpty() || site(right) == Site.GATEWAY
- || !Repeatability.holds(new Join(join.kind(), left, right, join.condition()))) {
+    if (keys.left().isEmpty()
+        || site(right) == Site.GATEWAY
+        || !Repeatability.holds(new Join(join.kind(), left, right, join.condition()))) {
       return joined.apply(left, collect(right));
     }
     return collectIfFew(right, MOST_ROWS_BROADCAST, MOST_BYTES_TRIED)

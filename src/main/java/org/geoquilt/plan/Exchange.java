@@ -12,7 +12,8 @@ import org.geoquilt.geometry.KeyRanges;
  *
  * <p>An outbox is only a memo: reading one is a task like any other, which finds the outbox for its
  * ranges or else computes it. So a lost outbox costs time, and since every task counts through
- * exactly one complete attempt, no row is read twice or missed. The source must give the same rows each time.
+ * exactly one complete attempt, no row is read twice or missed. The source must give the same rows
+ * each time.
  *
  * @param id unique among the exchanges of all queries
  * @param keys over the source's columns

@@ -109,6 +109,16 @@ final class Blocks {
     Arrays.fill(verified, false);
   }
 
+  /** Checks the blocks that have been read since they last lost their marks. */
+  void checkAndForgetMarked() {
+    for (int block = 0; block < verified.length; block++) {
+      if (verified[block]) {
+        check(block);
+        verified[block] = false;
+      }
+    }
+  }
+
   /** Whether any check has failed. */
   boolean isCorrupt() {
     return corrupt;

@@ -36,7 +36,7 @@ public final class Lease implements AutoCloseable {
     while (true) {
       T result = retain.get();
       List<StoredSegment> added = retained.apply(result);
-      if (store.quarantineDamaged(added) == 0) {
+      if (store.quarantineUnless(StoredSegment::isIntact, added) == 0) {
         segments.addAll(added);
         return result;
       }
@@ -49,7 +49,8 @@ public final class Lease implements AutoCloseable {
    * counts only once this has returned.
    */
   public synchronized void confirm() {
-    if (store.quarantineDamaged(segments) > 0) {
+    long diskReads = DiskReads.bytes();
+    if (store.quarantineUnless(stored -> stored.wasIntact(diskReads), segments) > 0) {
       throw new SqlException(SqlState.DATA_CORRUPTED, "a segment was damaged while it was read");
     }
   }

@@ -7,6 +7,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.geometry.KeyRanges;
 import org.slf4j.Logger;
@@ -63,7 +64,7 @@ public final class Store implements AutoCloseable {
       promise(version);
       all = retained(holdings.all());
     }
-    quarantineDamaged(all);
+    quarantineUnless(StoredSegment::isIntact, all);
     all.forEach(StoredSegment::release);
     synchronized (this) {
       return holdings.inventory(incarnation);
@@ -205,8 +206,8 @@ public final class Store implements AutoCloseable {
   }
 
   /** Sets aside those of the caller's segments that are not intact, and counts them. */
-  int quarantineDamaged(List<StoredSegment> segments) {
-    List<StoredSegment> damaged = segments.stream().filter(each -> !each.isIntact()).toList();
+  int quarantineUnless(Predicate<StoredSegment> intact, List<StoredSegment> segments) {
+    List<StoredSegment> damaged = segments.stream().filter(intact.negate()).toList();
     damaged.forEach(this::quarantine);
     return damaged.size();
   }

@@ -6,8 +6,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.FileTime;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -19,8 +18,9 @@ import org.slf4j.LoggerFactory;
  * A segment file that is mapped for as long as its store or any lease refers to it.
  *
  * <p>Its bytes can go bad under the mapping in two ways. A program that writes to the file changes
- * its size or time, which {@link #isIntact} sees before and after every task. A disk that returns
- * other bytes for an evicted page leaves no trace, so the marks on verified blocks also lapse.
+ * its status time, which is looked at before and after every task. A disk may return other bytes
+ * for an evicted page, so if this process has read from a disk, the marked blocks are checked again
+ * before a task counts. Marks also lapse, in case another process brought such a page in.
  */
 final class StoredSegment {
   /**
@@ -30,10 +30,10 @@ final class StoredSegment {
 
   private static final Logger LOG = LoggerFactory.getLogger(StoredSegment.class);
 
-  private record Stamp(Object file, long size, FileTime modified) {
+  private record Stamp(Object file, long size, Object changed) {
     static Stamp of(Path path) throws IOException {
-      BasicFileAttributes now = Files.readAttributes(path, BasicFileAttributes.class);
-      return new Stamp(now.fileKey(), now.size(), now.lastModifiedTime());
+      Map<String, Object> now = Files.readAttributes(path, "unix:fileKey,size,ctime");
+      return new Stamp(now.get("fileKey"), (Long) now.get("size"), now.get("ctime"));
     }
   }
 
@@ -43,6 +43,7 @@ final class StoredSegment {
   private final Path path;
   private volatile Stamp stamp;
   private volatile long markedSince = System.nanoTime();
+  private long diskReadsAccountedFor = DiskReads.bytes();
   private volatile boolean unwanted;
 
   /** Maps the file, and checks its footer. The caller holds the one reference. */
@@ -86,11 +87,12 @@ final class StoredSegment {
     if (segment.blocks().isCorrupt()) {
       return false;
     }
-    if (System.nanoTime() - markedSince > MARK_NANOS) {
-      markedSince = System.nanoTime();
-      segment.blocks().forget();
-    }
     try {
+      if (System.nanoTime() - markedSince > MARK_NANOS) {
+        markedSince = System.nanoTime();
+        accountFor(DiskReads.bytes());
+        segment.blocks().forget();
+      }
       Stamp now = Stamp.of(path);
       if (!now.equals(stamp)) {
         verifyChanged(now);
@@ -99,6 +101,23 @@ final class StoredSegment {
     } catch (IOException | SqlException e) {
       LOG.warn("segment {} is damaged or gone: {}", path, e.toString());
       return false;
+    }
+  }
+
+  /** Whether all that has been read was right, given the present count of {@link DiskReads}. */
+  boolean wasIntact(long diskReads) {
+    try {
+      accountFor(diskReads);
+    } catch (SqlException corrupt) {
+      LOG.warn("{}", corrupt.getMessage());
+    }
+    return isIntact();
+  }
+
+  private synchronized void accountFor(long diskReads) {
+    if (diskReads > diskReadsAccountedFor) {
+      segment.blocks().checkAndForgetMarked();
+      diskReadsAccountedFor = diskReads;
     }
   }
 

@@ -1,6 +1,5 @@
 package org.geoquilt.operator;
 
-import org.geoquilt.plan.Project;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.geoquilt.operator.Plans.across;
@@ -27,6 +26,7 @@ import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.Limit;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.Sort;
 import org.geoquilt.plan.SortKey;

@@ -1,11 +1,14 @@
 package org.geoquilt.storage;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -110,9 +113,47 @@ class StoreTest {
       long size = Files.size(file);
       flip(file, trial % 3 == 0 ? size - 1 - random.nextInt(200) : random.nextLong(size));
       Files.setLastModifiedTime(file, modified);
+      if (trial % 2 == 0) {
+        restart(); // Now not even the status time tells.
+      }
       store.scrub(() -> {});
       assertThat(held(FIRST)).isEqualTo(KeyRanges.NONE);
       assertThat(files()).containsExactly(directory.resolve("1.corrupt"));
+    }
+  }
+
+  @Test
+  void aWriteThatHidesItsTimeFailsTheTaskThatReadIt() throws IOException {
+    add(rows, 1, KeyRanges.ALL);
+    Path file = files().getFirst();
+    try (Lease lease = store.lease()) {
+      rows.check(lease.view(List.of(FIRST)).rows().getFirst().segment());
+      FileTime modified = Files.getLastModifiedTime(file);
+      Object changed = Files.getAttribute(file, "unix:ctime");
+      flip(file, 3L * Blocks.BLOCK_BYTES);
+      do {
+        Files.setLastModifiedTime(file, modified);
+      } while (Files.getAttribute(file, "unix:ctime").equals(changed));
+      assertThatThrownBy(lease::confirm).isInstanceOf(SqlException.class);
+    }
+  }
+
+  @Test
+  void whatWasReadIsCheckedAgainOnceTheDiskHasBeenRead() throws IOException {
+    add(rows, 1, KeyRanges.ALL);
+    Path path = files().getFirst();
+    try (FileChannel file = FileChannel.open(path, READ, WRITE);
+        Arena arena = Arena.ofConfined()) {
+      // Writing to a page that is already dirty leaves no trace, as a failing disk leaves none.
+      MemorySegment bytes = file.map(FileChannel.MapMode.READ_WRITE, 0, file.size(), arena);
+      long position = 3L * Blocks.BLOCK_BYTES;
+      byte right = bytes.get(JAVA_BYTE, position);
+      bytes.set(JAVA_BYTE, position, right);
+      StoredSegment stored = new StoredSegment(path);
+      stored.segment().blocks().verify(position);
+      bytes.set(JAVA_BYTE, position, (byte) ~right);
+      assertThat(stored.wasIntact(DiskReads.bytes() + 4096)).isFalse();
+      stored.release();
     }
   }
 
