@@ -8,20 +8,43 @@ import org.geoquilt.geometry.GeometrySummary;
  * A table at one snapshot. Its id is never used again.
  *
  * @param deletions how many commits have deleted from it, by which two of them see their conflict
+ * @param keyWrites how many commits have written values of a key that a client chose
  */
-public record Table(long id, String name, List<Column> columns, List<Part> parts, long deletions) {
+public record Table(
+    long id,
+    String name,
+    List<Column> columns,
+    List<Rule> rules,
+    List<Part> parts,
+    long deletions,
+    long keyWrites) {
   public Table {
     columns = List.copyOf(columns);
+    rules = List.copyOf(rules);
     parts = List.copyOf(parts);
   }
 
-  /** A table that nothing was ever deleted from. */
+  /** A table without rules that nothing was ever deleted from. */
   public Table(long id, String name, List<Column> columns, List<Part> parts) {
-    this(id, name, columns, parts, 0);
+    this(id, name, columns, List.of(), parts, 0, 0);
   }
 
   public Table withParts(List<Part> others) {
-    return new Table(id, name, columns, others, deletions);
+    return new Table(id, name, columns, rules, others, deletions, keyWrites);
+  }
+
+  public Table withRules(List<Rule> others) {
+    return new Table(id, name, columns, others, parts, deletions, keyWrites);
+  }
+
+  /** After so many more commits of each kind. */
+  public Table counting(int moreDeletions, int moreKeyWrites) {
+    return new Table(
+        id, name, columns, rules, parts, deletions + moreDeletions, keyWrites + moreKeyWrites);
+  }
+
+  public <R extends Rule> List<R> rules(Class<R> kind) {
+    return rules.stream().filter(kind::isInstance).map(kind::cast).toList();
   }
 
   public long rows() {

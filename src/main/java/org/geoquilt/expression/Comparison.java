@@ -1,5 +1,6 @@
 package org.geoquilt.expression;
 
+import static org.geoquilt.data.Type.BIGINT;
 import static org.geoquilt.data.Type.BOOLEAN;
 import static org.geoquilt.data.Type.BOX2D;
 import static org.geoquilt.data.Type.JSON;
@@ -12,6 +13,8 @@ import org.geoquilt.data.Batch;
 import org.geoquilt.data.DoubleVector;
 import org.geoquilt.data.LongVector;
 import org.geoquilt.data.Ordering;
+import org.geoquilt.data.SqlException;
+import org.geoquilt.data.SqlState;
 import org.geoquilt.data.Type;
 import org.geoquilt.data.Vector;
 
@@ -50,6 +53,7 @@ final class Comparison extends Evaluator {
   }
 
   static void defineIn(Library library) {
+    library.define("is_single_row", BIGINT).returns(BOOLEAN, a -> requireSingleRow(a.integer(0)));
     String symbols = String.join(" ", OPERATORS.keySet());
     for (Type left : Type.values()) {
       for (Type right : Type.values()) {
@@ -128,5 +132,15 @@ final class Comparison extends Evaluator {
 
   private static long truth(int outcomes, int sign) {
     return outcomes >> (sign + 1) & 1;
+  }
+
+  /** True, unless a scalar subquery has had too many rows. */
+  private static long requireSingleRow(long rows) {
+    if (rows > 1) {
+      throw new SqlException(
+          SqlState.CARDINALITY_VIOLATION,
+          "more than one row returned by a subquery used as an expression");
+    }
+    return 1;
   }
 }

@@ -12,8 +12,7 @@ import org.geoquilt.data.Type;
  * parameters' types.
  *
  * <p>{@code percentile_cont(f) WITHIN GROUP (ORDER BY x)} has the arguments {@code (x, f)} and is
- * ordered by {@code x}; so is {@code percentile_disc}. {@code single_value(x)} is a scalar
- * subquery: its only row, NULL for none, and SQLSTATE 21000 for more.
+ * ordered by {@code x}; so is {@code percentile_disc}.
  */
 public record AggregateSignature(List<Type> parameters, Type result) {
   private static final Set<String> NAMES =
@@ -44,7 +43,6 @@ public record AggregateSignature(List<Type> parameters, Type result) {
           "array_agg",
           "percentile_cont",
           "percentile_disc",
-          "single_value",
           "any_value",
           "st_union",
           "st_collect",
@@ -76,7 +74,7 @@ public record AggregateSignature(List<Type> parameters, Type result) {
     Type type = given == Type.UNKNOWN ? Type.TEXT : given;
     return switch (name) {
       case "count" -> of(type, Type.BIGINT);
-      case "single_value", "mode", "any_value" -> of(type, type);
+      case "mode", "any_value" -> of(type, type);
       case "array_agg" -> of(type, type.array());
       case "sum" -> of(type, sumOf(type));
       case "avg" -> of(type, type == Type.INTERVAL ? type : meanOf(type));

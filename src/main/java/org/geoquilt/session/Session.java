@@ -207,7 +207,10 @@ public final class Session implements AutoCloseable {
         if (ending.changesRows()) {
           interruption.check();
         }
-        ending.commit(label).filter(Load.Outcome::repeated).ifPresent(_ -> noteRepeat(label));
+        DuplicateKeys keys =
+            new DuplicateKeys(
+                services.driver(), interruption, settings.get(Setting.APPLICATION_NAME));
+        ending.commit(label, keys).filter(Load.Outcome::repeated).ifPresent(_ -> noteRepeat(label));
       }
       cursors.endTransaction(true);
       settings.commit();

@@ -85,8 +85,8 @@ final class Transaction implements AutoCloseable {
   }
 
   /** Empty if there was nothing to commit. The label may be null. */
-  Optional<Load.Outcome> commit(String label) {
-    return load == null ? Optional.empty() : Optional.of(load.commit(label));
+  Optional<Load.Outcome> commit(String label, Load.KeySearch keys) {
+    return load == null ? Optional.empty() : Optional.of(load.commit(label, keys));
   }
 
   private Snapshot pinned() {

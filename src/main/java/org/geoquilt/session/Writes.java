@@ -36,7 +36,7 @@ final class Writes {
   Result create(Statement.CreateTable create) {
     Load load = scope.transaction().load("CREATE TABLE");
     if (isFree(create.table(), create.ifNotExists())) {
-      load.create(create.table(), create.columns());
+      load.create(create.table(), create.columns(), create.rules());
     }
     return new Result.Done("CREATE TABLE");
   }
@@ -110,6 +110,9 @@ final class Writes {
 
   /** Returns the rows as they are stored. */
   private Batch append(Load load, Table table, Batch given, List<Integer> uncheckedColumns) {
+    if (DuplicateKeys.arePossible(table, given)) {
+      load.noteChosenKeys(table.id());
+    }
     Batch rows = Serials.fill(table, given, sequences);
     uncheckedColumns.forEach(column -> check(table, rows, column));
     load.append(table.id(), rows);

@@ -46,14 +46,15 @@ final class SchemaStatements {
       boolean withData = tokens.accept("with", "data") || !tokens.accept("with", "no", "data");
       return new Statement.CreateTableAs(table, ifNotExists, names, query, withData);
     }
-    List<Column> columns = ColumnDefinitions.parse(tokens);
+    ColumnDefinitions definitions = ColumnDefinitions.parse(tokens, table);
+    List<Column> columns = definitions.columns();
     checkColumns(columns.stream().map(Column::name).toList());
     tokens.refuse("partition", "by");
     tokens.refuse("inherits");
     if (tokens.accept("with")) {
       tokens.skip();
     }
-    return new Statement.CreateTable(table, ifNotExists, columns);
+    return new Statement.CreateTable(table, ifNotExists, columns, definitions.rules());
   }
 
   /** Checks that these can be the columns of one table. */

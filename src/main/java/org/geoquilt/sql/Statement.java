@@ -1,6 +1,7 @@
 package org.geoquilt.sql;
 
 import java.util.List;
+import org.geoquilt.catalog.Rule;
 import org.geoquilt.data.Column;
 import org.geoquilt.sql.syntax.Token;
 
@@ -56,7 +57,7 @@ public sealed interface Statement {
 
   record Explain(Plannable statement, boolean analyze) implements Statement {}
 
-  record CreateTable(String table, boolean ifNotExists, List<Column> columns)
+  record CreateTable(String table, boolean ifNotExists, List<Column> columns, List<Rule> rules)
       implements Statement {}
 
   record DropTable(List<String> tables, boolean ifExists) implements Statement {}

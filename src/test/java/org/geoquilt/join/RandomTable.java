@@ -85,7 +85,7 @@ final class RandomTable {
             new Column("id", Type.BIGINT),
             new Column("n", Type.INTEGER),
             new Column("geom", Type.GEOMETRY));
-    return new Table(id, "t" + id, columns, records, 0);
+    return new Table(id, "t" + id, columns, records);
   }
 
   Scan scan() {

@@ -86,7 +86,6 @@ class AggregateResultsTest {
           min | BIGINT | 9223372036854775807 | 9223372036854775807
           avg | INTERVAL | 1 mon;1 day 02:00 | 15 days 13:00:00
           bool_or | BOOLEAN | f;-;t | t
-          single_value | TEXT | a | a
           st_extent | GEOMETRY | POINT(1 2);POINT EMPTY;POINT(3 0.5) | BOX(1 0.5,3 2)
           st_collect | GEOMETRY | POINT(1 2);- | MULTIPOINT ((1 2))
           st_makeline | GEOMETRY | POINT(0 0);-;POINT(0 2) | LINESTRING (0 0, 0 2)
@@ -130,8 +129,6 @@ class AggregateResultsTest {
 
   @Test
   void failures() {
-    assertThatThrownBy(() -> result(Type.TEXT, "a;-", input -> call(input, "single_value", 0)))
-        .hasMessageContaining("more than one row");
     assertThatThrownBy(() -> result(Type.DOUBLE, "1e308;1e308", input -> call(input, "sum", 0)))
         .hasMessageContaining("overflow");
     assertThatThrownBy(() -> result(Type.TEXT, "a", input -> call(input, "sum", 0)))

@@ -168,6 +168,35 @@ class TransactionsTest {
   }
 
   @Test
+  void aKeyIsCheckedAgainstStoredRowsAndWithinALoad() throws SQLException {
+    ann.run("CREATE TABLE keyed (fid serial PRIMARY KEY, a text, b int, UNIQUE (a, b))");
+    ann.run("INSERT INTO keyed (a, b) VALUES ('x', 1), ('x', NULL), ('x', NULL)");
+    assertThat(ann.failure("INSERT INTO keyed VALUES (2, 'y', 1)")).isEqualTo("23505");
+    assertThat(ann.failure("INSERT INTO keyed VALUES (7, 'y', 1), (7, 'z', 1)")).isEqualTo("23505");
+    assertThat(ann.failure("INSERT INTO keyed (a, b) VALUES ('x', 1)")).isEqualTo("23505");
+    ann.run("DELETE FROM keyed WHERE fid = 2; INSERT INTO keyed VALUES (2, 'y', 1)");
+    assertThat(ann.run("SELECT fid, a FROM keyed ORDER BY 1")).containsExactly("1|x", "2|y", "3|x");
+  }
+
+  @Test
+  void ofTwoConcurrentLoadsOfOneKeyTheSecondToCommitFails() throws SQLException {
+    ann.run("CREATE TABLE raced (fid serial PRIMARY KEY, name text)");
+    ann.run("BEGIN; INSERT INTO raced (name) VALUES ('numbered')");
+    bob.run("INSERT INTO raced VALUES (1, 'chosen')");
+    assertThat(ann.failure("COMMIT")).isEqualTo("23505");
+
+    ann.run("BEGIN; INSERT INTO raced VALUES (5, 'late')");
+    bob.run("INSERT INTO raced VALUES (5, 'early')");
+    assertThat(ann.failure("COMMIT")).isEqualTo("23505");
+
+    ann.run("BEGIN; INSERT INTO raced VALUES (6, 'late')");
+    bob.run("INSERT INTO raced VALUES (7, 'early')");
+    ann.run("COMMIT");
+    assertThat(ann.run("SELECT * FROM raced ORDER BY 1"))
+        .containsExactly("1|chosen", "5|early", "6|late", "7|early");
+  }
+
+  @Test
   void aSettingThatCouldNotBeHonouredIsRefused() {
     assertThat(ann.failure("SET TIME ZONE 'Europe/Oslo'")).isEqualTo("0A000");
     assertThat(ann.failure("SET statement_timeout = 'soon'")).isEqualTo("22023");

@@ -44,7 +44,8 @@ class StatementParserTest {
                 true,
                 List.of(
                     new Column("a", Type.VARCHAR, List.of("5"), true),
-                    new Column("g", Type.GEOMETRY, List.of("point", "4326"), false))));
+                    new Column("g", Type.GEOMETRY, List.of("point", "4326"), false)),
+                List.of()));
   }
 
   @Test
@@ -94,7 +95,7 @@ class StatementParserTest {
         "COPY t FROM '/etc/passwd'",
         "COPY t TO PROGRAM 'id'",
         "CREATE UNIQUE INDEX ON t (a)",
-        "CREATE TABLE t (a int UNIQUE)",
+        "CREATE TABLE t (a int REFERENCES u)",
         "CREATE TABLE t (a int CHECK (a > 0))",
         "CREATE TABLE t (a int DEFAULT 1)",
         "CREATE FUNCTION f() RETURNS int AS 'java.lang.System.exit'",

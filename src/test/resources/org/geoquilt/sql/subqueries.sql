@@ -180,3 +180,9 @@ SELECT a.id, t.* FROM a LEFT JOIN LATERAL (SELECT k, count(*) FROM b WHERE b.id 
   -- (id int4, k int4, count int8) [1|2|2, 1|4|1, 2|2|1, 2|4|1, 3|4|1, 4|4|1, 5|4|1, 5|4|1]
 SELECT id FROM a WHERE NOT EXISTS (SELECT FROM b WHERE b.k = a.k AND NOT EXISTS (SELECT FROM c WHERE c.k = b.k AND c.value <= a.id))
   -- (id int4) [1, 2, 4, 5, 5]
+SELECT id, CASE WHEN k <> 2 THEN (SELECT w FROM b WHERE b.k = a.k) END FROM a
+  -- (id int4, case numeric) [1|1.5, 2|1.5, 3|null, 4|null, 5|null, 5|null]
+SELECT coalesce(id, (SELECT k FROM b)) FROM a WHERE id < 3
+  -- (coalesce int4) [1, 2]
+SELECT CASE WHEN id = 3 THEN (SELECT k FROM b) END FROM a
+  -- error 21000

@@ -69,9 +69,7 @@ record Edit(Table table, Kind kind, List<Part> added) {
     }
     List<Part> parts = new ArrayList<>(kind == Kind.KEEP ? current.parts() : appendedTo(current));
     parts.addAll(added);
-    long deletions = current.deletions() + (deletes ? 1 : 0);
-    return snapshot.withTable(
-        new Table(current.id(), current.name(), current.columns(), parts, deletions));
+    return snapshot.withTable(current.withParts(parts).counting(deletes ? 1 : 0, 0));
   }
 
   /** The parts that others appended since this load's snapshot. Its truncation spares them. */

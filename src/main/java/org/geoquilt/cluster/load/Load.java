@@ -9,6 +9,8 @@ import org.geoquilt.catalog.Change;
 import org.geoquilt.catalog.Lease;
 import org.geoquilt.catalog.LoadRecord;
 import org.geoquilt.catalog.Part;
+import org.geoquilt.catalog.Pin;
+import org.geoquilt.catalog.Rule;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.Batch;
@@ -32,8 +34,21 @@ public final class Load implements AutoCloseable {
   /** Each round sends only what a new layout or a restart left lacking, so they get shorter. */
   private static final int MAX_COMMIT_ROUNDS = 20;
 
+  /** A search is repeated when another load commits first, which one of several writers does. */
+  private static final int MAX_KEY_SEARCHES = 100;
+
   /** How a load ended well; {@code repeated} if its label had been committed before. */
   public record Outcome(long version, long rows, boolean repeated) {}
+
+  /** Looks for duplicate keys in a table of a snapshot, and throws if it finds one. */
+  public interface KeySearch {
+    void run(Table table, Snapshot snapshot);
+  }
+
+  /** Another load may have written the same keys since they were searched. */
+  private static final class KeysUnsearched extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
 
   /** The quorum was lost between delivery and commit. */
   private static final class Overtaken extends RuntimeException {
@@ -47,6 +62,7 @@ public final class Load implements AutoCloseable {
   private final Delivery delivery;
   private final Spools spools;
   private final Map<Long, Edit> edits = new TreeMap<>();
+  private final KeyWatch keys = new KeyWatch();
 
   /** Opened before any part takes its id, which keeps clean-up away from them. */
   private final Lease lease;
@@ -85,8 +101,12 @@ public final class Load implements AutoCloseable {
 
   /** Fails with 42P07 if the name is taken, now or at the commit. */
   public Table create(String name, List<Column> columns) {
-    Edit creation =
-        new Edit(new Table(catalog.newId(), name, columns, List.of()), Edit.Kind.CREATE, List.of());
+    return create(name, columns, List.of());
+  }
+
+  public Table create(String name, List<Column> columns, List<Rule> rules) {
+    Table table = new Table(catalog.newId(), name, columns, List.of()).withRules(rules);
+    Edit creation = new Edit(table, Edit.Kind.CREATE, List.of());
     Edit.applyAll(List.of(creation), Edit.applyAll(edits.values(), base));
     put(creation);
     return creation.table();
@@ -121,6 +141,11 @@ public final class Load implements AutoCloseable {
     spools.add(new Spools.Target(table, true), Schema.TOMBSTONES, rows);
   }
 
+  /** Says that a key of the table gets values that did not come from its counter. */
+  public void noteChosenKeys(long table) {
+    keys.noteChosenValues(table);
+  }
+
   /** Takes the rows that were added since the last call for a sample of so many times as many. */
   public void expect(double factor) {
     expected = Sample.merge(List.of(expected, spools.takeSample().times(factor)));
@@ -152,12 +177,57 @@ public final class Load implements AutoCloseable {
    *
    * @throws SqlException 08007 if the outcome is unknown; after any other, nothing has changed
    */
-  public Outcome commit(String label) {
+  public Outcome commit(String label, KeySearch search) {
     Optional<LoadRecord> earlier = catalog.load(label);
     if (earlier.isPresent()) {
       return outcome(earlier.get());
     }
     List<Delivery.Cargo> cargo = seal();
+    for (int round = 0; round < MAX_KEY_SEARCHES; round++) {
+      earlier = searchKeys(cargo, label, search);
+      try {
+        return earlier.isPresent() ? outcome(earlier.get()) : deliverAndPublish(cargo, label);
+      } catch (KeysUnsearched _) {
+        LOG.debug("load {} searches its keys again", lease.id());
+      }
+    }
+    throw new SqlException(
+        SqlState.SERIALIZATION_FAILURE,
+        "could not serialize access: other transactions kept writing to a table that has a key",
+        "Nothing was changed. Run the transaction again.",
+        null);
+  }
+
+  /** For a load whose tables have no keys. */
+  public Outcome commit(String label) {
+    return commit(
+        label,
+        (table, _) -> {
+          throw new IllegalStateException(table.name() + " has a key");
+        });
+  }
+
+  /** Returns the load that has committed this label meanwhile: its rows are no duplicates. */
+  private Optional<LoadRecord> searchKeys(
+      List<Delivery.Cargo> cargo, String label, KeySearch search) {
+    if (edits.values().stream().noneMatch(KeyWatch::concerns)) {
+      return Optional.empty();
+    }
+    deliver(cargo);
+    try (Pin pin = catalog.pin()) {
+      Optional<LoadRecord> earlier = catalog.load(label);
+      for (Edit edit : edits.values()) {
+        if (earlier.isEmpty() && keys.needsSearch(edit, pin.snapshot())) {
+          Snapshot next = Edit.applyAll(edits.values(), pin.snapshot());
+          search.run(next.table(edit.table().id()).orElseThrow(), next);
+          keys.noteSearch(edit, pin.snapshot());
+        }
+      }
+      return earlier;
+    }
+  }
+
+  private Outcome deliverAndPublish(List<Delivery.Cargo> cargo, String label) {
     for (int round = 0; round < MAX_COMMIT_ROUNDS; round++) {
       deliver(cargo);
       preparation.giveWay();
@@ -224,15 +294,23 @@ public final class Load implements AutoCloseable {
           rows,
           head ->
               new Change(
-                  Edit.applyAll(edits.values(), head),
+                  after(head),
                   delivery.witnesses(cargo, head.layout()).orElseThrow(Overtaken::new)));
     } catch (SqlException e) {
       mayBeVisible = e.state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN;
       throw e;
-    } catch (Overtaken e) {
+    } catch (Overtaken | KeysUnsearched e) {
       mayBeVisible = false;
       throw e;
     }
+  }
+
+  private Snapshot after(Snapshot head) {
+    Snapshot next = Edit.applyAll(edits.values(), head);
+    if (edits.values().stream().anyMatch(edit -> keys.needsSearch(edit, head))) {
+      throw new KeysUnsearched();
+    }
+    return keys.mark(next);
   }
 
   /**

@@ -5,11 +5,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import org.geoquilt.data.Batch;
 import org.geoquilt.data.Ordering;
 import org.geoquilt.data.SqlException;
-import org.geoquilt.data.SqlState;
 import org.geoquilt.data.Type;
 import org.geoquilt.expression.Expr;
 import org.geoquilt.geometry.Box;
@@ -57,7 +55,7 @@ public final class Accumulators {
       case "min", "bool_and", "every" -> extreme(argument, false);
       case "max", "bool_or" -> extreme(argument, true);
       case "any_value" -> anyValue(argument);
-      case "single_value" -> singleValue(argument);
+
       case "st_extent" ->
           new ObjectFold(Type.BOX2D, Accumulators::extent, (a, b) -> ((Box) a).union((Box) b));
       default -> throw SqlException.unsupported("the aggregate " + function);
@@ -94,21 +92,6 @@ public final class Accumulators {
 
   private static ObjectFold anyValue(Type type) {
     return new ObjectFold(type, (first, _) -> first);
-  }
-
-  private static Accumulator singleValue(Type type) {
-    Count count = new Count();
-    ObjectFold value = anyValue(type);
-    IntFunction<Object> only =
-        group -> {
-          if (count.of(group) > 1) {
-            throw new SqlException(
-                SqlState.CARDINALITY_VIOLATION,
-                "more than one row returned by a subquery used as an expression");
-          }
-          return value.of(group);
-        };
-    return new Derived(type, only, count, value);
   }
 
   private static Box extent(Object shape) {

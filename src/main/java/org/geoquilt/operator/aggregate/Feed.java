@@ -17,7 +17,7 @@ import org.geoquilt.plan.SortKey;
 
 /** Gives an accumulator the rows that its call wants: past its FILTER and, for most, not NULL. */
 public final class Feed {
-  private static final Set<String> SEE_NULLS = Set.of("array_agg", "single_value");
+  private static final Set<String> SEE_NULLS = Set.of("array_agg");
 
   private final List<Integer> columns;
   private final Evaluator filter;

@@ -58,7 +58,8 @@ public final class Database {
     List<Relation> relations = new ArrayList<>();
     for (View view : views) {
       long oid = FIRST_VIEW_OID + relations.size();
-      relations.add(new Relation(oid, view.schema(), view.name(), false, view.columns(), -1));
+      relations.add(
+          new Relation(oid, view.schema(), view.name(), false, view.columns(), -1, List.of()));
     }
     relations.addAll(tables());
     return relations;

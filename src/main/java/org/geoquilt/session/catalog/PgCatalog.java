@@ -54,7 +54,7 @@ record PgCatalog(Database database) {
         view(
             "pg_index",
             """
-            indexrelid oid, indrelid oid, indnatts int2=1, indnkeyatts int2=1, indisunique bool=t,
+            indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool=t,
             indisprimary bool=t, indisclustered bool=f, indisvalid bool=t, indisreplident bool=f,
             indkey _int2, indclass _oid=null, indoption _int2=null, indexprs text=null,
             indpred text=null
@@ -126,15 +126,12 @@ record PgCatalog(Database database) {
         column.serial() ? "d" : "");
   }
 
-  /**
-   * The first SERIAL column passes for the primary key, from which tools take their feature ids.
-   */
   private static Stream<Object[]> key(Relation table) {
-    return table
-        .attributes()
-        .filter(attribute -> attribute.column().serial())
-        .limit(1)
-        .map(key -> row(FIRST_INDEX_OID + table.oid(), table.oid(), List.of((long) key.number())));
+    List<Long> key = table.key().stream().map(Long::valueOf).toList();
+    return key.isEmpty()
+        ? Stream.empty()
+        : Stream.<Object[]>of(
+            row(FIRST_INDEX_OID + table.oid(), table.oid(), key.size(), key.size(), key));
   }
 
   private static Object[] type(Type type) {

@@ -3,12 +3,19 @@ package org.geoquilt.session.catalog;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.geoquilt.catalog.Rule;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.Column;
 
 /** A stored table or a view, as {@code pg_class} lists it. */
 record Relation(
-    long oid, String schema, String name, boolean stored, List<Column> columns, long rows) {
+    long oid,
+    String schema,
+    String name,
+    boolean stored,
+    List<Column> columns,
+    long rows,
+    List<Rule> rules) {
   /** Above the OIDs of types and views. */
   private static final long FIRST_TABLE_OID = 20_000;
 
@@ -17,7 +24,13 @@ record Relation(
 
   static Relation of(Table table) {
     return new Relation(
-        FIRST_TABLE_OID + table.id(), "public", table.name(), true, table.columns(), table.rows());
+        FIRST_TABLE_OID + table.id(),
+        "public",
+        table.name(),
+        true,
+        table.columns(),
+        table.rows(),
+        table.rules());
   }
 
   Stream<Attribute> attributes() {
@@ -28,5 +41,19 @@ record Relation(
   /** Whether its name finds it without a schema. */
   boolean isVisible() {
     return schema.equals("public") || schema.equals("pg_catalog");
+  }
+
+  /** The columns from which tools take feature ids: the primary key, or else the first serial. */
+  List<Integer> key() {
+    for (Rule rule : rules) {
+      if (rule instanceof Rule.Key key && key.primary()) {
+        return Column.positions(columns, key.columns()).stream().map(i -> i + 1).toList();
+      }
+    }
+    return attributes()
+        .filter(each -> each.column().serial())
+        .limit(1)
+        .map(Attribute::number)
+        .toList();
   }
 }

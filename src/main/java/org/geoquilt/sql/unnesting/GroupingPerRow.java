@@ -17,7 +17,7 @@ import org.geoquilt.plan.Project;
 /** A correlated aggregate. Without GROUP BY it has a row even where nothing matches. */
 record GroupingPerRow(Lateral lateral, Aggregate aggregate) {
   /** These take notice of a row of NULLs. */
-  private static final List<String> SEEING_NULLS = List.of("array_agg", "single_value", "json_agg");
+  private static final List<String> SEEING_NULLS = List.of("array_agg", "json_agg");
 
   Attached attach() {
     return groupThenJoin().orElseGet(this::joinThenGroup);
@@ -28,10 +28,8 @@ record GroupingPerRow(Lateral lateral, Aggregate aggregate) {
    * pair every outer row with every inner row of the same value.
    */
   private Optional<Attached> groupThenJoin() {
-    // A scalar subquery may have many rows for a value that no outer row asks for.
-    boolean mayFail = aggregate.calls().stream().anyMatch(c -> c.function().equals("single_value"));
     return Flat.of(aggregate.input())
-        .filter(_ -> aggregate.keys().isEmpty() && !mayFail)
+        .filter(_ -> aggregate.keys().isEmpty())
         .filter(flat -> flat.columns().stream().noneMatch(Captures::readsOuter))
         .filter(flat -> flat.condition().conjuncts().stream().allMatch(t -> innerSide(t) >= 0))
         .filter(flat -> !flat.condition().conjuncts().isEmpty())

@@ -96,8 +96,12 @@ public record Subquery(Plan outer, Plan inner, Captures captures) {
     if (Lateral.hasAtMostOneRow(inner)) {
       return lateral().attach(inner);
     }
-    AggregateCall only = Plans.call("single_value", inner.types().getFirst(), 0);
-    return lateral().attach(new Aggregate(inner, List.of(), List.of(only)));
+    // The count is checked where the value is used, which an untaken branch of a CASE is not.
+    AggregateCall any = Plans.call("any_value", inner.types().getFirst(), 0);
+    Plan summary = new Aggregate(inner, List.of(), List.of(any, Plans.call("count", Type.BIGINT)));
+    List<Expr> columns = Plans.columns(summary);
+    Expr single = Functions.call("is_single_row", columns.getLast());
+    return value(summary, Functions.call("case", single, columns.getFirst()));
   }
 
   public Attached array() {

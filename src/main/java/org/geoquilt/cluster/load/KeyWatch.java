@@ -1,0 +1,62 @@
+package org.geoquilt.cluster.load;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.geoquilt.catalog.Rule;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
+
+/**
+ * Decides in which tables a load must look for duplicate keys before it may follow a version.
+ *
+ * <p>Values that the client chose may collide with any row, so a search is good only while the
+ * table keeps its rows. A serial column's own numbers collide only with values that another client
+ * chose and committed after this load's snapshot: earlier ones had already moved the counter.
+ */
+final class KeyWatch {
+  private final Set<Long> chosen = new HashSet<>();
+
+  /** Each table as others had left it when it was last searched. */
+  private final Map<Long, Table> searched = new HashMap<>();
+
+  void noteChosenValues(long table) {
+    chosen.add(table);
+  }
+
+  /** Whether any version could call for a search. */
+  static boolean concerns(Edit edit) {
+    return edit.kind() != Edit.Kind.DROP && !edit.table().rules(Rule.Key.class).isEmpty();
+  }
+
+  boolean needsSearch(Edit edit, Snapshot head) {
+    Table now = current(edit, head);
+    Table before = searched.get(now.id());
+    if (chosen.contains(now.id())) {
+      return concerns(edit)
+          && (before == null
+              || before.rows() != now.rows()
+              || before.deletions() != now.deletions());
+    }
+    return concerns(edit)
+        && edit.added().stream().anyMatch(part -> !part.tombstones())
+        && (before == null ? edit.table() : before).keyWrites() != now.keyWrites();
+  }
+
+  void noteSearch(Edit edit, Snapshot head) {
+    searched.put(edit.table().id(), current(edit, head));
+  }
+
+  /** The load's version, marked so that other loads see where it chose values. */
+  Snapshot mark(Snapshot next) {
+    for (Table table : next.tables()) {
+      next = chosen.contains(table.id()) ? next.withTable(table.counting(0, 1)) : next;
+    }
+    return next;
+  }
+
+  private static Table current(Edit edit, Snapshot head) {
+    return head.table(edit.table().id()).orElse(edit.table());
+  }
+}
