@@ -87,5 +87,28 @@ could not read back (we infer a torn record; the log was not dissected).
 **Wrong guess.** That catching ZooKeeper's request to exit was enough. For a failed thread it makes none.
 
 Stopping on *any* failed thread was ruled out by the logs: followers report one whenever they lose
-their leader, so one crash would have taken all three down. `LogFailureWatch` halts the process for the
-log-writing thread alone. The replay failed at its one try before, and passed three of three after.
+their leader, so one crash would have taken all three down. The first fix (commit 15c2ead) posed as
+ZooKeeper's metrics to halt on the log-writing thread's error alone. The replay failed at its one try before, and passed three of three after.
+
+A review found that too narrow. A follower logs what it missed on *another* thread, and a failure there went
+unnoticed (`LedgerServerTest.whenItCannotLogWhatItMissed` waited in vain). `FailStopPeer` now guards the changes
+rather than the threads: after one failed write to the log, a snapshot, an epoch or the tree, it refuses all others, so
+the server can acknowledge nothing, and the node stops. It overrides public methods, so an upgrade that renames them does not compile.
+
+## A copy with a hole
+
+**Problem.** The gate trusts a copy to hold everything up to its last transaction. With a log deleted, or cut short at the end of
+an epoch, it does not, yet it ties with the others and can be elected. `GateTest` then saw the catalog go back.
+
+Rules about file names and transaction numbers had been added one hole at a time, and cannot see this one: nothing says how long an
+epoch was. But ZooKeeper logs with each transaction the leader's digest of the whole tree. `Replay` reads the copy and compares that one
+number at the end. A copy that fails counts as empty, and is replaced. Followers are also no longer caught up from old logs, which nobody checks.
+
+Comparing after *every* transaction, as ZooKeeper can, was ruled out: with a snapshot every 100 transactions, six writers and 49 restarts, some from an empty disk, it reported 9 mismatches,
+and the comparison at the end none. We think that those come from snapshots that a leader sends while it goes on writing.
+
+## A worker's rows as witnesses
+
+A worker whose record of the catalog was damaged used to accept any catalog, and a new or old one would have had its segments
+deleted. Refusing to start would make a flipped bit need an operator. Instead the catalog must vouch for the rows: it must have handed out the id of
+the newest part, and, if the record is gone, list the worker as a member. Not covered: another cluster's disk, with its record damaged, under a member's name.

@@ -97,5 +97,5 @@ faults were found by reading, and each now has a test against real nodes.
   catalog before it serves, and promises that version. Even with a worker that forgets, seeds 0 to
   29,999 pass, so the simulation is no guard for this; `DamageTest` is.
 - **A copy with a gap voted when all three coordinators started together**, since it was replaced only
-  if the others already had a quorum. In `GateTest` the catalog then became unusable. A copy now counts
-  as damaged if ZooKeeper falls back past a snapshot that the log does not lead to.
+  if the others already had a quorum. In `GateTest` the catalog then became unusable. Such a copy now
+  [counts as damaged](catalog.md#a-copy-with-a-hole).

@@ -119,6 +119,11 @@ public final class Catalog implements AutoCloseable {
     return leases.takeIds(1);
   }
 
+  /** Whether this catalog has handed the id out. If not, whatever has it comes from elsewhere. */
+  public boolean hasIssued(long id) {
+    return id < leases.nextId();
+  }
+
   /** Opens a client's write. The label, which may be null, is shown while it runs. */
   public Lease openLoad(String label) {
     return leases.openWrite(label, true);

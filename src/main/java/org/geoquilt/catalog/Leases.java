@@ -108,9 +108,13 @@ final class Leases {
     unreleased.forEach(this::tryRelease);
   }
 
+  long nextId() {
+    return counter().value().next;
+  }
+
   /** Every write that took an id below this one has ended. */
   long firstOpenId() {
-    long next = counter().value().next;
+    long next = nextId();
     return openWrites().stream().reduce(next, Math::min);
   }
 

@@ -9,6 +9,11 @@ import java.util.Optional;
  * @param recoveries how often an operator has accepted that it may have gone back
  */
 public record Lineage(String cluster, int recoveries, long version) {
+  /** What an operator can do about a catalog that went back. */
+  public static final String REMEDY =
+      "Restore the coordinators' newest directories, or accept the loss with"
+          + " `coordinator --force-recover`";
+
   /** Why a node that has seen the earlier one must not work with this one, if it must not. */
   public Optional<String> conflictWith(Lineage earlier) {
     if (!cluster.equals(earlier.cluster)) {
@@ -19,9 +24,8 @@ public record Lineage(String cluster, int recoveries, long version) {
     if (recoveries < earlier.recoveries
         || (recoveries == earlier.recoveries && version < earlier.version)) {
       return Optional.of(
-          ("the catalog went back from version %d to %d. Restore the coordinators' newest"
-                  + " directories, or accept the loss with `coordinator --force-recover`")
-              .formatted(earlier.version, version));
+          "the catalog went back from version %d to %d. %s"
+              .formatted(earlier.version, version, REMEDY));
     }
     return Optional.empty();
   }

@@ -3,6 +3,7 @@ package org.geoquilt.node;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
 import org.geoquilt.catalog.Member;
 import org.geoquilt.catalog.ledger.Ensemble;
@@ -50,15 +51,15 @@ public final class Coordinator {
             .ensemble
             .map(ensemble -> ensemble.serversFrom(options.number))
             .orElse(node.options().catalog());
-    Membership membership =
-        node.connect(
-            new ZooKeeperLedger(servers, options.ensemble.isPresent(), ZooKeeperLedger.PATIENCE),
-            catalog -> {
-              catalog.create();
-              if (options.forceRecover) {
-                catalog.acceptLoss();
-              }
-            });
+    node.connect(
+        new ZooKeeperLedger(servers, options.ensemble.isPresent(), ZooKeeperLedger.PATIENCE),
+        catalog -> {
+          catalog.create();
+          if (options.forceRecover) {
+            catalog.acceptLoss();
+          }
+        });
+    Membership membership = new Membership(node, OptionalLong.empty());
     Gateway.serve(node, options.clients, options.console);
     node.own(
         Controller.start(

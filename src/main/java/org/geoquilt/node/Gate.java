@@ -33,6 +33,7 @@ final class Gate {
   private final Ensemble ensemble;
   private final int number;
   private final LedgerDisk disk;
+  private final Position atStart;
   private final boolean inDoubt;
   private volatile boolean intact;
   private volatile boolean voting;
@@ -42,13 +43,17 @@ final class Gate {
     this.ensemble = ensemble;
     this.number = number;
     disk = new LedgerDisk(node.path("zookeeper"));
-    intact = disk.isIntact();
+    Optional<Position> examined = disk.examine();
+    atStart = examined.orElse(Position.EMPTY);
+    intact = examined.isPresent();
     inDoubt = intact && disk.isInDoubt();
     node.server().serve(REPORT, _ -> report());
   }
 
   private Report report() {
-    return new Report(number, voting, intact ? disk.position() : Position.EMPTY);
+    return voting
+        ? new Report(number, true, disk.position())
+        : new Report(number, false, intact ? atStart : Position.EMPTY);
   }
 
   /** Waits for as long as it takes, and says in the node's status for whom. */
@@ -63,7 +68,6 @@ final class Gate {
   void force() {
     if (!intact) {
       disk.setAside();
-      intact = true;
     }
     voting = true;
     node.own(

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
 import org.geoquilt.catalog.Catalog;
 import org.geoquilt.catalog.Member;
@@ -31,7 +32,8 @@ public final class Gateway {
   /** Returns when it serves, which may be never if the catalog cannot be reached. */
   public static void start(
       Node node, InetSocketAddress clients, Optional<InetSocketAddress> console) {
-    Membership membership = node.connect();
+    node.connect();
+    Membership membership = new Membership(node, OptionalLong.empty());
     serve(node, clients, console);
     membership.join(Member.Role.GATEWAY, ThreadLocalRandom.current().nextLong());
   }

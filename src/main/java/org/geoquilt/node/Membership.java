@@ -2,6 +2,7 @@ package org.geoquilt.node;
 
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.geoquilt.catalog.Catalog;
 import org.geoquilt.catalog.Lineage;
 import org.geoquilt.catalog.Member;
@@ -22,16 +23,42 @@ final class Membership {
   private final Catalog catalog;
   private Lineage seen;
 
-  /** Throws if the catalog is not the one that the node's directory remembers. */
-  Membership(Node node) {
+  /**
+   * Throws if the catalog is not the one that the connected node's directory knew.
+   *
+   * @param newestPart of those whose rows it stores
+   */
+  Membership(Node node, OptionalLong newestPart) {
     this.node = node;
     catalog = node.catalog();
     seen = node.directory().lineage().orElse(null);
     node.persevere(
         () -> {
-          follow().ifPresent(Membership::refuse);
+          Optional.ofNullable(seen)
+              .flatMap(earlier -> catalog.lineage().flatMap(now -> now.conflictWith(earlier)))
+              .or(() -> conflictWithRows(newestPart))
+              .or(this::follow)
+              .ifPresent(Membership::refuse);
           return true;
         });
+  }
+
+  /**
+   * The remembered lineage may be damaged, and is seconds old at best, so the rows testify too. A
+   * catalog that never knew them would have them deleted, or take them for other parts' rows.
+   */
+  private Optional<String> conflictWithRows(OptionalLong newestPart) {
+    if (newestPart.isEmpty()) {
+      return Optional.empty();
+    } else if (seen == null && catalog.members().named(node.name()).isEmpty()) {
+      return Optional.of(
+          "this worker holds rows, but has never joined this cluster. Restore the coordinators'"
+              + " directories, or delete this one to join empty");
+    } else if (!catalog.hasIssued(newestPart.getAsLong())) {
+      return Optional.of(
+          "the catalog went back to before this worker's newest rows. " + Lineage.REMEDY);
+    }
+    return Optional.empty();
   }
 
   private static void refuse(String conflict) {

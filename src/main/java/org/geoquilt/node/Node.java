@@ -91,9 +91,9 @@ public final class Node implements AutoCloseable {
     return resource;
   }
 
-  /** Waits until the catalog can be reached, and is the one that this node knew. */
-  Membership connect() {
-    return connect(new ZooKeeperLedger(options.catalog(), ZooKeeperLedger.PATIENCE), _ -> {});
+  /** Waits until the catalog can be reached. */
+  void connect() {
+    connect(new ZooKeeperLedger(options.catalog(), ZooKeeperLedger.PATIENCE), _ -> {});
   }
 
   /**
@@ -101,7 +101,7 @@ public final class Node implements AutoCloseable {
    *
    * @param prepare run on the catalog first, and again after each failure to reach it
    */
-  Membership connect(Ledger ledger, Consumer<Catalog> prepare) {
+  void connect(Ledger ledger, Consumer<Catalog> prepare) {
     catalog = own(new Catalog(ledger));
     client = own(new RpcClient(peer -> catalog.members().named(peer).map(Member::address)));
     directory.report(NodeStatus.WAITING + "the catalog at " + options.catalog());
@@ -111,7 +111,6 @@ public final class Node implements AutoCloseable {
           return catalog.lineage().isPresent();
         });
     directory.report("starting");
-    return new Membership(this);
   }
 
   /** Tries until it succeeds or the node stops. A starting node has nothing better to do. */

@@ -17,8 +17,9 @@ public final class Worker {
   /** Returns when it serves, which may be never if the catalog cannot be reached. */
   public static void start(Node node) {
     Thread.ofPlatform().daemon().name("warm-up").start(Functions::warmUp);
-    Membership membership = node.connect();
     Store store = node.own(Store.open(node.path("segments")));
+    node.connect();
+    Membership membership = new Membership(node, store.newestPart());
     renewPromises(node, store);
     node.own(new SegmentService(store, node.server(), node.client()));
     Survey.serve(node.server(), store);

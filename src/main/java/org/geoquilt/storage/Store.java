@@ -7,6 +7,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.geometry.KeyRanges;
@@ -74,6 +75,11 @@ public final class Store implements AutoCloseable {
   /** The keys at which all these parts are held, as far as is known without reading a file. */
   public synchronized KeyRanges held(List<PartRef> parts) {
     return PartRef.held(parts, part -> Holdings.coverage(holdings.of(part)));
+  }
+
+  /** The highest id of any part here. */
+  public synchronized OptionalLong newestPart() {
+    return holdings.all().stream().mapToLong(stored -> stored.segment().part()).max();
   }
 
   /** What is here of one part. */

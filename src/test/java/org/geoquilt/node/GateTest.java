@@ -7,8 +7,12 @@ import static org.geoquilt.node.TestCluster.await;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Catalog;
 import org.geoquilt.catalog.Change;
@@ -138,6 +142,8 @@ class GateTest {
       cluster.start(TWO);
       assertThat(hasTable(2)).isTrue();
     }
+    assertThat(cluster.directory(TWO).resolve("zookeeper").toFile().list())
+        .containsExactlyInAnyOrder("myid", "version-2", "damaged");
   }
 
   @Test
@@ -179,12 +185,59 @@ class GateTest {
     assertThat(List.of(1, 2, 3)).allMatch(this::hasTable);
   }
 
-  private void tearSnapshots(String node, String pattern) throws IOException {
+  @Test
+  void aCopyThatLacksTheEndOfAnEpochDoesNotVoteWhenAllStartTogether() throws IOException {
+    loseTheTableInTheMiddleOfTheLog(false);
+  }
+
+  @Test
+  void aCopyThatLacksAWholeLogDoesNotVoteWhenAllStartTogether() throws IOException {
+    loseTheTableInTheMiddleOfTheLog(true);
+  }
+
+  /** The third's log then ends as the others' do, and no snapshot shows that it has a gap. */
+  private void loseTheTableInTheMiddleOfTheLog(boolean wholeFile) throws IOException {
+    restartAll();
+    List<Path> snapshots = files(THREE, "snapshot.");
+    Path log = files(THREE, "log.").getLast();
+    byte[] beforeTheTable = Files.readAllBytes(log);
+    commitTable();
+    assertThat(hasTable(3)).isTrue();
+    restartAll();
+    List.of(ONE, TWO, THREE).forEach(cluster::kill);
+    for (Path snapshot : files(THREE, "snapshot.")) {
+      if (!snapshots.contains(snapshot)) {
+        Files.delete(snapshot);
+      }
+    }
+    if (wholeFile) {
+      Files.delete(log);
+    } else {
+      Files.write(log, beforeTheTable);
+    }
+
+    cluster.start(ONE, TWO, THREE);
+    assertThat(List.of(1, 2, 3)).allMatch(this::hasTable);
+  }
+
+  private void restartAll() {
+    List.of(ONE, TWO, THREE).forEach(cluster::kill);
+    cluster.start(ONE, TWO, THREE);
+  }
+
+  private List<Path> files(String node, String prefix) throws IOException {
     try (Stream<Path> files = Files.list(cluster.directory(node).resolve("zookeeper/version-2"))) {
-      for (Path file : files.toList()) {
-        if (file.getFileName().toString().matches(pattern)) {
-          Files.write(file, new byte[0]);
-        }
+      return files
+          .filter(file -> file.getFileName().toString().startsWith(prefix))
+          .sorted()
+          .toList();
+    }
+  }
+
+  private void tearSnapshots(String node, String pattern) throws IOException {
+    for (Path file : files(node, "snapshot.")) {
+      if (file.getFileName().toString().matches(pattern)) {
+        Files.write(file, new byte[0]);
       }
     }
   }
@@ -193,12 +246,62 @@ class GateTest {
   void aWorkerWhoseLineageIsDamagedStillJoins() throws IOException {
     cluster.start("worker-1");
     cluster.kill("worker-1");
+    damageLineage();
+    cluster.start("worker-1");
+    assertThat(cluster.catalog().members().named("worker-1")).isPresent();
+  }
+
+  private void damageLineage() throws IOException {
     Path file = cluster.directory("worker-1").resolve("lineage");
     byte[] lineage = Files.readAllBytes(file);
     lineage[lineage.length / 2] ^= 1;
     Files.write(file, lineage);
+  }
+
+  private void loadARow() throws SQLException {
     cluster.start("worker-1");
-    assertThat(cluster.catalog().members().named("worker-1")).isPresent();
+    await(() -> !cluster.catalog().refreshLayout().workers().isEmpty());
+    try (Connection connection = cluster.connect();
+        Statement statement = connection.createStatement()) {
+      statement.execute("CREATE TABLE precious (n int)");
+      statement.execute("INSERT INTO precious VALUES (1)");
+    }
+  }
+
+  @Test
+  void aWorkerWithRowsButNoLineageJoinsItsOwnClusterAndNoNewOne() throws Exception {
+    loadARow();
+    cluster.kill("worker-1");
+    damageLineage();
+    cluster.start("worker-1");
+    List.of("worker-1", ONE, TWO, THREE).forEach(cluster::kill);
+    damageLineage();
+    List.of(ONE, TWO, THREE).forEach(cluster::wipe);
+    cluster.start(ONE, TWO, THREE);
+    IntStream.range(0, 100).forEach(_ -> cluster.node(ONE).catalog().newId());
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(() -> cluster.start("worker-1")).hasMessageContaining("never joined");
+      cluster.kill("worker-1");
+    }
+  }
+
+  @Test
+  void aWorkerWithoutLineageRefusesACatalogThatIsOlderThanItsRows() throws Exception {
+    cluster.start("worker-1");
+    cluster.kill(TWO);
+    copy(cluster.directory(TWO), cluster.directory("old"));
+    cluster.start(TWO);
+    cluster.kill("worker-1");
+    IntStream.range(0, 100).forEach(_ -> cluster.node(ONE).catalog().newId());
+    loadARow();
+    List.of("worker-1", ONE, TWO, THREE).forEach(cluster::kill);
+    damageLineage();
+    List.of(ONE, TWO, THREE).forEach(cluster::wipe);
+    Files.move(cluster.directory("old"), cluster.directory(TWO));
+    cluster.start(ONE, TWO, THREE);
+
+    assertThatThrownBy(() -> cluster.start("worker-1")).hasMessageContaining("went back");
   }
 
   @Test

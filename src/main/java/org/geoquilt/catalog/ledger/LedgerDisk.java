@@ -1,6 +1,7 @@
 package org.geoquilt.catalog.ledger;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -11,8 +12,8 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.PurgeTxnLog;
@@ -47,101 +48,61 @@ public record LedgerDisk(Path directory) {
     return new FileTxnSnapLog(directory.toFile(), directory.toFile());
   }
 
-  /** It only reads, so the server may be running. */
+  /** What the files' names and the last log claim. It only reads, so the server may be running. */
   public Position position() {
     if (!Files.exists(epochFile())) {
       return Position.EMPTY;
     }
     try {
-      long epoch = readEpoch(epochFile());
-      FileTxnSnapLog files = open();
-      File snapshot = files.findMostRecentSnapshot();
-      long saved =
-          snapshot == null
-              ? 0
-              : Util.getZxidFromName(snapshot.getName(), FileSnap.SNAPSHOT_FILE_PREFIX);
-      return new Position(epoch, Math.max(saved, files.getLastLoggedZxid()));
+      return new Position(
+          readEpoch(epochFile()), Math.max(lastSnapshot(), open().getLastLoggedZxid()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  /** Whether a server could start from it, as it can from an empty one. None may be running. */
-  public boolean isIntact() {
-    try {
-      if (Files.exists(epochFile())) {
-        checkEpochs(replay().lastZxid);
-      }
-      return true;
-    } catch (IOException | RuntimeException e) {
-      LOG.error("this copy of the catalog is damaged: {}", directory, e);
-      return false;
-    }
+  private long lastSnapshot() throws IOException {
+    File snapshot = open().findMostRecentSnapshot();
+    return snapshot == null
+        ? 0
+        : Util.getZxidFromName(snapshot.getName(), FileSnap.SNAPSHOT_FILE_PREFIX);
   }
 
-  /** What reading it all, as a server does, showed. */
-  private record Replay(long lastZxid, boolean unbroken) {}
+  /**
+   * How far the copy really reaches, or nothing if it is damaged. One that has only lost its end is
+   * merely old, and an empty one is the oldest. No server may be running.
+   */
+  public Optional<Position> examine() {
+    try {
+      if (!Files.exists(data())) {
+        return Optional.of(Position.EMPTY);
+      }
+      long last = replay();
+      if (last < lastSnapshot()) {
+        throw new IOException("the last snapshot is damaged, and the log ends before it");
+      }
+      return Optional.of(new Position(checkedEpoch(ZxidUtils.getEpochFromZxid(last)), last));
+    } catch (IOException | RuntimeException e) {
+      LOG.error("this copy of the catalog is damaged: {}", directory, e);
+      return Optional.empty();
+    }
+  }
 
   /**
    * ZooKeeper syncs its log but not its snapshots, and cannot start from a log alone. So power that
    * is lost soon after a cluster was created tears the only snapshot of every copy. That first one
-   * is empty, so it is written again here, provided that the log goes back to it.
+   * is empty, so it is written again here, and the replay shows whether the log goes back to it.
    */
-  private Replay replay() throws IOException {
+  private long replay() throws IOException {
     FileTxnSnapLog files = open();
     try {
-      Path first = data().resolve(Util.makeSnapshotName(0));
-      boolean torn = files.findMostRecentSnapshot() == null && Files.exists(first);
-      if (torn) {
+      if (files.findMostRecentSnapshot() == null) {
         files.save(new DataTree(), new ConcurrentHashMap<>(), true);
       }
-      LongArrayList zxids = new LongArrayList();
-      long last =
-          files.restore(
-              new DataTree(),
-              new ConcurrentHashMap<>(),
-              (header, _, _) -> zxids.add(header.getZxid()));
-      zxids.add(0, zxids.isEmpty() ? last : files.getLastSnapshotInfo().zxid);
-      boolean unbroken =
-          IntStream.range(1, zxids.size())
-              .allMatch(i -> follows(zxids.getLong(i), zxids.getLong(i - 1)));
-      checkFallback(zxids);
-      if (torn && !unbroken) {
-        Files.delete(first);
-        throw new IOException("no snapshot is whole, and the log does not go back to the first");
-      }
-      return new Replay(last, unbroken);
+      return Replay.lastTransaction(files);
     } finally {
       files.close();
     }
-  }
-
-  /**
-   * ZooKeeper falls back past a damaged snapshot in silence. If the leader had sent that one, the
-   * log lacks what led up to it, and the copy would claim transactions that it does not have.
-   *
-   * @param zxids of the snapshot that was read, and of all that was replayed after it
-   */
-  private void checkFallback(LongArrayList zxids) throws IOException {
-    for (File snapshot : open().findNRecentSnapshots(Integer.MAX_VALUE)) {
-      long saved = Util.getZxidFromName(snapshot.getName(), FileSnap.SNAPSHOT_FILE_PREFIX);
-      if (saved > zxids.getLong(0) && !leadsTo(zxids, saved)) {
-        throw new IOException(snapshot + " is damaged, and the log cannot stand in for it");
-      }
-    }
-  }
-
-  private static boolean leadsTo(LongArrayList zxids, long saved) {
-    if (ZxidUtils.getCounterFromZxid(saved) != 0) {
-      return zxids.contains(saved);
-    }
-    // The start of an epoch is no transaction, and nothing comes before the first.
-    return ZxidUtils.getEpochFromZxid(saved) == 1
-        || zxids.longStream().anyMatch(zxid -> zxid > 0 && zxid < saved);
-  }
-
-  private static boolean follows(long zxid, long previous) {
-    return zxid == previous + 1 || (zxid > previous && ZxidUtils.getCounterFromZxid(zxid) == 1);
   }
 
   /** Gives an empty copy its first snapshot, and syncs it all, before a server logs anything. */
@@ -170,9 +131,8 @@ public record LedgerDisk(Path directory) {
   }
 
   /** The epochs' files have no checksum. ZooKeeper would stop at what this finds. */
-  private void checkEpochs(long lastZxid) throws IOException {
-    long logged = ZxidUtils.getEpochFromZxid(lastZxid);
-    long current = position().epoch();
+  private long checkedEpoch(long logged) throws IOException {
+    long current = Files.exists(epochFile()) ? readEpoch(epochFile()) : logged;
     Path interrupted = data().resolve(QuorumPeer.CURRENT_EPOCH_FILENAME + ".tmp");
     if (current < logged && Files.exists(interrupted)) {
       current = readEpoch(interrupted);
@@ -183,17 +143,17 @@ public record LedgerDisk(Path directory) {
           "epochs out of order: %d logged, %d current, %d accepted"
               .formatted(logged, current, accepted));
     }
+    return current;
   }
 
   /**
-   * Whether an intact copy had better be replaced, if the others can do without it. Its log has a
-   * gap that no snapshot explains; or it has accepted a later epoch than it has joined, and would
-   * turn every leader away if that number is damaged.
+   * Whether a whole copy had better be replaced, if the others can do without it. It has accepted a
+   * later epoch than it has joined, and would turn every leader away if that number is damaged.
    */
   public boolean isInDoubt() {
     try {
       return Files.exists(acceptedEpochFile())
-          && (readEpoch(acceptedEpochFile()) > position().epoch() || !replay().unbroken);
+          && readEpoch(acceptedEpochFile()) > position().epoch();
     } catch (IOException e) {
       return true;
     }
@@ -208,11 +168,14 @@ public record LedgerDisk(Path directory) {
     return Long.parseLong(Files.readString(file).lines().findFirst().orElse(""));
   }
 
-  /** Leaves it empty. The files are kept beside it, for an operator. */
+  /** Leaves it empty. The files are kept beside it for an operator, until this happens again. */
   public void setAside() {
     try {
-      Path kept = Files.createTempDirectory(directory, "damaged-");
-      Files.move(data(), kept.resolve(data().getFileName()));
+      Path kept = directory.resolve("damaged");
+      if (Files.exists(kept)) {
+        MoreFiles.deleteRecursively(kept, RecursiveDeleteOption.ALLOW_INSECURE);
+      }
+      Files.move(data(), kept);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

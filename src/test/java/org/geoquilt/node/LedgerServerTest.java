@@ -1,0 +1,155 @@
+package org.geoquilt.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.geoquilt.node.TestCluster.await;
+
+import com.google.common.net.HostAndPort;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.geoquilt.catalog.ledger.Ensemble;
+import org.geoquilt.catalog.ledger.LedgerDisk;
+import org.geoquilt.catalog.ledger.LedgerServer;
+import org.geoquilt.catalog.ledger.Position;
+import org.geoquilt.catalog.ledger.ZooKeeperLedger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A ZooKeeper server that cannot keep its copy must say so, whichever of its threads finds out. */
+class LedgerServerTest {
+  private final Ensemble ensemble =
+      new Ensemble(
+          IntStream.range(0, 3)
+              .mapToObj(_ -> HostAndPort.fromParts("127.0.0.1", FreePorts.take(Ensemble.PORTS)))
+              .toList());
+  private final Map<Integer, LedgerServer> servers = new ConcurrentHashMap<>();
+  private final Set<Integer> failed = ConcurrentHashMap.newKeySet();
+  @TempDir Path directory;
+
+  @AfterEach
+  void close() {
+    servers.values().forEach(LedgerServer::close);
+  }
+
+  private LedgerDisk disk(int number) {
+    return new LedgerDisk(directory.resolve(number + "/zookeeper"));
+  }
+
+  private void start(int... numbers) {
+    for (int number : numbers) {
+      int port = ensemble.address(number).getPort();
+      servers.put(
+          number,
+          new LedgerServer(
+              disk(number),
+              ensemble,
+              number,
+              FreePorts.onLoopback(port),
+              () -> failed.add(number)));
+    }
+  }
+
+  private void stop(int... numbers) {
+    IntStream.of(numbers).forEach(number -> servers.remove(number).close());
+  }
+
+  private void commitThrough(int number) {
+    try (ZooKeeperLedger ledger =
+        new ZooKeeperLedger(ensemble.server(number), ZooKeeperLedger.PATIENCE)) {
+      await(ledger::canCommit);
+    }
+  }
+
+  /** Puts a directory where the server would create this file. */
+  private void block(int number, String file) throws IOException {
+    Files.createDirectories(disk(number).directory().resolve("version-2").resolve(file + "/x"));
+  }
+
+  private void blockNextLog(int number, Position last) throws IOException {
+    block(number, "log." + Long.toHexString(last.transaction() + 1));
+    block(number, "log." + Long.toHexString(((last.epoch() + 1) << 32) + 1));
+  }
+
+  private void assertOnlyTheFirstFails() {
+    commitThrough(2);
+    await(() -> !failed.isEmpty());
+    commitThrough(3);
+    assertThat(failed).containsExactly(1);
+  }
+
+  @Test
+  void whenItCannotLogAProposal() throws IOException {
+    start(1, 2, 3);
+    await(() -> disk(1).position().epoch() > 0);
+    blockNextLog(1, new Position(disk(1).position().epoch() - 1, 0));
+
+    assertOnlyTheFirstFails();
+  }
+
+  @Test
+  void whenItCannotLogWhatItMissed() throws IOException {
+    start(1, 2, 3);
+    commitThrough(1);
+    stop(1);
+    commitThrough(2);
+    stop(2, 3);
+    Position last = disk(1).position();
+    start(1);
+    blockNextLog(1, last);
+    start(2, 3);
+
+    assertOnlyTheFirstFails();
+  }
+
+  @Test
+  void whenItCannotSaveTheSnapshotThatItIsSent() throws IOException {
+    start(2, 3);
+    for (int commit = 0; commit < 3; commit++) {
+      commitThrough(2);
+    }
+    stop(2, 3);
+    Position last = disk(2).position();
+    start(1);
+    block(1, "snapshot." + Long.toHexString(last.transaction()));
+    block(1, "snapshot." + Long.toHexString((last.epoch() + 1) << 32));
+    start(2, 3);
+
+    assertOnlyTheFirstFails();
+  }
+
+  @Test
+  void whenItCannotRecordAnEpoch() throws IOException {
+    start(1);
+    block(1, "acceptedEpoch.tmp");
+    start(2, 3);
+
+    assertOnlyTheFirstFails();
+  }
+
+  @Test
+  void butNotWhenItLosesItsLeader() {
+    start(1, 2, 3);
+    for (int number = 1; number <= 3; number++) {
+      commitThrough(number);
+      stop(number);
+      commitThrough(number % 3 + 1);
+      start(number);
+    }
+    assertThat(failed).isEmpty();
+  }
+
+  @Test
+  void itDoesNotStartWithoutItsPort() throws IOException {
+    try (ServerSocket taken = new ServerSocket()) {
+      taken.bind(FreePorts.onLoopback(ensemble.address(1).getPort() + 1));
+      assertThatThrownBy(() -> start(1)).hasMessageContaining("cannot start");
+    }
+  }
+}
