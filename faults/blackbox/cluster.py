@@ -29,6 +29,8 @@ class Cluster:
         self.processes = {}
         for part in ("disks", "copies", "logs", "clocks"):
             (directory / part).mkdir(parents=True)
+        os.environ["PGPASSWORD"] = os.urandom(16).hex()
+        (directory / "password").write_text(os.environ["PGPASSWORD"])
         for node in GATEWAYS:
             self._attach(node)
         for _ in range(workers):
@@ -121,12 +123,12 @@ class Cluster:
 
     def _arguments(self, node):
         role, number = node.split("-")
-        arguments = [role, "--dir", self.disk(node), "--memory", "768m", "--threads", "2"]
+        arguments = [role, "--dir", self.disk(node), "--memory", "768m", "--threads", "2", "--insecure"]
         arguments += ["--coordinators", ",".join(map(self._peer_address, COORDINATORS))]
         if node in GATEWAYS:
             arguments += ["--port", self.gateway(node).split(":")[1]]
         if node in COORDINATORS:
-            return arguments + ["--number", number, *SETTINGS]
+            return arguments + ["--number", number, "--password-file", self.directory / "password", *SETTINGS]
         return arguments + ["--name", node, "--bind", self._peer_address(node)]
 
     def _environment(self, node):

@@ -1,5 +1,10 @@
 """The least of PostgreSQL's protocol, with a limit on every wait and no hidden retry."""
 
+import base64
+import functools
+import hashlib
+import hmac
+import os
 import socket
 import struct
 
@@ -23,6 +28,7 @@ class Connection:
         self.socket = None
         self.incoming = None
         self.impatient = False
+        self.greeting = None
 
     def __enter__(self):
         return self
@@ -60,8 +66,20 @@ class Connection:
         for option, value in ((socket.TCP_KEEPIDLE, 2), (socket.TCP_KEEPINTVL, 2), (socket.TCP_KEEPCNT, 120)):
             self.socket.setsockopt(socket.IPPROTO_TCP, option, value)
         self.incoming = self.socket.makefile("rb")
-        self._send(b"", struct.pack("!I", 3 << 16) + b"user\0faults\0database\0geoquilt\0\0")
+        self._send(b"", struct.pack("!I", 3 << 16) + b"user\0geoquilt\0database\0geoquilt\0\0")
         self._answer(None, True)
+
+    def _log_in(self, step, data):
+        """SCRAM-SHA-256, with the password in PGPASSWORD."""
+        if step == 10:
+            self.greeting = b"n=,r=" + os.urandom(12).hex().encode()
+            self._send(b"p", b"SCRAM-SHA-256\0" + struct.pack("!I", len(self.greeting) + 3) + b"n,," + self.greeting)
+        elif step == 11:
+            nonce, salt, iterations = (field[2:] for field in data.split(b","))
+            key = _client_key(os.environ["PGPASSWORD"], salt, int(iterations))
+            last = b"c=biws,r=" + nonce
+            signature = hmac.digest(hashlib.sha256(key).digest(), b",".join((self.greeting, data, last)), "sha256")
+            self._send(b"p", last + b",p=" + base64.b64encode(bytes(a ^ b for a, b in zip(key, signature))))
 
     def _answer(self, copy, finish):
         rows = []
@@ -70,6 +88,8 @@ class Connection:
             body = self._read(length - 4)
             if kind == b"D":
                 rows.append(_values(body))
+            elif kind == b"R":
+                self._log_in(int.from_bytes(body[:4], "big"), body[4:])
             elif kind == b"G":
                 self._send(b"d", copy.encode())
                 if not finish:
@@ -89,6 +109,12 @@ class Connection:
         if len(data) < count:
             raise ConnectionResetError("the gateway closed the connection")
         return data
+
+
+@functools.cache
+def _client_key(password, salt, iterations):
+    salted = hashlib.pbkdf2_hmac("sha256", password.encode(), base64.b64decode(salt), iterations)
+    return hmac.digest(salted, b"Client Key", "sha256")
 
 
 def _values(body):

@@ -19,6 +19,7 @@ class LayeringTest {
           "expression",
           "plan",
           "storage",
+          "security",
           "catalog",
           "operator",
           "join",

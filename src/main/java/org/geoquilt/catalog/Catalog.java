@@ -31,6 +31,7 @@ public final class Catalog implements AutoCloseable {
   private final Leases leases;
   private final Loads loads;
   private final Members members;
+  private final Users users;
 
   private record Identity(String cluster, int recoveries) {}
 
@@ -43,6 +44,7 @@ public final class Catalog implements AutoCloseable {
     leases = new Leases(entries);
     loads = new Loads(entries);
     members = new Members(entries);
+    users = new Users(entries, pins);
   }
 
   /** Creates an empty catalog, unless there is one. */
@@ -108,6 +110,10 @@ public final class Catalog implements AutoCloseable {
 
   public Members members() {
     return members;
+  }
+
+  public Users users() {
+    return users;
   }
 
   public Sequences sequences() {

@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.ledger.Ensemble;
 import org.geoquilt.node.Coordinator;
+import org.geoquilt.security.Accounts;
 
 /**
  * The nodes of a cluster on one machine, and their ports. Ports are chosen once, upwards from a
@@ -110,24 +111,30 @@ record ClusterShape(int port, Ensemble ensemble, List<Integer> workerPorts) {
   }
 
   /** Those that lead libpq to the gateways. */
-  Map<String, String> variables() {
+  Map<String, String> variables(String password) {
     return Map.of(
         "PGHOST",
         coordinators().stream().map(_ -> LOOPBACK).collect(joining(",")),
         "PGPORT",
         commas(IntStream.range(port, port + ensemble.size()).boxed().toList()),
         "PGUSER",
-        "geoquilt",
+        Accounts.FIRST_ADMINISTRATOR,
+        "PGPASSWORD",
+        password,
         "PGDATABASE",
         "geoquilt");
   }
 
   /** For a shell to source. */
-  String environment() {
-    return variables().entrySet().stream()
-        .map(variable -> "export " + variable.getKey() + "=" + variable.getValue() + "\n")
+  String environment(String password) {
+    return variables(password).entrySet().stream()
+        .map(variable -> "export " + variable.getKey() + "=" + quoted(variable.getValue()) + "\n")
         .sorted()
         .collect(joining());
+  }
+
+  private static String quoted(String word) {
+    return word.matches("[\\w,./-]+") ? word : "'" + word.replace("'", "'\\''") + "'";
   }
 
   String toProperties() {

@@ -1,12 +1,17 @@
 package org.geoquilt.cli;
 
 import com.google.common.net.HostAndPort;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.geoquilt.cluster.control.ControlSettings;
 import org.geoquilt.node.Coordinator;
 import org.geoquilt.node.Node;
+import org.geoquilt.security.Accounts;
+import org.geoquilt.security.Secrets;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -39,6 +44,13 @@ final class CoordinatorCommand extends NodeCommand {
               + " be lost. Give it for one start only.")
   boolean forceRecover;
 
+  @Option(
+      names = "--password-file",
+      paramLabel = "FILE",
+      description =
+          "The first administrator's password, read only if the cluster is new. Default: coordinator 1 makes one, in DIR/password.")
+  Path passwordFile;
+
   @Override
   String name() {
     return Coordinator.name(number);
@@ -67,9 +79,24 @@ final class CoordinatorCommand extends NodeCommand {
             ports.clients(node),
             ports.console(node),
             Duration.ofSeconds(repairAfter),
-            forceRecover));
+            forceRecover,
+            passwordFile != null || number == 1
+                ? Optional.of(this::firstPassword)
+                : Optional.empty()));
     if (minTiles != null) {
       node.catalog().setMinTiles(minTiles);
+    }
+  }
+
+  private String firstPassword() {
+    Path file = passwordFile == null ? directory.resolve("password") : passwordFile;
+    try {
+      String password = Secrets.passwordIn(file);
+      System.out.printf(
+          "The administrator is %s, with the password in %s%n", Accounts.FIRST_ADMINISTRATOR, file);
+      return password;
+    } catch (IOException failure) {
+      throw new UncheckedIOException("cannot use the password in " + file, failure);
     }
   }
 }

@@ -37,12 +37,14 @@ final class DemoCommand implements Callable<Integer> {
     System.out.printf(
         "%d coordinators and %d workers are up.%n%n",
         shape.coordinators().size(), shape.workers().size());
-    Server server = Server.of(shape.variables());
+    Server server = Server.of(cluster.variables(shape));
     try (Client client = server.connect(0)) {
       load(new Loader(server, atlas, 1), client);
       showJoin(client);
     }
-    System.out.printf("%nThe console:  %s", shape.consoleUrl());
+    System.out.printf(
+        "%nThe console:  %s%nTo log in:    as %s, with the password in %s",
+        shape.consoleUrl(), server.user(), cluster.passwordFile());
     String where = " --dir " + target.directory;
     System.out.printf(
         "%nTo connect:   . %s && psql%n              or %s%nTo measure:   %s%nTo stop:      %s%n",

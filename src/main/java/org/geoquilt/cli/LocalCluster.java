@@ -1,9 +1,6 @@
 package org.geoquilt.cli;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNullElse;
 
@@ -25,6 +22,7 @@ import org.geoquilt.catalog.Member;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.ledger.ZooKeeperLedger;
 import org.geoquilt.node.NodeStatus;
+import org.geoquilt.security.Secrets;
 
 /** A cluster on this machine: one process per node, and everything under one directory. */
 final class LocalCluster {
@@ -64,6 +62,22 @@ final class LocalCluster {
 
   Path environmentFile() {
     return directory.resolve("env");
+  }
+
+  /** The administrator's. */
+  Path passwordFile() {
+    return directory.resolve("password");
+  }
+
+  /** What {@link #environmentFile} exports. */
+  Map<String, String> variables(ClusterShape shape) throws IOException {
+    return shape.variables(Secrets.passwordIn(passwordFile()));
+  }
+
+  /** Keeps the administrator's password where scripts and commands look for it. */
+  void remember(ClusterShape shape, String password) throws IOException {
+    Secrets.save(passwordFile(), password + "\n");
+    Secrets.save(environmentFile(), shape.environment(password));
   }
 
   /** Nothing if no cluster was ever started here. */
@@ -111,9 +125,9 @@ final class LocalCluster {
     if (request.only != null && !shape.nodes().contains(request.only)) {
       throw new IllegalArgumentException("the cluster has no node called " + request.only);
     }
-    if (!shape.equals(old) || !Files.exists(environmentFile())) {
-      save("cluster.properties", shape.toProperties());
-      save("env", shape.environment());
+    if (!shape.equals(old) || !Files.exists(environmentFile()) || !Files.exists(passwordFile())) {
+      Secrets.save(directory.resolve("cluster.properties"), shape.toProperties());
+      remember(shape, Secrets.passwordIn(passwordFile()));
     }
     return shape;
   }
@@ -132,12 +146,6 @@ final class LocalCluster {
     } catch (IOException e) {
       return false;
     }
-  }
-
-  private void save(String name, String content) throws IOException {
-    Path draft = directory.resolve(name + ".new");
-    Files.writeString(draft, content, CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
-    Files.move(draft, directory.resolve(name), ATOMIC_MOVE);
   }
 
   /** A few at a time: a thousand JVMs that start at once would starve each other's sessions. */
@@ -159,6 +167,9 @@ final class LocalCluster {
         startup.awaitAllBut(shape.ensemble().size() + 2 * machine.processors());
         boolean coordinator = shape.coordinators().contains(node);
         List<String> arguments = new ArrayList<>(shape.arguments(node));
+        if (coordinator) {
+          arguments.addAll(List.of("--password-file", passwordFile().toString()));
+        }
         if (request.forceRecover) {
           arguments.add("--force-recover");
         }

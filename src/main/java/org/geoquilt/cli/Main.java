@@ -24,6 +24,7 @@ import picocli.CommandLine.ScopeType;
       UpCommand.class,
       DownCommand.class,
       StatusCommand.class,
+      PasswordCommand.class,
       LoadCommand.class,
       QueryCommand.class,
       CoordinatorCommand.class,

@@ -57,6 +57,11 @@ abstract class NodeCommand implements Callable<Integer> {
   @Option(names = "--threads", description = "How many processors to use. Default: all.")
   Integer threads;
 
+  @Option(
+      names = "--insecure",
+      description = "Listen beyond loopback without TLS. Whoever reaches a node owns the cluster.")
+  boolean insecure;
+
   /** The launcher asks first, since a running JVM cannot change them. */
   @Option(names = "--print-jvm-options", hidden = true)
   boolean printJvmOptions;
@@ -89,10 +94,17 @@ abstract class NodeCommand implements Callable<Integer> {
     }
     HostAndPort advertised = advertised();
     HostAndPort listening = bind == null ? advertised : bind.withDefaultPort(advertised.getPort());
+    InetAddress address = InetAddress.getByName(listening.getHost());
+    if (!address.isLoopbackAddress() && !insecure) {
+      throw new IllegalArgumentException(
+          "anybody who reaches "
+              + listening
+              + " could read and change all data; give --insecure if only trusted machines can");
+    }
     return new NodeOptions(
         name(),
         directory.toAbsolutePath(),
-        new InetSocketAddress(InetAddress.getByName(listening.getHost()), listening.getPort()),
+        new InetSocketAddress(address, listening.getPort()),
         advertised,
         hostLabel == null ? advertised.getHost() : hostLabel,
         zooKeeper == null ? coordinators.servers() : zooKeeper);

@@ -16,15 +16,16 @@ final class ServerOption {
     if (named && target.directory.equals(new ClusterOption().directory)) {
       return Server.of(System.getenv());
     }
-    return target
-        .cluster()
-        .shape()
-        .map(shape -> Server.of(shape.variables()))
-        .orElseThrow(
-            () ->
-                new IllegalStateException(
-                    "no cluster in "
-                        + target.directory
-                        + "; run `./geoquilt demo`, or set PGHOST"));
+    LocalCluster cluster = target.cluster();
+    ClusterShape shape =
+        cluster
+            .shape()
+            .orElseThrow(
+                () ->
+                    new IllegalStateException(
+                        "no cluster in "
+                            + target.directory
+                            + "; run `./geoquilt demo`, or set PGHOST"));
+    return Server.of(cluster.variables(shape));
   }
 }

@@ -2,6 +2,7 @@ package org.geoquilt.cli;
 
 import java.io.IOException;
 import java.util.concurrent.Callable;
+import org.geoquilt.security.Accounts;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -53,8 +54,13 @@ final class UpCommand implements Callable<Integer> {
                 workers, coordinators, port, minTiles, only, forceRecover, memory, threads));
     if (only == null) {
       System.out.printf(
-          "Geoquilt is up, with %d workers. To connect:  . %s && psql%nThe console: %s%n",
-          shape.workerPorts().size(), cluster.environmentFile(), shape.consoleUrl());
+          "Geoquilt is up, with %d workers. To connect:  . %s && psql%n"
+              + "The console: %s  (as %s, with the password in %s)%n",
+          shape.workerPorts().size(),
+          cluster.environmentFile(),
+          shape.consoleUrl(),
+          Accounts.FIRST_ADMINISTRATOR,
+          cluster.passwordFile());
     }
     return 0;
   }

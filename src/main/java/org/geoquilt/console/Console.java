@@ -10,12 +10,14 @@ import java.util.Optional;
 import org.geoquilt.catalog.Pin;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
+import org.geoquilt.security.Role;
+import org.geoquilt.session.Access;
 import org.geoquilt.session.Failures;
 import org.geoquilt.session.Services;
 import org.geoquilt.session.SystemTables;
 import org.geoquilt.sql.VirtualTable;
 
-/** Serves the page and its requests, each on a virtual thread. It trusts whoever connects. */
+/** Serves the page and its requests, each on a virtual thread. */
 public final class Console implements AutoCloseable {
   /** Further sockets are closed unread. A browser opens six. */
   private static final int MAX_SOCKETS = 1000;
@@ -34,12 +36,14 @@ public final class Console implements AutoCloseable {
   private final Guard guard;
   private final Services services;
   private final Visits visits;
+  private final Logins logins;
 
   private Console(HttpServer server, Guard guard, Services services) {
     this.server = server;
     this.guard = guard;
     this.services = services;
     this.visits = new Visits(services);
+    this.logins = new Logins(services.catalog());
   }
 
   /**
@@ -74,30 +78,42 @@ public final class Console implements AutoCloseable {
   }
 
   private void route(Request request) throws IOException {
+    if (!request.path().startsWith("/api/")) {
+      Assets.serve(request);
+    } else if (request.path().equals("/api/login")) {
+      request.answer(logins.logIn(request.authorization()));
+    } else {
+      serve(request, new Access(services.catalog(), logins.identify(request.authorization())));
+    }
+  }
+
+  private void serve(Request request, Access access) throws IOException {
     switch (request.method() + " " + request.path()) {
-      case "GET /api/tables" -> request.answer(overview());
-      case "GET /api/system" -> request.answer(systemTable(request));
-      case "GET /api/tile" -> tile(request);
-      case "POST /api/run" -> run(request);
-      case "POST /api/plan" -> plan(request);
-      case "POST /api/download" -> download(request);
-      case "POST /api/cancel" -> request.answer(visits.cancel(request.parameter("id")));
+      case "GET /api/tables" -> request.answer(overview(access));
+      case "GET /api/system" -> request.answer(systemTable(request, access));
+      case "GET /api/tile" -> tile(request, access);
+      case "POST /api/run" -> run(request, access);
+      case "POST /api/plan" -> plan(request, access);
+      case "POST /api/download" -> download(request, access);
+      case "POST /api/cancel" -> request.answer(visits.cancel(access, request.parameter("id")));
       default -> Assets.serve(request);
     }
   }
 
-  private Overview overview() {
-    try (Pin pin = services.catalog().pin()) {
+  private Overview overview(Access access) {
+    access.require(Optional.of(Role.READER));
+    try (Pin pin = access.pin()) {
       List<Layer> tables = pin.snapshot().tables().stream().map(Layer::of).toList();
       return new Overview(tables, Example.over(tables));
     }
   }
 
   /** Not through SQL: a page that polls would push everybody's queries out of the log. */
-  private Listing systemTable(Request request) {
+  private Listing systemTable(Request request, Access access) {
+    access.require(Optional.of(Role.READER));
     String name = request.parameter("table");
     VirtualTable table =
-        new SystemTables(services)
+        new SystemTables(services, access)
             .views().stream()
                 .filter(view -> view.name().equals(name))
                 .findFirst()
@@ -107,33 +123,34 @@ public final class Console implements AutoCloseable {
     return new Listing(cells.headings(), cells.of(table.rows().get()));
   }
 
-  private void tile(Request request) throws IOException {
+  private void tile(Request request, Access access) throws IOException {
+    access.require(Optional.of(Role.READER));
     String name = request.parameter("table");
     MapTile tile = new MapTile(request.number("z"), request.number("x"), request.number("y"));
     Layer layer;
-    try (Pin pin = services.catalog().pin()) {
+    try (Pin pin = access.pin()) {
       layer = Layer.of(pin.snapshot().table(name).orElseThrow(() -> noTable(name)));
     }
-    try (Visit visit = visits.open(request.parameter("id"))) {
+    try (Visit visit = visits.open(access, request.parameter("id"))) {
       request.answer(VectorTile.MEDIA_TYPE, new Drawing(visit, layer, tile).draw());
     }
   }
 
-  private void run(Request request) throws IOException {
+  private void run(Request request, Access access) throws IOException {
     String sql = request.text();
-    try (Visit visit = visits.open(request.parameter("id"))) {
+    try (Visit visit = visits.open(access, request.parameter("id"))) {
       new Run(visit, request.stream("application/x-ndjson")).execute(sql);
     }
   }
 
-  private void plan(Request request) throws IOException {
-    try (Visit visit = visits.open(request.parameter("id"))) {
+  private void plan(Request request, Access access) throws IOException {
+    try (Visit visit = visits.open(access, request.parameter("id"))) {
       request.answer(visit.plan(request.text()));
     }
   }
 
-  private void download(Request request) throws IOException {
-    try (Visit visit = visits.open(request.parameter("id"))) {
+  private void download(Request request, Access access) throws IOException {
+    try (Visit visit = visits.open(access, request.parameter("id"))) {
       Download.send(visit, request);
     }
   }

@@ -34,6 +34,11 @@ record Request(HttpExchange exchange) {
     return exchange.getRequestURI().getRawPath();
   }
 
+  /** Null if there is none. */
+  String authorization() {
+    return exchange.getRequestHeaders().getFirst("Authorization");
+  }
+
   String parameter(String name) {
     String query = Objects.toString(exchange.getRequestURI().getRawQuery(), "");
     return Arrays.stream(query.split("&"))
@@ -86,8 +91,12 @@ record Request(HttpExchange exchange) {
     if (exchange.getResponseCode() > 0) {
       throw new IOException(error);
     }
-    begin(HttpURLConnection.HTTP_BAD_REQUEST, "application/json")
-        .write(JSON.writeValueAsBytes(Event.Failure.of(error)));
+    int status =
+        switch (error.state()) {
+          case INVALID_AUTHORIZATION, INVALID_PASSWORD -> HttpURLConnection.HTTP_UNAUTHORIZED;
+          default -> HttpURLConnection.HTTP_BAD_REQUEST;
+        };
+    begin(status, "application/json").write(JSON.writeValueAsBytes(Event.Failure.of(error)));
   }
 
   private OutputStream begin(int status, String mediaType) throws IOException {

@@ -8,6 +8,7 @@ import org.geoquilt.data.Batch;
 import org.geoquilt.data.BatchSource;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.Vector;
+import org.geoquilt.session.Access;
 import org.geoquilt.session.Client;
 import org.geoquilt.session.Command;
 import org.geoquilt.session.Notice;
@@ -23,14 +24,14 @@ import org.geoquilt.sql.Statement;
  */
 final class Visit implements Client, AutoCloseable {
   private static final Map<String, String> STARTUP =
-      Map.of("user", "geoquilt", "database", "geoquilt", "application_name", "console");
+      Map.of("database", "geoquilt", "application_name", "console");
 
   private final Session session;
   private final Runnable whenClosed;
   private final List<String> notices = new ArrayList<>();
 
-  Visit(Services services, Runnable whenClosed) {
-    this.session = new Session(services, STARTUP, this);
+  Visit(Services services, Access access, Runnable whenClosed) {
+    this.session = new Session(services, access, STARTUP, this);
     this.whenClosed = whenClosed;
     session.beginWork();
   }

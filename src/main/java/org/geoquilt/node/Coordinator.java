@@ -5,12 +5,14 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import org.geoquilt.catalog.Member;
 import org.geoquilt.catalog.ledger.Ensemble;
 import org.geoquilt.catalog.ledger.ZooKeeperLedger;
 import org.geoquilt.cluster.control.ControlSettings;
 import org.geoquilt.cluster.control.Controller;
 import org.geoquilt.cluster.load.RemoteReplicas;
+import org.geoquilt.security.Verifier;
 
 /** A gateway that also keeps a copy of the catalog, and stands for election as the controller. */
 public final class Coordinator {
@@ -24,6 +26,7 @@ public final class Coordinator {
    * @param console where browsers connect, if anywhere
    * @param patience how long a worker may be down before its tiles are rebuilt on others
    * @param forceRecover whether to go on with this copy of the catalog, even if commits are lost
+   * @param firstPassword asked for if the catalog has no users; empty to leave that to another
    */
   public record Options(
       int number,
@@ -31,7 +34,8 @@ public final class Coordinator {
       InetSocketAddress clients,
       Optional<InetSocketAddress> console,
       Duration patience,
-      boolean forceRecover) {}
+      boolean forceRecover,
+      Optional<Supplier<String>> firstPassword) {}
 
   private Coordinator() {}
 
@@ -55,6 +59,8 @@ public final class Coordinator {
         new ZooKeeperLedger(servers, options.ensemble.isPresent(), ZooKeeperLedger.PATIENCE),
         catalog -> {
           catalog.create();
+          options.firstPassword.ifPresent(
+              password -> catalog.users().found(() -> Verifier.of(password.get())));
           if (options.forceRecover) {
             catalog.acceptLoss();
           }

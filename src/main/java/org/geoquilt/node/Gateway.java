@@ -3,6 +3,7 @@ package org.geoquilt.node;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
@@ -27,6 +28,9 @@ import org.slf4j.LoggerFactory;
 public final class Gateway {
   private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
 
+  /** How long a right outlives its revocation, for work that asks the catalog nothing. */
+  private static final Duration USERS_PAUSE = Duration.ofMillis(500);
+
   private Gateway() {}
 
   /** Returns when it serves, which may be never if the catalog cannot be reached. */
@@ -42,6 +46,12 @@ public final class Gateway {
   static void serve(Node node, InetSocketAddress clients, Optional<InetSocketAddress> console) {
     Thread.ofPlatform().daemon().name("warm-up").start(Planner::warmUp);
     Catalog catalog = node.catalog();
+    node.persevere(
+        () -> {
+          catalog.users().refresh();
+          return true;
+        });
+    node.repeat("follow the users", USERS_PAUSE, catalog.users()::refresh);
     QueryDriver driver =
         new QueryDriver(
             node.name(),

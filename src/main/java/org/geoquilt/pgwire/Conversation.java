@@ -8,6 +8,8 @@ import java.net.ProtocolException;
 import java.util.List;
 import java.util.Map;
 import org.geoquilt.data.SqlException;
+import org.geoquilt.data.SqlState;
+import org.geoquilt.session.Access;
 import org.geoquilt.session.Client;
 import org.geoquilt.session.Command;
 import org.geoquilt.session.Failures;
@@ -28,9 +30,13 @@ final class Conversation implements Client, AutoCloseable {
   private boolean skipping;
 
   Conversation(
-      Services services, Map<String, String> parameters, InputStream socket, Outbox outbox) {
+      Services services,
+      Access access,
+      Map<String, String> parameters,
+      InputStream socket,
+      Outbox outbox) {
     this.outbox = outbox;
-    this.session = new Session(services, parameters, this);
+    this.session = new Session(services, access, parameters, this);
     this.inbox = new Inbox(socket, session::disconnect);
     this.input = new DataInputStream(inbox);
     this.extended = new ExtendedQueries(session, input, outbox);
@@ -65,6 +71,9 @@ final class Conversation implements Client, AutoCloseable {
       throw broken.getCause();
     } catch (RuntimeException | StackOverflowError | OutOfMemoryError failure) {
       SqlException error = Failures.explain(failure);
+      if (error.state() == SqlState.INVALID_AUTHORIZATION) {
+        throw error;
+      }
       session.fail();
       outbox.error(error);
       skipping = !endsCycle;

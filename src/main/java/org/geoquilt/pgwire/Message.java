@@ -66,6 +66,17 @@ final class Message {
     return value;
   }
 
+  /** A length and that much text. */
+  String sizedString() {
+    byte[] value = value();
+    return value == null ? "" : new String(value, UTF_8);
+  }
+
+  /** All that is left, as text. */
+  String rest() {
+    return UTF_8.decode(body).toString();
+  }
+
   String string() {
     int start = body.position();
     int length = 0;

@@ -67,10 +67,29 @@ final class Outbox {
     end();
   }
 
-  void welcome(CancelKey key) {
+  void offerMechanisms(List<String> mechanisms) throws IOException {
+    authentication(10, String.join("\0", mechanisms) + "\0\0");
+    flush();
+  }
+
+  void challenge(String message) throws IOException {
+    authentication(11, message);
+    flush();
+  }
+
+  void proof(String message) {
+    authentication(12, message);
+  }
+
+  private void authentication(int step, String data) {
     begin('R');
-    buffer.putInt(0);
+    buffer.putInt(step);
+    buffer.put(data.getBytes(UTF_8));
     end();
+  }
+
+  void welcome(CancelKey key) {
+    authentication(0, "");
     begin('K');
     buffer.putInt(key.processId());
     buffer.putInt(key.secret());

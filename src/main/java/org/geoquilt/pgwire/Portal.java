@@ -58,6 +58,7 @@ final class Portal implements AutoCloseable {
    * @return the tag that reports its completion, or null if the limit was reached
    */
   String execute(long maxRows, DataInputStream input, Outbox outbox) throws IOException {
+    session.authorize(command);
     return switch (start()) {
       case Result.Done done -> done.tag();
       case Result.Rows rows -> sendRows(rows, maxRows, outbox);

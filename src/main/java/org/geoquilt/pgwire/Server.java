@@ -16,12 +16,13 @@ import java.util.concurrent.locks.LockSupport;
 import jdk.net.ExtendedSocketOptions;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
+import org.geoquilt.session.Access;
 import org.geoquilt.session.Services;
 import org.geoquilt.session.Session;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Accepts PostgreSQL clients, and serves each on a virtual thread. It trusts whoever connects. */
+/** Accepts PostgreSQL clients, and serves each on a virtual thread. */
 public final class Server implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Server.class);
 
@@ -107,10 +108,19 @@ public final class Server implements AutoCloseable {
 
   private void greet(Socket socket, Outbox outbox) throws IOException {
     socket.setSoTimeout((int) STARTUP_TIMEOUT.toMillis());
-    Startup startup = Startup.read(new DataInputStream(socket.getInputStream()), outbox);
-    socket.setSoTimeout(0);
-    switch (startup) {
-      case Startup.Open open -> converse(open.parameters(), socket, outbox);
+    DataInputStream input = new DataInputStream(socket.getInputStream());
+    switch (Startup.read(input, outbox)) {
+      case Startup.Open open -> {
+        Access access =
+            Login.perform(
+                services.catalog(),
+                open.parameters().getOrDefault("user", ""),
+                new byte[0],
+                input,
+                outbox);
+        socket.setSoTimeout(0);
+        converse(access, open.parameters(), socket, outbox);
+      }
       case Startup.Cancel cancel -> {
         Session session = sessions.get(cancel.key());
         if (session != null) {
@@ -120,14 +130,14 @@ public final class Server implements AutoCloseable {
     }
   }
 
-  private void converse(Map<String, String> parameters, Socket socket, Outbox outbox)
+  private void converse(Access access, Map<String, String> parameters, Socket socket, Outbox outbox)
       throws IOException {
     if (sessions.size() >= MAX_SESSIONS) {
       throw new SqlException(SqlState.TOO_MANY_CONNECTIONS, "sorry, too many clients already");
     }
     CancelKey key = new CancelKey(processIds.incrementAndGet(), secrets.nextInt());
     try (Conversation conversation =
-        new Conversation(services, parameters, socket.getInputStream(), outbox)) {
+        new Conversation(services, access, parameters, socket.getInputStream(), outbox)) {
       sessions.put(key, conversation.session());
       outbox.welcome(key);
       conversation.run();

@@ -8,15 +8,19 @@ import org.geoquilt.sql.StatementParser;
  * A statement to run.
  *
  * @param statement null for the empty query
- * @param text what the client sent, which may hold other statements too; cut if it is very long
+ * @param text what the client sent, which may hold other statements too; cut if it is very long. It
+ *     never holds a password
  */
 public record Command(Statement statement, String text) {
   private static final int MAX_TEXT = 16_384;
 
   /** At least one command. */
   public static List<Command> parse(String sql) {
-    String text = sql.substring(0, Math.min(sql.length(), MAX_TEXT));
     List<Statement> statements = StatementParser.parse(sql);
+    String text =
+        statements.stream().anyMatch(Statement.DefineUser.class::isInstance)
+            ? "-- withheld: it was sent with a statement that may hold a password"
+            : sql.substring(0, Math.min(sql.length(), MAX_TEXT));
     return statements.isEmpty()
         ? List.of(new Command(null, text))
         : statements.stream().map(statement -> new Command(statement, text)).toList();

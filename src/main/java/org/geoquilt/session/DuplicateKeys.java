@@ -25,7 +25,7 @@ import org.geoquilt.plan.Scan;
 import org.geoquilt.sql.unnesting.Plans;
 
 /** Searches a table for two rows with the same key, by a query like any other. */
-record DuplicateKeys(QueryDriver driver, Interruption interruption, String application)
+record DuplicateKeys(QueryDriver driver, Interruption interruption, String user, String application)
     implements Load.KeySearch {
   /** Whether these rows have a key that is more than a number yet to be given. */
   static boolean arePossible(Table table, Batch rows) {
@@ -48,7 +48,7 @@ record DuplicateKeys(QueryDriver driver, Interruption interruption, String appli
     for (Rule.Key key : table.rules(Rule.Key.class)) {
       Plan plan = firstDuplicate(table, key);
       String text = "-- search for duplicates in " + key.name();
-      try (Query query = driver.start(new QueryRequest(plan, snapshot, application, text))) {
+      try (Query query = driver.start(new QueryRequest(plan, snapshot, user, application, text))) {
         Runnable stopListening = interruption.listen(query::cancel);
         try {
           for (Batch rows = query.next(); rows != null; rows = query.next()) {

@@ -52,9 +52,9 @@ final class Interruption {
     }
   }
 
-  synchronized void cancel() {
+  synchronized void cancel(SqlException why) {
     if (working) {
-      stop(new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request"));
+      stop(why);
     }
   }
 

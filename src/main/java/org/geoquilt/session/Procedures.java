@@ -13,6 +13,7 @@ record Procedures(Services services, Settings settings, Runnable checkpoint) {
   private static final double GREATEST_FACTOR = 1e9;
 
   void call(Statement.Call call, Transaction transaction, boolean inBlock) {
+    transaction.access().confirm();
     ControlClient control = services.control();
     List<String> arguments = call.arguments();
     switch (call.procedure() + "/" + arguments.size()) {

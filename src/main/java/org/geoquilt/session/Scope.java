@@ -66,7 +66,7 @@ final class Scope implements Environment, AutoCloseable {
       return transaction.definitions();
     }
     if (pin == null) {
-      pin = services.catalog().pin();
+      pin = transaction.access().pin();
     }
     return pin.snapshot();
   }
@@ -94,9 +94,15 @@ final class Scope implements Environment, AutoCloseable {
 
   private Database database() {
     if (database == null) {
-      List<View> own = new ArrayList<>(new SystemTables(services).views());
+      List<View> own = new ArrayList<>(new SystemTables(services, transaction.access()).views());
       own.add(settings.view());
-      database = new Database(settings.database(), settings.get(Setting.USER), this::snapshot, own);
+      database =
+          new Database(
+              settings.database(),
+              transaction.access().name(),
+              services.catalog().users().known(),
+              this::snapshot,
+              own);
     }
     return database;
   }
@@ -110,7 +116,8 @@ final class Scope implements Environment, AutoCloseable {
     if (transaction.hasOwnSnapshot() && scans(plan)) {
       snapshot = transaction.contents();
     }
-    return new QueryRequest(plan, snapshot, settings.get(Setting.APPLICATION_NAME), text);
+    return new QueryRequest(
+        plan, snapshot, transaction.access().name(), settings.get(Setting.APPLICATION_NAME), text);
   }
 
   private static boolean scans(Plan plan) {

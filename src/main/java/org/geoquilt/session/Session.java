@@ -8,6 +8,7 @@ import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 import org.geoquilt.data.Type;
 import org.geoquilt.expression.Expr;
+import org.geoquilt.security.Role;
 import org.geoquilt.sql.Description;
 import org.geoquilt.sql.Planner;
 import org.geoquilt.sql.Statement;
@@ -21,6 +22,8 @@ import org.geoquilt.sql.Statement;
  */
 public final class Session implements AutoCloseable {
   private final Services services;
+  private final Access access;
+  private final Runnable stopListening;
   private final Client client;
   private final Settings settings;
   private final Procedures procedures;
@@ -29,12 +32,23 @@ public final class Session implements AutoCloseable {
   private TransactionStatus status = TransactionStatus.IDLE;
   private Transaction transaction;
 
-  /** The startup parameters are {@code user}, {@code database} and any settings. */
-  public Session(Services services, Map<String, String> startup, Client client) {
+  /** The startup parameters are {@code database} and any settings. */
+  public Session(Services services, Access access, Map<String, String> startup, Client client) {
     this.services = services;
     this.client = client;
-    this.settings = new Settings(startup);
+    this.access = access;
+    this.settings = new Settings(startup, access.name(), access.holds(Role.ADMINISTRATOR));
     this.procedures = new Procedures(services, settings, interruption::check);
+    this.stopListening = services.catalog().users().listen(this::reviewAccess);
+  }
+
+  /** Stops a statement that runs while its right is taken away. */
+  private void reviewAccess() {
+    try {
+      access.check();
+    } catch (SqlException lost) {
+      interruption.cancel(lost);
+    }
   }
 
   public TransactionStatus status() {
@@ -62,12 +76,14 @@ public final class Session implements AutoCloseable {
   @SuppressWarnings("ThreadPriorityCheck")
   public void checkpoint() {
     interruption.check();
+    access.check();
     Thread.yield();
   }
 
   /** Cancels the work in progress, if there is any. */
   public void cancel() {
-    interruption.cancel();
+    interruption.cancel(
+        new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request"));
   }
 
   /** Cancels the work in progress and all that follows. */
@@ -97,6 +113,11 @@ public final class Session implements AutoCloseable {
 
   public List<Column> cursorColumns(String cursor) {
     return cursors.columns(cursor);
+  }
+
+  /** Throws unless the user may run the command, or go on with it. */
+  public void authorize(Command command) {
+    access.require(Rights.neededFor(command.statement(), access.name()));
   }
 
   public Result execute(Command command, List<Expr.Constant> parameters) {
@@ -130,6 +151,7 @@ public final class Session implements AutoCloseable {
       case Statement.SetModes set -> done("SET", () -> set.modes().forEach(this::set));
       case Statement.Call call ->
           done("CALL", () -> procedures.call(call, transaction, status != TransactionStatus.IDLE));
+      case Statement.OnUsers change -> new Result.Done(transaction.userChanges().add(change));
       case Statement.Deallocate one -> done("DEALLOCATE", () -> client.deallocate(one.name()));
       case Statement.DiscardAll _ -> done("DISCARD ALL", this::discardAll);
       case Statement.NoEffect idle -> done(idle.tag(), () -> idle.tables().forEach(scope::table));
@@ -149,8 +171,9 @@ public final class Session implements AutoCloseable {
           SqlState.IN_FAILED_TRANSACTION,
           "current transaction is aborted, commands ignored until end of transaction block");
     }
+    authorize(command);
     if (transaction == null) {
-      transaction = new Transaction(services, settings);
+      transaction = new Transaction(services, settings, access);
     }
     return new Scope(services, settings, interruption, transaction, command.text(), parameters);
   }
@@ -209,7 +232,10 @@ public final class Session implements AutoCloseable {
         }
         DuplicateKeys keys =
             new DuplicateKeys(
-                services.driver(), interruption, settings.get(Setting.APPLICATION_NAME));
+                services.driver(),
+                interruption,
+                access.name(),
+                settings.get(Setting.APPLICATION_NAME));
         ending.commit(label, keys).filter(Load.Outcome::repeated).ifPresent(_ -> noteRepeat(label));
       }
       cursors.endTransaction(true);
@@ -239,6 +265,7 @@ public final class Session implements AutoCloseable {
 
   @Override
   public void close() {
+    stopListening.run();
     cursors.close(null);
     abort();
   }

@@ -30,6 +30,7 @@ record Setting(
   static final String READ_ONLY = "transaction_read_only";
   static final String ISOLATION = "transaction_isolation";
   static final String USER = "session_authorization";
+  static final String SUPERUSER = "is_superuser";
 
   private static final String ON = "on|true|yes|1";
   private static final Pattern DURATION =
@@ -40,7 +41,9 @@ record Setting(
   static final Map<String, Setting> KNOWN =
       List.of(
               new Setting(APPLICATION_NAME, "", true, _ -> true, false),
-              new Setting(USER, "geoquilt", true, _ -> true, false),
+              reported(USER, "", "(?!)"),
+              new Setting("role", "none", false, "none"::equals, true),
+              free("password_encryption", "scram-sha-256", "scram-sha-256"),
               free(STATEMENT_TIMEOUT, "0", DURATION.pattern()),
               free(LOAD_LABEL, "", "(?s).{0,200}"),
               free("default_" + READ_ONLY, "off", ON + "|off|false|no|0"),
@@ -57,7 +60,7 @@ record Setting(
               reported("TimeZone", "UTC", "(etc/)?(utc|gmt|uct|zulu)([+-]0+(:00)?)?|0"),
               reported("integer_datetimes", "on", ""),
               reported("standard_conforming_strings", "on", ON),
-              reported("is_superuser", "on", ""),
+              reported(SUPERUSER, "off", "(?!)"),
               reported("in_hot_standby", "off", ""),
               free("server_version_num", "150000", "150000"),
               free("max_identifier_length", "63", "63"),
@@ -70,7 +73,7 @@ record Setting(
   private static final Pattern IGNORED =
       Pattern.compile(
           "(enable|jit|max_parallel|min_parallel|parallel|log|lc)_\\w+|\\w+_(mem|cost|timeout)|jit"
-              + "|synchronous_commit|row_security|check_function_bodies|xmloption|role"
+              + "|synchronous_commit|row_security|check_function_bodies|xmloption"
               + "|escape_string_warning|default_(tablespace|table_access_method)|.+\\..+");
 
   private static Setting free(String name, String initial, String values) {

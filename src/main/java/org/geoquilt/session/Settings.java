@@ -20,16 +20,19 @@ final class Settings {
   private Map<String, String> committed;
   private String database;
 
-  Settings(Map<String, String> startup) {
+  Settings(Map<String, String> startup, String user, boolean isAdministrator) {
     Setting.KNOWN.forEach((key, setting) -> initial.put(key, setting.initial()));
     startup.forEach(this::initialize);
+    initial.put(Setting.USER, user);
+    initial.put(Setting.SUPERUSER, isAdministrator ? "on" : "off");
     current = Map.copyOf(initial);
     committed = current;
   }
 
   private void initialize(String name, String value) {
     switch (Setting.key(name)) {
-      case "user" -> initial.put(Setting.USER, value);
+      case "user" -> {} // The login has settled it.
+
       case "database" -> database = value;
       // Drivers send their machine's zone unasked. They are told that it is UTC, and every
       // timestamp that they get carries its offset.

@@ -15,6 +15,7 @@ import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.query.QueryStatus;
 import org.geoquilt.data.Shapes;
 import org.geoquilt.geometry.Box;
+import org.geoquilt.security.Role;
 import org.geoquilt.session.catalog.View;
 import org.geoquilt.storage.Inventory;
 import org.geoquilt.tiling.Tile;
@@ -22,7 +23,7 @@ import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
 
 /** The schema {@code system}: the whole cluster as it is now, whatever the transaction sees. */
-public record SystemTables(Services services) {
+public record SystemTables(Services services, Access access) {
   /** The outermost tiles are unbounded, and are drawn up to here: past any map in metres. */
   private static final Box DRAWN = new Box(-0x1p30, -0x1p30, 0x1p30, 0x1p30);
 
@@ -49,7 +50,7 @@ public record SystemTables(Services services) {
             cpu_ms float8, workers int4, busiest_worker_cpu_ms float8, exchanged_bytes int8,
             retries int4
             """,
-            () -> services.driver().queries().stream().map(SystemTables::query)));
+            () -> services.driver().queries().stream().map(this::query)));
   }
 
   /** A worker's tiles and weight count every replica that it holds. */
@@ -131,11 +132,13 @@ public record SystemTables(Services services) {
             .toGeometry(new Envelope(box.minX(), box.maxX(), box.minY(), box.maxY()));
   }
 
-  private static Object[] query(QueryStatus query) {
+  /** The text may tell what its author is looking for, so other users do not get it. */
+  private Object[] query(QueryStatus query) {
+    boolean shown = query.user().equals(access.name()) || access.holds(Role.ADMINISTRATOR);
     return row(
         query.id(),
         query.applicationName(),
-        query.sql(),
+        shown ? query.sql() : "<insufficient privilege>",
         word(query.state()),
         query.snapshot(),
         query.elapsedMillis(),

@@ -7,6 +7,7 @@ import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.load.Load;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
+import org.geoquilt.security.Role;
 
 /**
  * One transaction's hold on the cluster: nothing while it only reads, and from its first write a
@@ -15,15 +16,22 @@ import org.geoquilt.data.SqlState;
 final class Transaction implements AutoCloseable {
   private final Services services;
   private final Settings settings;
+  private final Access access;
   private final Instant started = Instant.now();
 
   private Pin pin;
   private Load load;
+  private UserChanges userChanges;
   private boolean changesRows;
 
-  Transaction(Services services, Settings settings) {
+  Transaction(Services services, Settings settings, Access access) {
+    this.access = access;
     this.services = services;
     this.settings = settings;
+  }
+
+  Access access() {
+    return access;
   }
 
   Instant started() {
@@ -49,16 +57,34 @@ final class Transaction implements AutoCloseable {
   /** The load, for a statement that creates or drops tables. */
   Load load(String command) {
     requireWritable(command);
+    requireOneKind(userChanges);
     if (load == null) {
       load = services.loader().begin(pinned(), settings.loadLabel());
     }
     return load;
   }
 
+  /** For a statement that changes users. */
+  UserChanges userChanges() {
+    requireWritable("a change of users");
+    requireOneKind(load);
+    if (userChanges == null) {
+      userChanges = new UserChanges(services.catalog().users(), access);
+    }
+    return userChanges;
+  }
+
+  /** Tables and users are committed apart, so a transaction could be left with half its changes. */
+  private static void requireOneKind(Object otherKind) {
+    if (otherKind != null) {
+      throw SqlException.unsupported("changing tables and users in one transaction");
+    }
+  }
+
   /** For a command that commits by itself, and so could not be rolled back with the rest. */
   void requireUnused(String command, boolean inBlock) {
     requireWritable(command);
-    if (inBlock || load != null) {
+    if (inBlock || load != null || userChanges != null) {
       throw new SqlException(
           SqlState.ACTIVE_TRANSACTION, command + " cannot run inside a transaction block");
     }
@@ -86,12 +112,20 @@ final class Transaction implements AutoCloseable {
 
   /** Empty if there was nothing to commit. The label may be null. */
   Optional<Load.Outcome> commit(String label, Load.KeySearch keys) {
-    return load == null ? Optional.empty() : Optional.of(load.commit(label, keys));
+    if (userChanges != null) {
+      userChanges.commit();
+    }
+    if (load == null) {
+      return Optional.empty();
+    }
+    access.require(Optional.of(Role.LOADER));
+    access.confirm();
+    return Optional.of(load.commit(label, keys));
   }
 
   private Snapshot pinned() {
     if (pin == null) {
-      pin = services.catalog().pin();
+      pin = access.pin();
     }
     return pin.snapshot();
   }

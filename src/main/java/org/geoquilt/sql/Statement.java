@@ -3,6 +3,7 @@ package org.geoquilt.sql;
 import java.util.List;
 import org.geoquilt.catalog.Rule;
 import org.geoquilt.data.Column;
+import org.geoquilt.security.Role;
 import org.geoquilt.sql.syntax.Token;
 
 /** One SQL statement whose syntax is valid. Its names have not been looked up. */
@@ -102,6 +103,30 @@ public sealed interface Statement {
   record Deallocate(String name) implements Statement {}
 
   record DiscardAll() implements Statement {}
+
+  /** A statement that changes users. One that names {@code CURRENT_USER} has the empty name. */
+  sealed interface OnUsers extends Statement {}
+
+  /**
+   * CREATE or ALTER, of a USER or a ROLE.
+   *
+   * @param password null to leave it as it is, and empty for {@code PASSWORD NULL}
+   * @param login null to leave it as it is
+   * @param roles granted besides
+   */
+  record DefineUser(String name, boolean isNew, String password, Boolean login, List<Role> roles)
+      implements OnUsers {
+    @Override
+    public String toString() {
+      return "the definition of " + name;
+    }
+  }
+
+  record DropUsers(List<String> names, boolean ifExists) implements OnUsers {}
+
+  record Grant(List<Role> roles, List<String> users) implements OnUsers {}
+
+  record Revoke(List<Role> roles, List<String> users) implements OnUsers {}
 
   /**
    * A statement that has nothing to do here, such as CREATE INDEX or VACUUM.

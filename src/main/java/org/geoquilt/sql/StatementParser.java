@@ -18,8 +18,6 @@ public final class StatementParser {
           "alter",
           "update",
           "merge",
-          "grant",
-          "revoke",
           "do",
           "prepare",
           "execute",
@@ -62,6 +60,8 @@ public final class StatementParser {
   private static Statement statement(Tokens tokens) {
     if (QueryGrammar.atQuery(tokens)) {
       return DataStatements.query(tokens);
+    } else if (UserStatements.isAt(tokens)) {
+      return UserStatements.parse(tokens);
     }
     String verb = tokens.peek().kind() == Kind.WORD ? tokens.peek().text() : "";
     return switch (verb) {

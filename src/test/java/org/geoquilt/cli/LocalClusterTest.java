@@ -5,6 +5,7 @@ import static org.geoquilt.node.TestCluster.await;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
@@ -24,9 +25,12 @@ class LocalClusterTest {
     return new LocalCluster.Request(workers, 1, port, null, only, false, null, null);
   }
 
-  private Analyst connect() throws SQLException {
+  private Analyst connect() throws SQLException, IOException {
     return new Analyst(
-        DriverManager.getConnection("jdbc:postgresql://127.0.0.1:" + port + "/g?user=geoquilt"));
+        DriverManager.getConnection(
+            "jdbc:postgresql://127.0.0.1:" + port + "/g",
+            "geoquilt",
+            Files.readString(directory.resolve("password")).strip()));
   }
 
   @Test

@@ -18,6 +18,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.sql.SQLException;
+import java.util.Base64;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -33,10 +34,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ConsoleTest {
   private static final HttpClient HTTP = HttpClient.newHttpClient();
   private static TestCluster cluster;
+  private static String token;
 
   @BeforeAll
   static void start() throws SQLException {
     cluster = Sample.start();
+    token =
+        json(new String(call(basic("geoquilt", TestCluster.PASSWORD), "login", "").body(), UTF_8))
+            .asText();
   }
 
   @AfterAll
@@ -44,11 +49,20 @@ class ConsoleTest {
     cluster.close();
   }
 
-  /** A GET if the body is null. */
+  private static String basic(String user, String password) {
+    return "Basic " + Base64.getEncoder().encodeToString((user + ":" + password).getBytes(UTF_8));
+  }
+
   private static HttpResponse<byte[]> call(String target, String body) {
+    return call(token, target, body);
+  }
+
+  /** A GET if the body is null. */
+  private static HttpResponse<byte[]> call(String authorization, String target, String body) {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(Sample.url(cluster) + "api/" + target))
-            .header(Guard.OWN_HEADER, "1");
+            .header(Guard.OWN_HEADER, "1")
+            .header("Authorization", authorization);
     if (body != null) {
       request.POST(BodyPublishers.ofString(body));
     }
@@ -90,8 +104,8 @@ class ConsoleTest {
   private static Socket send(String line, String headers, String body) throws IOException {
     Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.consolePort(1));
     String request =
-        "%s HTTP/1.1\n%s\nConnection: close\nContent-Length: %d\n\n"
-            .formatted(line, headers.replace(", ", "\n"), body.length());
+        "%s HTTP/1.1\n%s\nAuthorization: %s\nConnection: close\nContent-Length: %d\n\n"
+            .formatted(line, headers.replace(", ", "\n"), token, body.length());
     socket.getOutputStream().write((request.replace("\n", "\r\n") + body).getBytes(UTF_8));
     return socket;
   }
@@ -279,5 +293,47 @@ class ConsoleTest {
     int before = json(text("system?table=queries", null)).get("rows").size();
     assertThat(json(text("system?table=workers", null)).get("rows")).hasSize(3);
     assertThat(json(text("system?table=queries", null)).get("rows")).hasSize(before);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "tables",
+        "system?table=queries",
+        "tile?id=1&table=trees&z=0&x=0&y=0",
+        "run?id=1",
+        "plan?id=1",
+        "download?id=1&format=csv"
+      })
+  void nothingIsShownWithoutALoginAndTheRoleOfReader(String target) {
+    String body = target.matches("(run|plan|download).*") ? "SELECT * FROM wells" : null;
+    String forged = token.substring(0, token.lastIndexOf('.')) + ".AAAA";
+    for (String wrong :
+        List.of("", forged, "Basic ?", basic("geoquilt", "guess"), basic("nobody", ""))) {
+      assertThat(call(wrong, target, body).statusCode()).isEqualTo(401);
+    }
+    run("DROP USER IF EXISTS guest; CREATE USER guest PASSWORD 'g'");
+    assertThat(call(basic("guest", "g"), target, body).body()).asString(UTF_8).contains("42501");
+  }
+
+  @Test
+  void aReaderNeitherWritesNorSeesNorCancelsTheQueriesOfOthers() throws IOException {
+    run("CREATE USER rita PASSWORD 'r' IN ROLE reader");
+    String rita = json(new String(call(basic("rita", "r"), "login", "").body(), UTF_8)).asText();
+    assertThat(call(rita, "run?id=1", "DROP TABLE wells").body()).asString(UTF_8).contains("42501");
+    String sql =
+        "SELECT count(*) AS private FROM trees a, trees b, trees c WHERE a.id + b.id + c.id < 0";
+    try (Socket _ = send("POST /api/run?id=mine", "Host: localhost, Geoquilt-Console: 1", sql)) {
+      awaitQuery(sql, "running");
+      assertThat(call(rita, "system?table=queries", null).body())
+          .asString(UTF_8)
+          .contains("running")
+          .doesNotContain("private");
+      assertThat(call(rita, "cancel?id=mine", "").body()).asString(UTF_8).isEqualTo("false");
+      assertThat(text("cancel?id=mine", "")).isEqualTo("true");
+    }
+    assertThat(call(rita, "login", "").statusCode()).isEqualTo(401);
+    run("ALTER USER rita PASSWORD 'another'");
+    assertThat(call(rita, "tables", null).statusCode()).isEqualTo(401);
   }
 }

@@ -43,6 +43,7 @@ class PageTest {
   @BeforeEach
   void open() {
     browser.open(Sample.url(cluster));
+    logIn(TestCluster.PASSWORD);
     browser.awaitText("#rows", "total");
     awaitIdle();
   }
@@ -53,6 +54,26 @@ class PageTest {
         Path.of("target/screenshots", test.getTestMethod().orElseThrow().getName() + ".png"));
     browser.evaluate("sessionStorage.clear()");
     assertThat(browser.complaints()).isEmpty();
+  }
+
+  private static void logIn(String password) {
+    browser.await("document.querySelector('#login').open");
+    browser.evaluate("document.querySelector('#login form').reset()");
+    browser.type("#login [name=user]", "geoquilt");
+    browser.type("#login [name=password]", password);
+    browser.click("#login button");
+  }
+
+  @Test
+  void loggingOutAsksAgainAndAWrongPasswordIsRefused() {
+    browser.click("#logout");
+    logIn("a guess");
+    browser.awaitText("#refusal", "password authentication failed");
+    assertThat(browser.complaints()).singleElement().asString().contains("401");
+    assertThat(browser.evaluate("document.querySelector('#tables').textContent").asText())
+        .isEmpty();
+    logIn(TestCluster.PASSWORD);
+    browser.awaitText("#tables", "trees");
   }
 
   private static void awaitIdle() {
@@ -162,7 +183,7 @@ class PageTest {
     browser.awaitText("#health", "short of replicas");
     cluster.start("worker-3", "worker-4");
     browser.evaluate(
-        "fetch('api/run?id=1', {method: 'POST', headers: {'Geoquilt-Console': 1}, body: 'CALL system.rebalance()'}).then(() => 0)");
+        "fetch('api/run?id=1', {method: 'POST', headers: {'Geoquilt-Console': 1, Authorization: sessionStorage.token}, body: 'CALL system.rebalance()'}).then(() => 0)");
     browser.awaitText("#legends", "worker-4");
     browser.awaitText("#health", "all replicas healthy");
     browser.evaluate("document.querySelector('#queries tbody tr').click()");

@@ -37,7 +37,7 @@ class CutOffTest {
         Analyst writer = new Analyst(cluster.connect())) {
       Gateway.start(gateway, FreePorts.onLoopback(port), Optional.empty());
       Worker.start(worker);
-      String url = "jdbc:postgresql://127.0.0.1:" + port + "/geoquilt?user=geoquilt";
+      String url = TestCluster.urlOf(port);
       try (Analyst reader = new Analyst(DriverManager.getConnection(url))) {
         writer.run("CREATE TABLE numbers (n integer)");
         assertThat(reader.run(COUNT)).containsExactly("0");

@@ -25,12 +25,16 @@ import org.geoquilt.catalog.Catalog;
 import org.geoquilt.catalog.ledger.Ensemble;
 import org.geoquilt.catalog.ledger.ZooKeeperLedger;
 import org.geoquilt.cluster.control.ControlSettings;
+import org.geoquilt.security.Secrets;
 
 /**
  * Real nodes on real sockets, each with its own directory, all in the test's process. Nodes are
  * named as {@code up} names them. Start one per test class rather than one per test.
  */
 public final class TestCluster implements AutoCloseable {
+  /** Of the administrator, geoquilt. */
+  public static final String PASSWORD = Secrets.random();
+
   private static final String LOOPBACK = "127.0.0.1";
 
   /** Only so that a test that would hang fails instead. */
@@ -107,7 +111,8 @@ public final class TestCluster implements AutoCloseable {
             clients,
             Optional.of(FreePorts.onLoopback(consolePort(number))),
             ControlSettings.DEFAULT_PATIENCE,
-            forceRecover));
+            forceRecover,
+            Optional.of(() -> PASSWORD)));
   }
 
   /** Cuts the node's calls at once, and then stops it. Its directory stays. */
@@ -147,7 +152,17 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public String url(int coordinator) {
-    return "jdbc:postgresql://" + LOOPBACK + ":" + port(coordinator) + "/geoquilt?user=geoquilt";
+    return urlOf(port(coordinator));
+  }
+
+  /** For the administrator, at any gateway. */
+  public static String urlOf(int port) {
+    return "jdbc:postgresql://"
+        + LOOPBACK
+        + ":"
+        + port
+        + "/geoquilt?user=geoquilt&password="
+        + PASSWORD;
   }
 
   public Connection connect() throws SQLException {

@@ -216,7 +216,7 @@ class ProtocolTest {
       DataOutputStream output = new DataOutputStream(socket.getOutputStream());
       output.writeInt(16);
       output.writeInt(Startup.VERSION);
-      output.writeBytes("user\0u\0\0Q");
+      output.writeBytes("user\0u\0\0p");
       output.writeInt(Integer.MAX_VALUE);
       assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
           .contains("FATAL", "08P01", "invalid message length");

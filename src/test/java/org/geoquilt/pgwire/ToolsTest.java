@@ -33,6 +33,7 @@ class ToolsTest {
   @BeforeAll
   static void load() throws SQLException {
     analyst = new Analyst(CLUSTER.connect());
+    analyst.run("CREATE USER ann PASSWORD 'ann''s password' IN ROLE loader");
     analyst.createNumbers();
     analyst.run(
         """
@@ -206,10 +207,16 @@ class ToolsTest {
         .environment()
         .putAll(
             Map.of(
-                "PGHOST", "127.0.0.1",
-                "PGPORT", String.valueOf(CLUSTER.port(1)),
-                "PGUSER", "ann",
-                "PGDATABASE", "atlas"));
+                "PGHOST",
+                "127.0.0.1",
+                "PGPORT",
+                String.valueOf(CLUSTER.port(1)),
+                "PGUSER",
+                "ann",
+                "PGPASSWORD",
+                "ann's password",
+                "PGDATABASE",
+                "atlas"));
     return builder.redirectErrorStream(true).start();
   }
 }

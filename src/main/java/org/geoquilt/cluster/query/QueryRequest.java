@@ -10,4 +10,5 @@ import org.geoquilt.plan.Plan;
  * @param snapshot which the caller keeps pinned until it has closed the query
  * @param sql the statement's text, for {@code system.queries}
  */
-public record QueryRequest(Plan plan, Snapshot snapshot, String applicationName, String sql) {}
+public record QueryRequest(
+    Plan plan, Snapshot snapshot, String user, String applicationName, String sql) {}

@@ -11,6 +11,7 @@ package org.geoquilt.cluster.query;
  */
 public record QueryStatus(
     long id,
+    String user,
     String applicationName,
     String sql,
     State state,

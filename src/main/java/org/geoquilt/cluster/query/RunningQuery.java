@@ -134,6 +134,7 @@ final class RunningQuery implements Query {
     String sql = request.sql();
     return new QueryStatus(
         id,
+        request.user(),
         request.applicationName(),
         sql.substring(0, Math.min(sql.length(), MAX_SQL_CHARACTERS)),
         state,

@@ -30,11 +30,11 @@ record CatalogFunctions(Database database, List<Expr> arguments) {
       case "has_table_privilege",
           "has_schema_privilege",
           "has_database_privilege",
-          "has_column_privilege",
           "has_any_column_privilege" ->
-          privilege();
-      case "pg_has_role", "pg_type_is_visible", "pg_function_is_visible" ->
-          new Constant(1L, Type.BOOLEAN);
+          privileges().hasPrivilege(1);
+      case "has_column_privilege" -> privileges().hasPrivilege(2);
+      case "pg_has_role" -> privileges().hasRole();
+      case "pg_type_is_visible", "pg_function_is_visible" -> new Constant(1L, Type.BOOLEAN);
       case "pg_relation_is_publishable" -> new Constant(0L, Type.BOOLEAN);
       case "obj_description",
           "col_description",
@@ -95,13 +95,8 @@ record CatalogFunctions(Database database, List<Expr> arguments) {
     };
   }
 
-  /** Everyone may do anything that can be done at all, which UPDATE cannot. */
-  private Expr privilege() {
-    boolean update =
-        !arguments.isEmpty()
-            && arguments.getLast() instanceof Constant(String privilege, Type _)
-            && privilege.equalsIgnoreCase("update");
-    return new Constant(update ? 0L : 1L, Type.BOOLEAN);
+  private PrivilegeFunctions privileges() {
+    return new PrivilegeFunctions(database, arguments);
   }
 
   /**

@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.expression.Expr;
+import org.geoquilt.security.Accounts;
 import org.geoquilt.sql.VirtualTable;
 
 /** The database as one statement sees it. The snapshot is asked for only when rows need it. */
@@ -19,19 +20,27 @@ public final class Database {
 
   private final String name;
   private final String user;
+  private final Accounts accounts;
   private final Supplier<Snapshot> snapshot;
   private final List<View> views = new ArrayList<>();
 
   /** The session adds the views that only it can fill. */
-  public Database(String name, String user, Supplier<Snapshot> snapshot, List<View> ownViews) {
+  public Database(
+      String name,
+      String user,
+      Accounts accounts,
+      Supplier<Snapshot> snapshot,
+      List<View> ownViews) {
     this.name = name;
     this.user = user;
+    this.accounts = accounts;
     this.snapshot = snapshot;
     views.addAll(ownViews);
     views.addAll(new PgCatalog(this).views());
     views.addAll(EmptyCatalogs.VIEWS);
     views.addAll(new InformationSchema(this).views());
     views.addAll(new PostgisViews(this).views());
+    views.addAll(new RoleViews(accounts).views());
   }
 
   public Optional<VirtualTable> view(String schema, String view) {
@@ -52,6 +61,10 @@ public final class Database {
 
   String user() {
     return user;
+  }
+
+  Accounts accounts() {
+    return accounts;
   }
 
   List<Relation> relations() {

@@ -69,14 +69,6 @@ record PgCatalog(Database database) {
             """,
             () -> Stream.<Object[]>of(row(database.name()))),
         view(
-            "pg_roles",
-            """
-            oid oid=10, rolname name, rolsuper bool=t, rolinherit bool=t, rolcreaterole bool=f,
-            rolcreatedb bool=f, rolcanlogin bool=t, rolreplication bool=f, rolconnlimit int4=-1,
-            rolvaliduntil timestamptz=null, rolbypassrls bool=t
-            """,
-            () -> Stream.<Object[]>of(row(database.user()))),
-        view(
             "pg_tables",
             "schemaname name=public, tablename name, tableowner name",
             () -> database.tables().stream().map(table -> row(table.name(), database.user()))),

@@ -1,5 +1,7 @@
 // The gateway's requests. Each failure is an Error with a message fit to show, and maybe a SQLSTATE.
 
+import * as login from "./login.js";
+
 export const CANCELLED = "57014";
 
 const LOST = "The connection to the gateway was lost.";
@@ -17,15 +19,20 @@ const awaited = new Set();
 window.addEventListener("pagehide", () => [...awaited].forEach(cancel));
 
 async function call(path, parameters, body) {
+  const Authorization = await login.authorization();
   const keepalive = path === "cancel";
   if (parameters?.id && !keepalive) awaited.add(parameters.id);
   const response = await fetch(`api/${path}?${new URLSearchParams(parameters)}`, {
     method: body === undefined ? "GET" : "POST",
-    headers: { "Geoquilt-Console": "1" },
+    headers: { "Geoquilt-Console": "1", Authorization },
     body,
     keepalive,
   }).catch(lost).finally(() => awaited.delete(parameters?.id));
   if (response.ok) return response;
+  if (response.status === 401) {
+    login.forget(Authorization);
+    return call(path, parameters, body);
+  }
   throw response.status === 400 ? failure(await response.json()) : new Error(await response.text());
 }
 

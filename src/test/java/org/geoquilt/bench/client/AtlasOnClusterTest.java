@@ -26,7 +26,12 @@ class AtlasOnClusterTest {
   @Test
   void answersAreRightWithAWorkerDownAndAfterARestart() throws SQLException, InterruptedException {
     try (TestCluster cluster = new TestCluster(NODES.length - 1)) {
-      Server server = new Server(List.of("127.0.0.1:" + cluster.port(1)), "geoquilt", "atlas", "");
+      Server server =
+          new Server(
+              List.of("127.0.0.1:" + cluster.port(1)),
+              "geoquilt",
+              "geoquilt",
+              TestCluster.PASSWORD);
       new Loader(server, ATLAS, 2).load(out);
       check(server);
 

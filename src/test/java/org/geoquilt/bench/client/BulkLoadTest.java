@@ -20,7 +20,12 @@ class BulkLoadTest {
     ByteArrayOutputStream printed = new ByteArrayOutputStream();
     PrintStream out = new PrintStream(printed, true, UTF_8);
     try (TestCluster cluster = new TestCluster(4)) {
-      Server server = new Server(List.of("127.0.0.1:" + cluster.port(1)), "geoquilt", "atlas", "");
+      Server server =
+          new Server(
+              List.of("127.0.0.1:" + cluster.port(1)),
+              "geoquilt",
+              "geoquilt",
+              TestCluster.PASSWORD);
       Threads.run(2, machine -> new BulkLoader(server, ATLAS, 2, 2, out).load(machine + 1));
       assertThat(new Solo(server, out).check(ATLAS.scale())).as(printed.toString(UTF_8)).isEmpty();
       assertThat(new Audit(ATLAS, 2, 2, out).run(server, 3)).as(printed.toString(UTF_8)).isTrue();

@@ -28,7 +28,12 @@ class HardCasesTest {
   @BeforeEach
   void connect() throws SQLException {
     client =
-        new Server(List.of("127.0.0.1:" + cluster.port(1)), "geoquilt", "geoquilt", "").connect(0);
+        new Server(
+                List.of("127.0.0.1:" + cluster.port(1)),
+                "geoquilt",
+                "geoquilt",
+                TestCluster.PASSWORD)
+            .connect(0);
   }
 
   @AfterEach

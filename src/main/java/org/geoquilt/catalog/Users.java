@@ -1,0 +1,119 @@
+package org.geoquilt.catalog;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.geoquilt.catalog.ledger.Step;
+import org.geoquilt.data.SqlException;
+import org.geoquilt.data.SqlState;
+import org.geoquilt.security.Accounts;
+import org.geoquilt.security.Secrets;
+import org.geoquilt.security.Verifier;
+
+/**
+ * The cluster's accounts, and this node's copy of them. They are outside the versions, since no
+ * snapshot may keep a right alive. A small stamp beside them tells whether they have changed.
+ */
+public final class Users {
+  private static final String STAMP = Entries.path(Entries.NOTES, "users-stamp");
+  private static final String ACCOUNTS = Entries.path(Entries.NOTES, "users");
+
+  private final Entries entries;
+  private final Pins pins;
+  private final Set<Runnable> listeners = ConcurrentHashMap.newKeySet();
+  private volatile Stamped copy = new Stamped(new Stamp(""), Accounts.none());
+
+  private record Stamp(String random) {}
+
+  private record Stamped(Stamp stamp, Accounts accounts) {}
+
+  Users(Entries entries, Pins pins) {
+    this.pins = pins;
+    this.entries = entries;
+  }
+
+  /** As this node last read them. It never waits. */
+  public Accounts known() {
+    return copy.accounts;
+  }
+
+  /** Reads them again. After a pin, that shows every change that ended before the pin began. */
+  public void refresh() {
+    if (entries.value(STAMP, Stamp.class).filter(stamp -> !stamp.equals(copy.stamp)).isPresent()) {
+      reread();
+      listeners.forEach(Runnable::run);
+    }
+  }
+
+  /** Reads the very latest, but leaves the copy as it is if the catalog cannot be reached. */
+  public void refreshIfPossible() {
+    if (entries.ledger().session() == 0) {
+      return;
+    }
+    try (Pin _ = pins.pin()) {
+      refresh();
+    } catch (SqlException failure) {
+      if (failure.state() != SqlState.UNAVAILABLE) {
+        throw failure;
+      }
+    }
+  }
+
+  private synchronized void reread() {
+    entries.value(ACCOUNTS, Stamped.class).ifPresent(read -> copy = read);
+  }
+
+  /** Runs the listener, which must not block, whenever the copy changes. Returns its removal. */
+  public Runnable listen(Runnable listener) {
+    listeners.add(listener);
+    return () -> listeners.remove(listener);
+  }
+
+  /** Makes the first administrator, unless there are users. Only then is the password asked for. */
+  public void found(Supplier<Verifier> verifier) {
+    Entries.insist(
+        () ->
+            entries.value(STAMP, Stamp.class).isPresent()
+                || entries.apply(steps(Optional.empty(), Accounts.none().readmit(verifier.get()))));
+  }
+
+  /**
+   * Changes them at once. {@code decide} is given the latest, again whenever another writer came
+   * first, and may throw to give up.
+   *
+   * @throws SqlException 08007 if the outcome is unknown; after any other, nothing has changed
+   */
+  public void update(UnaryOperator<Accounts> decide) {
+    Entries.insist(() -> entries.catchUp() && tryUpdate(decide));
+  }
+
+  private boolean tryUpdate(UnaryOperator<Accounts> decide) {
+    Optional<Entries.Read<Stamped>> old = entries.read(ACCOUNTS, Stamped.class);
+    Accounts next = decide.apply(old.map(read -> read.value().accounts).orElseGet(Accounts::none));
+    return switch (entries.ledger().apply(steps(old.map(Entries.Read::revision), next))) {
+      case APPLIED -> true;
+      case REFUSED -> false;
+      case UNKNOWN ->
+          throw new SqlException(
+              SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+              "the connection to the catalog broke while the users were being changed",
+              "See in pg_roles whether they were, or repeat the change.",
+              null);
+    };
+  }
+
+  private static List<Step> steps(Optional<Integer> revision, Accounts next) {
+    Stamp stamp = new Stamp(Secrets.random());
+    byte[] accounts = Entries.encode(new Stamped(stamp, next));
+    return revision.isPresent()
+        ? List.of(
+            new Step.Replace(ACCOUNTS, accounts, revision.get()),
+            new Step.Replace(STAMP, Entries.encode(stamp), Step.ANY))
+        : List.of(
+            new Step.Create(ACCOUNTS, accounts, false),
+            new Step.Create(STAMP, Entries.encode(stamp), false));
+  }
+}

@@ -1,0 +1,64 @@
+package org.geoquilt.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.concurrent.Callable;
+import org.geoquilt.catalog.Catalog;
+import org.geoquilt.catalog.ledger.Ensemble;
+import org.geoquilt.catalog.ledger.ZooKeeperLedger;
+import org.geoquilt.security.Accounts;
+import org.geoquilt.security.Secrets;
+import org.geoquilt.security.Verifier;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** It writes to the catalog as a node does, so it takes a node's standing and no user's. */
+@Command(
+    name = "reset-password",
+    description =
+        "Give the administrator geoquilt a new password, in DIR/password, without the old one.")
+final class PasswordCommand implements Callable<Integer> {
+  @Mixin ClusterOption target;
+
+  @Option(
+      names = "--coordinators",
+      paramLabel = "HOST:PORT,...",
+      description = "Those of a cluster that `up` did not start.")
+  Ensemble coordinators;
+
+  @Option(
+      names = "--zookeeper",
+      paramLabel = "HOST:PORT,...",
+      description = "Or the ZooKeeper ensemble that it uses.")
+  String zooKeeper;
+
+  @Override
+  public Integer call() throws IOException {
+    LocalCluster cluster = target.cluster();
+    String servers = coordinators == null ? zooKeeper : coordinators.servers();
+    String password = Secrets.random();
+    if (servers == null) {
+      ClusterShape shape =
+          cluster
+              .shape()
+              .orElseThrow(() -> new IllegalStateException("no cluster in " + target.directory));
+      readmit(shape.ensemble().servers(), password);
+      cluster.remember(shape, password);
+    } else {
+      Files.createDirectories(target.directory);
+      readmit(servers, password);
+      Secrets.save(cluster.passwordFile(), password + "\n");
+    }
+    System.out.printf(
+        "The password of %s is now the one in %s%n",
+        Accounts.FIRST_ADMINISTRATOR, cluster.passwordFile());
+    return 0;
+  }
+
+  private static void readmit(String servers, String password) {
+    try (Catalog catalog = new Catalog(new ZooKeeperLedger(servers, ZooKeeperLedger.PATIENCE))) {
+      catalog.users().update(accounts -> accounts.readmit(Verifier.of(password)));
+    }
+  }
+}

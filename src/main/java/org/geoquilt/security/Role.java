@@ -1,0 +1,24 @@
+package org.geoquilt.security;
+
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Optional;
+
+/** What a user may do. Each role includes those before it. */
+public enum Role {
+  READER,
+  LOADER,
+  ADMINISTRATOR;
+
+  public String sqlName() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  public static Optional<Role> named(String name) {
+    return Arrays.stream(values()).filter(role -> role.sqlName().equals(name)).findAny();
+  }
+
+  public boolean includes(Role other) {
+    return compareTo(other) >= 0;
+  }
+}

@@ -1,0 +1,127 @@
+package org.geoquilt.session;
+
+import java.util.Optional;
+import org.geoquilt.catalog.Catalog;
+import org.geoquilt.catalog.Pin;
+import org.geoquilt.data.SqlException;
+import org.geoquilt.data.SqlState;
+import org.geoquilt.security.Accounts;
+import org.geoquilt.security.Role;
+import org.geoquilt.security.User;
+import org.geoquilt.security.Verifier;
+
+/**
+ * One login, and what it may do at this moment. Every check of a right is made here, for SQL and
+ * the console alike. Any thread may ask.
+ *
+ * <p>The login lasts while its user may log in with the same password. The gateway's copy of the
+ * users lags by a moment, so whatever pins a snapshot is checked again against the catalog itself.
+ */
+public final class Access {
+  private final Catalog catalog;
+  private final String name;
+  private volatile Verifier verifier;
+
+  /** The password that this login is giving itself, with which it goes on. */
+  private volatile Verifier successor;
+
+  /** What the statement in progress needs, or the last one did. */
+  private volatile Optional<Role> needed = Optional.empty();
+
+  /** For a user whose password has just been proved. */
+  public Access(Catalog catalog, User user) {
+    this.catalog = catalog;
+    name = user.name();
+    verifier = user.verifier();
+  }
+
+  /**
+   * Whom to check a login against. A gateway that is cut off goes by its copy, so that an operator
+   * can still look at it; no table can be read there.
+   */
+  public static User claimedBy(Catalog catalog, String name) {
+    catalog.users().refreshIfPossible();
+    return catalog.users().known().claimedBy(name);
+  }
+
+  /** The one answer to a login that fails, whatever was wrong with it. */
+  public static SqlException refusal(String name) {
+    return new SqlException(
+        SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + name + "\"");
+  }
+
+  public String name() {
+    return name;
+  }
+
+  public boolean holds(Role role) {
+    return userIn(catalog.users().known()).holds(role);
+  }
+
+  /** Begins work that needs this role, if any. It throws unless the user holds it. */
+  public void require(Optional<Role> role) {
+    needed = role;
+    if (role.isPresent() && !holds(role.get())) {
+      // The copy may lag behind a grant, too.
+      catalog.users().refreshIfPossible();
+    }
+    check();
+  }
+
+  /** Throws if the work in progress may not go on. */
+  void check() {
+    check(catalog.users().known(), needed);
+  }
+
+  void check(Accounts accounts, Optional<Role> role) {
+    User user = userIn(accounts);
+    if (role.isPresent() && !user.holds(role.get())) {
+      String missing = role.get().sqlName();
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied: \"%s\" does not have the role %s".formatted(name, missing),
+          "An administrator can GRANT %s TO \"%s\".".formatted(missing, name),
+          null);
+    }
+  }
+
+  /** A snapshot, if the work in progress is allowed by every change of rights that came before. */
+  public Pin pin() {
+    Pin pin = catalog.pin();
+    try {
+      catalog.users().refresh();
+      check();
+      return pin;
+    } catch (RuntimeException refused) {
+      pin.close();
+      throw refused;
+    }
+  }
+
+  /** The same check, before an effect that takes no snapshot. */
+  void confirm() {
+    pin().close();
+  }
+
+  void expect(Verifier next) {
+    successor = next;
+  }
+
+  private User userIn(Accounts accounts) {
+    User user = accounts.find(name).filter(User::mayLogIn).orElseThrow(this::ended);
+    if (user.verifier().equals(successor)) {
+      verifier = user.verifier();
+    } else if (!user.verifier().equals(verifier)) {
+      throw ended();
+    }
+    return user;
+  }
+
+  private SqlException ended() {
+    return new SqlException(
+        SqlState.INVALID_AUTHORIZATION,
+        "user \"" + name + "\" was dropped, locked out or given a new password",
+        "Log in again.",
+        null);
+  }
+}

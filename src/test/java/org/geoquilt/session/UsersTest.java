@@ -1,0 +1,206 @@
+package org.geoquilt.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.concurrent.CompletableFuture;
+import org.geoquilt.node.TestCluster;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Passwords and rights through pgJDBC. They are changed at one gateway and used at another. */
+class UsersTest {
+  private static final TestCluster CLUSTER = new TestCluster(3, 2);
+  private static Analyst administrator;
+
+  @BeforeAll
+  static void start() throws SQLException {
+    administrator = new Analyst(CLUSTER.connect(1));
+    administrator.createNumbers();
+    administrator.run(
+        """
+        CREATE USER guest PASSWORD 'secret of guest';
+        CREATE USER rita PASSWORD 'secret of rita' IN ROLE reader;
+        CREATE ROLE lou WITH LOGIN ENCRYPTED PASSWORD 'secret of lou';
+        GRANT loader TO lou;
+        SELECT 1
+        """);
+  }
+
+  @AfterAll
+  static void stop() throws SQLException {
+    administrator.close();
+    CLUSTER.close();
+  }
+
+  private static Analyst logIn(String user, String password) throws SQLException {
+    return new Analyst(
+        DriverManager.getConnection(
+            "jdbc:postgresql://127.0.0.1:" + CLUSTER.port(2) + "/geoquilt", user, password));
+  }
+
+  private static Analyst logIn(String user) throws SQLException {
+    return logIn(user, "secret of " + user);
+  }
+
+  private static Analyst newUser(String user, String role) throws SQLException {
+    administrator.run(
+        "CREATE USER %s PASSWORD 'secret of %s' IN ROLE %s".formatted(user, user, role));
+    return logIn(user);
+  }
+
+  private static void assertRefused(String user, String password) {
+    assertThatThrownBy(() -> logIn(user, password))
+        .hasFieldOrPropertyWithValue("SQLState", "28P01")
+        .hasMessage("FATAL: password authentication failed for user \"" + user + "\"");
+  }
+
+  @Test
+  void everyWrongLoginIsRefusedInTheSameWords() throws SQLException {
+    administrator.run("CREATE ROLE locked PASSWORD 'x'; CREATE USER bare");
+    assertRefused("rita", "secret of lou");
+    assertRefused("nobody", "x");
+    assertRefused("locked", "x");
+    assertRefused("bare", "x");
+    assertRefused("reader", "x");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      guest | SELECT * FROM numbers
+      guest | TABLE system.queries
+      guest | COPY numbers TO STDOUT
+      guest | EXPLAIN SELECT * FROM numbers
+      guest | DECLARE c CURSOR WITH HOLD FOR TABLE numbers
+      rita  | INSERT INTO numbers VALUES (1)
+      rita  | EXPLAIN DELETE FROM numbers
+      rita  | COPY numbers FROM STDIN
+      rita  | TRUNCATE numbers
+      rita  | DROP TABLE numbers
+      rita  | CREATE TABLE mine (n integer)
+      rita  | CREATE TABLE mine AS SELECT 1
+      rita  | CALL system.append('numbers', 'numbers')
+      rita  | CALL system.reserve()
+      lou   | CALL system.drain('worker-1')
+      lou   | CALL system.rebalance()
+      lou   | CREATE USER friend
+      lou   | DROP USER rita
+      lou   | GRANT administrator TO CURRENT_USER
+      lou   | REVOKE reader FROM rita
+      lou   | ALTER USER geoquilt PASSWORD 'mine'
+      lou   | ALTER USER lou NOLOGIN
+      """)
+  void aStatementNeedsItsRole(String user, String sql) throws SQLException {
+    try (Analyst analyst = logIn(user)) {
+      assertThat(analyst.failure(sql)).isEqualTo("42501");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SET ROLE geoquilt",
+        "SET SESSION AUTHORIZATION geoquilt",
+        "SET is_superuser = on",
+        "SELECT set_config('session_authorization', 'geoquilt', false)",
+        "ALTER USER rita SUPERUSER",
+        "GRANT SELECT ON numbers TO guest"
+      })
+  void nobodyBecomesAnother(String sql) throws SQLException {
+    try (Analyst rita = logIn("rita")) {
+      assertThat(rita.failure(sql)).isEqualTo("0A000");
+      assertThat(
+              rita.run(
+                  "SELECT current_user, has_table_privilege('numbers', 'select'), has_table_privilege('numbers', 'insert'),"
+                      + " has_table_privilege('lou', 'numbers', 'INSERT'), pg_has_role('loader', 'member')"))
+          .containsExactly("rita|t|f|t|f");
+    }
+  }
+
+  @Test
+  void onlyAdministratorsSeeTheTextOfOthersAndNobodyAPassword() throws SQLException {
+    String texts = "SELECT DISTINCT sql FROM system.queries";
+    try (Analyst rita = logIn("rita");
+        Analyst lou = logIn("lou")) {
+      lou.run("SELECT 'for lou alone'");
+      assertThat(lou.run(texts)).contains("SELECT 'for lou alone'");
+      assertThat(rita.run(texts))
+          .contains("<insufficient privilege>")
+          .noneMatch(text -> text.contains("alone"));
+    }
+    try (Analyst simple =
+        new Analyst(DriverManager.getConnection(CLUSTER.url(1) + "&preferQueryMode=simple"))) {
+      simple.run("SELECT 1; ALTER USER guest LOGIN; CREATE USER sam PASSWORD 'secret of sam'");
+    }
+    assertThat(administrator.run(texts))
+        .contains("SELECT 'for lou alone'")
+        .noneMatch(text -> text.contains("secret"));
+  }
+
+  @Test
+  void aRevocationHoldsForTheNextStatementOfAnOpenConnection() throws SQLException {
+    try (Analyst ann = newUser("ann", "reader")) {
+      for (int round = 0; round < 20; round++) {
+        administrator.run("REVOKE reader FROM ann");
+        assertThat(ann.failure("SELECT count(*) FROM numbers")).isEqualTo("42501");
+        administrator.run("GRANT reader TO ann");
+        assertThat(ann.run("SELECT count(*) FROM numbers")).containsExactly("20000");
+      }
+    }
+  }
+
+  @Test
+  void aRevocationStopsARunningQueryAndAnOpenLoad() throws SQLException {
+    try (Analyst reading = newUser("bob", "loader");
+        Analyst writing = logIn("bob")) {
+      writing.run("BEGIN; INSERT INTO numbers VALUES (-1)");
+      reading.run("SET application_name = bob");
+      CompletableFuture<String> failure =
+          CompletableFuture.supplyAsync(
+              () -> reading.failure(Analyst.ENDLESS), Thread::startVirtualThread);
+      TestCluster.await(
+          () ->
+              administrator.sees(
+                  "SELECT state FROM system.queries WHERE application_name = 'bob'", "running"));
+      administrator.run("REVOKE loader FROM bob");
+      assertThat(writing.failure("COMMIT")).isEqualTo("42501");
+      assertThat(failure.join()).isEqualTo("42501");
+      assertThat(administrator.run("SELECT min(n) FROM numbers")).containsExactly("0");
+    }
+  }
+
+  @Test
+  void aNewPasswordEndsEveryOtherLoginOfItsUser() throws SQLException {
+    try (Analyst changing = newUser("cy", "reader");
+        Analyst other = logIn("cy")) {
+      changing.run("ALTER USER CURRENT_USER PASSWORD 'pässword'");
+      assertThat(changing.run("SELECT count(*) FROM numbers")).containsExactly("20000");
+      assertThat(other.failure("SELECT count(*) FROM numbers")).isEqualTo("28000");
+      assertRefused("cy", "secret of cy");
+      logIn("cy", "pässword").close();
+      administrator.run("DROP USER cy; CREATE USER cy PASSWORD 'pässword' IN ROLE administrator");
+      assertThat(changing.failure("SELECT count(*) FROM numbers")).isEqualTo("28000");
+    }
+  }
+
+  @Test
+  void changesToUsersAreTransactionsAndLeaveAnAdministrator() throws SQLException {
+    administrator.run("BEGIN; DROP USER rita; ROLLBACK");
+    assertThat(administrator.failure("DROP USER rita; DROP USER nobody")).isEqualTo("42704");
+    assertThat(administrator.failure("DROP USER rita; CREATE TABLE t (n integer)"))
+        .isEqualTo("0A000");
+    assertThat(administrator.failure("CREATE USER loader")).isEqualTo("42710");
+    assertThat(administrator.failure("DROP USER IF EXISTS cy, rita, geoquilt")).isEqualTo("55006");
+    logIn("rita").close();
+  }
+}
