@@ -20,10 +20,12 @@ round. The options below were weighed on paper.
 - **A refusal** comes after 8 s without hope of a quorum, or 18 s without any progress. Tried by
   hand with two of three workers on 20 MiB file systems: a load of 30 MB failed with 53100 after
   14 s, left nothing behind, and a small one then succeeded.
-- **TRUNCATE spares rows that were appended after its snapshot**, as snapshot isolation says. If a
-  compaction has also run in between, old and new rows may share a part, and it fails with 40001.
-  That is the one case in which compaction causes a conflict. Removing everything at the commit
-  would avoid it, but would drop acknowledged rows that the truncating client never saw.
+- **TRUNCATE spares rows that were appended after its snapshot**, as snapshot isolation says. A
+  compaction in between would put old and new rows in one part, and at first that gave 40001, nearly
+  always for a long replacement of a table that others append to. Removing everything at the commit
+  would drop acknowledged rows that the truncating client never saw, and tombstones for the mixed
+  rows would race the next compaction. So the load's lease now *freezes* the table against compaction, for one
+  more catalog write. Only a transaction that truncates long after its snapshot can still meet that conflict.
 
 ## The simulation
 

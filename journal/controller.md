@@ -53,5 +53,6 @@ into a drain, which returned after 19 s. A worker was then killed; every tile ha
 again 102 s later (90 of them are patience), and the worker was given tiles again when it returned. All 234
 answers were the same.
 
-The throttle is crude: in a move that nobody waits for, a quarter of the workers fetch at a time, each one
-part at a time. There is no limit in bytes a second.
+**The throttle** at first only limited how many workers fetch at a time: a quarter, or half if someone waits. Each of them
+now also keeps to a rate, 32 MiB a second unless `system.throttle` says otherwise. The fetcher paces itself, and the stream's flow control slows
+the source. That default is reasoned, not tuned. Repairs, catching up and making room for a load are not slowed, since something is at risk or waiting.

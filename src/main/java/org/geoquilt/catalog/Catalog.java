@@ -3,6 +3,7 @@ package org.geoquilt.catalog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import org.geoquilt.catalog.ledger.Ledger;
@@ -178,6 +179,26 @@ public final class Catalog implements AutoCloseable {
   }
 
   /**
+   * Keeps these tables, and no others, from being compacted until the write ends. It returns the
+   * latest snapshot: any change after that one is decided on an {@link #isFrozen} that knows.
+   */
+  public Snapshot freeze(Lease write, Set<Long> tables) {
+    Entries.insist(
+        () -> {
+          Entries.Read<Stored.Root> head = versions.head();
+          Step touch =
+              new Step.Replace(Entries.HEAD, Entries.encode(head.value()), head.revision());
+          requireHeld(write);
+          return entries.apply(List.of(Leases.freezing(write, tables), touch));
+        });
+    return latest();
+  }
+
+  public boolean isFrozen(long table) {
+    return leases.isFrozen(table);
+  }
+
+  /**
    * Like {@link #update}, but it also records the load and ends its lease. If a load with this
    * label was committed before, nothing changes and the result is that load, with its own id.
    */
@@ -202,6 +223,12 @@ public final class Catalog implements AutoCloseable {
 
   /** Prepares for another attempt, or throws if none can succeed. */
   private <T> Optional<T> refused(Lease lease, Change change) {
+    requireHeld(lease);
+    change.reliedOn().forEach(members::doubt);
+    return Optional.empty();
+  }
+
+  private static void requireHeld(Lease lease) {
     if (!lease.isHeld()) {
       throw new SqlException(
           SqlState.UNAVAILABLE,
@@ -209,8 +236,6 @@ public final class Catalog implements AutoCloseable {
           "Nothing was changed. Try again.",
           null);
     }
-    change.reliedOn().forEach(members::doubt);
-    return Optional.empty();
   }
 
   /** The committed load with this label, as of this node's last pin or write. */

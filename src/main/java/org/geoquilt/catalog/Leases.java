@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.LongFunction;
@@ -25,8 +26,9 @@ final class Leases {
   /**
    * @param name a load's label, which may be null, or the controller's name
    * @param token by which the holder knows its lease after losing the answer
+   * @param frozen the tables that must not be compacted while it lasts
    */
-  record Holder(String name, boolean load, String token) {}
+  record Holder(String name, boolean load, String token, Set<Long> frozen) {}
 
   Leases(Entries entries) {
     this.entries = entries;
@@ -69,7 +71,7 @@ final class Leases {
   private Optional<Lease> tryOpen(String name, boolean load, LongFunction<List<String>> paths) {
     Entries.Read<Counter> counter = counter();
     long id = counter.value().next;
-    Holder holder = new Holder(name, load, UUID.randomUUID().toString());
+    Holder holder = new Holder(name, load, UUID.randomUUID().toString(), Set.of());
     Lease lease = new Lease(this, id, holder, paths.apply(id));
     List<Step> steps = new ArrayList<>(List.of(advance(counter, 1)));
     lease.paths().forEach(path -> steps.add(new Step.Create(path, Entries.encode(holder), true)));
@@ -81,7 +83,22 @@ final class Leases {
   }
 
   boolean exists(Lease lease) {
-    return entries.value(lease.path(), Holder.class).filter(lease.holder()::equals).isPresent();
+    return entries
+        .value(lease.path(), Holder.class)
+        .filter(stored -> stored.token.equals(lease.holder().token))
+        .isPresent();
+  }
+
+  /** The step that makes these the tables that the lease keeps from compaction. */
+  static Step freezing(Lease lease, Set<Long> tables) {
+    Holder old = lease.holder();
+    Holder holder = new Holder(old.name, old.load, old.token, tables);
+    return new Step.Replace(lease.path(), Entries.encode(holder), Step.ANY);
+  }
+
+  boolean isFrozen(long table) {
+    return entries.values(Entries.WRITES, Holder.class).stream()
+        .anyMatch(holder -> holder.frozen.contains(table));
   }
 
   void release(Lease lease) {

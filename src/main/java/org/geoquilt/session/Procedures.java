@@ -10,7 +10,8 @@ import org.geoquilt.sql.Statement;
 
 /** What CALL can run. Cancelling one stops the wait for it; the controller's work goes on. */
 record Procedures(Services services, Settings settings, Runnable checkpoint) {
-  private static final double GREATEST_FACTOR = 1e9;
+  private static final double GREATEST_NUMBER = 1e9;
+  private static final int MEBIBYTE = 1 << 20;
 
   void call(Statement.Call call, Transaction transaction, boolean inBlock) {
     transaction.access().confirm();
@@ -20,7 +21,10 @@ record Procedures(Services services, Settings settings, Runnable checkpoint) {
       case "system.rebalance/0" -> control.rebalance(checkpoint);
       case "system.drain/1" -> control.drain(arguments.getFirst(), checkpoint);
       case "system.undrain/1" -> control.undrain(arguments.getFirst(), checkpoint);
-      case "system.expect/1" -> transaction.load("CALL").expect(factor(arguments.getFirst()));
+      case "system.throttle/1" ->
+          control.throttle((long) (number("rate", arguments.getFirst()) * MEBIBYTE));
+      case "system.expect/1" ->
+          transaction.load("CALL").expect(number("factor", arguments.getFirst()));
       case "system.reserve/0" -> {
         Load load = transaction.load("CALL");
         control.reserve(load.id(), load.expected());
@@ -35,18 +39,19 @@ record Procedures(Services services, Settings settings, Runnable checkpoint) {
           throw new SqlException(
               SqlState.UNDEFINED_FUNCTION,
               "procedure " + call.procedure() + " does not exist with these arguments",
-              "The schema system has rebalance(), drain(worker), undrain(worker), expect(factor),"
-                  + " reserve() and append(source, target).",
+              "The schema system has rebalance(), drain(worker), undrain(worker),"
+                  + " throttle(mebibytes_per_second), expect(factor), reserve() and append(source, target).",
               null);
     }
   }
 
-  private static double factor(String text) {
-    Double factor = Doubles.tryParse(text);
-    if (factor == null || !(factor >= 1 && factor <= GREATEST_FACTOR)) {
+  private static double number(String name, String text) {
+    Double number = Doubles.tryParse(text);
+    if (number == null || !(number >= 1 && number <= GREATEST_NUMBER)) {
       throw new SqlException(
-          SqlState.INVALID_PARAMETER_VALUE, "the factor must be from 1 to a billion, not " + text);
+          SqlState.INVALID_PARAMETER_VALUE,
+          "the " + name + " must be from 1 to a billion, not " + text);
     }
-    return factor;
+    return number;
   }
 }

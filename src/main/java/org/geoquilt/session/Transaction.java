@@ -1,7 +1,9 @@
 package org.geoquilt.session;
 
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
 import org.geoquilt.catalog.Pin;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.load.Load;
@@ -14,6 +16,8 @@ import org.geoquilt.security.Role;
  * pinned snapshot and a load. Under REPEATABLE READ the snapshot is pinned at its first read.
  */
 final class Transaction implements AutoCloseable {
+  private static final int SPARE_SNAPSHOTS = 10;
+
   private final Services services;
   private final Settings settings;
   private final Access access;
@@ -103,6 +107,21 @@ final class Transaction implements AutoCloseable {
     Load begun = load(command);
     changesRows = true;
     return begun;
+  }
+
+  /** If this takes the snapshot, nothing has seen it yet, so one that is doomed is exchanged. */
+  void truncate(List<String> tables, ToLongFunction<String> ids) {
+    for (int spare = pin == null ? SPARE_SNAPSHOTS : 0; ; spare--) {
+      Load begun = loadOfRows("TRUNCATE TABLE");
+      boolean clear = true;
+      for (String table : tables) {
+        clear &= begun.truncate(ids.applyAsLong(table));
+      }
+      if (clear || spare == 0) {
+        return;
+      }
+      close();
+    }
   }
 
   /** Whether it is a load in the sense of {@code geoquilt.load_label}. */

@@ -65,8 +65,7 @@ final class Writes {
   }
 
   Result truncate(Statement.Truncate truncate) {
-    Load load = scope.transaction().loadOfRows("TRUNCATE TABLE");
-    truncate.tables().forEach(name -> load.truncate(scope.table(name).id()));
+    scope.transaction().truncate(truncate.tables(), name -> scope.table(name).id());
     return new Result.Done("TRUNCATE TABLE");
   }
 

@@ -113,6 +113,44 @@ class TransactionsTest {
   }
 
   @Test
+  void aTruncationSparesLaterAppendsThoughTheTableIsDueForCompaction() throws SQLException {
+    ann.run("BEGIN; TRUNCATE plots; INSERT INTO plots VALUES (5, NULL)");
+    bob.run("INSERT INTO plots VALUES (3, NULL)");
+    bob.run("CREATE TABLE copies AS SELECT * FROM plots");
+    bob.run("INSERT INTO copies VALUES (4, NULL)");
+    awaitOnePart("copies");
+
+    ann.run("COMMIT");
+
+    assertThat(bob.run(IDS)).containsExactly("3", "5");
+    awaitOnePart("plots");
+  }
+
+  @Test
+  void aTruncationFollowsACompactionSinceItsSnapshot() throws SQLException {
+    bob.run("INSERT INTO plots VALUES (3, NULL)");
+    ann.run("BEGIN; CREATE TABLE copies (id int)");
+    awaitOnePart("plots");
+    ann.run("TRUNCATE plots");
+    bob.run("INSERT INTO plots VALUES (4, NULL)");
+
+    ann.run("COMMIT");
+
+    assertThat(bob.run(IDS)).containsExactly("4");
+  }
+
+  private static void awaitOnePart(String table) {
+    TestCluster.await(
+        () ->
+            CLUSTER
+                .catalog()
+                .latest()
+                .table(table)
+                .map(found -> found.parts().size() == 1)
+                .orElse(false));
+  }
+
+  @Test
   void eachQueryOfAReaderSeesTheLatestLoadUnlessItAsksForOneSnapshot() throws SQLException {
     ann.run("BEGIN");
     assertThat(ann.run(IDS)).hasSize(2);

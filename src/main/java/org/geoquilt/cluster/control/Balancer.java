@@ -31,7 +31,7 @@ final class Balancer {
 
   private static final Duration LONGEST_REST = Duration.ofSeconds(10);
 
-  /** The throttle: in a move that nobody waits for, one worker in this many fetches at a time. */
+  /** In a move that nobody waits for, one worker in this many fetches at a time. */
   private static final int WORKERS_PER_FETCHER = 4;
 
   private static final Logger LOG = LoggerFactory.getLogger(Balancer.class);
@@ -95,14 +95,14 @@ final class Balancer {
   private boolean correct(Snapshot snapshot, Sample rows, Situation situation) {
     Layout layout = snapshot.layout();
     Roster roster = situation.roster;
-    int atOnce = Math.max(2, roster.hosts().size() / WORKERS_PER_FETCHER);
+    Pace pace = Pace.throttled(catalog, Math.max(2, roster.hosts().size() / WORKERS_PER_FETCHER));
     return switch (Drift.of(layout, rows, roster.hosts(), settings.minTiles().getAsInt())) {
       case NONE -> true;
-      case WEIGHTS -> situation.loading || mover.move(layout.reweighed(rows), atOnce);
+      case WEIGHTS -> situation.loading || mover.move(layout.reweighed(rows), pace);
       case PLACEMENT -> {
         // Mere imbalance can wait until a worker that is down has come back, or been given up.
         boolean waits = !roster.whole() && layout.workers().equals(roster.hosts().keySet());
-        yield waits || place(layout, rows, Sample.NONE, roster, atOnce);
+        yield waits || place(layout, rows, Sample.NONE, roster, pace);
       }
     };
   }
@@ -119,7 +119,7 @@ final class Balancer {
       Drift drift =
           Drift.of(snapshot.layout(), all, roster.hosts(), settings.minTiles().getAsInt());
       if (drift == Drift.PLACEMENT) {
-        place(snapshot.layout(), stored.get(), incoming, roster, Integer.MAX_VALUE);
+        place(snapshot.layout(), stored.get(), incoming, roster, Pace.UNLIMITED);
       }
     }
     settled = null;
@@ -131,18 +131,18 @@ final class Balancer {
     catalog.members().doubt();
     Snapshot snapshot = look();
     Roster roster = roster(snapshot, Set.of());
-    int atOnce = Math.max(2, roster.hosts().size() / 2);
+    Pace pace = Pace.throttled(catalog, Math.max(2, roster.hosts().size() / 2));
     return !roster.hosts().isEmpty()
         && weigh(snapshot)
-            .map(rows -> place(snapshot.layout(), rows, Sample.NONE, roster, atOnce))
+            .map(rows -> place(snapshot.layout(), rows, Sample.NONE, roster, pace))
             .orElse(false);
   }
 
-  private boolean place(Layout current, Sample stored, Sample incoming, Roster roster, int atOnce) {
+  private boolean place(Layout current, Sample stored, Sample incoming, Roster roster, Pace pace) {
     Layout target =
         Placement.plan(current, stored, incoming, roster.hosts(), settings.minTiles().getAsInt());
     long started = nanos.getAsLong();
-    boolean done = target.equals(current) || mover.move(target, atOnce);
+    boolean done = target.equals(current) || mover.move(target, pace);
     LOG.info(
         "{} {} tiles of weight {} on {} workers in {} ms",
         done ? "placed" : "partly placed",

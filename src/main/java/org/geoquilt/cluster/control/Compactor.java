@@ -63,6 +63,7 @@ final class Compactor {
       if (needed.isPresent()
           && now - seen.nextTryAt >= 0
           && table.id() < Reservation.standing(catalog).orElse(Long.MAX_VALUE)
+          && !catalog.isFrozen(table.id())
           && !compact(needed.get())) {
         long failedAt = nanos.getAsLong();
         long rest = Math.max(LEAST_REST.toNanos(), REST_RATIO * (failedAt - now));
@@ -86,7 +87,7 @@ final class Compactor {
         Map<String, List<Replicas.Copy>> copies =
             Repair.copies(before.layout(), List.of(merged), census);
         if (!copies.isEmpty()) {
-          fleet.copy(copies, Integer.MAX_VALUE);
+          fleet.copy(copies, Pace.UNLIMITED);
           census = fleet.census();
         }
         Snapshot after = commit(write, compaction, merged, census);
@@ -124,6 +125,7 @@ final class Compactor {
           List<Member> witnesses = census.witnesses(catalog.members().workers());
           return compaction
               .applied(base, merged)
+              .filter(_ -> !catalog.isFrozen(compaction.table()))
               .filter(_ -> Flip.admits(base.layout(), merged, census.of(witnesses)))
               .map(next -> new Change(next, witnesses))
               .orElseGet(() -> new Change(base));

@@ -176,6 +176,11 @@ public final class ControlClient implements Preparation {
     rebalance(checkpoint);
   }
 
+  /** Limits what each worker fetches in the moves that start from now on. */
+  public void throttle(long bytesPerSecond) {
+    Pace.throttle(catalog, bytesPerSecond);
+  }
+
   private List<Member> workersBesides(String name) {
     List<Member> workers = catalog.members().workers();
     List<Member> others = workers.stream().filter(worker -> !worker.name().equals(name)).toList();

@@ -75,15 +75,17 @@ class Fleet {
   }
 
   /** Each worker makes its copies one after another, and only so many workers at once. */
-  void copy(Map<String, List<Replicas.Copy>> copies, int atOnce) {
-    Semaphore turns = new Semaphore(atOnce);
+  void copy(Map<String, List<Replicas.Copy>> copies, Pace pace) {
+    Semaphore turns = new Semaphore(pace.workers());
     each(
         copies.keySet(),
         WORK_LIMIT,
         worker -> {
           turns.acquireUninterruptibly();
           try {
-            return copies.get(worker).stream().map(copy -> replicas.copy(worker, copy)).toList();
+            return copies.get(worker).stream()
+                .map(copy -> replicas.copy(worker, copy, pace.bytesPerSecond()))
+                .toList();
           } finally {
             turns.release();
           }

@@ -30,16 +30,16 @@ final class Mover {
   /**
    * Moves every tile that can be moved safely, and says whether that was all of them.
    *
-   * @param atOnce how many workers may be fetching at a time
+   * @param pace of the bulk; what is loaded meanwhile is fetched at full speed
    */
-  boolean move(Layout target, int atOnce) {
+  boolean move(Layout target, Pace pace) {
     // A new version puts every earlier discard, of any controller, behind the censuses that follow.
     Snapshot start =
         catalog.update(
             term,
             base -> new Change(new Snapshot(base.version() + 1, base.tables(), base.layout())));
     Snapshot flipped = start;
-    fill(target, start, atOnce);
+    fill(target, start, pace);
     boolean overtaken = true;
     try {
       for (int round = 0; round < ROUNDS && overtaken; round++) {
@@ -47,7 +47,7 @@ final class Mover {
           RightOfWay.claim(catalog);
         }
         Snapshot copied = catalog.latest();
-        Census census = fill(target, copied, Integer.MAX_VALUE);
+        Census census = fill(target, copied, Pace.UNLIMITED);
         flipped = catalog.update(term, base -> flip(base, target, census));
         overtaken =
             !flipped.layout().equals(target) && !copied.parts().containsAll(flipped.parts());
@@ -61,13 +61,13 @@ final class Mover {
   /**
    * Has the workers fetch what a layout gives them of a snapshot, and returns what they then hold.
    */
-  Census fill(Layout layout, Snapshot snapshot, int atOnce) {
+  Census fill(Layout layout, Snapshot snapshot, Pace pace) {
     Census census = fleet.census(snapshot.version());
     Map<String, List<Replicas.Copy>> copies = Repair.copies(layout, snapshot.parts(), census);
     if (copies.isEmpty()) {
       return census;
     }
-    fleet.copy(copies, atOnce);
+    fleet.copy(copies, pace);
     return fleet.census(snapshot.version());
   }
 

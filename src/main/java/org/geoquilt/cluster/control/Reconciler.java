@@ -53,7 +53,7 @@ final class Reconciler {
   boolean rebalance() {
     boolean done = balancer.rebalance();
     Snapshot moved = catalog.latest();
-    mover.fill(moved.layout(), moved, Integer.MAX_VALUE);
+    mover.fill(moved.layout(), moved, Pace.UNLIMITED);
     return done;
   }
 

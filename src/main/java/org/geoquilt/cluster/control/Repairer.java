@@ -47,7 +47,7 @@ final class Repairer {
       background.execute(
           () -> {
             try {
-              fleet.copy(Map.of(worker, copies), 1);
+              fleet.copy(Map.of(worker, copies), Pace.UNLIMITED);
             } finally {
               fetching.remove(worker);
             }

@@ -148,7 +148,8 @@ final class Delivery {
   }
 
   private Optional<Tile> shortfall(List<Cargo> cargo, BiFunction<String, Cargo, KeyRanges> has) {
-    int needed = Quorum.needed(members.values());
+    // The list of members may be older than the layout.
+    int needed = Quorum.needed(Math.max(members.size(), assigned.size()));
     return cargo.stream()
         .flatMap(
             each ->

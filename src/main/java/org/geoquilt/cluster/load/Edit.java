@@ -3,6 +3,7 @@ package org.geoquilt.cluster.load;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Part;
@@ -37,6 +38,18 @@ record Edit(Table table, Kind kind, List<Part> added) {
     return new Edit(table, kind == Kind.CREATE ? Kind.CREATE : Kind.TRUNCATE, List.of());
   }
 
+  /**
+   * This truncation, of the parts that now hold its rows. Nothing if a deletion has come between,
+   * or if those rows may share a part with newer ones.
+   */
+  Optional<Edit> following(Table current) {
+    if (current.deletions() != table.deletions() || appendedTo(current).isEmpty()) {
+      return Optional.empty();
+    }
+    boolean sameRows = current.rows() == table.rows();
+    return Optional.of(sameRows ? new Edit(table.withParts(current.parts()), kind, added) : this);
+  }
+
   /** The snapshot after the edits, or an error if another load has got in their way. */
   static Snapshot applyAll(Collection<Edit> edits, Snapshot snapshot) {
     // Creations come last, since one may take the name that a drop frees.
@@ -67,23 +80,27 @@ record Edit(Table table, Kind kind, List<Part> added) {
     if (deletes && current.deletions() != table.deletions()) {
       throw conflict("deleted from");
     }
-    List<Part> parts = new ArrayList<>(kind == Kind.KEEP ? current.parts() : appendedTo(current));
+    List<Part> parts =
+        new ArrayList<>(
+            kind == Kind.KEEP
+                ? current.parts()
+                : appendedTo(current).orElseThrow(() -> conflict("appended to")));
     parts.addAll(added);
     return snapshot.withTable(current.withParts(parts).counting(deletes ? 1 : 0, 0));
   }
 
-  /** The parts that others appended since this load's snapshot. Its truncation spares them. */
-  private List<Part> appendedTo(Table current) {
+  /**
+   * The parts that others appended since this load's snapshot, which its truncation spares. Nothing
+   * if a compaction may have mixed them with the older ones.
+   */
+  private Optional<List<Part>> appendedTo(Table current) {
     if (current.rows() == table.rows()) {
-      return List.of();
+      return Optional.of(List.of());
     }
     Set<Part> old = Set.copyOf(table.parts());
     List<Part> appended = current.parts().stream().filter(part -> !old.contains(part)).toList();
-    if (current.parts().size() - appended.size() < old.size()) {
-      // Compaction may have mixed rows that are to go with rows that are to stay.
-      throw conflict("appended to");
-    }
-    return appended;
+    boolean apart = current.parts().size() - appended.size() == old.size();
+    return apart ? Optional.of(appended) : Optional.empty();
   }
 
   private SqlException conflict(String what) {

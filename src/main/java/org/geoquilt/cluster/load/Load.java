@@ -3,7 +3,9 @@ package org.geoquilt.cluster.load;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.geoquilt.catalog.Catalog;
 import org.geoquilt.catalog.Change;
 import org.geoquilt.catalog.Lease;
@@ -62,6 +64,7 @@ public final class Load implements AutoCloseable {
   private final Delivery delivery;
   private final Spools spools;
   private final Map<Long, Edit> edits = new TreeMap<>();
+  private final Set<Long> truncated = new TreeSet<>();
   private final KeyWatch keys = new KeyWatch();
 
   /** Opened before any part takes its id, which keeps clean-up away from them. */
@@ -122,10 +125,23 @@ public final class Load implements AutoCloseable {
     }
   }
 
-  /** Deletes every row that this load sees. It conflicts as {@link #delete} does. */
-  public void truncate(long table) {
+  /**
+   * Deletes every row that this load sees. It conflicts as {@link #delete} does. Rows that others
+   * append are spared, so from now on no compaction may mix them with those that are to go.
+   *
+   * @return false if a conflict is certain already, which a newer snapshot would avoid
+   */
+  public boolean truncate(long table) {
     spools.abandon(table);
-    put(edit(table).truncated());
+    Edit edit = edit(table).truncated();
+    put(edit);
+    if (edit.kind() == Edit.Kind.CREATE || !truncated.add(table)) {
+      return true;
+    }
+    Optional<Edit> following =
+        catalog.freeze(lease, truncated).table(table).flatMap(edit::following);
+    following.ifPresent(this::put);
+    return following.isPresent();
   }
 
   /** Adds valid rows, with all the table's columns. */

@@ -1,11 +1,9 @@
 package org.geoquilt.cluster.load;
 
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
-import org.geoquilt.catalog.Member;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
@@ -18,9 +16,8 @@ final class Quorum {
   private Quorum() {}
 
   /** How many replicas must sync a load. Only a cluster of one worker makes do with one. */
-  static int needed(Collection<Member> workers) {
-    long staying = workers.stream().filter(worker -> !worker.draining()).count();
-    return Math.clamp(staying, 1, WRITE_QUORUM);
+  static int needed(int workers) {
+    return Math.clamp(workers, 1, WRITE_QUORUM);
   }
 
   /** The first tile where fewer than {@code needed} of its replicas have its share of the keys. */

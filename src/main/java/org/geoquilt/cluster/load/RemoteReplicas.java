@@ -26,8 +26,12 @@ public final class RemoteReplicas implements Replicas {
   }
 
   @Override
-  public Inventory copy(String worker, Copy copy) {
-    return call(worker, SegmentProtocol.COPY, copy, REWRITE_LIMIT);
+  public Inventory copy(String worker, Copy copy, long bytesPerSecond) {
+    return call(
+        worker,
+        SegmentProtocol.COPY,
+        new SegmentProtocol.Fetch(copy, bytesPerSecond),
+        REWRITE_LIMIT);
   }
 
   @Override

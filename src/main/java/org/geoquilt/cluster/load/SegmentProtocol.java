@@ -26,6 +26,8 @@ final class SegmentProtocol {
 
   record Share(long part, KeyRanges ranges) {}
 
+  record Fetch(Replicas.Copy copy, long bytesPerSecond) {}
+
   record AsOf(long version) {}
 
   /** The first chunk is empty. The answer comes once the file is synced. */
@@ -40,8 +42,8 @@ final class SegmentProtocol {
       new RpcMethod.Unary<>("segment/Probe", Parts.class, Held.class);
   static final RpcMethod.Unary<AsOf, Inventory> LIST =
       new RpcMethod.Unary<>("segment/List", AsOf.class, Inventory.class);
-  static final RpcMethod.Unary<Replicas.Copy, Inventory> COPY =
-      new RpcMethod.Unary<>("segment/Copy", Replicas.Copy.class, Inventory.class);
+  static final RpcMethod.Unary<Fetch, Inventory> COPY =
+      new RpcMethod.Unary<>("segment/Copy", Fetch.class, Inventory.class);
   static final RpcMethod.Unary<Replicas.Merge, Inventory> MERGE =
       new RpcMethod.Unary<>("segment/Merge", Replicas.Merge.class, Inventory.class);
   static final RpcMethod.Unary<Replicas.Discard, Nothing> DISCARD =

@@ -58,7 +58,7 @@ public final class SegmentService implements AutoCloseable {
     server.serve(SegmentProtocol.EXPORT, (share, call) -> on(exporters, () -> export(share, call)));
     server.serve(SegmentProtocol.PROBE, this::probe);
     server.serve(SegmentProtocol.LIST, asOf -> store.inventory(asOf.version()));
-    server.serve(SegmentProtocol.COPY, copy -> on(rewriters, () -> copy(copy)));
+    server.serve(SegmentProtocol.COPY, fetch -> on(rewriters, () -> copy(fetch)));
     server.serve(SegmentProtocol.MERGE, merge -> on(rewriters, () -> merge(merge)));
     server.serve(SegmentProtocol.DISCARD, discard -> on(rewriters, () -> discard(discard)));
     scrubber.start();
@@ -100,7 +100,9 @@ public final class SegmentService implements AutoCloseable {
     return new SegmentProtocol.Held(store.incarnation(), store.held(parts.parts()));
   }
 
-  private Inventory copy(Replicas.Copy copy) {
+  private Inventory copy(SegmentProtocol.Fetch fetch) {
+    Replicas.Copy copy = fetch.copy();
+    RateLimiter pace = RateLimiter.create((double) fetch.bytesPerSecond());
     for (String peer : copy.peers()) {
       KeyRanges lacking = store.inventoryOf(copy.part()).lacking(copy.part(), copy.ranges());
       if (lacking.isEmpty()) {
@@ -108,7 +110,7 @@ public final class SegmentService implements AutoCloseable {
       }
       SegmentProtocol.Share share = new SegmentProtocol.Share(copy.part(), lacking);
       try (var call = peers.open(peer, SegmentProtocol.EXPORT, share)) {
-        store.add(copy.part(), SegmentProtocol.receiving(call::next));
+        store.add(copy.part(), SegmentProtocol.receiving(() -> paced(call.next(), pace)));
       } catch (RpcException | SqlException e) {
         if (e instanceof SqlException known && known.state() == SqlState.DISK_FULL) {
           throw e;
@@ -117,6 +119,11 @@ public final class SegmentService implements AutoCloseable {
       }
     }
     return store.inventoryOf(copy.part());
+  }
+
+  private static SegmentProtocol.Chunk paced(SegmentProtocol.Chunk chunk, RateLimiter pace) {
+    pace.acquire(chunk == null ? 1 : Math.max(1, chunk.bytes().length));
+    return chunk;
   }
 
   private Inventory merge(Replicas.Merge merge) {

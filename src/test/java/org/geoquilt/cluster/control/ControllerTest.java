@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.geoquilt.node.TestCluster.await;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -118,6 +119,21 @@ class ControllerTest {
         .hasMessageContaining("would leave 2");
     control.undrain("worker-1", () -> {});
     assertThat(catalog.refreshLayout().workers()).contains("worker-1");
+  }
+
+  /** A slow machine only takes longer, so this cannot fail for want of speed. */
+  @Test
+  void aMoveKeepsToItsThrottle() {
+    append(1, 20_000);
+    await(this::isTidy);
+    long bytes = control.census().inventories().get("worker-1").bytes();
+    control.throttle(bytes / 16);
+    long started = System.nanoTime();
+
+    control.drain("worker-1", () -> {});
+
+    // One of the other four fetches at least a quarter, which takes 4 s; allow half for headers.
+    assertThat(Duration.ofNanos(System.nanoTime() - started)).isGreaterThan(Duration.ofSeconds(2));
   }
 
   private long appendUntil(AtomicBoolean stop) {

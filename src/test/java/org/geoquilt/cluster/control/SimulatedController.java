@@ -90,7 +90,7 @@ public final class SimulatedController {
       while (term.isHeld()) {
         attempt(reconciler::step);
         if (world.isStormy() && world.random().nextBoolean()) {
-          attempt(() -> mover.move(world.shuffled(catalog.latest().layout()), 1));
+          attempt(() -> mover.move(world.shuffled(catalog.latest().layout()), Pace.UNLIMITED));
         }
         tick();
       }

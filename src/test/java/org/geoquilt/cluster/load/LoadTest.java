@@ -125,7 +125,10 @@ class LoadTest {
         catalog.latest().layout().rangesByWorker().get("w1").intersection(part.footprint());
     Inventory copied =
         new RemoteReplicas(client)
-            .copy("w1", new Replicas.Copy(part.id(), wanted, List.of("gone", "w0", "w2")));
+            .copy(
+                "w1",
+                new Replicas.Copy(part.id(), wanted, List.of("gone", "w0", "w2")),
+                Long.MAX_VALUE);
     assertThat(copied.lacking(part.id(), wanted).isEmpty()).isTrue();
     workers.remove("w0").stop();
     workers.remove("w2").stop();

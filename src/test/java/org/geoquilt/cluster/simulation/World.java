@@ -137,7 +137,7 @@ public final class World implements Replicas {
   }
 
   @Override
-  public Inventory copy(String worker, Copy copy) {
+  public Inventory copy(String worker, Copy copy, long bytesPerSecond) {
     for (String peer : copy.peers()) {
       if (!loses()) {
         worker(worker)
