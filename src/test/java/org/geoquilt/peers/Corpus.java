@@ -27,14 +27,14 @@ import org.junit.jupiter.api.DynamicTest;
  * ~0.01 sin($name)           numbers may differ by this much, or by one part in a billion
  * </pre>
  */
-final class Corpus {
+public final class Corpus {
   private static final Pattern DEFINITION = Pattern.compile("\\$(\\w+) := (.*)");
   private static final Pattern TOLERANCE = Pattern.compile("~([\\d.e-]+) (.*)");
   private static final Pattern USE = Pattern.compile("\\$([a-z]\\w*)");
   private static final int SHOWN_DIFFERENCES = 4;
 
   /** One line of the file, with all the queries that it stands for. */
-  record Case(String line, Double tolerance, List<String> queries) {
+  public record Case(String line, Double tolerance, List<String> queries) {
     void compare(Connection geoquilt, Connection postgis) {
       List<String> differences = new ArrayList<>();
       int answered = 0;
@@ -74,7 +74,7 @@ final class Corpus {
   }
 
   /** The cases of a resource. One that is no whole query is an expression to select. */
-  static List<Case> read(String name) throws IOException {
+  public static List<Case> read(String name) throws IOException {
     String text = Resources.toString(Resources.getResource(Corpus.class, name), UTF_8);
     Map<String, List<String>> samples = new HashMap<>();
     List<Case> cases = new ArrayList<>();

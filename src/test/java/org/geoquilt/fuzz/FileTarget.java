@@ -1,0 +1,82 @@
+package org.geoquilt.fuzz;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.common.primitives.Bytes;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.geoquilt.data.Column;
+import org.geoquilt.data.Ewkb;
+import org.geoquilt.data.SqlException;
+import org.geoquilt.files.read.Hints;
+import org.geoquilt.files.read.InputFile;
+import org.geoquilt.files.read.Row;
+import org.geoquilt.files.read.RowVisitor;
+import org.locationtech.jts.geom.Geometry;
+
+/** A file for {@code geoquilt load}, after the first bytes by which its format is known. */
+final class FileTarget implements Target, RowVisitor {
+  private final byte[] magic;
+  private final List<String> samples;
+  private final Path file;
+
+  FileTarget(String magic, String... samples) {
+    this.magic = magic.getBytes(ISO_8859_1);
+    this.samples = List.of(samples);
+    try {
+      file = Files.createTempFile("fuzz", "");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public List<byte[]> seeds() throws IOException {
+    List<byte[]> seeds = new ArrayList<>();
+    for (String sample : samples) {
+      byte[] whole = Target.resource("files/" + sample);
+      seeds.add(Arrays.copyOfRange(whole, magic.length, whole.length));
+    }
+    return seeds;
+  }
+
+  @Override
+  public void run(byte[] input) throws IOException {
+    Files.write(file, Bytes.concat(magic, input));
+    try {
+      new InputFile(file, new Hints(null, null, null, null)).read(this);
+    } catch (IllegalArgumentException e) {
+      if (!e.getMessage().startsWith(file + ": ")) {
+        throw e;
+      }
+    }
+  }
+
+  @Override
+  public void heading(List<Column> fields, boolean located) {
+    fields.forEach(field -> Objects.requireNonNull(field.name()));
+  }
+
+  @Override
+  public void row(Row row) {
+    try {
+      Geometry shape = row.shape().get();
+      if (shape != null) {
+        Ewkb.write(shape);
+      }
+    } catch (SqlException _) {
+      row.original().get();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    Files.delete(file);
+  }
+}
