@@ -1,11 +1,15 @@
 package org.geoquilt.data;
 
+import com.google.common.base.CharMatcher;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
 
 /** The text form of arrays of one dimension. */
 final class ArrayText {
+  /** Other kinds of space are part of an element, and are printed without quotes. */
+  private static final CharMatcher SPACE = CharMatcher.forPredicate(Ascii::isSpace);
+
   private ArrayText() {}
 
   static List<Object> parse(Type element, String literal) {
@@ -15,7 +19,7 @@ final class ArrayText {
     }
     List<Object> values = new ArrayList<>();
     String inside = text.substring(1, text.length() - 1);
-    if (inside.isBlank()) {
+    if (SPACE.matchesAllOf(inside)) {
       return values;
     }
     for (String item : split(inside, delimiter(element), literal)) {
@@ -37,11 +41,11 @@ final class ArrayText {
       } else if (!quoted && next == '{') {
         throw SqlException.unsupported("an array of several dimensions");
       } else if (!quoted && next == delimiter) {
-        items.add(text.substring(start, at).strip());
+        items.add(SPACE.trimFrom(text.substring(start, at)));
         start = at + 1;
       }
     }
-    items.add(text.substring(start).strip());
+    items.add(SPACE.trimFrom(text.substring(start)));
     if (quoted || items.contains("")) {
       throw malformed(literal);
     }

@@ -44,9 +44,7 @@ public record Interval(int months, int days, long micros) {
     double allDays =
         (double) ((long) days + (long) spareDays + (long) (spareSeconds / SECONDS_PER_DAY));
     double allMicros = Math.rint(micros + spareSeconds % SECONDS_PER_DAY * Times.MICROS_PER_SECOND);
-    if (!(Math.abs(months) < 0x1p31
-        && Math.abs(allDays) < 0x1p31
-        && Math.abs(allMicros) < 0x1p63)) {
+    if (!(Math.abs(months) < 0x1p31 && allDays == (int) allDays && Math.abs(allMicros) < 0x1p63)) {
       throw Times.outOfRange("interval");
     }
     return new Interval((int) months, (int) allDays, (long) allMicros);

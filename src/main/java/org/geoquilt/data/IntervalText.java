@@ -2,6 +2,9 @@ package org.geoquilt.data;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -65,11 +68,10 @@ final class IntervalText {
 
   private static Interval term(Matcher term, boolean last) {
     if (term.group("hours") != null) {
-      Interval time =
-          amount(term.group("hours"), "h")
-              .plus(amount(term.group("minutes"), "m"))
-              .plus(amount(Objects.requireNonNullElse(term.group("seconds"), "0"), "s"));
-      return term.group("sign").equals("-") ? time.times(-1) : time;
+      String sign = term.group("sign");
+      return amount(sign + term.group("hours"), "h")
+          .plus(amount(sign + term.group("minutes"), "m"))
+          .plus(amount(sign + Objects.requireNonNullElse(term.group("seconds"), "0"), "s"));
     }
     if (term.group("years") != null) {
       String sign = term.group("years").startsWith("-") ? "-" : "";
@@ -85,10 +87,22 @@ final class IntervalText {
     if (unit == null) {
       return null;
     }
+    if (unit.micros() != 0) {
+      return micros(new BigDecimal(number).multiply(BigDecimal.valueOf(unit.micros())));
+    }
     double count = Double.parseDouble(number);
     return unit.months() >= 12
         ? new Interval(1, 0, 0).times(Math.rint(count * unit.months()))
         : unit.times(count);
+  }
+
+  /** Not through a double, which would lose microseconds after 285 years. */
+  private static Interval micros(BigDecimal count) {
+    BigInteger whole = count.setScale(0, RoundingMode.HALF_EVEN).toBigInteger();
+    if (whole.bitLength() >= Long.SIZE) {
+      throw Times.outOfRange("interval");
+    }
+    return new Interval(0, 0, whole.longValue());
   }
 
   static String print(Interval interval) {

@@ -25,6 +25,12 @@ record BlobPacking(long offset, int entries, boolean dictionary, Packing starts,
     return new BlobPacking(0, count, false, UNUSED, UNUSED);
   }
 
+  boolean liesIn(Blocks blocks, int rows) {
+    return (dictionary ? entries >= 0 && entries <= MAX_DICTIONARY_ENTRIES : entries == rows)
+        && starts.liesIn(blocks, entries + 1L)
+        && ids.liesIn(blocks, rows);
+  }
+
   /** Writes an entry for each row, given in pieces. Asks for each twice. */
   static BlobPacking write(BlockOutput out, int count, IntFunction<List<MemorySegment>> entries)
       throws IOException {

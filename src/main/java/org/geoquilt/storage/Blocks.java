@@ -54,14 +54,34 @@ final class Blocks {
   Blocks(MemorySegment bytes, String name) {
     this.bytes = bytes;
     this.name = name;
+    requireKnownVersion();
     bodyBytes = verifyFooter();
     checksums = new int[Math.toIntExact(Math.ceilDiv(bodyBytes, BLOCK_BYTES))];
     MemorySegment.copy(bytes, INT, bodyBytes, checksums, 0, checksums.length);
     verified = new boolean[checksums.length];
     verify(0);
-    if (bytes.get(INT, Integer.BYTES) != VERSION) {
-      throw SqlException.unsupported("the format version of segment " + name);
+  }
+
+  /** Before any checksum: another version may keep those elsewhere, and would seem damaged. */
+  private void requireKnownVersion() {
+    if (bytes.byteSize() >= Long.BYTES && bytes.get(INT, 0) == MAGIC) {
+      int version = bytes.get(INT, Integer.BYTES);
+      if (version != VERSION) {
+        throw unknown("format version " + version + ", not " + VERSION);
+      }
     }
+  }
+
+  /** The error for a file that another release may have written, and that is not to be deleted. */
+  SqlException unknown(String what) {
+    return new SqlException(
+        SqlState.FEATURE_NOT_SUPPORTED,
+        "this release of Geoquilt cannot read segment " + name + ": it has " + what);
+  }
+
+  /** Whether [from, from + length) lies in the body, before its last word of padding. */
+  boolean holds(long from, long length) {
+    return from >= 0 && length >= 0 && from <= bodyBytes && length <= bodyBytes - Long.BYTES - from;
   }
 
   /** Checks the trailer and the footer, and returns the length of the body. */
@@ -73,6 +93,7 @@ final class Blocks {
     long length = bytes.get(LONG, trailer);
     if (length <= 0
         || length > trailer
+        || Integer.BYTES * Math.ceilDiv(length, BLOCK_BYTES) > trailer - length
         || checksum(length, trailer + Long.BYTES) != bytes.get(INT, trailer + Long.BYTES)) {
       throw corruption("its footer fails its checksum");
     }

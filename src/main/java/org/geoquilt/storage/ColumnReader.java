@@ -72,7 +72,7 @@ final class ColumnReader {
     long[] stored = objects.ids().read(picked);
     int[] ids = new int[stored.length];
     for (int i = 0; i < ids.length; i++) {
-      ids[i] = isNull != null && isNull[i] ? -1 : (int) stored[i];
+      ids[i] = isNull != null && isNull[i] ? -1 : objects.requireEntry(stored[i]);
     }
     return new DictionaryVector(dictionary.get(), ids);
   }

@@ -3,10 +3,11 @@ package org.geoquilt.storage;
 import com.google.common.io.ByteArrayDataInput;
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
+import com.google.common.primitives.Longs;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.geoquilt.data.Type;
 import org.geoquilt.geometry.KeyRanges;
 
@@ -60,13 +61,38 @@ record Descriptor(
     return out.toByteArray();
   }
 
-  static Descriptor decode(byte[] bytes) {
+  /** The descriptor in a file's footer, if all that it points to lies in the file. */
+  static Descriptor of(Blocks blocks) {
+    Descriptor descriptor;
+    try {
+      descriptor = decode(blocks.descriptor());
+    } catch (IllegalArgumentException | IllegalStateException e) {
+      // It has passed its checksum, so this is how it was written: with a newer type, for example.
+      throw blocks.unknown("a footer that is not understood (" + e.getMessage() + ")");
+    }
+    if (!descriptor.liesIn(blocks)) {
+      throw blocks.corruption("its footer does not fit its body");
+    }
+    return descriptor;
+  }
+
+  private boolean liesIn(Blocks blocks) {
+    return rows >= 0
+        && schema.tiled() >= -1
+        && schema.tiled() < schema.types().size()
+        && numbers.stream().allMatch(packing -> packing.liesIn(blocks, rows))
+        && blobs.stream().allMatch(packing -> packing.liesIn(blocks, rows))
+        && blocks.holds(runBounds, 4L * Float.BYTES * runs())
+        && runKeys.liesIn(blocks, runs());
+  }
+
+  private static Descriptor decode(byte[] bytes) {
     ByteArrayDataInput in = ByteStreams.newDataInput(bytes);
     long part = in.readLong();
-    long[] bounds = new long[in.readInt()];
-    Arrays.setAll(bounds, _ -> in.readLong());
-    int columns = in.readInt();
-    Schema schema = new Schema(repeat(columns, () -> Type.valueOf(in.readUTF())), in.readInt());
+    long[] bounds = Longs.toArray(repeat(in.readInt(), in::readLong));
+    Schema schema =
+        new Schema(repeat(in.readInt(), () -> Type.valueOf(in.readUTF())), in.readInt());
+    int columns = schema.types().size();
     return new Descriptor(
         part,
         new KeyRanges(bounds),
@@ -92,6 +118,11 @@ record Descriptor(
   }
 
   private static <T> List<T> repeat(int count, Supplier<T> next) {
-    return IntStream.range(0, count).mapToObj(_ -> next.get()).toList();
+    // Room is taken as the items come, not on the word of the count.
+    List<T> items = new ArrayList<>();
+    while (items.size() < count) {
+      items.add(next.get());
+    }
+    return items;
   }
 }

@@ -11,6 +11,7 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.geoquilt.geometry.Cell;
 import org.geoquilt.geometry.Fragment;
@@ -52,6 +53,7 @@ final class FragmentBytes {
   static List<Fragment> decode(MemorySegment bytes) {
     List<Fragment> fragments = new ArrayList<>();
     for (long at = 0; at < bytes.byteSize(); at += sizeAt(bytes, at)) {
+      Objects.checkFromIndexSize(at, sizeAt(bytes, at), bytes.byteSize());
       int[] chainEnds = new int[bytes.get(INT, at + CHAINS)];
       double[] coordinates = new double[bytes.get(INT, at + ORDINATES)];
       long coordinatesAt = at + size(chainEnds.length, 0);
@@ -93,7 +95,9 @@ final class FragmentBytes {
   }
 
   private static long sizeAt(MemorySegment bytes, long at) {
-    return size(bytes.get(INT, at + CHAINS), bytes.get(INT, at + ORDINATES));
+    return size(
+        Integer.toUnsignedLong(bytes.get(INT, at + CHAINS)),
+        Integer.toUnsignedLong(bytes.get(INT, at + ORDINATES)));
   }
 
   private static long size(long chains, long ordinates) {

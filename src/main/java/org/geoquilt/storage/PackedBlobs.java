@@ -23,13 +23,25 @@ final class PackedBlobs implements Blobs {
 
   @Override
   public MemorySegment get(int row) {
-    return entry(ids == null ? row : (int) ids.get(row));
+    return entry(entryOf(row));
   }
 
   /** The length of a row's bytes, which are not read. */
   long length(int row) {
-    int entry = ids == null ? row : (int) ids.get(row);
+    int entry = entryOf(row);
     return starts.get(entry + 1) - starts.get(entry);
+  }
+
+  private int entryOf(int row) {
+    return ids == null ? row : requireEntry(ids.get(row));
+  }
+
+  /** A number from {@link #ids}, checked. */
+  int requireEntry(long id) {
+    if (id < 0 || id >= packing.entries()) {
+      throw blocks.corruption("a row is not in its dictionary");
+    }
+    return (int) id;
   }
 
   /** Each row's entry, or null if there is no dictionary. */
@@ -44,6 +56,9 @@ final class PackedBlobs implements Blobs {
   MemorySegment entry(int entry) {
     long from = packing.offset() + starts.get(entry);
     long to = packing.offset() + starts.get(entry + 1);
+    if (!blocks.holds(from, to - from)) {
+      throw blocks.corruption("a value lies outside its body");
+    }
     blocks.verify(from, to);
     return blocks.bytes().asSlice(from, to - from);
   }

@@ -21,6 +21,10 @@ record Packing(long offset, long least, long greatest) {
     return bits() == Long.SIZE ? 0 : least;
   }
 
+  boolean liesIn(Blocks blocks, long count) {
+    return blocks.holds(offset, Math.ceilDiv(count * bits(), Byte.SIZE));
+  }
+
   /** Writes numbers that lie within the bounds, asking for each once and in order. */
   static Packing write(
       BlockOutput out, int count, long least, long greatest, IntToLongFunction numbers)

@@ -14,18 +14,18 @@ import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.geoquilt.data.SqlException;
-import org.geoquilt.data.SqlState;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The files of a store. A segment is written as {@code *.partial}, synced, renamed to {@code
  * *.segment}, and the directory is synced. One that turns out corrupt becomes {@code PART.corrupt}
- * and stays for an operator to look at until that part is mended or deleted.
+ * and stays for an operator to look at until that part is mended or deleted. A file of another
+ * format version, or of another name, is never touched.
  */
 final class SegmentDirectory {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentDirectory.class);
-  private static final String PARTIAL = ".partial";
+  static final String PARTIAL = ".partial";
   private static final String SEGMENT = ".segment";
   private static final String CORRUPT = ".corrupt";
 
@@ -40,14 +40,14 @@ final class SegmentDirectory {
     return directory;
   }
 
-  /** Removes unfinished files, sets aside those that cannot be opened, and opens the others. */
+  /** Removes unfinished files, sets aside damaged ones, and opens the others. */
   List<StoredSegment> recover() {
     List<StoredSegment> segments = new ArrayList<>();
     try (Stream<Path> files = Files.list(Files.createDirectories(directory))) {
       for (Path file : files.sorted().toList()) {
         if (file.toString().endsWith(SEGMENT)) {
           reopen(file).ifPresent(segments::add);
-        } else if (!file.toString().endsWith(CORRUPT)) {
+        } else if (file.toString().endsWith(PARTIAL)) {
           delete(file);
         }
       }
@@ -64,10 +64,12 @@ final class SegmentDirectory {
     try {
       return Optional.of(new StoredSegment(file));
     } catch (SqlException e) {
-      if (e.state() != SqlState.DATA_CORRUPTED) {
-        throw e;
+      switch (e.state()) {
+        case DATA_CORRUPTED -> quarantine(file);
+        case FEATURE_NOT_SUPPORTED ->
+            LOG.error("{}. It is left as it is, and its rows are missing here", e.getMessage());
+        default -> throw e;
       }
-      quarantine(file);
       return Optional.empty();
     }
   }

@@ -46,7 +46,7 @@ final class SegmentFile implements Segment {
 
   SegmentFile(MemorySegment bytes, String name) {
     blocks = new Blocks(bytes, name);
-    descriptor = Descriptor.decode(blocks.descriptor());
+    descriptor = Descriptor.of(blocks);
     int rows = descriptor.rows();
     numbers = new PackedNumbers[descriptor.numbers().size()];
     Arrays.setAll(numbers, i -> new PackedNumbers(blocks, descriptor.numbers().get(i), rows));
@@ -164,7 +164,11 @@ final class SegmentFile implements Segment {
 
   @Override
   public Form form(int row) {
-    return FORMS[(int) numbers[FORM].get(row)];
+    long form = numbers[FORM].get(row);
+    if (form < 0 || form >= FORMS.length) {
+      throw blocks.corruption("a row has no form");
+    }
+    return FORMS[(int) form];
   }
 
   @Override
@@ -266,11 +270,21 @@ final class SegmentFile implements Segment {
 
   @Override
   public KeyRanges footprint(int row) {
-    return new KeyRanges(blobs[Fields.FOOTPRINT].get(row).toArray(LONG));
+    MemorySegment bounds = blobs[Fields.FOOTPRINT].get(row);
+    try {
+      return new KeyRanges(bounds.toArray(LONG));
+    } catch (IllegalArgumentException | IllegalStateException e) {
+      throw blocks.corruption("a giant's footprint is malformed");
+    }
   }
 
   @Override
   public List<Fragment> fragments(int row) {
-    return FragmentBytes.decode(blobs[FRAGMENTS].get(row));
+    MemorySegment fragments = blobs[FRAGMENTS].get(row);
+    try {
+      return FragmentBytes.decode(fragments);
+    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+      throw blocks.corruption("a giant's fragments are malformed");
+    }
   }
 }

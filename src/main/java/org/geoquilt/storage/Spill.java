@@ -61,7 +61,9 @@ final class Spill extends OutputStream {
       return;
     }
     if (file == null) {
-      Path path = Files.createTempFile(Files.createDirectories(directory), "spill", null);
+      Path path =
+          Files.createTempFile(
+              Files.createDirectories(directory), "spill", SegmentDirectory.PARTIAL);
       file = FileChannel.open(path, READ, WRITE, DELETE_ON_CLOSE);
     }
     buffer.flip();

@@ -13,7 +13,8 @@ import java.util.regex.Pattern;
 final class Exchange {
   /** What the server says of a failure that it caught but did not expect. */
   private static final Pattern UNCLEAN =
-      Pattern.compile("\0CXX000\0.*|\0C53200\0M(the \\S+ is )?out of memory( on .*)?\0");
+      Pattern.compile(
+          "\0V(ERROR|FATAL)\0C(XX000\0M.*|53200\0M(the \\S+ is )?out of memory( on .*)?\0)");
 
   private Exchange() {}
 

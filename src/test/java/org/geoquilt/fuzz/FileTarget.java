@@ -22,9 +22,13 @@ import org.locationtech.jts.geom.Geometry;
 
 /** A file for {@code geoquilt load}, after the first bytes by which its format is known. */
 final class FileTarget implements Target, RowVisitor {
+  /** A few bytes of Parquet may rightly hold billions of equal rows. */
+  private static final int MAX_ROWS = 1000;
+
   private final byte[] magic;
   private final List<String> samples;
   private final Path file;
+  private int rows;
 
   FileTarget(String magic, String... samples) {
     this.magic = magic.getBytes(ISO_8859_1);
@@ -48,6 +52,7 @@ final class FileTarget implements Target, RowVisitor {
 
   @Override
   public void run(byte[] input) throws IOException {
+    rows = 0;
     Files.write(file, Bytes.concat(magic, input));
     try {
       new InputFile(file, new Hints(null, null, null, null)).read(this);
@@ -65,13 +70,16 @@ final class FileTarget implements Target, RowVisitor {
 
   @Override
   public void row(Row row) {
+    if (++rows > MAX_ROWS) {
+      throw new IllegalArgumentException("that is enough");
+    }
     try {
       Geometry shape = row.shape().get();
       if (shape != null) {
         Ewkb.write(shape);
       }
     } catch (SqlException _) {
-      row.original().get();
+      Objects.requireNonNull(row.original().get());
     }
   }
 

@@ -7,11 +7,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.geoquilt.data.BinaryForm;
+import org.geoquilt.data.Column;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.TextForm;
 import org.geoquilt.data.Type;
 import org.geoquilt.data.WktWriter;
 import org.geoquilt.geometry.Presence;
+import org.geoquilt.session.copy.ColumnRules;
 import org.locationtech.jts.geom.Geometry;
 
 /**
@@ -80,6 +82,7 @@ record ValueTarget(List<Type> types, boolean binary) implements Target {
           binary
               ? BinaryForm.read(type, input, 1, input.length)
               : TextForm.parse(type, input, 1, input.length);
+      ColumnRules.check(new Column("fuzzed", type), value);
     } catch (SqlException _) {
       return;
     }
@@ -87,9 +90,13 @@ record ValueTarget(List<Type> types, boolean binary) implements Target {
   }
 
   /** What a load, a scan and a backup do with a value. */
-  static void use(Type type, Object value) {
+  private static void use(Type type, Object value) {
     byte[] stored = BinaryForm.write(type, value);
-    TextForm.parse(type, TextForm.print(type, BinaryForm.read(type, stored, 0, stored.length)));
+    String text = TextForm.print(type, BinaryForm.read(type, stored, 0, stored.length));
+    byte[] restored = BinaryForm.write(type, TextForm.parse(type, text));
+    if (!Arrays.equals(restored, stored) && !text.contains("NaN")) {
+      throw new AssertionError("a backup would change the " + type + " " + text);
+    }
     if (value instanceof Geometry geometry) {
       WktWriter.extended(geometry, WktWriter.DEFAULT_DECIMALS);
       Presence.of(geometry, 1);

@@ -14,6 +14,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -61,6 +62,27 @@ class StoreTest {
     restart();
     assertThat(store.incarnation()).isNotEqualTo(before);
     assertThat(files()).hasSize(1);
+    checkOnlySegment(rows, FIRST);
+  }
+
+  @Test
+  void aFileOfAnotherVersionIsMissingButIsKeptForItsOwnRelease() throws IOException {
+    add(rows, 1, KeyRanges.ALL);
+    Path file = files().getFirst();
+    byte[] ours = Files.readAllBytes(file);
+    byte[] newer = Arrays.copyOf(ours, 100);
+    newer[Integer.BYTES]++;
+    store.close();
+    Files.write(file, newer);
+    Path stranger = Files.writeString(directory.resolve("1.index"), "of a later release");
+    restart();
+    assertThat(held(FIRST)).isEqualTo(KeyRanges.NONE);
+    store.trim(1, KeyRanges.NONE, Long.MAX_VALUE);
+    assertThat(file).hasBinaryContent(newer);
+    assertThat(stranger).exists();
+
+    Files.write(file, ours);
+    restart();
     checkOnlySegment(rows, FIRST);
   }
 

@@ -2,6 +2,8 @@ package org.geoquilt.files.read;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Preconditions;
+import com.google.common.base.Strings;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -36,12 +38,13 @@ final class FlatGeobufInput {
     try {
       in.skipNBytes(MAGIC_BYTES);
       Header header = Header.getRootAsHeader(next(in).orElseThrow(EOFException::new));
+      Objects.checkIndex(header.columnsLength(), header.getByteBuffer().capacity());
       if (header.indexNodeSize() > 0 && header.featuresCount() > 0) {
         in.skipNBytes(
             PackedRTree.calcSize(Math.toIntExact(header.featuresCount()), header.indexNodeSize()));
       }
       features(in, header, srid(header.crs(), hints), visitor);
-    } catch (IndexOutOfBoundsException | BufferUnderflowException e) {
+    } catch (IndexOutOfBoundsException | BufferUnderflowException | ArithmeticException e) {
       throw new IOException("it is damaged", e);
     }
   }
@@ -51,7 +54,7 @@ final class FlatGeobufInput {
     List<Column> fields =
         IntStream.range(0, header.columnsLength())
             .mapToObj(header::columns)
-            .map(column -> new Column(column.name(), typeOf(column.type())))
+            .map(column -> new Column(Strings.nullToEmpty(column.name()), typeOf(column.type())))
             .toList();
     visitor.heading(fields, true);
     long count = 0;
@@ -145,17 +148,41 @@ final class FlatGeobufInput {
   }
 
   private static Geometry shape(Feature feature, Header header, int srid) {
-    var stored = feature.geometry();
-    if (stored == null) {
-      return null;
-    }
-    int kind =
-        header.geometryType() == GeometryType.Unknown ? stored.type() : header.geometryType();
     try {
+      var stored = feature.geometry();
+      if (stored == null) {
+        return null;
+      }
+      int kind =
+          header.geometryType() == GeometryType.Unknown ? stored.type() : header.geometryType();
+      requireRoom(stored, feature.getByteBuffer().capacity(), 0);
       return Shapes.withSrid(GeometryConversions.deserialize(stored, kind), srid);
     } catch (RuntimeException e) {
       // The library throws this very class for a curve, and JTS a subclass for an open ring.
       throw Row.bad("its geometry cannot be read: " + e.getMessage());
     }
+  }
+
+  /**
+   * The library believes every count. So each must first be seen to fit in the feature's bytes, of
+   * which this returns how many are left.
+   */
+  private static long requireRoom(
+      org.wololo.flatgeobuf.generated.Geometry stored, long bytes, int depth) {
+    long left =
+        bytes
+            - Double.BYTES * Integer.toUnsignedLong(stored.xyLength())
+            - Integer.BYTES * Integer.toUnsignedLong(stored.endsLength())
+            - Integer.BYTES * Integer.toUnsignedLong(stored.partsLength());
+    Preconditions.checkArgument(
+        left >= 0 && stored.xyLength() % 2 == 0 && depth <= Shapes.MAX_NESTING, "it is damaged");
+    long start = 0;
+    for (int ring = 0; ring < stored.endsLength(); start = stored.ends(ring++)) {
+      Objects.checkFromToIndex(start, stored.ends(ring), stored.xyLength() / 2);
+    }
+    for (int part = 0; part < stored.partsLength(); part++) {
+      left = requireRoom(stored.parts(part), left, depth + 1);
+    }
+    return left;
   }
 }
