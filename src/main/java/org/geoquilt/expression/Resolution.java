@@ -174,7 +174,7 @@ final class Resolution {
       SqlState state, String name, List<Type> given, String complaint) {
     List<String> types = new ArrayList<>(given.stream().map(Type::sqlName).toList());
     String message = "function " + name + "(" + String.join(", ", types) + ") " + complaint;
-    if (isOperator(name)) {
+    if (!types.isEmpty() && isOperator(name)) {
       types.add(types.size() - 1, name);
       message = "operator " + complaint + ": " + String.join(" ", types);
     }

@@ -39,6 +39,7 @@ final class FlatGeobufInput {
       in.skipNBytes(MAGIC_BYTES);
       Header header = Header.getRootAsHeader(next(in).orElseThrow(EOFException::new));
       Objects.checkIndex(header.columnsLength(), header.getByteBuffer().capacity());
+      Preconditions.checkArgument(header.indexNodeSize() != 1, "its index is damaged");
       if (header.indexNodeSize() > 0 && header.featuresCount() > 0) {
         in.skipNBytes(
             PackedRTree.calcSize(Math.toIntExact(header.featuresCount()), header.indexNodeSize()));
