@@ -24,14 +24,14 @@ class FindingsTest {
   private static final int SEEDS_TRIED = 20;
 
   static Set<String> targets() {
-    return Target.ALL.keySet();
+    return Target.all().keySet();
   }
 
   @ParameterizedTest
   @MethodSource("targets")
   void noFindingHasReturned(String name) throws IOException {
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    try (Target target = Target.ALL.get(name).get()) {
+    try (Target target = Target.all().get(name).get()) {
       for (byte[] seed : target.seeds().stream().limit(SEEDS_TRIED).toList()) {
         target.run(seed);
       }

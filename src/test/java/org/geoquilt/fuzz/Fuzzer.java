@@ -12,7 +12,7 @@ public final class Fuzzer {
   private Fuzzer() {}
 
   public static void fuzzerInitialize(String[] arguments) throws IOException {
-    target = Target.ALL.get(arguments[0]).get();
+    target = Target.all().get(arguments[0]).get();
     for (byte[] seed : target.seeds()) {
       Files.write(Path.of(arguments[1], "seed" + Arrays.hashCode(seed)), seed);
     }
