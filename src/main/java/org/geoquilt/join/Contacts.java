@@ -37,6 +37,24 @@ final class Contacts {
     return shapes.length == 0;
   }
 
+  int lists() {
+    return starts.length - 1;
+  }
+
+  /** Divides the classes of the first rows by their lists, which multiplies their number. */
+  void refine(int[] rows, int count, int firstRow, int[] classes) {
+    int lists = lists();
+    if (narrowLists != null) {
+      for (int i = 0; i < count; i++) {
+        classes[i] = classes[i] * lists + Byte.toUnsignedInt(narrowLists[rows[i] - firstRow]);
+      }
+    } else if (wideLists != null) {
+      for (int i = 0; i < count; i++) {
+        classes[i] = classes[i] * lists + wideLists[rows[i] - firstRow];
+      }
+    }
+  }
+
   int bytes() {
     return 128
         + Integer.BYTES * (starts.length + shapes.length)

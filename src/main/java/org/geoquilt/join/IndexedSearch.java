@@ -33,12 +33,12 @@ final class IndexedSearch {
   private final Set<Witnessed> witnessed = new HashSet<>();
 
   /** For a stored partner that has only shapes. */
-  IndexedSearch(OpenLink link, StoredColumn probes, Where where) {
+  IndexedSearch(OpenLink link, StoredColumn probes, List<JoinIndex.Lookup> indexes) {
     this.link = link;
     this.probes = probes;
     partners = link.partners();
-    List<JoinIndex> indexes = link.joinIndexes(probes.segment, where);
-    int shift = indexes.isEmpty() ? 0 : indexes.getFirst().blockShift;
+    
+    int shift = indexes.isEmpty() ? 0 : indexes.getFirst().index().blockShift;
     int[] rows = probes.rows;
     for (int from = 0, to; from < rows.length && !indexes.isEmpty(); from = to) {
       int block = rows[from] >> shift;
@@ -55,12 +55,12 @@ final class IndexedSearch {
     }
   }
 
-  private Contacts[] lookUp(List<JoinIndex> indexes, int block, int wanted) {
+  private static Contacts[] lookUp(List<JoinIndex.Lookup> indexes, int block, int wanted) {
     Contacts[] contacts = new Contacts[indexes.size()];
     boolean complete = true;
     for (int layer = 0; layer < contacts.length; layer++) {
-      Segment shapes = partners.get(layer).piece().segment;
-      contacts[layer] = indexes.get(layer).block(block, wanted, probes, shapes, link.context);
+      
+      contacts[layer] = indexes.get(layer).block(block, wanted);
       complete &= contacts[layer] != null;
     }
     return complete ? contacts : null;

@@ -30,7 +30,7 @@ final class JoinIndex {
   private static final Set<JoinIndex> ALL =
       Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
 
-  private static final int POINT_BLOCK_SHIFT = 12;
+  static final int POINT_BLOCK_SHIFT = 12;
   private static final int SHAPE_BLOCK_SHIFT = 9;
 
   /** A direct test of a block costs this share of a build, apart from its rows. */
@@ -64,13 +64,20 @@ final class JoinIndex {
     ALL.add(this);
   }
 
-  JoinIndex use() {
-    lastUsed = System.nanoTime();
-    return this;
+  /** An index at work in one task. */
+  record Lookup(JoinIndex index, StoredColumn probes, Segment shapes, TaskContext context) {
+    /** The contacts of a block of which this many rows are wanted; null to test them directly. */
+    Contacts block(int block, int wanted) {
+      return index.block(block, wanted, probes, shapes, context);
+    }
   }
 
-  /** The contacts of a block of which this many rows are wanted; null to test them directly. */
-  Contacts block(int block, int wanted, StoredColumn probes, Segment shapes, TaskContext context) {
+  Lookup use(StoredColumn probes, Segment shapes, TaskContext context) {
+    lastUsed = System.nanoTime();
+    return new Lookup(this, probes, shapes, context);
+  }
+
+  private Contacts block(int block, int wanted, StoredColumn probes, Segment shapes, TaskContext context) {
     Contacts contacts = blocks[block];
     int account = accounts[block];
     if (contacts != null || account == UNAVAILABLE) {

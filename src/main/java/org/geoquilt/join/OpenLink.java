@@ -33,7 +33,7 @@ final class OpenLink implements AutoCloseable {
   private final PairJoin join;
 
   private final List<BatchSource> delegated = new ArrayList<>();
-  private final Map<Segment, List<JoinIndex>> joinIndexes = new HashMap<>();
+  private final Map<Segment, List<JoinIndex.Lookup>> joinIndexes = new HashMap<>();
   private final PairList scratch = new PairList();
   private OpenPartner partner;
 
@@ -130,17 +130,24 @@ final class OpenLink implements AutoCloseable {
   }
 
   /** For each layer of a stored partner, its index with a segment of probes. */
-  List<JoinIndex> joinIndexes(Segment probes, Where where) {
+  List<JoinIndex.Lookup> joinIndexes(StoredColumn probes, Where where) {
     return joinIndexes.computeIfAbsent(
-        probes,
-        _ ->
+        probes.segment,
+        segment ->
             partners().stream()
-                .map(
-                    layer ->
-                        SegmentIndex.of(probes)
-                            .joinIndex(probes, layer.piece().segment, where)
-                            .use())
+                .map(layer -> layer.piece().segment)
+                .map(shapes -> SegmentIndex.of(segment).joinIndex(segment, shapes, where).use(probes, shapes, context))
                 .toList());
+  }
+
+  /** The same for stored points; null if contact with those layers does not settle the link. */
+  List<JoinIndex.Lookup> pointIndexes(StoredColumn points) {
+    Where where = test.wherePointMustBeInArea(true);
+    return where != null && points.segment.onlyPoints() && canUseIndex(points) ? joinIndexes(points, where) : null;
+  }
+
+  boolean canUseIndex(StoredColumn probes) {
+    return stored != null && !stored.geometry().hasPoints() && sameSrid(probes.segment.srids());
   }
 
   /** Whether the probes and the partner have one SRID between them. */

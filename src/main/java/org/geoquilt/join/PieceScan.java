@@ -101,6 +101,15 @@ final class PieceScan {
     return keepRest(Arrays.copyOf(selected, count));
   }
 
+  /** The same, written to an array from this place on. Returns their number. */
+  int select(int from, int to, int[] rows, int at) {
+    int count = selectInBounds(from, to);
+    int[] kept = rest == null ? selected : keepRest(Arrays.copyOf(selected, count));
+    count = rest == null ? count : kept.length;
+    System.arraycopy(kept, 0, rows, at, count);
+    return count;
+  }
+
   private int selectInBounds(int from, int to) {
     selected = selected == null ? new int[Math.min(Batch.TARGET_ROWS, segment.rows())] : selected;
     int count = -1;
@@ -136,18 +145,18 @@ final class PieceScan {
   }
 
   /**
-   * The passing rows whose home is in the ranges, ascending, in batches.
+   * The rows whose home is in the ranges.
    *
    * @param wanted false of a box in which no row is of use; null to skip nothing
    */
-  Iterator<int[]> atHome(KeyRanges homes, Predicate<Box> wanted) {
+  Spans atHome(KeyRanges homes, Predicate<Box> wanted) {
     KeyRanges mine = homes.intersection(ranges);
-    IntArrayList spans = new IntArrayList();
+    Spans spans = new Spans();
     for (int range = 0; range < mine.size(); range++) {
       int from = segment.firstRowFrom(mine.firstKey(range));
       int to = segment.firstRowFrom(mine.endKey(range));
       if (wanted == null) {
-        addSpan(spans, from, to);
+        spans.add(from, to);
       } else {
         SegmentIndex.of(segment)
             .runs
@@ -157,49 +166,41 @@ final class PieceScan {
                 LEAST_RUNS_TO_SKIP,
                 wanted,
                 (first, end) ->
-                    addSpan(
-                        spans,
+                    spans.add(
                         Math.max(from, first * Segment.RUN_ROWS),
                         (int) Math.min(to, (long) end * Segment.RUN_ROWS)));
       }
     }
-    return new Batches(spans);
+    return spans;
   }
 
-  private static void addSpan(IntArrayList spans, int from, int to) {
-    if (from < to && !spans.isEmpty() && spans.topInt() == from) {
-      spans.set(spans.size() - 1, to);
-    } else if (from < to) {
-      spans.add(from);
-      spans.add(to);
-    }
+  /** Those of the rows that pass, ascending, in batches. */
+  Iterator<int[]> passing(Spans spans) {
+    return new Batches(spans);
   }
 
   /** Gathers rows until a batch is worth handing on, however few of them pass. */
   private final class Batches extends AbstractIterator<int[]> {
-    /** The first row and the end of each span; the first moves up as rows are read. */
-    private final IntArrayList spans;
-
+    private final Spans spans;
     private final IntArrayList rows = new IntArrayList();
-    private int span;
 
-    Batches(IntArrayList spans) {
+    Batches(Spans spans) {
       this.spans = spans;
     }
 
     @Override
     protected int[] computeNext() {
-      if (span == spans.size()) {
+      if (spans.isEmpty()) {
         return endOfData();
       }
       context.checkpoint();
       rows.clear();
       long shapeBytes = 0;
-      while (span < spans.size()
+      while (!spans.isEmpty()
           && rows.size() <= Batch.TARGET_ROWS / 2
           && shapeBytes <= MOST_SHAPE_BYTES) {
-        int from = spans.getInt(span);
-        int to = from + Math.min(spans.getInt(span + 1) - from, Batch.TARGET_ROWS);
+        int from = spans.first();
+        int to = from + Math.min(spans.firstEnd() - from, Batch.TARGET_ROWS);
         if (!segment.onlyPoints() && scan.columns().contains(segment.tiledColumn())) {
           int end = to;
           for (to = from; to < end && shapeBytes <= MOST_SHAPE_BYTES; to++) {
@@ -208,8 +209,7 @@ final class PieceScan {
         }
         int count = selectInBounds(from, to);
         rows.addElements(rows.size(), selected, 0, count);
-        spans.set(span, to);
-        span += to == spans.getInt(span + 1) ? 2 : 0;
+        spans.dropBefore(to);
       }
       return keepRest(rows.toIntArray());
     }

@@ -1,5 +1,7 @@
 package org.geoquilt.join;
 
+import org.geoquilt.operator.TaskContext;
+import org.geoquilt.plan.Fold;
 import com.google.common.collect.Iterators;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -50,7 +52,11 @@ final class Pipeline implements BatchSource {
   @Override
   public Batch next() {
     if (rows == null) {
-      rows = source instanceof Scan scan ? read(scan) : task.opener.apply(source);
+      rows = switch (source) {
+ case Scan scan -> read(scan);
+ case Fold fold -> read(fold.scan());
+ default -> task.opener.apply(source);
+ };
       for (OpenLink link : links) {
         rows = link.follow(rows);
       }
@@ -69,11 +75,14 @@ final class Pipeline implements BatchSource {
     KeyRanges ranges = task.context.ranges();
     Predicate<Box> wanted = pieces.isEmpty() ? null : wanted(scan, pieces);
     return Iterators.concat(
-        Iterators.transform(
-            pieces.iterator(),
-            piece ->
-                Iterators.transform(
-                    piece.atHome(ranges, wanted), rows -> piece.batch(rows, ranges))));
+        Iterators.transform(pieces.iterator(), piece -> batches(piece, piece.atHome(ranges, wanted))));
+  }
+
+  private Iterator<Batch> batches(PieceScan piece, Spans spans) {
+    TaskContext context = task.context;
+    return source instanceof Fold fold
+        ? new Folding(fold, piece, spans, links, context)
+        : Iterators.transform(piece.passing(spans), rows -> piece.batch(rows, context.ranges()));
   }
 
   /** False of a box in which no row can get through the links; null if none of them can tell. */

@@ -1,5 +1,6 @@
 package org.geoquilt.join;
 
+import java.util.List;
 import com.google.common.collect.Iterators;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -69,21 +70,21 @@ final class Probing {
   private Iterator<Pairs> ofPoints(StoredColumn points) {
     Function<StoredColumn, Iterator<Pairs>> test =
         some -> expand(new PointSearch(link, some).find());
-    Where where = canUseIndex(points) ? link.test.wherePointMustBeInArea(true) : null;
-    if (where == null) {
+    List<JoinIndex.Lookup> indexes = link.pointIndexes(points);
+ if (indexes == null) {
       return test.apply(points);
     }
-    IndexedSearch search = new IndexedSearch(link, points, where);
+    IndexedSearch search = new IndexedSearch(link, points, indexes);
     return Iterators.concat(expand(search.find()), ofSome(points, search.unindexed(), test));
   }
 
   private Iterator<Pairs> ofShapes(StoredColumn shapes, Vector distances) {
-    if (!link.test.isContact() || !canUseIndex(shapes) || shapes.segment.onlyPoints()) {
+    if (!link.test.isContact() || !link.canUseIndex(shapes) || shapes.segment.onlyPoints()) {
       return tested(link.index(shapes, distances));
     }
     KeyRanges region = link.plan.atReferencePoint() ? link.context.ranges() : link.held();
     int[] interior = IndexedSearch.interior(shapes, region);
-    IndexedSearch search = new IndexedSearch(link, shapes.take(interior), Where.ANYWHERE);
+    IndexedSearch search = new IndexedSearch(link, shapes.take(interior), link.joinIndexes(shapes, Where.ANYWHERE));
     BitSet rest = new BitSet();
     rest.set(0, shapes.size());
     for (int probe : interior) {
@@ -94,12 +95,6 @@ final class Probing {
     Iterator<Pairs> others =
         ofSome(shapes, rest.stream().toArray(), some -> tested(link.index(some, null)));
     return Iterators.concat(renumber(expand(search.find()), interior), others);
-  }
-
-  private boolean canUseIndex(StoredColumn probes) {
-    return link.stored != null
-        && !link.stored.geometry().hasPoints()
-        && link.sameSrid(probes.segment.srids());
   }
 
   private static Iterator<Pairs> ofSome(

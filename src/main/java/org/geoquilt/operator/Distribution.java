@@ -1,5 +1,6 @@
 package org.geoquilt.operator;
 
+import org.geoquilt.plan.Fold;
 import com.google.common.math.LongMath;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -61,7 +62,7 @@ public final class Distribution {
 
   private static Placed place(Plan plan) {
     return switch (plan) {
-      case Scan _ -> new Placed(plan, true);
+      case Scan _, Fold _ -> new Placed(plan, true);
       case Values _ -> new Placed(plan, false);
       case Aggregate aggregate -> aggregate(aggregate);
       case Sort sort -> sort(sort);

@@ -1,5 +1,6 @@
 package org.geoquilt.operator;
 
+import org.geoquilt.plan.Fold;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.geoquilt.expression.Expr;
@@ -28,7 +29,7 @@ import org.geoquilt.plan.Values;
  */
 final class Repeatability {
   private static final Set<String> BLIND_TO_ORDER =
-      Set.of("count", "sum", "avg", "min", "max", "bool_and", "bool_or");
+      Set.of("count", Fold.WEIGHTED_COUNT, "sum", "avg", "min", "max", "bool_and", "bool_or");
 
   private Repeatability() {}
 
@@ -40,7 +41,8 @@ final class Repeatability {
 
   private static boolean holdsOfStep(Plan step) {
     return switch (step) {
-      case Values _, Union _, Generate _, Shuffle _, PartialAggregate _, Exchange.Pull _ -> true;
+      // Folded rows differ, but the groups that they are added to do not.
+ case Values _, Fold _, Union _, Generate _, Shuffle _, PartialAggregate _, Exchange.Pull _ -> true;
       case Scan scan -> areStable(Stream.of(scan.filter()));
       case Filter filter -> areStable(Stream.of(filter.condition()));
       case Project project -> areStable(project.expressions().stream());

@@ -1,5 +1,6 @@
 package org.geoquilt.plan;
 
+import java.util.function.IntUnaryOperator;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.geoquilt.data.Type;
@@ -42,6 +43,13 @@ public record Link(
     return partner instanceof Partner.Stored stored
         && predicate.reach() == SpatialPredicate.Reach.CONTACT
         && !stored.geometry().hasPoints();
+  }
+
+  /** This link, after its input's columns and the partner's have moved. */
+  public Link renumber(IntUnaryOperator position) {
+    Expr distance = probe.distance() == null ? null : probe.distance().renumber(position);
+    Operand moved = new Operand(probe.geometry().renumber(position), distance);
+    return new Link(kind, moved, predicate, partner, residual.renumber(position), atReferencePoint);
   }
 
   Link mapComputed(UnaryOperator<Plan> rewrite) {

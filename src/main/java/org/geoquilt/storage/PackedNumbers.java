@@ -1,5 +1,6 @@
 package org.geoquilt.storage;
 
+import java.util.Arrays;
 import static org.geoquilt.storage.Blocks.DOUBLE;
 import static org.geoquilt.storage.Blocks.LONG;
 
@@ -11,6 +12,9 @@ import java.util.Objects;
  * it will read, once, and then runs without a branch on the data. {@link #get} is their plain twin.
  */
 final class PackedNumbers implements Numbers {
+  /** Copying this much for each wanted row costs less than reading the rows one by one. */
+  private static final int DENSE_BYTES_A_ROW = 16;
+
   private final Blocks blocks;
   private final MemorySegment lanes;
   private final int size;
@@ -56,10 +60,43 @@ final class PackedNumbers implements Numbers {
       return values;
     }
     int[] rows = picked.existing();
-    for (int i = 0; i < rows.length; i++) {
-      values[i] = unverified(rows[i]);
-    }
+    read(rows, rows.length, picked.lowest(), picked.highest() + 1, values);
     return values;
+  }
+
+  /** The numbers of the first rows, of which there is at least one. */
+  void readAscending(int[] rows, int count, long[] values) {
+    verify(rows[0], rows[count - 1] + 1);
+    read(rows, count, rows[0], rows[count - 1] + 1, values);
+  }
+
+  /** For verified rows in [from, to). */
+  private void read(int[] rows, int count, int from, int to, long[] values) {
+    if (bits == 0) {
+      Arrays.fill(values, 0, count, base);
+    } else if (position(to - from) <= (long) DENSE_BYTES_A_ROW * count) {
+      int first = from & -(Long.SIZE / bits);
+      pick(words(first, to), first, rows, count, values);
+    } else {
+      for (int i = 0; i < count; i++) {
+        values[i] = unverified(rows[i]);
+      }
+    }
+  }
+
+  /** The lanes from a row that starts a word. An array is far quicker to read than a mapping. */
+  private long[] words(int first, int to) {
+    long[] words = new long[Math.ceilDiv(to - first, Long.SIZE / bits)];
+    MemorySegment.copy(lanes, LONG, position(first), words, 0, words.length);
+    return words;
+  }
+
+  private void pick(long[] words, int first, int[] rows, int count, long[] values) {
+    int shift = Integer.numberOfTrailingZeros(bits);
+    for (int i = 0; i < count; i++) {
+      long bit = (long) (rows[i] - first) << shift;
+ values[i] = base + ((words[(int) (bit >>> 6)] >>> bit) & mask);
+    }
   }
 
   /** The doubles of these rows; any number for row -1. */
@@ -117,12 +154,13 @@ final class PackedNumbers implements Numbers {
     long lows = low * ones;
     long highs = (high * ones) | guards;
     int count = 0;
-    for (int first = from & -perWord; first < to; first += Long.SIZE) {
+    long[] words = words(from & -perWord, to);
+ int at = 0;
+ for (int first = from & -perWord; first < to; first += Long.SIZE) {
       int rows = Math.min(Long.SIZE, to - first);
-      long at = position(first);
+      
       long passed = 0;
-      for (int lane = 0; lane < rows; lane += perWord, at += Long.BYTES) {
-        long word = lanes.get(LONG, at);
+      for (int lane = 0; lane < rows; lane += perWord) { long word = words[at++];
         passed |= Long.compress(((word | guards) - lows) & (highs - word), guards) << lane;
       }
       passed &= (-1L >>> (Long.SIZE - rows)) & (-1L << Math.max(0, from - first));

@@ -50,6 +50,15 @@ public interface Segment {
    */
   Vector read(int column, int[] rows);
 
+  /** False only if no row is NULL in a column other than the tiled one. */
+  boolean mayHaveNulls(int column);
+
+  /**
+   * Writes the values of a column of longs at the first {@code count} rows, which ascend. Returns
+   * which are NULL, or null unless the column {@link #mayHaveNulls}.
+   */
+  boolean[] readLongs(int column, int[] rows, int count, long[] values);
+
   /**
    * Writes to {@code kept} the rows of [from, to) whose value in a column of longs lies in [least,
    * greatest], and returns their number. NULL never does.

@@ -212,6 +212,25 @@ final class SegmentFile implements Segment {
   }
 
   @Override
+  public boolean mayHaveNulls(int column) {
+    return numbers[Fields.nulls(column)].greatest() != 0;
+  }
+
+  @Override
+  public boolean[] readLongs(int column, int[] rows, int count, long[] values) {
+    boolean[] isNull = null;
+    if (mayHaveNulls(column)) {
+      numbers[Fields.nulls(column)].readAscending(rows, count, values);
+      isNull = new boolean[count];
+      for (int i = 0; i < count; i++) {
+        isNull[i] = values[i] != 0;
+      }
+    }
+    numbers[Fields.values(column)].readAscending(rows, count, values);
+    return isNull;
+  }
+
+  @Override
   public int selectBetween(int column, long least, long greatest, int from, int to, int[] kept) {
     int count = numbers[Fields.values(column)].selectBetween(least, greatest, from, to, kept);
     return numbers[Fields.nulls(column)].keepBetween(0, 0, kept, count);

@@ -125,19 +125,6 @@ class RandomJoinsTest {
       }
     }
 
-    private static List<String> print(BatchSource source) {
-      List<String> rows = new ArrayList<>();
-      try (source) {
-        for (Batch batch = source.next(); batch != null; batch = source.next()) {
-          for (int row = 0; row < batch.size(); row++) {
-            int at = row;
-            rows.add(batch.columns().stream().map(column -> column.get(at)).toList().toString());
-          }
-        }
-      }
-      return rows.stream().sorted().toList();
-    }
-
     private Known relation(int tableCount) {
       Known known;
       if (tableCount == 1) {
@@ -249,6 +236,19 @@ class RandomJoinsTest {
       return new Expr.Input(column, types.get(column));
     }
   }
+
+    static List<String> print(BatchSource source) {
+      List<String> rows = new ArrayList<>();
+      try (source) {
+        for (Batch batch = source.next(); batch != null; batch = source.next()) {
+          for (int row = 0; row < batch.size(); row++) {
+            int at = row;
+            rows.add(batch.columns().stream().map(column -> column.get(at)).toList().toString());
+          }
+        }
+      }
+      return rows.stream().sorted().toList();
+    }
 
   private static List<Object[]> nestedLoops(
       Join join, List<Type> both, List<Object[]> left, List<Object[]> right) {

@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.query;
 
+import org.geoquilt.plan.Fold;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
@@ -90,7 +91,8 @@ record Explanation(Snapshot snapshot) {
               + (limit.count() == Long.MAX_VALUE ? "all" : limit.count())
               + (limit.offset() == 0 ? "" : " offset " + limit.offset());
       case Distributed step -> step.describe();
-      case Union _ -> "Union all";
+      case Fold _ -> "Add up the points that have the same partners";
+ case Union _ -> "Union all";
       case Window _,
           Project _,
           Generate _,
@@ -117,7 +119,8 @@ record Explanation(Snapshot snapshot) {
   private List<String> columns(Plan plan, List<String> names) {
     return switch (plan) {
       case Scan scan -> scan.columns().stream().map(column -> column(scan, column)).toList();
-      case Project project -> ExpressionText.of(project.expressions(), names);
+      case Fold fold -> concat(names, fold.totals().stream().map(total -> total(total, names)).toList());
+ case Project project -> ExpressionText.of(project.expressions(), names);
       case Aggregate whole -> groups(whole.keys(), whole.calls(), names);
       case PartialAggregate partial -> groups(partial.keys(), partial.calls(), names);
       case FinalAggregate last -> names.stream().limit(last.types().size()).toList();
@@ -162,7 +165,7 @@ record Explanation(Snapshot snapshot) {
   /** Whether the probes are the stored points of the scan below. */
   private boolean probesWithPoints(SpatialJoin join) {
     Plan source = join;
-    while (source instanceof SpatialJoin || source instanceof Filter) {
+    while (source instanceof SpatialJoin || source instanceof Filter || source instanceof Fold) {
       source = source.inputs().getFirst();
     }
     return source instanceof Scan scan
@@ -229,7 +232,12 @@ record Explanation(Snapshot snapshot) {
 
   private static String call(AggregateCall call, List<String> names) {
     String arguments = call.arguments().stream().map(names::get).collect(Collectors.joining(", "));
-    return call.function() + "(" + (call.distinct() ? "distinct " : "") + arguments + ")";
+    String function = call.function().equals(Fold.WEIGHTED_COUNT) ? "count" : call.function();
+ return function + "(" + (call.distinct() ? "distinct " : "") + arguments + ")";
+  }
+
+  private static String total(Fold.Total total, List<String> names) {
+    return total.column() < 0 ? "*" : names.get(total.column());
   }
 
   private static String key(SortKey key, List<String> names) {

@@ -21,7 +21,8 @@ public final class JoinPlanner {
     JoinPlanner planner = new JoinPlanner(snapshot);
     Plan filtered = new EqualShapes(planner.estimates).rewrite(FilterPushdown.apply(logical));
     Plan oneSided = new OuterJoins(planner.estimates).rewrite(filtered);
-    return planner.order(ColumnPruning.apply(oneSided));
+    Plan ordered = planner.order(ColumnPruning.apply(oneSided));
+ return EagerAggregation.rewrite(ordered, planner.estimates);
   }
 
   Plan order(Plan plan) {

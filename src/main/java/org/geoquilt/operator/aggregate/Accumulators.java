@@ -1,5 +1,6 @@
 package org.geoquilt.operator.aggregate;
 
+import org.geoquilt.plan.Fold;
 import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.List;
@@ -31,9 +32,8 @@ public final class Accumulators {
     if (collected != null) {
       return new Collected(call, types, unordered, collected, checkpoint);
     }
-    if (types.isEmpty()) {
-      return new Count();
-    }
+    if (types.isEmpty() || call.function().equals(Fold.WEIGHTED_COUNT)) {
+ return new Count(!types.isEmpty()); }
     if (call.distinct() && call.arguments().size() > 1) {
       throw SqlException.unsupported("DISTINCT in " + call.function());
     }
@@ -43,7 +43,7 @@ public final class Accumulators {
 
   private static Accumulator plain(String function, Type argument, Type result) {
     return switch (function) {
-      case "count" -> new Count();
+      case "count" -> new Count(false);
       case "sum" -> sum(argument, result);
       case "avg" -> Statistics.mean(argument);
       case "var_samp", "variance" -> Statistics.spread(argument, true, false);

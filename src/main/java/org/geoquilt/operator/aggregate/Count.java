@@ -8,7 +8,13 @@ import org.geoquilt.data.Vector;
 
 /** Counts the rows that it is given. */
 final class Count implements Accumulator {
+  private final boolean weighted;
   private long[] counts = {};
+
+  /** If weighted, each row counts as many times as its first argument says. */
+  Count(boolean weighted) {
+    this.weighted = weighted;
+  }
 
   @Override
   public List<Type> stateTypes() {
@@ -22,7 +28,8 @@ final class Count implements Accumulator {
 
   @Override
   public void add(int[] groups, List<Vector> arguments) {
-    long[] totals = counts;
+    if (weighted) { merge(groups, arguments); return; }
+ long[] totals = counts;
     for (int group : groups) {
       totals[group]++;
     }
@@ -30,7 +37,8 @@ final class Count implements Accumulator {
 
   @Override
   public void addRuns(Runs runs, List<Vector> arguments) {
-    for (int run = 0; run < runs.count(); run++) {
+    if (weighted) { merge(runs.groupOfRow(), arguments); return; }
+ for (int run = 0; run < runs.count(); run++) {
       counts[runs.groups()[run]] += runs.end(run) - runs.start(run);
     }
   }

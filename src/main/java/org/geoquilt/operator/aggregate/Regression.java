@@ -8,7 +8,7 @@ import org.geoquilt.data.Type;
 final class Regression {
   private static final MathContext PRECISION = MathContext.DECIMAL128;
 
-  private final Count count = new Count();
+  private final Count count = new Count(false);
   private final FloatSum y = new FloatSum(Type.DOUBLE, 0);
   private final FloatSum x = new FloatSum(Type.DOUBLE, 1);
   private final FloatSum yy = new FloatSum(Type.DOUBLE, 0, 0);

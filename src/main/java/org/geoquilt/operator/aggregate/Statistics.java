@@ -15,7 +15,7 @@ final class Statistics {
   private Statistics() {}
 
   static Accumulator mean(Type argument) {
-    Count count = new Count();
+    Count count = new Count(false);
     if (argument.storage() == Type.Storage.DOUBLE) {
       FloatSum sum = new FloatSum(Type.DOUBLE, 0);
       return over(count, 1, Type.DOUBLE, group -> sum.rounded(group) / count.of(group), sum);
@@ -43,7 +43,7 @@ final class Statistics {
   }
 
   private static Accumulator floatSpread(boolean sample, boolean root) {
-    Count count = new Count();
+    Count count = new Count(false);
     FloatSum sum = new FloatSum(Type.DOUBLE, 0);
     FloatSum squares = new FloatSum(Type.DOUBLE, 0, 0);
     IntFunction<Object> spread =
@@ -62,7 +62,7 @@ final class Statistics {
   }
 
   private static Accumulator decimalSpread(boolean sample, boolean root) {
-    Count count = new Count();
+    Count count = new Count(false);
     BinaryOperator<Object> plus = (a, b) -> decimal(a).add(decimal(b));
     ObjectFold sum = new ObjectFold(Type.NUMERIC, Statistics::decimal, plus);
     ObjectFold squares = new ObjectFold(Type.NUMERIC, value -> decimal(value).pow(2), plus);

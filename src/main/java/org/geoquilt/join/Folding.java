@@ -1,0 +1,154 @@
+package org.geoquilt.join;
+
+import com.google.common.collect.AbstractIterator;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.geoquilt.data.Batch;
+import org.geoquilt.data.Vector;
+import org.geoquilt.operator.TaskContext;
+import org.geoquilt.plan.Fold;
+
+/**
+ * Runs a {@link Fold} over one piece, a block of the join indexes at a time. Points that have the
+ * same list in every index are one <em>class</em>, and one of them goes on for all. Where an index
+ * is lacking, each point is a class of its own.
+ */
+final class Folding extends AbstractIterator<Batch> {
+  private static final int BLOCK_ROWS = 1 << JoinIndex.POINT_BLOCK_SHIFT;
+
+  /** Fewer points of a block than this are quicker to join than to fold. */
+  private static final int LEAST_ROWS = 16;
+
+  private final PieceScan piece;
+  private final TaskContext context;
+  private final Spans spans;
+
+  /** Null if some link cannot use its indexes for this piece. */
+  private final List<JoinIndex.Lookup> indexes;
+
+  private final List<FoldedTotal> totals;
+  private final IntArrayList representatives = new IntArrayList();
+
+  // The block in hand.
+  private final int[] rows;
+  private final int[] classOfRow;
+  private final Classes classes;
+
+  /**
+   * The classes of one block.
+   *
+   * @param sizes by class
+   * @param members one row of each class that has any
+   * @param filled the classes that have rows
+   */
+  record Classes(int[] sizes, int[] members, IntArrayList filled) {}
+
+  Folding(Fold plan, PieceScan piece, Spans spans, List<OpenLink> links, TaskContext context) {
+    this.piece = piece;
+    this.spans = spans;
+    this.context = context;
+    int most = Math.min(BLOCK_ROWS, piece.segment.rows());
+    rows = new int[most];
+    classOfRow = new int[most];
+    classes = new Classes(new int[most], new int[most], new IntArrayList());
+    totals =
+        plan.totals().stream()
+            .map(total -> new FoldedTotal(total, plan.scan(), piece.segment, most))
+            .toList();
+    indexes = indexes(links, plan.geometry());
+  }
+
+  private List<JoinIndex.Lookup> indexes(List<OpenLink> links, int geometry) {
+    List<JoinIndex.Lookup> all = new ArrayList<>();
+    for (OpenLink link : links) {
+      if (link.plan.probesWith(geometry)) {
+        List<JoinIndex.Lookup> own = link.pointIndexes(piece.geometry(new int[0]));
+        if (own == null) {
+          return null;
+        }
+        all.addAll(own);
+      }
+    }
+    return all;
+  }
+
+  @Override
+  protected Batch computeNext() {
+    if (spans.isEmpty()) {
+      return endOfData();
+    }
+    while (!spans.isEmpty() && representatives.size() < Batch.TARGET_ROWS) {
+      context.checkpoint();
+      foldBlock(spans.first() / BLOCK_ROWS);
+    }
+    int[] standing = representatives.toIntArray();
+    representatives.clear();
+    List<Vector> sums = totals.stream().map(FoldedTotal::drain).toList();
+    return piece.batch(standing, context.ranges()).beside(new Batch(standing.length, sums));
+  }
+
+  private void foldBlock(int block) {
+    int count = 0;
+    int blockEnd = (int) Math.min(piece.segment.rows(), (block + 1L) * BLOCK_ROWS);
+    while (!spans.isEmpty() && spans.first() < blockEnd) {
+      int to = Math.min(spans.firstEnd(), blockEnd);
+      count += piece.select(spans.first(), to, rows, count);
+      spans.dropBefore(to);
+    }
+    if (count == 0) {
+      return;
+    }
+    int classCount = count < LEAST_ROWS || indexes == null ? 0 : classify(block, count);
+    if (classCount == 0) {
+      representatives.addElements(representatives.size(), rows, 0, count);
+    } else {
+      gather(count, classCount);
+    }
+    for (FoldedTotal total : totals) {
+      if (classCount == 0) {
+        total.addEach(rows, count);
+      } else {
+        total.addClasses(rows, classOfRow, count, classes);
+      }
+    }
+  }
+
+  /** Gives each row its class, and returns a bound on their number; 0 if they cannot be known. */
+  private int classify(int block, int count) {
+    int classCount = 1;
+    Arrays.fill(classOfRow, 0, count, 0);
+    for (JoinIndex.Lookup index : indexes) {
+      Contacts contacts = index.block(block, count);
+      if (contacts == null || (long) classCount * contacts.lists() > rows.length) {
+        return 0;
+      }
+      contacts.refine(rows, count, block * BLOCK_ROWS, classOfRow);
+      classCount *= contacts.lists();
+    }
+    return classCount;
+  }
+
+  private void gather(int count, int classCount) {
+    int[] sizes = classes.sizes;
+    int[] members = classes.members;
+    if (classCount == 1) {
+      sizes[0] = count;
+      members[0] = rows[0];
+    } else {
+      Arrays.fill(sizes, 0, classCount, 0);
+      for (int i = 0; i < count; i++) {
+        sizes[classOfRow[i]]++;
+        members[classOfRow[i]] = rows[i];
+      }
+    }
+    classes.filled.clear();
+    for (int each = 0; each < classCount; each++) {
+      if (sizes[each] > 0) {
+        classes.filled.add(each);
+        representatives.add(members[each]);
+      }
+    }
+  }
+}
