@@ -1,9 +1,9 @@
 package org.geoquilt.join;
 
-import java.util.BitSet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import org.geoquilt.data.LongVector;
 import org.geoquilt.data.Vector;
 import org.geoquilt.join.Folding.Classes;
@@ -34,7 +34,6 @@ final class FoldedTotal {
     column = kind == Kind.COUNT && !nullable ? -1 : stored;
     values = new long[column < 0 ? 0 : mostRows];
     byClass = new long[values.length];
-    
   }
 
   /** Adds a total for each of the first rows, which stand for themselves. */
@@ -45,8 +44,10 @@ final class FoldedTotal {
       return;
     }
     boolean[] isNull = read(rows, count);
-    for (int i = 0; isNull != null && i < count; i++) { nulls.set(totals.size() + i, isNull[i]); }
- totals.addElements(totals.size(), values, 0, count);
+    for (int i = 0; isNull != null && i < count; i++) {
+      nulls.set(totals.size() + i, isNull[i]);
+    }
+    totals.addElements(totals.size(), values, 0, count);
   }
 
   /** Adds a total for each class that has rows. */
@@ -67,17 +68,25 @@ final class FoldedTotal {
     } else {
       addUp(classOfRow, count);
     }
-    if (isNull != null) { addNulls(isNull, classOfRow, count, filled); }
- for (int i = 0; i < filled.size(); i++) { totals.add(byClass[filled.getInt(i)]); }
+    if (isNull != null) {
+      addNulls(isNull, classOfRow, count, filled);
+    }
+    for (int i = 0; i < filled.size(); i++) {
+      totals.add(byClass[filled.getInt(i)]);
+    }
   }
 
-  /** Fills the values, with one that changes no total in place of NULL. Returns which rows have a NULL total, or null. */
+  /**
+   * Fills the values, with one that changes no total in place of NULL. Returns which rows have a
+   * NULL total, or null.
+   */
   private boolean[] read(int[] rows, int count) {
     boolean[] isNull = segment.readLongs(column, rows, count, values);
     for (int i = 0; isNull != null && i < count; i++) {
       values[i] = isNull[i] ? neutral() : kind == Kind.COUNT ? 1 : values[i];
     }
-    return kind == Kind.COUNT ? null : isNull; }
+    return kind == Kind.COUNT ? null : isNull;
+  }
 
   private long neutral() {
     return switch (kind) {
@@ -114,14 +123,17 @@ final class FoldedTotal {
     for (int i = 0; i < count; i++) {
       hasValue[classOfRow[i]] |= !isNull[i];
     }
-    for (int i = 0; i < filled.size(); i++) { nulls.set(totals.size() + i, !hasValue[filled.getInt(i)]); }
+    for (int i = 0; i < filled.size(); i++) {
+      nulls.set(totals.size() + i, !hasValue[filled.getInt(i)]);
+    }
   }
 
   Vector drain() {
     boolean[] isNull = nulls.isEmpty() ? null : new boolean[totals.size()];
- nulls.stream().forEach(total -> isNull[total] = true);
- Vector all = new LongVector(totals.toLongArray(), isNull);
- totals.clear(); nulls.clear();
- return all;
+    nulls.stream().forEach(total -> isNull[total] = true);
+    Vector all = new LongVector(totals.toLongArray(), isNull);
+    totals.clear();
+    nulls.clear();
+    return all;
   }
 }

@@ -13,7 +13,6 @@ import org.geoquilt.data.Rows;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Form;
 import org.geoquilt.geometry.KeyRanges;
-import org.geoquilt.geometry.PointTree.Where;
 import org.geoquilt.join.ShapeSearch.Witnessed;
 import org.geoquilt.storage.Segment;
 
@@ -37,7 +36,7 @@ final class IndexedSearch {
     this.link = link;
     this.probes = probes;
     partners = link.partners();
-    
+
     int shift = indexes.isEmpty() ? 0 : indexes.getFirst().index().blockShift;
     int[] rows = probes.rows;
     for (int from = 0, to; from < rows.length && !indexes.isEmpty(); from = to) {
@@ -59,7 +58,7 @@ final class IndexedSearch {
     Contacts[] contacts = new Contacts[indexes.size()];
     boolean complete = true;
     for (int layer = 0; layer < contacts.length; layer++) {
-      
+
       contacts[layer] = indexes.get(layer).block(block, wanted);
       complete &= contacts[layer] != null;
     }

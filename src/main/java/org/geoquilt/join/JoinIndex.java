@@ -77,7 +77,8 @@ final class JoinIndex {
     return new Lookup(this, probes, shapes, context);
   }
 
-  private Contacts block(int block, int wanted, StoredColumn probes, Segment shapes, TaskContext context) {
+  private Contacts block(
+      int block, int wanted, StoredColumn probes, Segment shapes, TaskContext context) {
     Contacts contacts = blocks[block];
     int account = accounts[block];
     if (contacts != null || account == UNAVAILABLE) {

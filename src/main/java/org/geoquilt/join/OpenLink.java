@@ -136,14 +136,20 @@ final class OpenLink implements AutoCloseable {
         segment ->
             partners().stream()
                 .map(layer -> layer.piece().segment)
-                .map(shapes -> SegmentIndex.of(segment).joinIndex(segment, shapes, where).use(probes, shapes, context))
+                .map(
+                    shapes ->
+                        SegmentIndex.of(segment)
+                            .joinIndex(segment, shapes, where)
+                            .use(probes, shapes, context))
                 .toList());
   }
 
   /** The same for stored points; null if contact with those layers does not settle the link. */
   List<JoinIndex.Lookup> pointIndexes(StoredColumn points) {
     Where where = test.wherePointMustBeInArea(true);
-    return where != null && points.segment.onlyPoints() && canUseIndex(points) ? joinIndexes(points, where) : null;
+    return where != null && points.segment.onlyPoints() && canUseIndex(points)
+        ? joinIndexes(points, where)
+        : null;
   }
 
   boolean canUseIndex(StoredColumn probes) {

@@ -1,7 +1,5 @@
 package org.geoquilt.join;
 
-import org.geoquilt.operator.TaskContext;
-import org.geoquilt.plan.Fold;
 import com.google.common.collect.Iterators;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -19,6 +17,8 @@ import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.BoxTree;
 import org.geoquilt.geometry.Form;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.operator.TaskContext;
+import org.geoquilt.plan.Fold;
 import org.geoquilt.plan.Link;
 import org.geoquilt.plan.Partner;
 import org.geoquilt.plan.Plan;
@@ -52,11 +52,12 @@ final class Pipeline implements BatchSource {
   @Override
   public Batch next() {
     if (rows == null) {
-      rows = switch (source) {
- case Scan scan -> read(scan);
- case Fold fold -> read(fold.scan());
- default -> task.opener.apply(source);
- };
+      rows =
+          switch (source) {
+            case Scan scan -> read(scan);
+            case Fold fold -> read(fold.scan());
+            default -> task.opener.apply(source);
+          };
       for (OpenLink link : links) {
         rows = link.follow(rows);
       }
@@ -75,7 +76,8 @@ final class Pipeline implements BatchSource {
     KeyRanges ranges = task.context.ranges();
     Predicate<Box> wanted = pieces.isEmpty() ? null : wanted(scan, pieces);
     return Iterators.concat(
-        Iterators.transform(pieces.iterator(), piece -> batches(piece, piece.atHome(ranges, wanted))));
+        Iterators.transform(
+            pieces.iterator(), piece -> batches(piece, piece.atHome(ranges, wanted))));
   }
 
   private Iterator<Batch> batches(PieceScan piece, Spans spans) {

@@ -1,11 +1,11 @@
 package org.geoquilt.join;
 
-import java.util.List;
 import com.google.common.collect.Iterators;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.List;
 import java.util.function.Function;
 import org.geoquilt.data.Batch;
 import org.geoquilt.data.Rows;
@@ -71,7 +71,7 @@ final class Probing {
     Function<StoredColumn, Iterator<Pairs>> test =
         some -> expand(new PointSearch(link, some).find());
     List<JoinIndex.Lookup> indexes = link.pointIndexes(points);
- if (indexes == null) {
+    if (indexes == null) {
       return test.apply(points);
     }
     IndexedSearch search = new IndexedSearch(link, points, indexes);
@@ -84,7 +84,8 @@ final class Probing {
     }
     KeyRanges region = link.plan.atReferencePoint() ? link.context.ranges() : link.held();
     int[] interior = IndexedSearch.interior(shapes, region);
-    IndexedSearch search = new IndexedSearch(link, shapes.take(interior), link.joinIndexes(shapes, Where.ANYWHERE));
+    IndexedSearch search =
+        new IndexedSearch(link, shapes.take(interior), link.joinIndexes(shapes, Where.ANYWHERE));
     BitSet rest = new BitSet();
     rest.set(0, shapes.size());
     for (int probe : interior) {

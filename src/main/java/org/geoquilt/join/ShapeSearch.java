@@ -177,7 +177,8 @@ final class ShapeSearch {
     KeyRanges homes = scope == Scope.ORDINARY_PAIRS ? KeyRanges.NONE : region;
     return Iterators.concat(
         Iterators.transform(
-            partner.piece().passing(partner.piece().atHome(homes, probes::mayTouch)), rows -> amongPoints(partner, rows)));
+            partner.piece().passing(partner.piece().atHome(homes, probes::mayTouch)),
+            rows -> amongPoints(partner, rows)));
   }
 
   private Iterator<Found> amongPoints(PartnerLayer partner, int[] rows) {

@@ -1,6 +1,5 @@
 package org.geoquilt.operator;
 
-import org.geoquilt.plan.Fold;
 import com.google.common.math.LongMath;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -17,6 +16,7 @@ import org.geoquilt.plan.AggregateCall;
 import org.geoquilt.plan.Broadcast;
 import org.geoquilt.plan.Distributed;
 import org.geoquilt.plan.FinalAggregate;
+import org.geoquilt.plan.Fold;
 import org.geoquilt.plan.Gather;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinKind;

@@ -1,6 +1,5 @@
 package org.geoquilt.operator;
 
-import org.geoquilt.plan.Fold;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.geoquilt.expression.Expr;
@@ -9,6 +8,7 @@ import org.geoquilt.plan.Broadcast;
 import org.geoquilt.plan.Exchange;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.FinalAggregate;
+import org.geoquilt.plan.Fold;
 import org.geoquilt.plan.Generate;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.Link;
@@ -42,7 +42,8 @@ final class Repeatability {
   private static boolean holdsOfStep(Plan step) {
     return switch (step) {
       // Folded rows differ, but the groups that they are added to do not.
- case Values _, Fold _, Union _, Generate _, Shuffle _, PartialAggregate _, Exchange.Pull _ -> true;
+      case Values _, Fold _, Union _, Generate _, Shuffle _, PartialAggregate _, Exchange.Pull _ ->
+          true;
       case Scan scan -> areStable(Stream.of(scan.filter()));
       case Filter filter -> areStable(Stream.of(filter.condition()));
       case Project project -> areStable(project.expressions().stream());

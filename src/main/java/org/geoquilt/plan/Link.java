@@ -1,7 +1,7 @@
 package org.geoquilt.plan;
 
-import java.util.function.IntUnaryOperator;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
 import org.geoquilt.data.Type;
 import org.geoquilt.expression.Expr;

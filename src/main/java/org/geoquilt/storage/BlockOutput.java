@@ -44,6 +44,17 @@ final class BlockOutput {
     block.putLong(word);
   }
 
+  void writeWords(long[] words, int count) throws IOException {
+    for (int from = 0, taken; from < count; from += taken) {
+      if (!block.hasRemaining()) {
+        flushBlock();
+      }
+      taken = Math.min(count - from, block.remaining() / Long.BYTES);
+      block.asLongBuffer().put(words, from, taken);
+      block.position(block.position() + Long.BYTES * taken);
+    }
+  }
+
   void write(MemorySegment bytes) throws IOException {
     long at = 0;
     while (at < bytes.byteSize()) {

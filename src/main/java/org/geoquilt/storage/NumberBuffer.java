@@ -76,6 +76,15 @@ final class NumberBuffer implements Numbers {
   }
 
   @Override
+  public void copy(int from, int to, long[] into, int at) {
+    if (values == null) {
+      Arrays.fill(into, at, at + to - from, least);
+    } else {
+      values.getElements(from, into, at, to - from);
+    }
+  }
+
+  @Override
   public long get(int row) {
     return values == null ? least : values.getLong(row);
   }

@@ -1,10 +1,10 @@
 package org.geoquilt.storage;
 
-import java.util.Arrays;
 import static org.geoquilt.storage.Blocks.DOUBLE;
 import static org.geoquilt.storage.Blocks.LONG;
 
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 import java.util.Objects;
 
 /**
@@ -53,6 +53,22 @@ final class PackedNumbers implements Numbers {
     return unverified(row);
   }
 
+  @Override
+  public void copy(int from, int to, long[] values, int at) {
+    verify(from, to);
+    if (bits == 0) {
+      Arrays.fill(values, at, at + to - from, base);
+    } else if (bits == Long.SIZE) {
+      MemorySegment.copy(lanes, LONG, position(from), values, at, to - from);
+    } else {
+      int first = from & -(Long.SIZE / bits);
+      long[] words = words(first, to);
+      for (int row = from; row < to; row++) {
+        values[at + row - from] = lane(words, row - first);
+      }
+    }
+  }
+
   /** The numbers of these rows; any number for row -1. */
   long[] read(Picked picked) {
     long[] values = new long[picked.rows().length];
@@ -92,11 +108,14 @@ final class PackedNumbers implements Numbers {
   }
 
   private void pick(long[] words, int first, int[] rows, int count, long[] values) {
-    int shift = Integer.numberOfTrailingZeros(bits);
     for (int i = 0; i < count; i++) {
-      long bit = (long) (rows[i] - first) << shift;
- values[i] = base + ((words[(int) (bit >>> 6)] >>> bit) & mask);
+      values[i] = lane(words, rows[i] - first);
     }
+  }
+
+  private long lane(long[] words, int lane) {
+    long bit = (long) lane * bits;
+    return base + ((words[(int) (bit >>> 6)] >>> bit) & mask);
   }
 
   /** The doubles of these rows; any number for row -1. */
@@ -155,12 +174,13 @@ final class PackedNumbers implements Numbers {
     long highs = (high * ones) | guards;
     int count = 0;
     long[] words = words(from & -perWord, to);
- int at = 0;
- for (int first = from & -perWord; first < to; first += Long.SIZE) {
+    int at = 0;
+    for (int first = from & -perWord; first < to; first += Long.SIZE) {
       int rows = Math.min(Long.SIZE, to - first);
-      
+
       long passed = 0;
-      for (int lane = 0; lane < rows; lane += perWord) { long word = words[at++];
+      for (int lane = 0; lane < rows; lane += perWord) {
+        long word = words[at++];
         passed |= Long.compress(((word | guards) - lows) & (highs - word), guards) << lane;
       }
       passed &= (-1L >>> (Long.SIZE - rows)) & (-1L << Math.max(0, from - first));

@@ -29,17 +29,39 @@ record Packing(long offset, long least, long greatest) {
   static Packing write(
       BlockOutput out, int count, long least, long greatest, IntToLongFunction numbers)
       throws IOException {
-    Packing packing = new Packing(out.align(), least, greatest);
-    int bits = packing.bits();
-    long base = packing.base();
-    int row = 0;
-    while (bits > 0 && row < count) {
-      long word = 0;
-      for (int shift = 0; shift < Long.SIZE && row < count; shift += bits) {
-        word |= (numbers.applyAsLong(row++) - base) << shift;
-      }
-      out.writeWord(word);
+    return write(out, count, new Computed(least, greatest, numbers));
+  }
+
+  private record Computed(long least, long greatest, IntToLongFunction numbers) implements Numbers {
+    @Override
+    public long get(int row) {
+      return numbers.applyAsLong(row);
+    }
+  }
+
+  static Packing write(BlockOutput out, int count, Numbers numbers) throws IOException {
+    Packing packing = new Packing(out.align(), numbers.least(), numbers.greatest());
+    long[] values = new long[packing.bits() == 0 ? 0 : Math.min(count, Numbers.CHUNK)];
+    for (int from = 0, rows; values.length > 0 && from < count; from += rows) {
+      rows = Math.min(values.length, count - from);
+      numbers.copy(from, from + rows, values, 0);
+      out.writeWords(values, packing.pack(values, rows));
     }
     return packing;
+  }
+
+  /** Turns the first values into words, in place, and returns the number of words. */
+  private int pack(long[] values, int count) {
+    int bits = bits();
+    long base = base();
+    int words = 0;
+    for (int row = 0; row < count; words++) {
+      long word = 0;
+      for (int shift = 0; shift < Long.SIZE && row < count; shift += bits) {
+        word |= (values[row++] - base) << shift;
+      }
+      values[words] = word;
+    }
+    return words;
   }
 }

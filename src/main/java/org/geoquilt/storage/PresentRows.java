@@ -8,12 +8,21 @@ import org.geoquilt.geometry.KeyRanges;
 
 /** Walks, in order, the rows of a segment that are present in some key ranges. */
 final class PresentRows {
+  private static final int AHEAD = 256;
+
   private final SegmentFile segment;
   private final KeyRanges ranges;
   private final boolean everyRow;
   private final double[] box = new double[4];
 
   private int row = -1;
+
+  // Those of the rows [aheadFrom, aheadTo).
+  private final long[] homeKeys = new long[AHEAD];
+  private final long[] rowIds = new long[AHEAD];
+  private int aheadFrom;
+  private int aheadTo;
+
   private long homeKey;
   private long rowId;
 
@@ -44,9 +53,19 @@ final class PresentRows {
     if (row >= segment.rows()) {
       return false;
     }
-    homeKey = segment.homeKey(row);
-    rowId = segment.rowId(row);
+    if (row >= aheadTo) {
+      readAhead();
+    }
+    homeKey = homeKeys[row - aheadFrom];
+    rowId = rowIds[row - aheadFrom];
     return true;
+  }
+
+  private void readAhead() {
+    aheadFrom = row;
+    aheadTo = row + Math.min(AHEAD, segment.rows() - row);
+    segment.fields().number(Fields.HOME_KEY).copy(aheadFrom, aheadTo, homeKeys, 0);
+    segment.fields().number(Fields.ROW_ID).copy(aheadFrom, aheadTo, rowIds, 0);
   }
 
   private void skipAbsentPoints() {

@@ -88,6 +88,24 @@ final class SegmentFile implements Segment {
     public long get(int row) {
       return homeKey(row);
     }
+
+    @Override
+    public void copy(int from, int to, long[] values, int at) {
+      if (!onlyPoints) {
+        numbers[HOME_KEY].copy(from, to, values, at);
+        return;
+      }
+      long[] x = new long[to - from];
+      long[] y = new long[to - from];
+      numbers[MIN_X].copy(from, to, x, 0);
+      numbers[MIN_Y].copy(from, to, y, 0);
+      numbers[ROW_ID].copy(from, to, values, at);
+      for (int i = 0; i < x.length; i++) {
+        values[at + i] =
+            keyOfPoint(
+                Double.longBitsToDouble(x[i]), Double.longBitsToDouble(y[i]), values[at + i]);
+      }
+    }
   }
 
   Blocks blocks() {
@@ -153,13 +171,13 @@ final class SegmentFile implements Segment {
 
   @Override
   public long homeKey(int row) {
-    if (!onlyPoints) {
-      return numbers[HOME_KEY].get(row);
-    }
-    double x = numbers[MIN_X].getDouble(row);
-    return Double.isNaN(x)
-        ? Grid.placelessKey(rowId(row))
-        : Grid.key(x, numbers[MIN_Y].getDouble(row), rowId(row));
+    return onlyPoints
+        ? keyOfPoint(numbers[MIN_X].getDouble(row), numbers[MIN_Y].getDouble(row), rowId(row))
+        : numbers[HOME_KEY].get(row);
+  }
+
+  private static long keyOfPoint(double x, double y, long rowId) {
+    return Double.isNaN(x) ? Grid.placelessKey(rowId) : Grid.key(x, y, rowId);
   }
 
   @Override

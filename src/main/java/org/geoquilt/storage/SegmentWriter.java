@@ -3,10 +3,7 @@ package org.geoquilt.storage;
 import static org.geoquilt.storage.Fields.FORM;
 import static org.geoquilt.storage.Fields.FRAGMENTS;
 import static org.geoquilt.storage.Fields.HOME_KEY;
-import static org.geoquilt.storage.Fields.MAX_X;
-import static org.geoquilt.storage.Fields.MAX_Y;
 import static org.geoquilt.storage.Fields.MIN_X;
-import static org.geoquilt.storage.Fields.MIN_Y;
 import static org.geoquilt.storage.Fields.SHAPE;
 import static org.geoquilt.storage.Segment.RUN_ROWS;
 
@@ -48,7 +45,7 @@ final class SegmentWriter {
     for (int field = 0; field < Fields.numberCount(columns); field++) {
       boolean implied = selection.onlyPoints() && Fields.followsFromPoint(field);
       Numbers values = implied ? new NumberBuffer() : selection.number(field);
-      numbers.add(Packing.write(out, rows, values.least(), values.greatest(), values::get));
+      numbers.add(Packing.write(out, rows, values));
     }
     List<BlobPacking> blobs = new ArrayList<>();
     for (int field = 0; field < Fields.blobCount(columns); field++) {
@@ -101,25 +98,32 @@ final class SegmentWriter {
 
   private long writeRunBounds() throws IOException {
     long offset = out.align();
-    Numbers minX = selection.number(MIN_X);
-    Numbers minY = selection.number(MIN_Y);
-    Numbers maxX = selection.number(MAX_X);
-    Numbers maxY = selection.number(MAX_Y);
-    boolean onlyPoints = selection.onlyPoints();
-    for (int first = 0; first < rows; first += RUN_ROWS) {
-      Envelope run = new Envelope();
-      for (int row = first; row < Math.min(first + RUN_ROWS, rows); row++) {
-        double x = minX.getDouble(row);
-        if (!Double.isNaN(x)) {
-          run.expandToInclude(x, minY.getDouble(row));
-          if (!onlyPoints) {
-            run.expandToInclude(maxX.getDouble(row), maxY.getDouble(row));
-          }
-        }
+    int stored = selection.onlyPoints() ? 2 : 4;
+    long[][] sides = new long[stored][Math.min(rows, Numbers.CHUNK)];
+    for (int from = 0, count; from < rows; from += count) {
+      count = Math.min(Numbers.CHUNK, rows - from);
+      for (int side = 0; side < stored; side++) {
+        selection.number(MIN_X + side).copy(from, from + count, sides[side], 0);
       }
-      writeRoundedOutwards(run);
+      for (int first = 0; first < count; first += RUN_ROWS) {
+        writeRoundedOutwards(around(sides, first, Math.min(count, first + RUN_ROWS)));
+      }
     }
     return offset;
+  }
+
+  /** Of rows whose corners are given as the bits of x, y, and perhaps another x and y. */
+  private static Envelope around(long[][] sides, int from, int to) {
+    Envelope box = new Envelope();
+    for (int corner = 0; corner < sides.length; corner += 2) {
+      for (int row = from; row < to; row++) {
+        double x = Double.longBitsToDouble(sides[corner][row]);
+        if (!Double.isNaN(x)) {
+          box.expandToInclude(x, Double.longBitsToDouble(sides[corner + 1][row]));
+        }
+      }
+    }
+    return box;
   }
 
   private void writeRoundedOutwards(Envelope box) throws IOException {

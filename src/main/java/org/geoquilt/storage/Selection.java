@@ -16,6 +16,8 @@ import java.util.Map;
 record Selection(
     List<Fields> sources, MemorySegment order, Map<Integer, List<MemorySegment>> otherFragments) {
 
+  private static final long MOST_ROWS_READ_FOR_EACH = 4;
+
   static long entry(int source, int row) {
     return (long) source << Integer.SIZE | row;
   }
@@ -46,7 +48,50 @@ record Selection(
         long entry = order.getAtIndex(LONG, row);
         return bySource[(int) (entry >>> Integer.SIZE)].get((int) entry);
       }
+
+      @Override
+      public void copy(int from, int to, long[] values, int at) {
+        MemorySegment.copy(order, LONG, (long) Long.BYTES * from, values, at, to - from);
+        resolve(bySource, values, at, at + to - from);
+      }
     };
+  }
+
+  /**
+   * Replaces entries by their numbers. Those of one source ascend, mostly without a gap, so each
+   * source is read in one piece unless that would be wasteful.
+   */
+  private static void resolve(Numbers[] bySource, long[] entries, int from, int to) {
+    int[] firsts = new int[bySource.length];
+    int[] ends = new int[bySource.length];
+    for (int i = from, j = to - 1; i < to; i++, j--) {
+      ends[(int) (entries[i] >>> Integer.SIZE)] = (int) entries[i] + 1;
+      firsts[(int) (entries[j] >>> Integer.SIZE)] = (int) entries[j];
+    }
+    long spanned = 0;
+    for (int source = 0; source < bySource.length; source++) {
+      spanned += ends[source] - firsts[source];
+    }
+    if (spanned > MOST_ROWS_READ_FOR_EACH * (to - from)) {
+      for (int i = from; i < to; i++) {
+        entries[i] = bySource[(int) (entries[i] >>> Integer.SIZE)].get((int) entries[i]);
+      }
+      return;
+    }
+    long[] read = new long[(int) spanned];
+    int[] shifts = new int[bySource.length];
+    for (int source = 0, at = 0; source < bySource.length; source++) {
+      bySource[source].copy(firsts[source], ends[source], read, at);
+      shifts[source] = at - firsts[source];
+      at += ends[source] - firsts[source];
+    }
+    pick(read, shifts, entries, from, to);
+  }
+
+  private static void pick(long[] read, int[] shifts, long[] entries, int from, int to) {
+    for (int i = from; i < to; i++) {
+      entries[i] = read[shifts[(int) (entries[i] >>> Integer.SIZE)] + (int) entries[i]];
+    }
   }
 
   Blobs blob(int field) {

@@ -9,10 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
-import org.locationtech.jts.geom.Geometry;
-import org.locationtech.jts.geom.Polygonal;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.data.Type;
 import org.geoquilt.expression.Expr;
@@ -30,6 +28,8 @@ import org.geoquilt.plan.Limit;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.tiling.Layout;
 import org.junit.jupiter.api.Test;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.Polygonal;
 
 /** A grouping of folded points equals that of all the joined rows, which other tests vouch for. */
 class FoldingTest {
@@ -47,7 +47,12 @@ class FoldingTest {
   private static boolean agreesAndFolds(long seed) {
     Random random = new Random(seed * 0x9E3779B97F4A7C15L);
     AwkwardShapes shapes = new AwkwardShapes(random);
-    Supplier<Geometry> areas = () -> Stream.generate(shapes::shape).filter(Polygonal.class::isInstance).findFirst().orElseThrow();
+    Supplier<Geometry> areas =
+        () ->
+            Stream.generate(shapes::shape)
+                .filter(Polygonal.class::isInstance)
+                .findFirst()
+                .orElseThrow();
     List<RandomTable> tables =
         List.of(
             new RandomTable(1, random, shapes::point, 9000),

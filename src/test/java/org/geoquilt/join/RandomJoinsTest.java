@@ -237,18 +237,18 @@ class RandomJoinsTest {
     }
   }
 
-    static List<String> print(BatchSource source) {
-      List<String> rows = new ArrayList<>();
-      try (source) {
-        for (Batch batch = source.next(); batch != null; batch = source.next()) {
-          for (int row = 0; row < batch.size(); row++) {
-            int at = row;
-            rows.add(batch.columns().stream().map(column -> column.get(at)).toList().toString());
-          }
+  static List<String> print(BatchSource source) {
+    List<String> rows = new ArrayList<>();
+    try (source) {
+      for (Batch batch = source.next(); batch != null; batch = source.next()) {
+        for (int row = 0; row < batch.size(); row++) {
+          int at = row;
+          rows.add(batch.columns().stream().map(column -> column.get(at)).toList().toString());
         }
       }
-      return rows.stream().sorted().toList();
     }
+    return rows.stream().sorted().toList();
+  }
 
   private static List<Object[]> nestedLoops(
       Join join, List<Type> both, List<Object[]> left, List<Object[]> right) {

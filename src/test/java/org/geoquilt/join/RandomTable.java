@@ -42,7 +42,9 @@ final class RandomTable {
         List.of(shapes::point, shapes::shape, shapes::shape, shapes::any);
     Supplier<Geometry> kind = kinds.get(random.nextInt(kinds.size()));
     for (int part = random.nextInt(2); part < 2; part++) {
-      addPart(random, random.nextInt(8) == 0 ? shapes::point : kind, 45); } }
+      addPart(random, random.nextInt(8) == 0 ? shapes::point : kind, 45);
+    }
+  }
 
   /** A table of one kind of geometry, in two parts that each have fewer rows than the limit. */
   RandomTable(long id, Random random, Supplier<Geometry> kind, int rowLimit) {
@@ -51,9 +53,13 @@ final class RandomTable {
     addPart(random, kind, rowLimit);
   }
 
-  private void addPart(Random random, Supplier<Geometry> kind, int rowLimit) { long part = 10 * id + records.size();
+  private void addPart(Random random, Supplier<Geometry> kind, int rowLimit) {
+    long part = 10 * id + records.size();
     int ordinaryVertices = random.nextBoolean() ? random.nextInt(3, 12) : Integer.MAX_VALUE;
-    long[] rowIds = LongStream.range(0, random.nextInt(1, rowLimit)).map(row -> 1000L * Math.ceilDiv(rowLimit, 1000) * part + row).toArray();
+    long[] rowIds =
+        LongStream.range(0, random.nextInt(1, rowLimit))
+            .map(row -> 1000L * Math.ceilDiv(rowLimit, 1000) * part + row)
+            .toArray();
     List<Object[]> added = new ArrayList<>();
     List<Presence> where = new ArrayList<>();
     GeometrySummary summary = GeometrySummary.NONE;

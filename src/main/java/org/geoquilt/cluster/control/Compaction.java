@@ -19,11 +19,17 @@ import org.geoquilt.storage.Footprint;
  * <p>Parts merge when none of them is much larger than the smaller ones together. A table so keeps
  * a logarithmic number of parts, and a row is rewritten a logarithmic number of times. The longer a
  * table is left alone, the larger the parts that merge whatever their sizes, so in the end it has
- * one, at a cost in proportion to the time that has passed.
+ * one, at a cost in proportion to the time that has passed. But a part that dwarfs the others waits
+ * for some minutes, since rewriting it throws away the join indexes that queries have built on it.
  */
 record Compaction(long table, List<Part> sources) {
   /** Until a table has been left alone for this long, more loads are expected. */
   private static final Duration QUIET = Duration.ofSeconds(2);
+
+  /** Until then, a part with this many times the rows of all smaller ones is left as it is. */
+  private static final Duration SETTLED = Duration.ofMinutes(5);
+
+  private static final int DWARFING_RATIO = 8;
 
   /** While more loads are expected, fewer parts than this wait for them. */
   private static final int BUSY_PARTS = 8;
@@ -33,6 +39,9 @@ record Compaction(long table, List<Part> sources) {
 
   /** Rewriting this many rows on each worker costs no more than a sync. */
   private static final long SMALL_ROWS_PER_WORKER = 4096;
+
+  /** Indexing this many rows on each worker again costs less than joining two parts often. */
+  private static final long TINY_ROWS_PER_WORKER = 64;
 
   /** The rows on each worker that a second of quiet pays for rewriting. */
   private static final long ROWS_PER_QUIET_SECOND = 16_384;
@@ -50,6 +59,7 @@ record Compaction(long table, List<Part> sources) {
    */
   static Optional<Compaction> choose(Table table, Duration unchanged, int workers) {
     boolean quiet = unchanged.compareTo(QUIET) >= 0;
+    boolean settled = unchanged.compareTo(SETTLED) >= 0;
     long small =
         workers * (quiet ? ROWS_PER_QUIET_SECOND * unchanged.toSeconds() : SMALL_ROWS_PER_WORKER);
     List<Part> rows = table.parts().stream().filter(part -> !part.tombstones()).toList();
@@ -63,19 +73,22 @@ record Compaction(long table, List<Part> sources) {
       return Optional.of(new Compaction(table.id(), table.parts()));
     }
     return List.of(rows, tombstones).stream()
-        .map(parts -> smallestTier(parts, small, workers))
+        .map(parts -> smallestTier(parts, small, settled, workers))
         .filter(tier -> tier.size() >= (quiet ? 2 : BUSY_PARTS))
         .findFirst()
         .map(tier -> new Compaction(table.id(), tier));
   }
 
-  private static List<Part> smallestTier(List<Part> parts, long small, int workers) {
+  private static List<Part> smallestTier(
+      List<Part> parts, long small, boolean settled, int workers) {
     List<Part> ascending = parts.stream().sorted(Comparator.comparingLong(Part::rows)).toList();
     int count = 0;
     long smaller = 0;
     for (int position = 0; position < ascending.size(); position++) {
       long rows = ascending.get(position).rows();
-      boolean alike = rows <= Math.max(SIZE_RATIO * smaller, small);
+      boolean spared =
+          !settled && rows > Math.max(DWARFING_RATIO * smaller, TINY_ROWS_PER_WORKER * workers);
+      boolean alike = rows <= Math.max(SIZE_RATIO * smaller, spared ? 0 : small);
       smaller += rows;
       count = alike && smaller <= MOST_ROWS_PER_WORKER * workers ? position + 1 : count;
     }

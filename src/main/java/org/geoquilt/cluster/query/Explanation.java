@@ -1,6 +1,5 @@
 package org.geoquilt.cluster.query;
 
-import org.geoquilt.plan.Fold;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
@@ -17,6 +16,7 @@ import org.geoquilt.plan.BorderProbe;
 import org.geoquilt.plan.Distributed;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.FinalAggregate;
+import org.geoquilt.plan.Fold;
 import org.geoquilt.plan.Gather;
 import org.geoquilt.plan.Generate;
 import org.geoquilt.plan.Join;
@@ -92,7 +92,7 @@ record Explanation(Snapshot snapshot) {
               + (limit.offset() == 0 ? "" : " offset " + limit.offset());
       case Distributed step -> step.describe();
       case Fold _ -> "Add up the points that have the same partners";
- case Union _ -> "Union all";
+      case Union _ -> "Union all";
       case Window _,
           Project _,
           Generate _,
@@ -119,8 +119,9 @@ record Explanation(Snapshot snapshot) {
   private List<String> columns(Plan plan, List<String> names) {
     return switch (plan) {
       case Scan scan -> scan.columns().stream().map(column -> column(scan, column)).toList();
-      case Fold fold -> concat(names, fold.totals().stream().map(total -> total(total, names)).toList());
- case Project project -> ExpressionText.of(project.expressions(), names);
+      case Fold fold ->
+          concat(names, fold.totals().stream().map(total -> total(total, names)).toList());
+      case Project project -> ExpressionText.of(project.expressions(), names);
       case Aggregate whole -> groups(whole.keys(), whole.calls(), names);
       case PartialAggregate partial -> groups(partial.keys(), partial.calls(), names);
       case FinalAggregate last -> names.stream().limit(last.types().size()).toList();
@@ -233,7 +234,7 @@ record Explanation(Snapshot snapshot) {
   private static String call(AggregateCall call, List<String> names) {
     String arguments = call.arguments().stream().map(names::get).collect(Collectors.joining(", "));
     String function = call.function().equals(Fold.WEIGHTED_COUNT) ? "count" : call.function();
- return function + "(" + (call.distinct() ? "distinct " : "") + arguments + ")";
+    return function + "(" + (call.distinct() ? "distinct " : "") + arguments + ")";
   }
 
   private static String total(Fold.Total total, List<String> names) {

@@ -22,7 +22,7 @@ public final class JoinPlanner {
     Plan filtered = new EqualShapes(planner.estimates).rewrite(FilterPushdown.apply(logical));
     Plan oneSided = new OuterJoins(planner.estimates).rewrite(filtered);
     Plan ordered = planner.order(ColumnPruning.apply(oneSided));
- return EagerAggregation.rewrite(ordered, planner.estimates);
+    return EagerAggregation.rewrite(ordered, planner.estimates);
   }
 
   Plan order(Plan plan) {

@@ -1,6 +1,5 @@
 package org.geoquilt.operator.aggregate;
 
-import org.geoquilt.plan.Fold;
 import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.List;
@@ -13,6 +12,7 @@ import org.geoquilt.data.Type;
 import org.geoquilt.expression.Expr;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.plan.AggregateCall;
+import org.geoquilt.plan.Fold;
 import org.locationtech.jts.geom.Geometry;
 
 /** Chooses the accumulator for a call. */
@@ -33,7 +33,8 @@ public final class Accumulators {
       return new Collected(call, types, unordered, collected, checkpoint);
     }
     if (types.isEmpty() || call.function().equals(Fold.WEIGHTED_COUNT)) {
- return new Count(!types.isEmpty()); }
+      return new Count(!types.isEmpty());
+    }
     if (call.distinct() && call.arguments().size() > 1) {
       throw SqlException.unsupported("DISTINCT in " + call.function());
     }

@@ -28,8 +28,11 @@ final class Count implements Accumulator {
 
   @Override
   public void add(int[] groups, List<Vector> arguments) {
-    if (weighted) { merge(groups, arguments); return; }
- long[] totals = counts;
+    if (weighted) {
+      merge(groups, arguments);
+      return;
+    }
+    long[] totals = counts;
     for (int group : groups) {
       totals[group]++;
     }
@@ -37,8 +40,11 @@ final class Count implements Accumulator {
 
   @Override
   public void addRuns(Runs runs, List<Vector> arguments) {
-    if (weighted) { merge(runs.groupOfRow(), arguments); return; }
- for (int run = 0; run < runs.count(); run++) {
+    if (weighted) {
+      merge(runs.groupOfRow(), arguments);
+      return;
+    }
+    for (int run = 0; run < runs.count(); run++) {
       counts[runs.groups()[run]] += runs.end(run) - runs.start(run);
     }
   }

@@ -35,7 +35,8 @@ final class IntegerSum extends LongFold {
       add(runs.groupOfRow(), arguments);
       return;
     }
-    // A bigint sum has arguments of 32 bits, or totals of a few thousand such, so one batch of them cannot overflow.
+    // A bigint sum has arguments of 32 bits, or totals of a few thousand such, so one batch of them
+    // cannot overflow.
     long[] terms = ((LongVector) arguments.getFirst().flat()).values();
     long[] sums = new long[runs.count()];
     for (int run = 0; run < sums.length; run++) {
