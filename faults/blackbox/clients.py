@@ -11,7 +11,7 @@ from .world import COLUMNS, FIRST_LOAD, TABLES, Load
 ANALYSTS = 4
 WRITERS = 3
 LOADS_KEPT = 6
-MOST_ROWS = {"sightings": 1500, "parcels": 120, "burns": 12, "reserves": 3}
+MOST_ROWS = {"nests": 1500, "fields": 120, "fires": 12, "parks": 3}
 
 
 class Clients:

@@ -141,7 +141,7 @@ class Episodes:
         if alive == 0:
             self._await("system.tiles showing no replica", lambda: self._looks_lost(before))
         # With no replica, even a load that does not touch the tile is refused.
-        load = self.clients.load(gateway, self.clients.new_load({"sightings" if alive else "parcels": 1}))
+        load = self.clients.load(gateway, self.clients.new_load({"nests" if alive else "fields": 1}))
         query = self.clients.query(gateway, "census")
         if before and alive < 2 and self._landmark_replicas() == before:
             self.history.tell("outage", alive=alive, load=load["error"], query=query["error"])
@@ -200,7 +200,7 @@ class Episodes:
         gateway = self.cluster.gateway(node)
         if self.clients.query(gateway, "census")["error"]:
             return False
-        return not self.clients.load(gateway, self.clients.new_load({"sightings": 3}))["error"]
+        return not self.clients.load(gateway, self.clients.new_load({"nests": 3}))["error"]
 
     def _is_healthy(self):
         workers = self._ask("SELECT count(*) FROM system.workers WHERE state <> 'down'")

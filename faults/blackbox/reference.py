@@ -72,50 +72,50 @@ class Snapshot:
         ]
 
     def window(self):
-        return self._hand(self._totals("sightings"), "sightings", "window").T
+        return self._hand(self._totals("nests"), "nests", "window").T
 
-    def sightings_in_reserves(self):
-        return _groups(self._join("sightings", "reserves"))
+    def nests_in_parks(self):
+        return _groups(self._join("nests", "parks"))
 
-    def sightings_in_zones(self):
-        return _groups(self._join("sightings", "zones"))
+    def nests_in_zones(self):
+        return _groups(self._join("nests", "zones"))
 
-    def sightings_near_burns(self):
-        return _groups(self._join("sightings", "burns", "near"))
+    def nests_near_fires(self):
+        return _groups(self._join("nests", "fires", "near"))
 
-    def parcels_in_burns(self):
-        return _groups(self._join("parcels", "burns"))
+    def fields_in_fires(self):
+        return _groups(self._join("fields", "fires"))
 
-    def parcels_within_reserves(self):
-        return _groups(self._join("parcels", "reserves", "contains"))
+    def fields_within_parks(self):
+        return _groups(self._join("fields", "parks", "contains"))
 
-    def reserves_in_reserves(self):
-        return _groups(self._join("reserves", "reserves"))
+    def parks_in_parks(self):
+        return _groups(self._join("parks", "parks"))
 
-    def burn_and_reserve_rows(self):
-        burn, reserve = pairs = self.reference.pairs("burns", "reserves", "intersects")
-        copies = self._totals("burns")[0, burn] * self._totals("reserves")[0, reserve]
+    def fire_and_park_rows(self):
+        fire, park = pairs = self.reference.pairs("fires", "parks", "intersects")
+        copies = self._totals("fires")[0, fire] * self._totals("parks")[0, park]
         return numpy.repeat(pairs.T, copies.astype(int), axis=0).tolist()
 
     def star(self):
-        burned = self._totals("sightings") * self._take("sightings", "burns", self._totals("burns"))
-        return _groups(self._hand(burned, "sightings", "reserves") * self._totals("reserves"))
+        burned = self._totals("nests") * self._take("nests", "fires", self._totals("fires"))
+        return _groups(self._hand(burned, "nests", "parks") * self._totals("parks"))
 
     def chain(self):
-        burns = self._hand(self._join("sightings", "parcels"), "parcels", "burns") * self._totals("burns")
-        return _groups(self._hand(burns, "burns", "reserves") * self._totals("reserves"))
+        fires = self._hand(self._join("nests", "fields"), "fields", "fires") * self._totals("fires")
+        return _groups(self._hand(fires, "fires", "parks") * self._totals("parks"))
 
-    def sightings_in_burned_reserves(self):
-        burns = self._totals("burns")
-        burns[:, 40:] = 0
-        return _groups(self._join("sightings", "reserves") * (self._hand(burns, "burns", "reserves")[0] > 0))
+    def nests_in_burned_parks(self):
+        fires = self._totals("fires")
+        fires[:, 40:] = 0
+        return _groups(self._join("nests", "parks") * (self._hand(fires, "fires", "parks")[0] > 0))
 
-    def parcels_without_sightings(self):
-        seen = self._hand(self._totals("sightings"), "sightings", "parcels")[0]
-        return [(self._totals("parcels") * (seen == 0)).sum(axis=1)]
+    def fields_without_nests(self):
+        seen = self._hand(self._totals("nests"), "nests", "fields")[0]
+        return [(self._totals("fields") * (seen == 0)).sum(axis=1)]
 
-    def burns_outside_zones(self):
-        return _groups(self._totals("burns") * (self._take("burns", "zones", self._totals("zones"))[0] == 0))
+    def fires_outside_zones(self):
+        return _groups(self._totals("fires") * (self._take("fires", "zones", self._totals("zones"))[0] == 0))
 
     def _totals(self, table):
         shapes, tags = numpy.concatenate([numpy.empty((0, 2), int), *self.tables[table].values()]).T

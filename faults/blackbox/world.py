@@ -9,11 +9,11 @@ import math
 import random
 from typing import NamedTuple
 
-TABLES = ("sightings", "parcels", "burns", "reserves", "zones")
+TABLES = ("nests", "fields", "fires", "parks", "zones")
 COLUMNS = "(load integer, shape integer, tag bigint, geom geometry)"
-FIRST_LOAD = {"sightings": 20000, "parcels": 1500, "burns": 100, "reserves": 20, "zones": 6}
+FIRST_LOAD = {"nests": 20000, "fields": 1500, "fires": 100, "parks": 20, "zones": 6}
 
-# The first sighting of the stock. Every load of sightings has it, and so touches its tile.
+# The first nest of the stock. Every load of nests has it, and so touches its tile.
 LANDMARK = "POINT(3.3001 1.7003)"
 
 
@@ -38,7 +38,7 @@ class World:
         """The (shape, tag) of each row that the load adds to the table."""
         draw = random.Random(f"{self.seed} {load.number} {table}")
         shapes = draw.choices(range(len(self.stock[table])), k=load.adds[table])
-        if table == "sightings":
+        if table == "nests":
             shapes[0] = 0
         return [(shape, draw.randint(1, 30)) for shape in shapes]
 
@@ -82,19 +82,19 @@ class _Stock:
 
     def tables(self):
         draw = self.draw
-        parcels = [self.polygon(self.skewed(), draw.uniform(0.01, 0.25), draw.randint(4, 9)) for _ in range(1500)]
-        burns = [self.polygon(self.anywhere(), draw.uniform(0.2, 1.2), draw.randint(12, 60)) for _ in range(150)]
-        reserves = [self.polygon(self.anywhere(), draw.uniform(0.3, 1.5), draw.randint(20, 200)) for _ in range(24)]
-        reserves += [self.polygon(self.anywhere(), draw.uniform(2, 5), 1500, hole=k % 2) for k in range(8)]
-        reserves += [self.river() for _ in range(4)]
+        fields = [self.polygon(self.skewed(), draw.uniform(0.01, 0.25), draw.randint(4, 9)) for _ in range(1500)]
+        fires = [self.polygon(self.anywhere(), draw.uniform(0.2, 1.2), draw.randint(12, 60)) for _ in range(150)]
+        parks = [self.polygon(self.anywhere(), draw.uniform(0.3, 1.5), draw.randint(20, 200)) for _ in range(24)]
+        parks += [self.polygon(self.anywhere(), draw.uniform(2, 5), 1500, hole=k % 2) for k in range(8)]
+        parks += [self.river() for _ in range(4)]
         zones = [self.polygon(self.anywhere(), draw.uniform(1, 3), draw.choice([8, 40, 1100])) for _ in range(20)]
         points = [self.skewed() for _ in range(9000)]
         points += [self.cities[0]] * 500  # one hot coordinate
         points += draw.sample(self.corners, 300)  # exactly on boundaries
         points += [(draw.randint(-32, 32) / 4, draw.randint(-32, 32) / 4) for _ in range(200)]  # on tile edges
-        sightings = [LANDMARK] + [f"POINT({_path([point])})" for point in points]
+        nests = [LANDMARK] + [f"POINT({_path([point])})" for point in points]
         empty = ["POLYGON EMPTY"] * 5
-        return dict(zip(TABLES, (sightings, parcels + empty, burns, reserves, zones)))
+        return dict(zip(TABLES, (nests, fields + empty, fires, parks, zones)))
 
     def anywhere(self):
         return self.draw.uniform(-8, 8), self.draw.uniform(-8, 8)
