@@ -1,26 +1,24 @@
-"""The workload: writers, analysts and an administrator, and the record of all that they do."""
+"""Single requests, and the record of each."""
 
+import contextlib
+import hashlib
 import itertools
-import random
-import threading
+import time
 
-from .queries import QUERIES
+from .queries import LEDGER, QUERIES
 from .wire import Connection, Failure
 from .world import COLUMNS, FIRST_LOAD, TABLES, Load
 
-ANALYSTS = 4
-WRITERS = 3
-LOADS_KEPT = 6
-MOST_ROWS = {"nests": 1500, "fields": 120, "fires": 12, "parks": 3}
-
 
 class Clients:
-    """Single requests. Each returns its event, whose `error` is None or [code, message]."""
+    """Each request returns its event, whose `error` is None or [code, message]."""
 
-    def __init__(self, world, history, gateways):
+    def __init__(self, world, history, gateways, login):
         self.world = world
         self.history = history
         self.gateways = gateways
+        self.login = login
+        self.atlas = {}  # name -> statement
         self.numbers = itertools.count()
 
     def new_load(self, adds, **more):
@@ -30,25 +28,50 @@ class Clients:
 
     def load(self, gateway, load, patience=None):
         """With `patience`, waits only so many seconds for the acknowledgement."""
-
-        def send(connection):
-            steps = self.world.statements(load)
-            for step, (sql, data) in enumerate(steps, 1):
-                if patience and step == len(steps):
-                    connection.hang_up_after(patience)
-                connection.run(sql, data, finish=load.spoiled != "hang up")
-
+        send = _sender(self.world.statements(load), patience, finish=load.spoiled != "hang up")
         return self._request("load", gateway, send, number=load.number)
 
-    def query(self, gateway, *names):
-        """Several queries share one snapshot, under REPEATABLE READ."""
+    def share(self, gateway, load, writer, patience=None):
+        """One writer's part of a load from many."""
+        send = _sender(self.world.share(load, writer), patience)
+        return self._request("share", gateway, send, number=load.number, writer=writer)
+
+    @contextlib.contextmanager
+    def reservation(self, gateway, sample):
+        """Holds tiles for a load from many writers, if it can. The sample must never be seen."""
+        with Connection(gateway, self.login) as connection:
+            self._record("reservation", gateway, _sender(self.world.reservation(sample)), connection)
+            yield
+
+    def query(self, gateway, *names, pause=0):
+        """Several queries share one snapshot, under REPEATABLE READ. With a `pause`, a single one uses a cursor."""
 
         def send(connection):
+            texts = [self.atlas.get(name) or QUERIES[name] for name in names]
             if len(names) > 1:
                 connection.run("BEGIN ISOLATION LEVEL REPEATABLE READ")
-            return [sorted([int(value) for value in row] for row in connection.run(QUERIES[name])) for name in names]
+                results = [connection.run(texts[0])]
+                time.sleep(pause)
+                results += map(connection.run, texts[1:])
+            elif pause:
+                first = connection.run(f"BEGIN; DECLARE slow CURSOR FOR {texts[0]}; FETCH 1 FROM slow")
+                time.sleep(pause)
+                results = [first + connection.run("FETCH ALL FROM slow")]
+            else:
+                results = [connection.run(texts[0])]
+            return [(_digest if name in self.atlas else _numbers)(rows) for name, rows in zip(names, results)]
 
         return self._request("query", gateway, send, names=names)
+
+    def enter(self, gateway, entry):
+        """Adds an entry to the ledger, with no label: the one that the session set is used up by then."""
+        insert = "INSERT INTO ledger (entry) VALUES ({0}), ({0}), ({0})".format
+        marker = -1 - entry // 100
+        steps = [f"SET geoquilt.load_label = 'marker{marker}'", insert(marker)] if entry % 3 == 0 else []
+        return self._request("entry", gateway, _sender([(sql, None) for sql in [*steps, insert(entry)]]), entry=entry)
+
+    def read_ledger(self, gateway):
+        return self._request("ledger", gateway, lambda connection: _numbers(connection.run(LEDGER)))
 
     def ask(self, gateway, load):
         sql = f"SELECT state FROM system.loads WHERE label = '{load.label}'"
@@ -62,123 +85,43 @@ class Clients:
         return self._request("administer", gateway, lambda connection: connection.run(sql), sql=sql)
 
     def create_tables(self):
+        self.insist(self.administer(self.gateways[0], "CREATE TABLE ledger (id serial, entry integer)"))
         for table in TABLES:
-            _insist(self.administer(self.gateways[0], f"CREATE TABLE {table} {COLUMNS}"))
-        _insist(self.load(self.gateways[0], self.new_load(FIRST_LOAD)))
+            self.insist(self.administer(self.gateways[0], f"CREATE TABLE {table} {COLUMNS}"))
+        self.insist(self.load(self.gateways[0], self.new_load(FIRST_LOAD)))
+
+    @staticmethod
+    def insist(event):
+        if event["error"]:
+            raise RuntimeError(f"the cluster failed before any fault: {event}")
+        return event["result"]
 
     def _request(self, kind, gateway, send, **fields):
+        with Connection(gateway, self.login) as connection:
+            return self._record(kind, gateway, send, connection, **fields)
+
+    def _record(self, kind, gateway, send, connection, **fields):
         begin, result, error = self.history.now(), None, None
         try:
-            with Connection(gateway) as connection:
-                result = send(connection)
+            result = send(connection)
         except Failure as failure:
             error = [failure.code, failure.message]
         return self.history.add(kind, begin=begin, gateway=gateway, result=result, error=error, **fields)
 
 
-def _insist(event):
-    if event["error"]:
-        raise RuntimeError(f"the cluster failed before any fault: {event}")
+def _sender(steps, patience=None, finish=True):
+    def send(connection):
+        for step, (sql, data) in enumerate(steps, 1):
+            if patience and step == len(steps):
+                connection.hang_up_after(patience)
+            connection.run(sql, data, finish)
+
+    return send
 
 
-class Workload:
-    """Runs while it is entered. The seed fixes each client's choices, but not how they interleave."""
+def _numbers(rows):
+    return sorted([int(value) for value in row] for row in rows)
 
-    def __init__(self, clients):
-        self.clients = clients
-        self.stopped = threading.Event()
-        self.failure = None
-        roles = [self._analyst] * ANALYSTS + [self._writer] * WRITERS + [self._replacer, self._mover, self._lister]
-        self.threads = [threading.Thread(target=self._play, args=role, daemon=True) for role in enumerate(roles)]
 
-    def __enter__(self):
-        for thread in self.threads:
-            thread.start()
-
-    def __exit__(self, *_):
-        self.stopped.set()
-        for thread in self.threads:
-            thread.join()
-        if self.failure:
-            raise self.failure
-
-    def _play(self, place, role):
-        try:
-            role(random.Random(f"{self.clients.world.seed} client {place}"))
-        except Exception as failure:
-            self.failure = failure
-            raise
-
-    def _analyst(self, draw):
-        while not self.stopped.wait(draw.uniform(0, 0.2)):
-            names = draw.sample(list(QUERIES), 2 if draw.random() < 0.1 else 1)
-            self.clients.query(self._gateway(draw), *names)
-
-    def _writer(self, draw):
-        """Appends, and deletes its own old loads, so that a delete's effect is known whenever it commits."""
-        kept, doubtful = [], []
-        while not self.stopped.wait(draw.uniform(0.2, 1.6)):
-            tables = draw.sample(list(MOST_ROWS), draw.choice([1, 1, 2, 4]))
-            adds = {table: draw.randint(1, MOST_ROWS[table]) for table in tables}
-            way = draw.random()
-            if way < 0.08:
-                spoiled = draw.choice(["rollback", "bad row", "hang up"])
-                self.clients.load(self._gateway(draw), self.clients.new_load(adds, spoiled=spoiled))
-            elif way < 0.35:
-                load = self.clients.new_load(adds)
-                (doubtful if self._attempt(draw, load)["error"] else kept).append(load)
-            else:
-                old = kept.pop(0) if len(kept) > draw.randint(1, LOADS_KEPT) else None
-                deletes = dict.fromkeys(old.adds, old.number) if old else {}
-                load = self.clients.new_load({} if len(kept) > LOADS_KEPT else adds, deletes=deletes)
-                self._deliver(draw, load)
-                kept += [load] if load.adds else []
-            if len(doubtful) > draw.randint(0, 1):
-                load = doubtful.pop(0)
-                if self.clients.ask(self._gateway(draw), load)["result"] == [["committed"]]:
-                    kept.append(load)
-
-    def _replacer(self, draw):
-        while not self.stopped.wait(draw.uniform(1, 5)):
-            way = draw.choice(["truncate", "delete", "drop"])
-            self._deliver(draw, self.clients.new_load({"zones": draw.randint(2, 8)}, replaces=way))
-
-    def _deliver(self, draw, load):
-        """Sends a load under one label until it is acknowledged, and sometimes once more."""
-        while self._attempt(draw, load)["error"]:
-            if self.stopped.wait(draw.choice([0, 0.1, 1])):
-                return
-        if draw.random() < 0.1:
-            self.clients.load(self._gateway(draw), load)
-
-    def _attempt(self, draw, load):
-        patience = draw.uniform(0.002, 0.08) if draw.random() < 0.2 else None
-        return self.clients.load(self._gateway(draw), load, patience)
-
-    def _mover(self, draw):
-        while not self.stopped.wait(draw.uniform(0.5, 3)):
-            workers = self._administer(draw, "SELECT name, state FROM system.workers ORDER BY name") or []
-            draining = [name for name, state in workers if state == "draining"]
-            up = [name for name, state in workers if state == "up"]
-            if draining:
-                self._administer(draw, f"CALL system.undrain('{draining[0]}')")
-                self._administer(draw, "CALL system.rebalance()")
-            elif len(up) > 4:
-                self._administer(draw, f"CALL system.drain('{draw.choice(up)}')")
-
-    def _lister(self, draw):
-        after, layout = -1, {}
-        while not self.stopped.wait(10):
-            listed = self.clients.list_loads(self._gateway(draw), after)["result"] or []
-            after = max([after] + [int(version) for _, version in listed])
-            if tiles := dict(self._administer(draw, "SELECT id, replicas FROM system.tiles") or []):
-                tiles = {tile: set(replicas.split(",")) for tile, replicas in tiles.items()}
-                moved = sum(tiles[tile] != layout[tile] for tile in tiles.keys() & layout)
-                self.clients.history.add("layout", moved=moved, new=len(tiles.keys() - layout) if layout else 0)
-                layout = tiles
-
-    def _administer(self, draw, sql):
-        return self.clients.administer(self._gateway(draw), sql)["result"]
-
-    def _gateway(self, draw):
-        return draw.choice(self.clients.gateways)
+def _digest(rows):
+    return [[len(rows), int(hashlib.sha256(repr(rows).encode()).hexdigest()[:12], 16)]]

@@ -27,7 +27,7 @@ class Cluster:
         self.port = port
         self.hosts = {}
         self.processes = {}
-        for part in ("disks", "copies", "logs", "clocks"):
+        for part in ("disks", "copies", "newest", "logs", "clocks"):
             (directory / part).mkdir(parents=True)
         os.environ["PGPASSWORD"] = os.urandom(16).hex()
         (directory / "password").write_text(os.environ["PGPASSWORD"])
@@ -61,9 +61,9 @@ class Cluster:
     def running(self, node):
         return node in self.processes and self.processes[node].poll() is None
 
-    def start(self, node):
+    def start(self, node, *flags):
         namespace = ["ip", "netns", "exec", node] if self.private else []
-        command = [*namespace, ROOT / "geoquilt", *self._arguments(node)]
+        command = [*namespace, ROOT / "geoquilt", *self._arguments(node), *flags]
         with open(self.directory / "logs" / node, "a") as log:
             self.processes[node] = subprocess.Popen(
                 command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=self._environment(node), process_group=0
@@ -92,9 +92,9 @@ class Cluster:
     def empty_disk(self, node):
         subprocess.run(["find", self.disk(node), "-mindepth", "1", "-delete"], check=True)
 
-    def copy_disk(self, node):
+    def copy_disk(self, node, shelf="copies"):
         """Keeps the disk as a crash at this moment would leave it."""
-        copy = self.directory / "copies" / node
+        copy = self.directory / shelf / node
         shutil.rmtree(copy, ignore_errors=True)
         self.signal(node, signal.SIGSTOP)
         if self.running(node):
@@ -105,9 +105,9 @@ class Cluster:
     def keep_disks(self, name):
         subprocess.run(["cp", "-a", self.directory / "disks", self.directory / name])
 
-    def restore_disk(self, node):
+    def restore_disk(self, node, shelf="copies"):
         self.empty_disk(node)
-        subprocess.run(["cp", "-aT", self.directory / "copies" / node, self.disk(node)], check=True)
+        subprocess.run(["cp", "-aT", self.directory / shelf / node, self.disk(node)], check=True)
 
     def _attach(self, node):
         self.disk(node).mkdir()

@@ -5,56 +5,20 @@ unseen for long, so only one worker's disk, and one coordinator's, is ever damag
 """
 
 import contextlib
-import itertools
-import random
 import signal
 import time
 
 from . import faults
 from .cluster import COORDINATORS, GATEWAYS
-from .world import LANDMARK
+from .director import Director
+from .world import COLUMNS, FIRST_LOAD, LANDMARK, TABLES
 
-# The only limit that depends on speed. It is meant to tell slow from stuck.
-STUCK_SECONDS = 180
 MOST_WORKERS = 8
+REMEMBERED_SECONDS = 10  # How far behind a node's memory of the catalog's version may be.
+POSTGIS_VIEWS = ("geometry_columns", "geography_columns", "spatial_ref_sys")
 
 
-class Stuck(Exception):
-    pass
-
-
-class Episodes:
-    def __init__(self, cluster, clients):
-        self.cluster = cluster
-        self.clients = clients
-        self.history = clients.history
-        self.draw = random.Random(f"{clients.world.seed} faults")
-        self.damaged = [self.draw.choice(cluster.workers), self.draw.choice(COORDINATORS)]
-        self.played = 0
-        self.just_damaged = None
-        self.spared = GATEWAYS
-
-    def await_start(self):
-        self._await("the first start", lambda: self._is_healthy() and all(map(self._ask_tiles, GATEWAYS)))
-
-    def play(self, names, seconds):
-        """Plays each of the named episodes once, and then over and over until the time is up."""
-        for node in self.cluster.hosts:
-            self.cluster.copy_disk(node)
-        end = self.history.now() + seconds
-        for name in itertools.cycle(names):
-            if self.played >= len(names) and self.history.now() > end:
-                return
-            self.history.tell("episode", name=name)
-            self.played += 1
-            self.just_damaged = None
-            try:
-                getattr(self, name)()
-                self._heal()
-            except Stuck:
-                self._rescue()
-            self.cluster.copy_disk(self.draw.choice(list(self.cluster.hosts)))
-
+class Episodes(Director):
     def worker_stops(self):
         """No query may fail, and loads go on."""
         begin = self.history.now()
@@ -92,10 +56,7 @@ class Episodes:
     def all_crash(self):
         """Every node at once, and one comes back with an empty or old disk."""
         self.history.tell("fault", name="kill", node="all")
-        for node in self.cluster.hosts:
-            self.cluster.signal(node, signal.SIGKILL)
-        for node in self.cluster.hosts:
-            self.cluster.kill(node)
+        self._kill_all(self.cluster.hosts)
         with self._fault(self._pick(faults.LOSSES), self.draw.choice(COORDINATORS + self.cluster.workers[:3])):
             pass
 
@@ -111,14 +72,61 @@ class Episodes:
         self._heal()
         self._lag(behind, forgetful, last)
 
-    def _lag(self, behind, forgetful, last):
+    def log_is_damaged(self):
+        """The same, but the second keeps its disk, with a log that looks whole and is not."""
+        self.just_damaged = self.damaged[1]
+        behind, last = self.draw.sample([node for node in COORDINATORS if node != self.just_damaged], 2)
+        self._lag(behind, self.just_damaged, last, faults.LOG_DAMAGE)
+
+    def _lag(self, behind, forgetful, last, harms=faults.LOSSES):
         with self._fault(faults.kill, behind):
             self._await_progress(behind)
             away = self._inject(faults.kill, last)
-            lost = self._inject(self._pick(faults.LOSSES), forgetful)
+            lost = self._inject(self._pick(harms), forgetful)
         self._undo(forgetful, lost)
         time.sleep(10)
         self._undo(last, away)
+
+    def coordinator_is_gone(self):
+        """The other two crash and are forced to recover. They hold every commit, so nothing may be lost."""
+        gone, *others = self.draw.sample(COORDINATORS, 3)
+        with self._fault(self._pick([faults.kill, *faults.LOSSES]), gone):
+            self._await_progress(gone)
+            for node, fault in [(node, self._inject(faults.kill, node)) for node in others]:
+                self._undo(node, fault)
+            time.sleep(4)
+            for node in others:
+                self.history.tell("fault", name="force_recover", node=node)
+                self.cluster.kill(node)
+                self.cluster.start(node, "--force-recover")
+            self._await_progress(gone)
+
+    def catalog_goes_back(self):
+        """All coordinators get old or empty disks, and later their own again. No other node may believe them."""
+        for node in COORDINATORS:
+            self.cluster.copy_disk(node)
+        everywhere, self.clients.gateways = self.clients.gateways, [self.cluster.gateway(GATEWAYS[-1])]
+        time.sleep(REMEMBERED_SECONDS / 2)
+        self._await_progress(None)
+        time.sleep(REMEMBERED_SECONDS * 1.5)
+        self._kill_all(COORDINATORS)
+        kind = self._pick(faults.LOSSES)
+        for node in COORDINATORS:
+            self.cluster.copy_disk(node, "newest")
+            self._undo(node, self._inject(kind, node))
+        for _ in range(2):
+            time.sleep(12)
+            self._revive()
+        self._kill_all(COORDINATORS)
+        for node in COORDINATORS:
+            self.cluster.restore_disk(node, "newest")
+        self.clients.gateways = everywhere
+
+    def _kill_all(self, nodes):
+        for node in nodes:
+            self.cluster.signal(node, signal.SIGKILL)
+        for node in nodes:
+            self.cluster.kill(node)
 
     def tile_is_lost(self):
         """A tile's replicas die one after another: first loads must be refused, and then queries too."""
@@ -130,6 +138,24 @@ class Episodes:
                 outage.enter_context(self._fault(faults.kill, min(alive)))
                 if len(alive) <= 2:
                     self._probe_outage(dead)
+
+    def tile_is_gone(self):
+        """Its replicas all lose their disks, and an administrator starts again. Only after the workload has ended."""
+        replicas = self._await("the landmark's tile", self._landmark_replicas)
+        for node, fault in [(node, self._inject(faults.empty_disk, node)) for node in replicas]:
+            self._undo(node, fault)
+        self._await("the emptied workers", self._all_are_up)
+        # A former replica that has not cleaned up yet may still have the rows.
+        if self.clients.query(self.clients.gateways[-1], "census")["error"]:
+            self._probe_outage(set(replicas))
+        listing = "SELECT table_name FROM information_schema.tables WHERE table_schema = 'public'"
+        tables = [name for name, in self._await("the tables", lambda: self._ask(listing)) if name not in POSTGIS_VIEWS]
+        statements = [f"DROP TABLE IF EXISTS {table}" for table in tables]
+        for sql in statements + [f"CREATE TABLE IF NOT EXISTS {table} {COLUMNS}" for table in TABLES]:
+            self._await(sql, lambda: self._ask(sql) is not None)
+        load = self.clients.new_load(FIRST_LOAD, replaces="truncate")
+        self._await("loading again", lambda: not self.clients.load(self.clients.gateways[-1], load)["error"])
+        self._heal()
 
     def worker_joins(self):
         if len(self.cluster.workers) < MOST_WORKERS:
@@ -159,107 +185,8 @@ class Episodes:
         rows = self._ask(f"SELECT replicas, healthy_replicas FROM system.tiles WHERE {where}")
         return rows[0] if rows else None
 
-    def _one_fault(self, kind, node):
-        with self._fault(kind, node):
-            until = time.monotonic() + self.draw.choice([1, 2, 4, 8, 15, 35])
-            self._await_progress(node)
-            time.sleep(max(0, until - time.monotonic()))
-
-    def _await_progress(self, without):
-        self.spared = [node for node in GATEWAYS if node != without]
-        seconds = self._timed(f"progress without {without}", lambda: self._serves(self._any_gateway()))
-        self.history.add("progress", seconds=seconds)
-
-    def _heal(self):
-        self.spared = GATEWAYS
-        seconds = self._timed("healing", lambda: self._revive() and all(map(self._serves, GATEWAYS)))
-        seconds += self._timed("three healthy replicas of every tile", lambda: self._revive() and self._is_healthy())
-        self.history.tell("healed", seconds=round(seconds, 1))
-
-    def _rescue(self):
-        """The run has failed. Does what an operator would, so that it can look for more."""
-        self.cluster.keep_disks(f"disks-at-{self.history.now():.0f}")
-        for node in self.cluster.hosts:
-            self.cluster.kill(node)
-        if self.just_damaged:
-            self.cluster.empty_disk(self.just_damaged)
-        self._heal()
-
-    def _revive(self):
-        stopped = [node for node in self.cluster.hosts if not self.cluster.running(node)]
-        for node in stopped:
-            self._start(node)
-        return not stopped
-
-    def _start(self, node):
-        if node in self.cluster.processes:
-            self.history.tell("exited", node=node, status=self.cluster.processes[node].returncode)
-        self.cluster.start(node)
-
-    def _serves(self, node):
-        gateway = self.cluster.gateway(node)
-        if self.clients.query(gateway, "census")["error"]:
-            return False
-        return not self.clients.load(gateway, self.clients.new_load({"nests": 3}))["error"]
-
-    def _is_healthy(self):
-        workers = self._ask("SELECT count(*) FROM system.workers WHERE state <> 'down'")
-        coordinators = self._ask("SELECT count(*) FROM system.coordinators WHERE state = 'up'")
-        if workers != [[str(len(self.cluster.workers))]] or coordinators != [["3"]]:
-            return False
-        tiles = self._ask_tiles(self._any_gateway())
-        return bool(tiles) and all(int(healthy) >= 3 for _, healthy, _ in tiles)
-
-    def _ask_tiles(self, node):
-        sql = "SELECT replicas, healthy_replicas, count(*) FROM system.tiles GROUP BY 1, 2"
-        return self.clients.administer(self.cluster.gateway(node), sql)["result"]
-
-    def _leader(self):
-        return self._await("a leader", lambda: self._ask("SELECT name FROM system.coordinators WHERE leader"))[0][0]
-
-    def _ask(self, sql):
-        return self.clients.administer(self.cluster.gateway(self._any_gateway()), sql)["result"]
-
-    def _any_gateway(self):
-        return random.choice(self.spared)  # Not `draw`, or the speed of healing would change the schedule.
-
-    def _pick(self, kinds):
-        return self.draw.choice([kind for kind in kinds if self.cluster.private or kind not in faults.NEED_ROOT])
-
-    def _inject(self, kind, node):
-        self.history.tell("fault", name=kind.__name__, node=node)
-        fault = kind(self.cluster, node, random.Random(f"{self.clients.world.seed} {self.played} {node}"))
-        next(fault)
-        return fault
-
-    def _undo(self, node, fault):
-        next(fault, None)
-        self.history.add("undone", node=node)
-        if not self.cluster.running(node):
-            self._start(node)
-
-    @contextlib.contextmanager
-    def _fault(self, kind, node):
-        fault = self._inject(kind, node)
-        try:
-            yield
-        finally:
-            self._undo(node, fault)
-
-    def _timed(self, what, condition):
-        begin = time.monotonic()
-        self._await(what, condition)
-        return time.monotonic() - begin
-
-    def _await(self, what, condition):
-        deadline = time.monotonic() + STUCK_SECONDS
-        while not (result := condition()):
-            if time.monotonic() > deadline:
-                self.history.tell("stuck", what=what)
-                raise Stuck(what)
-            time.sleep(0.3)
-        return result
-
 
 ALL = """worker_stops storm disk_is_lost tile_is_lost leader_fails storm disk_is_damaged node_fails storm
-all_crash storm worker_joins lagging_coordinator storm coordinator_was_full""".split()
+all_crash storm worker_joins lagging_coordinator storm coordinator_was_full log_is_damaged storm coordinator_is_gone
+log_is_damaged catalog_goes_back tile_is_gone""".split()
+LAST = "tile_is_gone"

@@ -90,6 +90,43 @@ def rot_disk(cluster, node, draw):
     yield
 
 
+def shorten_log(cluster, node, draw):
+    """A coordinator's newest log loses its end, as if the disk had lied about a sync."""
+    cluster.kill(node)
+    for path in _logs(cluster, node)[-1:]:
+        size, used = path.stat().st_size, len(path.read_bytes().rstrip(b"\0"))
+        os.truncate(path, max(0, used - draw.randint(1, draw.choice([300, 30000, used + 1]))))
+        if draw.random() < 0.5:
+            os.truncate(path, size)
+    yield
+
+
+def hole_in_log(cluster, node, draw):
+    """One block of one of its last logs reads as zeros."""
+    cluster.kill(node)
+    for path in _one_of(_logs(cluster, node)[-2:], draw):
+        with open(path, "r+b", buffering=0) as file:
+            blocks = len(file.read().rstrip(b"\0")) // 512
+            os.pwrite(file.fileno(), bytes(512), 512 * draw.randint(0, blocks))
+    yield
+
+
+def lose_log(cluster, node, draw):
+    cluster.kill(node)
+    for path in _one_of(_logs(cluster, node)[-3:], draw):
+        path.unlink()
+    yield
+
+
+def _logs(cluster, node):
+    """ZooKeeper's transaction logs, oldest first."""
+    return sorted(cluster.disk(node).rglob("version-2/log.*"), key=lambda path: int(path.suffix[1:], 16))
+
+
+def _one_of(paths, draw):
+    return draw.sample(paths, min(1, len(paths)))
+
+
 def _cut(cluster, links):
     for link in links:
         cluster.network("cut", *link)
@@ -114,5 +151,6 @@ STOPS = [kill, terminate, pause, isolate]
 CUTS = [isolate, cut_outgoing, cut_incoming, cut_some]
 LOSSES = [empty_disk, old_disk]
 DAMAGE = [corrupt_disk, rot_disk]
+LOG_DAMAGE = [shorten_log, hole_in_log, lose_log]
 HARMLESS_TO_DISKS = [kill, terminate, pause, *CUTS, jump_clock, fill_disk]
 NEED_ROOT = [*CUTS, fill_disk]

@@ -4,6 +4,9 @@ from .world import TABLES
 
 WINDOW = (-1.5, 0.25, 4.0, 5.5)
 NEARBY = 0.1234567
+METRES = 12345.67
+FEW = 200  # So many of the stock's nests are the centres of a search.
+COPIES = 30  # Enough to make a grouping or an equi-join too large for the gateway.
 
 
 def _meets(one, other):
@@ -39,4 +42,18 @@ QUERIES = {
     f" WHERE NOT EXISTS (SELECT 1 FROM nests s WHERE {_meets('s', 'p')})",
     "fires_outside_zones": "SELECT b.shape, count(*), sum(b.tag) FROM fires b"
     f" LEFT JOIN zones z ON {_meets('b', 'z')} WHERE z.shape IS NULL GROUP BY b.shape",
+    "nests_by_metres": _pairs(
+        "nests", "nests", f"ST_DWithin(a.geom::geography, b.geom::geography, {METRES}) AND b.shape < {FEW}"
+    ),
+    "nearest_fires": "SELECT n.shape, count(*), sum(floor(f.distance * 1000)::bigint) FROM nests n CROSS JOIN LATERAL"
+    " (SELECT ST_Distance(n.geom, geom) AS distance FROM fires ORDER BY geom <-> n.geom LIMIT 1) f"
+    f" WHERE n.shape < {FEW} GROUP BY n.shape",
+    "large_grouping": "SELECT k, count(*), sum(total * total) FROM (SELECT shape, k, sum(tag) AS total"
+    f" FROM nests, generate_series(1, {COPIES}) k GROUP BY shape, k) g GROUP BY k",
+    "large_equi_join": "SELECT b.k, count(*), sum(a.tag * b.tag) FROM nests a LEFT JOIN"
+    f" (SELECT shape, tag, k FROM nests, generate_series(1, {COPIES // 3}) k) b ON a.shape = b.shape GROUP BY b.k",
 }
+EXCHANGED = ("large_grouping", "large_equi_join")
+
+# Each entry's rows, and as entry 0 the serial numbers that were given twice.
+LEDGER = "SELECT entry, count(*) FROM ledger GROUP BY entry UNION ALL SELECT 0, count(*) - count(DISTINCT id) FROM ledger"

@@ -8,19 +8,21 @@ import functools
 import warnings
 
 import numpy
+import pyproj
 from shapely import wkt
 from shapely.geometry import box
 from shapely.prepared import prep
 
-from .queries import NEARBY, WINDOW
+from .queries import COPIES, FEW, METRES, NEARBY, WINDOW
 from .world import TABLES
 
 warnings.filterwarnings("ignore", module="shapely")
 
 
 class Reference:
-    def __init__(self, world):
+    def __init__(self, world, atlas):
         self.world = world
+        self.atlas = atlas  # the last thing done with the late rows -> name -> answer
         self.shapes = {table: [wkt.loads(text) for text in texts] for table, texts in world.stock.items()}
         self.shapes["window"] = [box(*WINDOW)]
         self.boxes = {
@@ -31,6 +33,8 @@ class Reference:
     @functools.cache
     def pairs(self, left, right, predicate):
         """The places in their stocks of all shapes a and b for which `b predicate a` holds."""
+        if predicate == "metres":
+            return self._pairs_by_metres()
         boxes, found = self.boxes[left], []
         for b, shape in enumerate(self.shapes[right]):
             holds = (lambda a: shape.distance(a) <= NEARBY) if predicate == "near" else getattr(prep(shape), predicate)
@@ -39,9 +43,19 @@ class Reference:
             found += [(a, b) for a in close if holds(self.shapes[left][a])]
         return numpy.array(found, dtype=int).reshape(-1, 2).T
 
+    def _pairs_by_metres(self):
+        places = self.boxes["nests"][:, :2]
+        a, b = numpy.nonzero(numpy.abs(places[:, None] - places[None, :FEW]).max(axis=2) < METRES / 100_000)
+        near = pyproj.Geod(ellps="WGS84").inv(*places[a].T, *places[b].T)[2] <= METRES
+        return numpy.array([a[near], b[near]])
+
+    @functools.cached_property
+    def distances_to_fires(self):
+        return numpy.array([[nest.distance(fire) for fire in self.shapes["fires"]] for nest in self.shapes["nests"][:FEW]])
+
     def snapshots(self, loads):
         """Yields the empty snapshot, then the one after each load."""
-        snapshot = Snapshot(self, {table: {} for table in TABLES})
+        snapshot = Snapshot(self, {table: {} for table in TABLES}, "remove")
         yield snapshot
         for load in loads:
             tables = dict(snapshot.tables)
@@ -50,18 +64,21 @@ class Reference:
             for table in load.adds:
                 kept = {} if load.replaces else tables[table]
                 tables[table] = {**kept, load.number: numpy.array(self.world.rows(load, table))}
-            snapshot = Snapshot(self, tables)
+            snapshot = Snapshot(self, tables, load.late or snapshot.late)
             yield snapshot
 
 
 class Snapshot:
     """Each public method but `answer` gives the rows of the query of its name."""
 
-    def __init__(self, reference, tables):
+    def __init__(self, reference, tables, late):
         self.reference = reference
         self.tables = tables  # table -> load number -> rows of (shape, tag)
+        self.late = late
 
     def answer(self, name):
+        if name.startswith("atlas"):
+            return self.reference.atlas[self.late][name]
         return sorted([int(value) for value in row] for row in getattr(self, name)())
 
     def census(self):
@@ -116,6 +133,22 @@ class Snapshot:
 
     def fires_outside_zones(self):
         return _groups(self._totals("fires") * (self._take("fires", "zones", self._totals("zones"))[0] == 0))
+
+    def nests_by_metres(self):
+        return _groups(self._join("nests", "nests", "metres"))
+
+    def nearest_fires(self):
+        nearest = self.reference.distances_to_fires[:, self._totals("fires")[0] > 0].min(axis=1)
+        counts = self._totals("nests")[0, :FEW]
+        return _groups(numpy.array([counts, counts * numpy.floor(nearest * 1000)]))
+
+    def large_grouping(self):
+        counts, tags = self._totals("nests")
+        return [(k + 1, numpy.count_nonzero(counts), tags @ tags) for k in range(COPIES)]
+
+    def large_equi_join(self):
+        counts, tags = self._totals("nests")
+        return [(k + 1, counts @ counts, tags @ tags) for k in range(COPIES // 3)]
 
     def _totals(self, table):
         shapes, tags = numpy.concatenate([numpy.empty((0, 2), int), *self.tables[table].values()]).T

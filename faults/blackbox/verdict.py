@@ -11,12 +11,14 @@ import itertools
 import math
 import re
 
+from .ledger import ledger_violations
 from .reference import Reference
 from .wire import LOST, SILENT
 from .world import Load, World
 
 UNAVAILABLE, IN_DOUBT, CONFLICT, DISK_FULL, SHUTDOWN = "58000", "08007", "40001", "53100", "57P01"
 UNDECIDED = (LOST, SILENT, IN_DOUBT, SHUTDOWN)
+INTERNAL = "XX000"
 LOADS_REMEMBERED = 20000
 
 
@@ -42,6 +44,7 @@ class Verdict:
         self._check_errors()
         self._check_outages()
         self._check_progress()
+        self.violations += ledger_violations(self.events, UNDECIDED)
 
     def _violated(self, promise, **evidence):
         self.violations.append({"promise": promise, **evidence})
@@ -49,7 +52,8 @@ class Verdict:
     def _commit_order(self):
         versions = {}
         for listing in self.listings:
-            listed = [(int(label[5:]), int(version)) for label, version in listing["result"] if label]
+            ours = [(label, version) for label, version in listing["result"] if label and label.startswith("load-")]
+            listed = [(int(label[5:]), int(version)) for label, version in ours]
             for number, version in listed:
                 if versions.setdefault(number, version) != version:
                     self._violated("a label loads once", load=number, versions=[versions[number], version])
@@ -80,14 +84,20 @@ class Verdict:
             last_planned = max(last_planned, self.planned[number])
 
     def _check_answers(self):
-        snapshots = list(Reference(self.world).snapshots(self.loads[number] for number in self.order))
+        atlas = self.events["atlas"][0]["answers"] if self.events["atlas"] else {}
+        snapshots = list(Reference(self.world, atlas).snapshots(self.loads[number] for number in self.order))
         sent = list(itertools.accumulate((self.planned[number] for number in self.order), max))
         # (time, place): from then on, every query must see the loads up to that place.
         known = sorted((time, self.place.get(number, 0)) for number, time in self.acknowledged.items())
         oldest = 0
-        for query in sorted(self.answers, key=lambda query: query["begin"]):
+        denials = [ask for ask in self.events["ask"] if not ask["error"] and ask["result"] != [["committed"]]]
+        for query in sorted(self.answers + denials, key=lambda query: query["begin"]):
             while known and known[0][0] < query["begin"]:
                 oldest = max(oldest, known.pop(0)[1])
+            if query["kind"] == "ask":
+                if self.place.get(query["number"], math.inf) <= oldest:
+                    self._violated("a committed load's label says so", event=query)
+                continue
             newest = bisect.bisect(sent, query["end"])
             place = _first_match(query, snapshots, range(oldest, newest + 1))
             if place is None:
@@ -109,7 +119,7 @@ class Verdict:
         )
 
     def _check_errors(self):
-        for kind in ("query", "load", "ask", "listing"):
+        for kind in ("query", "load", "share", "entry", "ledger", "ask", "listing", "reservation", "administer"):
             for event in self.events[kind]:
                 if event["error"] and not self._is_explicit(event):
                     self._violated("an error is one of the documented ones", event=event)
@@ -118,11 +128,13 @@ class Verdict:
         code = event["error"][0]
         if code in (UNAVAILABLE, LOST, SHUTDOWN, DISK_FULL):
             return True
+        if event["kind"] == "administer":  # It may wait for long, or name a worker that has just changed.
+            return code != INTERNAL
         if event["kind"] != "load":
-            return False
+            return code == IN_DOUBT and event["kind"] in ("share", "entry")
         load = self.loads[event["number"]]
         if code == CONFLICT:
-            return bool(load.deletes or load.replaces)
+            return bool(load.deletes or load.replaces or load.late == "remove")
         return code == IN_DOUBT or (load.spoiled == "bad row" and code.startswith("22"))
 
     def _check_outages(self):
@@ -156,8 +168,13 @@ class Verdict:
             "by role": tally(event["node"].split("-")[0] for event in self.events["fault"]),
             "episodes": tally(event["name"] for event in self.events["episode"]),
             "answers checked": len(self.answers),
+            "of them Atlas's": sum(query["names"][0].startswith("atlas") for query in self.answers),
             "queries": outcomes("query"),
             "loads committed": len(self.order),
+            "of them from many writers": sum(self.loads[number].writers > 0 for number in self.order),
+            "shares": outcomes("share"),
+            "reservations": outcomes("reservation"),
+            "entries without a label": outcomes("entry"),
             "load attempts": outcomes("load"),
             "committed, with an attempt in doubt": sum(
                 any(attempt["error"] and attempt["error"][0] in UNDECIDED for attempt in self.attempts[number])

@@ -4,9 +4,10 @@ import base64
 import functools
 import hashlib
 import hmac
-import os
+import secrets
 import socket
 import struct
+from typing import NamedTuple
 
 PATIENCE_SECONDS = 180
 LOST = "lost"
@@ -22,21 +23,28 @@ class Failure(Exception):
         self.message = message
 
 
+class Login(NamedTuple):
+    user: str
+    password: str
+
+    def environment(self):
+        return {"PGUSER": self.user, "PGPASSWORD": self.password, "PGDATABASE": "geoquilt"}
+
+
 class Connection:
-    def __init__(self, address):
+    def __init__(self, address, login):
         self.address = address
+        self.login = login
         self.socket = None
         self.incoming = None
         self.impatient = False
-        self.greeting = None
 
     def __enter__(self):
         return self
 
     def __exit__(self, *_):
-        if self.socket:
-            self.incoming.close()
-            self.socket.close()
+        for resource in filter(None, (self.incoming, self.socket)):
+            resource.close()
 
     def run(self, sql, copy=None, finish=True):
         """Returns the rows, as text. Without `finish`, hangs up before the end of the COPY."""
@@ -66,30 +74,18 @@ class Connection:
         for option, value in ((socket.TCP_KEEPIDLE, 2), (socket.TCP_KEEPINTVL, 2), (socket.TCP_KEEPCNT, 120)):
             self.socket.setsockopt(socket.IPPROTO_TCP, option, value)
         self.incoming = self.socket.makefile("rb")
-        self._send(b"", struct.pack("!I", 3 << 16) + b"user\0geoquilt\0database\0geoquilt\0\0")
+        self._send(b"", struct.pack("!I", 3 << 16) + f"user\0{self.login.user}\0database\0geoquilt\0\0".encode())
         self._answer(None, True)
 
-    def _log_in(self, step, data):
-        """SCRAM-SHA-256, with the password in PGPASSWORD."""
-        if step == 10:
-            self.greeting = b"n=,r=" + os.urandom(12).hex().encode()
-            self._send(b"p", b"SCRAM-SHA-256\0" + struct.pack("!I", len(self.greeting) + 3) + b"n,," + self.greeting)
-        elif step == 11:
-            nonce, salt, iterations = (field[2:] for field in data.split(b","))
-            key = _client_key(os.environ["PGPASSWORD"], salt, int(iterations))
-            last = b"c=biws,r=" + nonce
-            signature = hmac.digest(hashlib.sha256(key).digest(), b",".join((self.greeting, data, last)), "sha256")
-            self._send(b"p", last + b",p=" + base64.b64encode(bytes(a ^ b for a, b in zip(key, signature))))
-
     def _answer(self, copy, finish):
-        rows = []
+        rows, scram = [], _Scram(self.login.password)
         while True:
             kind, length = struct.unpack("!cI", self._read(5))
             body = self._read(length - 4)
             if kind == b"D":
                 rows.append(_values(body))
-            elif kind == b"R":
-                self._log_in(int.from_bytes(body[:4], "big"), body[4:])
+            elif kind == b"R" and (reply := scram.reply(*struct.unpack_from("!I", body), body[4:].decode())):
+                self._send(b"p", reply)
             elif kind == b"G":
                 self._send(b"d", copy.encode())
                 if not finish:
@@ -111,9 +107,27 @@ class Connection:
         return data
 
 
+class _Scram:
+    """The client's side of RFC 5802. It does not check the server."""
+
+    def __init__(self, password):
+        self.password = password
+        self.first = "n=,r=" + secrets.token_hex(12)
+
+    def reply(self, step, challenge):
+        if step == 10:
+            return b"SCRAM-SHA-256\0" + struct.pack("!I", len(self.first) + 3) + b"n,," + self.first.encode()
+        if step != 11:
+            return None
+        given = dict(field.split("=", 1) for field in challenge.split(","))
+        key, last = _client_key(self.password, given["s"], int(given["i"])), "c=biws,r=" + given["r"]
+        signature = hmac.digest(hashlib.sha256(key).digest(), f"{self.first},{challenge},{last}".encode(), "sha256")
+        return f"{last},p=".encode() + base64.b64encode(bytes(a ^ b for a, b in zip(key, signature)))
+
+
 @functools.cache
-def _client_key(password, salt, iterations):
-    salted = hashlib.pbkdf2_hmac("sha256", password.encode(), base64.b64decode(salt), iterations)
+def _client_key(password, salt, rounds):
+    salted = hashlib.pbkdf2_hmac("sha256", password.encode(), base64.b64decode(salt), rounds)
     return hmac.digest(salted, b"Client Key", "sha256")
 
 

@@ -22,17 +22,24 @@ class Load(NamedTuple):
     adds: dict  # table -> how many rows
     deletes: dict = {}  # table -> the number of the load whose rows go
     replaces: str = ""  # "truncate", "delete" or "drop": how the tables of `adds` are emptied first
-    spoiled: str = ""  # "rollback", "bad row" or "hang up": why it must never be seen
+    spoiled: str = ""  # "rollback", "bad row", "hang up" or "give up": why it must never be seen
+    writers: int = 0  # how many fill a staging table, from which the load only appends
+    late: str = ""  # "add" or "remove": what it does with Atlas's late rows
 
     @property
     def label(self):
         return f"load-{self.number}"
+
+    @property
+    def staging(self):
+        return f"incoming_{self.number}"
 
 
 class World:
     def __init__(self, seed):
         self.seed = seed
         self.stock = _Stock(random.Random(f"{seed} stock")).tables()
+        self.late = {}  # table of Atlas -> CSV
 
     def rows(self, load, table):
         """The (shape, tag) of each row that the load adds to the table."""
@@ -44,7 +51,10 @@ class World:
 
     def statements(self, load):
         """What a client sends, as (SQL, data for COPY)."""
+        if load.writers:
+            return [_labelling(load.label), (f"CALL system.append('{load.staging}', '{min(load.adds)}')", None)]
         steps = [(f"DELETE FROM {table} WHERE load = {old}", None) for table, old in load.deletes.items()]
+        steps += [_late_step(load.late, table, csv) for table, csv in self.late.items() if load.late]
         for table in load.adds:
             steps += [(sql, None) for sql in _emptying(load.replaces, table)]
             steps.append(self._adding(load, table))
@@ -53,14 +63,40 @@ class World:
         if len(steps) > 1 or load.spoiled == "rollback":
             end = "ROLLBACK" if load.spoiled == "rollback" else "COMMIT"
             steps = [("BEGIN", None), *steps, (end, None)]
-        return [(f"SET geoquilt.load_label = '{load.label}'", None), *steps]
+        return [_labelling(load.label), *steps]
+
+    def share(self, load, writer):
+        rows = self._values(load, min(load.adds))[writer :: load.writers]
+        return [_labelling(f"share-{load.number}-{writer}"), _copying(load.staging, rows)]
+
+    def reservation(self, sample):
+        steps = [_copying(table, self._values(sample, table)) for table in sample.adds]
+        return [("BEGIN", None), *steps, ("CALL system.expect(5)", None), ("CALL system.reserve()", None)]
 
     def _adding(self, load, table):
-        rows = [(load.number, shape, tag, self.stock[table][shape]) for shape, tag in self.rows(load, table)]
+        rows = self._values(load, table)
         if load.number % 4 == 1 and len(rows) < 30 and not load.spoiled:
             values = ", ".join("(%d, %d, %d, ST_GeomFromText('%s'))" % row for row in rows)
             return f"INSERT INTO {table} VALUES {values}", None
-        return f"COPY {table} FROM STDIN CSV", "".join('%d,%d,%d,"%s"\n' % row for row in rows)
+        return _copying(table, rows)
+
+    def _values(self, load, table):
+        return [(load.number, shape, tag, self.stock[table][shape]) for shape, tag in self.rows(load, table)]
+
+
+def _labelling(label):
+    return f"SET geoquilt.load_label = '{label}'", None
+
+
+def _copying(table, rows):
+    return f"COPY {table} FROM STDIN CSV", "".join('%d,%d,%d,"%s"\n' % row for row in rows)
+
+
+def _late_step(way, table, csv):
+    if way == "add":
+        return f"COPY {table} FROM STDIN CSV HEADER", csv
+    first_id = csv.splitlines()[1].split(",")[0]
+    return f"DELETE FROM {table} WHERE id >= {first_id}", None
 
 
 def _emptying(way, table):

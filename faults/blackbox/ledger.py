@@ -1,0 +1,24 @@
+"""Judges the ledger: a table without shapes, to which loads without a label add entries of three rows."""
+
+import math
+
+ROWS_OF_AN_ENTRY = 3
+
+
+def ledger_violations(events, undecided):
+    refused = {entry["entry"] for entry in events["entry"] if entry["error"] and entry["error"][0] not in undecided}
+    known = {entry["entry"]: entry["end"] for entry in events["entry"] if not entry["error"]}  # entry -> since when
+    for read in sorted((read for read in events["ledger"] if not read["error"]), key=lambda read: read["begin"]):
+        rows = dict(read["result"])
+        repeated = rows.pop(0)
+        wrong = {
+            "a serial number is given once": [repeated] if repeated else [],
+            "a load is whole, and a label loads once": [key for key in rows if rows[key] != ROWS_OF_AN_ENTRY],
+            "a load that failed is absent": sorted(refused & rows.keys()),
+            "a query sees every earlier load": [key for key in known if known[key] < read["begin"] and key not in rows],
+        }
+        for promise, entries in wrong.items():
+            if entries:
+                yield {"promise": promise, "ledger": entries[:20], "begin": read["begin"], "gateway": read["gateway"]}
+        for key in rows:
+            known[key] = min(known.get(key, math.inf), read["end"])

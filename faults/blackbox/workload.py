@@ -1,0 +1,191 @@
+"""The writers, analysts and administrator that keep the cluster busy."""
+
+import contextlib
+import functools
+import itertools
+import random
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+from . import atlas
+from .queries import EXCHANGED, QUERIES
+from .world import COLUMNS
+
+ANALYSTS = 4
+WRITERS = 3
+LOADS_KEPT = 6
+MOST_ROWS = {"nests": 1500, "fields": 120, "fires": 12, "parks": 3}
+
+
+class Workload:
+    """Runs while it is entered. The seed fixes each client's choices, but not how they interleave."""
+
+    def __init__(self, clients):
+        self.clients = clients
+        self.stopped = threading.Event()
+        self.failure = None
+        roles = [self._analyst] * ANALYSTS + [self._writer] * WRITERS + [self._replacer, self._mover, self._lister]
+        roles += [self._slow_analyst, self._bulk_writer, self._clerk, self._auditor]
+        if clients.atlas:
+            roles += [self._late_writer] + [self._atlas_analyst] * atlas.ANALYSTS
+        self.threads = [threading.Thread(target=self._play, args=role, daemon=True) for role in enumerate(roles)]
+
+    def __enter__(self):
+        for thread in self.threads:
+            thread.start()
+
+    def __exit__(self, *_):
+        self.stopped.set()
+        for thread in self.threads:
+            thread.join()
+        if self.failure:
+            raise self.failure
+
+    def _play(self, place, role):
+        try:
+            role(random.Random(f"{self.clients.world.seed} client {place}"))
+        except Exception as failure:
+            self.failure = failure
+            raise
+
+    def _analyst(self, draw):
+        while not self.stopped.wait(draw.uniform(0, 0.2)):
+            choice = [name for name in QUERIES if name not in EXCHANGED or draw.random() < 0.4]
+            self.clients.query(self._gateway(draw), *draw.sample(choice, 2 if draw.random() < 0.1 else 1))
+
+    def _slow_analyst(self, draw):
+        """Keeps a snapshot while tiles move, and tables are compacted and cleaned up."""
+        while not self.stopped.wait(draw.uniform(0, 4)):
+            names = draw.sample(list(QUERIES), draw.randint(1, 2))
+            self.clients.query(self._gateway(draw), *names, pause=draw.choice([1, 2, 5, 12]))
+
+    def _atlas_analyst(self, draw):
+        while not self.stopped.is_set():
+            if self.clients.query(self._gateway(draw), draw.choice(list(self.clients.atlas)))["error"]:
+                self.stopped.wait(0.5)
+
+    def _late_writer(self, draw):
+        ways = itertools.cycle(["add", "remove"])
+        while not self.stopped.wait(15):
+            self._deliver(draw, self.clients.new_load({}, late=next(ways)))
+
+    def _clerk(self, draw):
+        entries = itertools.count(1)
+        while not self.stopped.wait(draw.uniform(0.5, 2.5)):
+            self.clients.enter(self._gateway(draw), next(entries))
+
+    def _auditor(self, draw):
+        while not self.stopped.wait(draw.uniform(2, 10)):
+            self.clients.read_ledger(self._gateway(draw))
+
+    def _writer(self, draw):
+        """Appends, and deletes its own old loads, so that a delete's effect is known whenever it commits."""
+        kept, doubtful = [], []
+        while not self.stopped.wait(draw.uniform(0.2, 1.6)):
+            tables = draw.sample(list(MOST_ROWS), draw.choice([1, 1, 2, 4]))
+            adds = {table: draw.randint(1, MOST_ROWS[table]) for table in tables}
+            way = draw.random()
+            if way < 0.08:
+                spoiled = draw.choice(["rollback", "bad row", "hang up"])
+                self.clients.load(self._gateway(draw), self.clients.new_load(adds, spoiled=spoiled))
+            elif way < 0.35:
+                load = self.clients.new_load(adds)
+                failed = self.clients.load(self._gateway(draw), load, _patience(draw))["error"]
+                (doubtful if failed else kept).append(load)
+            else:
+                old = kept.pop(0) if len(kept) > draw.randint(1, LOADS_KEPT) else None
+                deletes = dict.fromkeys(old.adds, old.number) if old else {}
+                load = self.clients.new_load({} if len(kept) > LOADS_KEPT else adds, deletes=deletes)
+                self._deliver(draw, load)
+                kept += [load] if load.adds else []
+            if len(doubtful) > draw.randint(0, 1):
+                load = doubtful.pop(0)
+                if self.clients.ask(self._gateway(draw), load)["result"] == [["committed"]]:
+                    kept.append(load)
+
+    def _replacer(self, draw):
+        while not self.stopped.wait(draw.uniform(1, 5)):
+            way = draw.choice(["truncate", "delete", "drop"])
+            self._deliver(draw, self.clients.new_load({"zones": draw.randint(2, 8)}, replaces=way))
+
+    def _bulk_writer(self, draw):
+        """Loads through a staging table, as docs/storage.md says, and later deletes the rows again."""
+        while not self.stopped.wait(draw.uniform(1, 6)):
+            table = draw.choice(list(MOST_ROWS))
+            adds, spoiled = {table: draw.randint(1, 2 * MOST_ROWS[table])}, "give up" * (draw.random() < 0.15)
+            load = self.clients.new_load(adds, writers=draw.randint(2, 4), spoiled=spoiled)
+            with contextlib.ExitStack() as held:
+                if draw.random() < 0.4:
+                    sample = self.clients.new_load(adds, spoiled="rollback")
+                    held.enter_context(self.clients.reservation(self._gateway(draw), sample))
+                if not self._stage(draw, load):
+                    return
+                if spoiled:
+                    self._administer_surely(draw, f"DROP TABLE IF EXISTS {load.staging}")
+                elif not self._deliver(draw, load):
+                    return
+            if not spoiled and not self.stopped.wait(draw.uniform(1, 6)):
+                self._deliver(draw, self.clients.new_load({}, deletes={table: load.number}))
+
+    def _stage(self, draw, load):
+        def write(writer, own_draw):
+            return self._repeat(own_draw, functools.partial(self.clients.share, load=load, writer=writer))
+
+        if not self._administer_surely(draw, f"CREATE TABLE IF NOT EXISTS {load.staging} {COLUMNS}"):
+            return False
+        draws = [random.Random(draw.random()) for _ in range(load.writers)]
+        with ThreadPoolExecutor(load.writers) as writers:
+            return all(writers.map(write, range(load.writers), draws))
+
+    def _deliver(self, draw, load):
+        delivered = self._repeat(draw, functools.partial(self.clients.load, load=load))
+        if delivered and draw.random() < 0.2:
+            self.clients.ask(self._gateway(draw), load)
+        return delivered
+
+    def _repeat(self, draw, request):
+        """Sends a labelled request until it is acknowledged, and sometimes once more. False if the run ends first."""
+        while request(self._gateway(draw), patience=_patience(draw))["error"]:
+            if self.stopped.wait(draw.choice([0, 0.1, 1])):
+                return False
+        if draw.random() < 0.1:
+            request(self._gateway(draw))
+        return True
+
+    def _mover(self, draw):
+        while not self.stopped.wait(draw.uniform(0.5, 3)):
+            workers = self._administer(draw, "SELECT name, state FROM system.workers ORDER BY name") or []
+            draining = [name for name, state in workers if state == "draining"]
+            up = [name for name, state in workers if state == "up"]
+            if draining:
+                self._administer(draw, f"CALL system.undrain('{draining[0]}')")
+                self._administer(draw, "CALL system.rebalance()")
+            elif len(up) > 4:
+                self._administer(draw, f"CALL system.drain('{draw.choice(up)}')")
+
+    def _lister(self, draw):
+        after, layout = -1, {}
+        while not self.stopped.wait(10):
+            listed = self.clients.list_loads(self._gateway(draw), after)["result"] or []
+            after = max([after] + [int(version) for _, version in listed])
+            if tiles := dict(self._administer(draw, "SELECT id, replicas FROM system.tiles") or []):
+                tiles = {tile: set(replicas.split(",")) for tile, replicas in tiles.items()}
+                moved = sum(tiles[tile] != layout[tile] for tile in tiles.keys() & layout)
+                self.clients.history.add("layout", moved=moved, new=len(tiles.keys() - layout) if layout else 0)
+                layout = tiles
+
+    def _administer(self, draw, sql):
+        return self.clients.administer(self._gateway(draw), sql)["result"]
+
+    def _administer_surely(self, draw, sql):
+        while self._administer(draw, sql) is None:
+            if self.stopped.wait(0.5):
+                return False
+        return True
+
+    def _gateway(self, draw):
+        return draw.choice(self.clients.gateways)
+
+
+def _patience(draw):
+    return draw.uniform(0.002, 0.08) if draw.random() < 0.2 else None
