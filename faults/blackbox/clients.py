@@ -9,6 +9,8 @@ from .queries import LEDGER, QUERIES
 from .wire import Connection, Failure
 from .world import COLUMNS, FIRST_LOAD, TABLES, Load
 
+PLAIN_TABLES = ["ledger (id serial, entry integer)", "claims (key integer PRIMARY KEY)", "scratch (n integer)"]
+
 
 class Clients:
     """Each request returns its event, whose `error` is None or [code, message]."""
@@ -29,18 +31,18 @@ class Clients:
     def load(self, gateway, load, patience=None):
         """With `patience`, waits only so many seconds for the acknowledgement."""
         send = _sender(self.world.statements(load), patience, finish=load.spoiled != "hang up")
-        return self._request("load", gateway, send, number=load.number)
+        return self.request("load", gateway, send, number=load.number)
 
     def share(self, gateway, load, writer, patience=None):
         """One writer's part of a load from many."""
         send = _sender(self.world.share(load, writer), patience)
-        return self._request("share", gateway, send, number=load.number, writer=writer)
+        return self.request("share", gateway, send, number=load.number, writer=writer)
 
     @contextlib.contextmanager
     def reservation(self, gateway, sample):
         """Holds tiles for a load from many writers, if it can. The sample must never be seen."""
         with Connection(gateway, self.login) as connection:
-            self._record("reservation", gateway, _sender(self.world.reservation(sample)), connection)
+            self.record("reservation", connection, _sender(self.world.reservation(sample)))
             yield
 
     def query(self, gateway, *names, pause=0):
@@ -61,33 +63,35 @@ class Clients:
                 results = [connection.run(texts[0])]
             return [(_digest if name in self.atlas else _numbers)(rows) for name, rows in zip(names, results)]
 
-        return self._request("query", gateway, send, names=names)
+        return self.request("query", gateway, send, names=names)
 
     def enter(self, gateway, entry):
         """Adds an entry to the ledger, with no label: the one that the session set is used up by then."""
         insert = "INSERT INTO ledger (entry) VALUES ({0}), ({0}), ({0})".format
         marker = -1 - entry // 100
         steps = [f"SET geoquilt.load_label = 'marker{marker}'", insert(marker)] if entry % 3 == 0 else []
-        return self._request("entry", gateway, _sender([(sql, None) for sql in [*steps, insert(entry)]]), entry=entry)
+        return self.request("entry", gateway, _sender([(sql, None) for sql in [*steps, insert(entry)]]), entry=entry)
+
+    def claim(self, gateway, key):
+        return self.request("claim", gateway, _sender([(f"INSERT INTO claims VALUES ({key})", None)]), key=key)
 
     def read_ledger(self, gateway):
-        return self._request("ledger", gateway, lambda connection: _numbers(connection.run(LEDGER)))
+        return self.request("ledger", gateway, lambda connection: _numbers(connection.run(LEDGER)))
 
     def ask(self, gateway, load):
         sql = f"SELECT state FROM system.loads WHERE label = '{load.label}'"
-        return self._request("ask", gateway, lambda connection: connection.run(sql), number=load.number)
+        return self.request("ask", gateway, lambda connection: connection.run(sql), number=load.number)
 
     def list_loads(self, gateway, after=-1):
         sql = f"SELECT label, version FROM system.loads WHERE state = 'committed' AND version > {after}"
-        return self._request("listing", gateway, lambda connection: connection.run(sql), after=after)
+        return self.request("listing", gateway, lambda connection: connection.run(sql), after=after)
 
     def administer(self, gateway, sql):
-        return self._request("administer", gateway, lambda connection: connection.run(sql), sql=sql)
+        return self.request("administer", gateway, lambda connection: connection.run(sql), sql=sql)
 
     def create_tables(self):
-        self.insist(self.administer(self.gateways[0], "CREATE TABLE ledger (id serial, entry integer)"))
-        for table in TABLES:
-            self.insist(self.administer(self.gateways[0], f"CREATE TABLE {table} {COLUMNS}"))
+        for table in [*PLAIN_TABLES, *(f"{name} {COLUMNS}" for name in TABLES)]:
+            self.insist(self.administer(self.gateways[0], f"CREATE TABLE {table}"))
         self.insist(self.load(self.gateways[0], self.new_load(FIRST_LOAD)))
 
     @staticmethod
@@ -96,17 +100,17 @@ class Clients:
             raise RuntimeError(f"the cluster failed before any fault: {event}")
         return event["result"]
 
-    def _request(self, kind, gateway, send, **fields):
+    def request(self, kind, gateway, send, **fields):
         with Connection(gateway, self.login) as connection:
-            return self._record(kind, gateway, send, connection, **fields)
+            return self.record(kind, connection, send, **fields)
 
-    def _record(self, kind, gateway, send, connection, **fields):
+    def record(self, kind, connection, send, **fields):
         begin, result, error = self.history.now(), None, None
         try:
             result = send(connection)
         except Failure as failure:
             error = [failure.code, failure.message]
-        return self.history.add(kind, begin=begin, gateway=gateway, result=result, error=error, **fields)
+        return self.history.add(kind, begin=begin, gateway=connection.address, result=result, error=error, **fields)
 
 
 def _sender(steps, patience=None, finish=True):

@@ -7,6 +7,8 @@ import signal
 import subprocess
 from pathlib import Path
 
+from .wire import Login
+
 ROOT = Path(__file__).resolve().parents[2]
 NETWORK = ROOT / "faults/network"
 COORDINATORS = ["coordinator-1", "coordinator-2", "coordinator-3"]
@@ -29,8 +31,8 @@ class Cluster:
         self.processes = {}
         for part in ("disks", "copies", "newest", "logs", "clocks"):
             (directory / part).mkdir(parents=True)
-        os.environ["PGPASSWORD"] = os.urandom(16).hex()
-        (directory / "password").write_text(os.environ["PGPASSWORD"])
+        self.login = Login("geoquilt", os.urandom(16).hex())
+        (directory / "password").write_text(self.login.password)
         for node in GATEWAYS:
             self._attach(node)
         for _ in range(workers):

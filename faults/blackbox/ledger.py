@@ -1,18 +1,29 @@
-"""Judges the ledger: a table without shapes, to which loads without a label add entries of three rows."""
+"""Judges the ledger: a table without shapes, to which loads without a label add entries of three rows.
 
+And the claims: of two clients that insert one primary key at the same moment, exactly one succeeds.
+"""
+
+import collections
 import math
+
+from .wire import DUPLICATE, UNDECIDED
 
 ROWS_OF_AN_ENTRY = 3
 
 
-def ledger_violations(events, undecided):
-    refused = {entry["entry"] for entry in events["entry"] if entry["error"] and entry["error"][0] not in undecided}
+def ledger_violations(events):
+    yield from _reads(events)
+    yield from _claims(events)
+
+
+def _reads(events):
+    refused = {entry["entry"] for entry in events["entry"] if entry["error"] and entry["error"][0] not in UNDECIDED}
     known = {entry["entry"]: entry["end"] for entry in events["entry"] if not entry["error"]}  # entry -> since when
     for read in sorted((read for read in events["ledger"] if not read["error"]), key=lambda read: read["begin"]):
         rows = dict(read["result"])
         repeated = rows.pop(0)
         wrong = {
-            "a serial number is given once": [repeated] if repeated else [],
+            "serial numbers and keys are unique": [repeated] if repeated else [],
             "a load is whole, and a label loads once": [key for key in rows if rows[key] != ROWS_OF_AN_ENTRY],
             "a load that failed is absent": sorted(refused & rows.keys()),
             "a query sees every earlier load": [key for key in known if known[key] < read["begin"] and key not in rows],
@@ -22,3 +33,12 @@ def ledger_violations(events, undecided):
                 yield {"promise": promise, "ledger": entries[:20], "begin": read["begin"], "gateway": read["gateway"]}
         for key in rows:
             known[key] = min(known.get(key, math.inf), read["end"])
+
+
+def _claims(events):
+    outcomes = collections.defaultdict(list)
+    for claim in events["claim"]:
+        outcomes[claim["key"]].append(claim["error"] and claim["error"][0])
+    for key, codes in outcomes.items():
+        if codes in ([None, None], [DUPLICATE, DUPLICATE]):
+            yield {"promise": "one of two claims of a key succeeds", "key": key, "errors": codes}

@@ -55,5 +55,8 @@ QUERIES = {
 }
 EXCHANGED = ("large_grouping", "large_equi_join")
 
-# Each entry's rows, and as entry 0 the serial numbers that were given twice.
-LEDGER = "SELECT entry, count(*) FROM ledger GROUP BY entry UNION ALL SELECT 0, count(*) - count(DISTINCT id) FROM ledger"
+# Each entry's rows, and as entry 0 the serial numbers and keys that are there twice.
+LEDGER = (
+    "SELECT entry, count(*) FROM ledger GROUP BY entry UNION ALL SELECT 0,"
+    " (SELECT count(*) - count(DISTINCT id) FROM ledger) + (SELECT count(*) - count(DISTINCT key) FROM claims)"
+)

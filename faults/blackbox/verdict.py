@@ -13,13 +13,18 @@ import re
 
 from .ledger import ledger_violations
 from .reference import Reference
-from .wire import LOST, SILENT
+from .rights import DENIALS, rights_violations
+from .wire import CONFLICT, DISK_FULL, DUPLICATE, IN_DOUBT, INTERNAL, LOST, SHUTDOWN, UNAVAILABLE, UNDECIDED
 from .world import Load, World
 
-UNAVAILABLE, IN_DOUBT, CONFLICT, DISK_FULL, SHUTDOWN = "58000", "08007", "40001", "53100", "57P01"
-UNDECIDED = (LOST, SILENT, IN_DOUBT, SHUTDOWN)
-INTERNAL = "XX000"
 LOADS_REMEMBERED = 20000
+MORE_ERRORS = {
+    "share": [IN_DOUBT],
+    "entry": [IN_DOUBT],
+    "grant": [IN_DOUBT],
+    "claim": [IN_DOUBT, DUPLICATE],
+    "probe": [IN_DOUBT, *DENIALS],
+}
 
 
 class Verdict:
@@ -44,7 +49,7 @@ class Verdict:
         self._check_errors()
         self._check_outages()
         self._check_progress()
-        self.violations += ledger_violations(self.events, UNDECIDED)
+        self.violations += [*ledger_violations(self.events), *rights_violations(self.events)]
 
     def _violated(self, promise, **evidence):
         self.violations.append({"promise": promise, **evidence})
@@ -119,10 +124,9 @@ class Verdict:
         )
 
     def _check_errors(self):
-        for kind in ("query", "load", "share", "entry", "ledger", "ask", "listing", "reservation", "administer"):
-            for event in self.events[kind]:
-                if event["error"] and not self._is_explicit(event):
-                    self._violated("an error is one of the documented ones", event=event)
+        for event in itertools.chain(*self.events.values()):
+            if event.get("error") and not self._is_explicit(event):
+                self._violated("an error is one of the documented ones", event=event)
 
     def _is_explicit(self, event):
         code = event["error"][0]
@@ -131,7 +135,7 @@ class Verdict:
         if event["kind"] == "administer":  # It may wait for long, or name a worker that has just changed.
             return code != INTERNAL
         if event["kind"] != "load":
-            return code == IN_DOUBT and event["kind"] in ("share", "entry")
+            return code in MORE_ERRORS.get(event["kind"], ())
         load = self.loads[event["number"]]
         if code == CONFLICT:
             return bool(load.deletes or load.replaces or load.late == "remove")
@@ -175,6 +179,9 @@ class Verdict:
             "shares": outcomes("share"),
             "reservations": outcomes("reservation"),
             "entries without a label": outcomes("entry"),
+            "claims of a key": outcomes("claim"),
+            "changes of users": outcomes("grant"),
+            "tries of a right": outcomes("probe"),
             "load attempts": outcomes("load"),
             "committed, with an attempt in doubt": sum(
                 any(attempt["error"] and attempt["error"][0] in UNDECIDED for attempt in self.attempts[number])

@@ -12,6 +12,9 @@ from typing import NamedTuple
 PATIENCE_SECONDS = 180
 LOST = "lost"
 SILENT = "silent"
+UNAVAILABLE, IN_DOUBT, CONFLICT, DISK_FULL, SHUTDOWN = "58000", "08007", "40001", "53100", "57P01"
+DUPLICATE, INTERNAL = "23505", "XX000"
+UNDECIDED = (LOST, SILENT, IN_DOUBT, SHUTDOWN)  # A write that ends so may have happened, or may yet.
 
 
 class Failure(Exception):

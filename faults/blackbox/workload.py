@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from . import atlas
 from .queries import EXCHANGED, QUERIES
+from .rights import Warden
 from .world import COLUMNS
 
 ANALYSTS = 4
@@ -24,8 +25,9 @@ class Workload:
         self.clients = clients
         self.stopped = threading.Event()
         self.failure = None
+        self.warden = Warden(clients, random.Random(f"{clients.world.seed} warden"))
         roles = [self._analyst] * ANALYSTS + [self._writer] * WRITERS + [self._replacer, self._mover, self._lister]
-        roles += [self._slow_analyst, self._bulk_writer, self._clerk, self._auditor]
+        roles += [self._slow_analyst, self._bulk_writer, self._clerk, self._auditor, self._rivals, self._warden]
         if clients.atlas:
             roles += [self._late_writer] + [self._atlas_analyst] * atlas.ANALYSTS
         self.threads = [threading.Thread(target=self._play, args=role, daemon=True) for role in enumerate(roles)]
@@ -33,6 +35,7 @@ class Workload:
     def __enter__(self):
         for thread in self.threads:
             thread.start()
+        return self
 
     def __exit__(self, *_):
         self.stopped.set()
@@ -73,6 +76,15 @@ class Workload:
         entries = itertools.count(1)
         while not self.stopped.wait(draw.uniform(0.5, 2.5)):
             self.clients.enter(self._gateway(draw), next(entries))
+
+    def _rivals(self, draw):
+        keys = itertools.count()
+        with ThreadPoolExecutor(2) as rivals:
+            while not self.stopped.wait(draw.uniform(1, 5)):
+                list(rivals.map(self.clients.claim, [self._gateway(draw), self._gateway(draw)], [next(keys)] * 2))
+
+    def _warden(self, _):
+        self.warden.run(self.stopped)
 
     def _auditor(self, draw):
         while not self.stopped.wait(draw.uniform(2, 10)):
