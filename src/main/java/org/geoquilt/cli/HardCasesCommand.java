@@ -1,4 +1,6 @@
 package org.geoquilt.cli;
+import org.geoquilt.bench.hard.Hostile;
+import java.time.Duration;
 
 import java.io.IOException;
 import java.sql.SQLException;
@@ -50,5 +52,15 @@ final class HardCasesCommand {
       @Option(names = "--rows", defaultValue = "500000", description = "Of each input.") int rows)
       throws IOException, SQLException, InterruptedException {
     Stopping.run(target.server(), rows, System.out);
+  }
+
+  @Command(description = "What queries that want too much memory do to a bystander.")
+  void hostile(
+      @Mixin ServerOption target,
+      @Option(names = "--only", defaultValue = ".*", description = "A pattern for their names.") String names,
+      @Option(names = "--copies", defaultValue = "4", description = "Of each, at once.") int copies,
+      @Option(names = "--timeout", defaultValue = "10", description = "In seconds.") int seconds)
+      throws IOException, SQLException {
+    Hostile.run(target.server(), names, copies, Duration.ofSeconds(seconds), System.out);
   }
 }
