@@ -26,7 +26,8 @@ final class ByteSink {
         throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "a message would exceed 1 GiB");
       }
       int capacity = Math.clamp(2L * buffer.capacity(), (int) needed, MAX_BYTES);
-      buffer = ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN).put(buffer.flip());
+      Headroom.require(capacity);
+ buffer = ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN).put(buffer.flip());
     }
     return buffer;
   }

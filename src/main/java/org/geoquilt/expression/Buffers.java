@@ -1,4 +1,9 @@
 package org.geoquilt.expression;
+import org.geoquilt.data.HeapSize;
+import org.locationtech.jts.algorithm.Angle;
+import org.locationtech.jts.operation.buffer.BufferCurveSetBuilder;
+import org.locationtech.jts.noding.MCIndexNoder;
+import org.geoquilt.data.Headroom;
 
 import static org.geoquilt.data.Type.DOUBLE;
 import static org.geoquilt.data.Type.GEOGRAPHY;
@@ -36,6 +41,11 @@ final class Buffers {
   /** JTS smooths its input by 1% of the distance. */
   private static final double SMOOTHING = 0.02;
 
+  /** The rim of a shape this small cannot cross itself often enough to matter. */
+  private static final int FEW_VERTICES = 200;
+
+  private static final long BYTES_PER_RIM_VERTEX = 80;
+
   private Buffers() {}
 
   static void defineIn(Library library) {
@@ -67,8 +77,7 @@ final class Buffers {
     if (!Double.isFinite(distance)) {
       throw Arguments.invalid("ST_Buffer: the distance must be finite");
     }
-    Geometry buffer =
-        BufferOp.bufferOp(shape, options.contains("side=right") ? -distance : distance, style);
+    Geometry buffer = inRoom(shape, options.contains("side=right") ? -distance : distance, style);
     boolean round =
         style.getEndCapStyle() == BufferParameters.CAP_ROUND
             && style.getJoinStyle() == BufferParameters.JOIN_ROUND
@@ -79,18 +88,48 @@ final class Buffers {
         : buffer;
   }
 
+  /** JTS's buffer cannot be watched, so the rim of a large shape is first noded here. */
+  private static Geometry inRoom(Geometry shape, double distance, BufferParameters style) {
+    try (Headroom headroom = new Headroom()) {
+      long rimVertices =
+          2L * shape.getNumPoints() + 4L * style.getQuadrantSegments() * mostTurns(shape);
+      Crossings crossings = new Crossings(headroom, BYTES_PER_RIM_VERTEX * rimVertices);
+      if (shape.getNumPoints() > FEW_VERTICES) {
+        new MCIndexNoder(crossings)
+            .computeNodes(
+                new BufferCurveSetBuilder(shape, distance, shape.getPrecisionModel(), style)
+                    .getCurves());
+      }
+      return BufferOp.bufferOp(shape, distance, style);
+    }
+  }
+
+  /** How many whole circles the arcs of a rim add up to, at most. */
+  private static long mostTurns(Geometry shape) {
+    if (shape.getNumPoints() <= FEW_VERTICES || shape instanceof Puntal) {
+      return shape.getNumPoints();
+    }
+    Coordinate[] path = shape.getCoordinates();
+    double radians = 0;
+    for (int at = 2; at < path.length; at++) {
+      radians += Math.PI - Angle.angleBetween(path[at - 2], path[at - 1], path[at]);
+    }
+    return shape.getNumGeometries() + (long) (radians / Angle.PI_TIMES_2);
+  }
+
   /** Whether the buffer holds the shape, and its rim comes no nearer than its chords explain. */
   private static boolean surrounds(
       Geometry buffer, Geometry shape, double distance, BufferParameters style) {
     double widestChord = 1.5 * (Math.PI / 2) / style.getQuadrantSegments();
     double nearest = distance * (Math.cos(widestChord / 2) - SMOOTHING);
     Geometry solid = shape.getFactory().buildGeometry(Geodesy.simpleParts(shape));
-    return RelateNG.relate(buffer, solid, RelatePredicate.covers())
+    return RelateNG.relate(buffer, solid, new WatchedPredicate(RelatePredicate.covers()))
         && IndexedFacetDistance.distance(buffer, solid) >= nearest;
   }
 
   private static Geometry byEdges(Geometry shape, double distance, BufferParameters style) {
     List<Geometry> pieces = new ArrayList<>();
+ Headroom headroom = new Headroom();
     for (Geometry part : Geodesy.simpleParts(shape)) {
       if (!(part instanceof LineString)) {
         pieces.add(BufferOp.bufferOp(part, part instanceof Point ? distance : 0, style));
@@ -102,9 +141,11 @@ final class Buffers {
         LineString edge =
             shape.getFactory().createLineString(Arrays.copyOfRange(path, end - 1, end + 1));
         pieces.add(BufferOp.bufferOp(edge, distance, style));
+        headroom.took(HeapSize.ofValue(pieces.getLast()));
+        Checkpoint.pass();
       }
     }
-    return OverlayNGRobust.union(pieces, shape.getFactory());
+    return Overlays.union(pieces, shape.getFactory());
   }
 
   private static void set(BufferParameters style, String key, String value) {

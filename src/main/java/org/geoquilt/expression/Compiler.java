@@ -17,7 +17,9 @@ final class Compiler {
   }
 
   static Evaluator compile(Expr expr) {
-    return new Compiler(true).any(expr);
+    Evaluator evaluator = new Compiler(true).any(expr);
+    boolean paced = expr.type() == Type.BOOLEAN && Stride.isNeededFor(expr);
+    return paced ? new PacedCondition(evaluator) : evaluator;
   }
 
   private Evaluator any(Expr expr) {

@@ -1,4 +1,5 @@
 package org.geoquilt.expression;
+import org.geoquilt.data.Headroom;
 
 import static org.geoquilt.data.Type.BOOLEAN;
 import static org.geoquilt.data.Type.TEXT;
@@ -136,7 +137,8 @@ final class PatternFunctions {
     if (!flags.matches("[gic]*")) {
       throw SqlException.unsupported("a regular expression option among \"" + flags + "\"");
     }
-    boolean reluctant = Pattern.matches(".*[^\\\\][*+?}]\\?.*", pattern);
+    PatternSize.requireModest(pattern);
+ boolean reluctant = Pattern.matches(".*[^\\\\][*+?}]\\?.*", pattern);
     int options =
         Pattern.DOTALL
             | (reluctant ? 0 : Pattern.LONGEST_MATCH)
@@ -187,10 +189,15 @@ final class PatternFunctions {
   private static String replace(Arguments row, Matcher match) {
     StringBuilder out = new StringBuilder();
     String text = row.text(0);
-    int copied = 0;
+    Headroom headroom = new Headroom();
+ int copied = 0;
     for (int from = 0; match.find(from); ) {
+      int before = out.length();
       out.append(text, copied, match.start());
       expand(row.text(2), match, out);
+      // The builder doubles, and is copied at the end.
+      headroom.took(3L * (out.length() - before));
+      Checkpoint.pass();
       copied = match.end();
       boolean stuck = match.start() == copied;
       if (!row.text(3, "").contains("g") || (stuck && copied == text.length())) {

@@ -40,11 +40,11 @@ final class Repair {
   /** Peels off the outermost area until no edges enclose one. Each round uses up some edges. */
   private static Geometry ofLinework(Geometry shape) {
     GeometryFactory factory = shape.getFactory();
-    Geometry edges = OverlayNGRobust.union(shape.getBoundary());
+    Geometry edges = Overlays.union(shape.getBoundary());
     Geometry area = factory.createPolygon();
     for (Geometry layer = enclosedBy(edges); !layer.isEmpty(); layer = enclosedBy(edges)) {
-      area = OverlayNGRobust.overlay(area, layer, OverlayNG.SYMDIFFERENCE);
-      edges = OverlayNGRobust.overlay(edges, layer.getBoundary(), OverlayNG.DIFFERENCE);
+      area = Overlays.overlay(area, layer, OverlayNG.SYMDIFFERENCE);
+      edges = Overlays.overlay(edges, layer.getBoundary(), OverlayNG.DIFFERENCE);
     }
     if (edges.isEmpty()) {
       return area.isEmpty() ? factory.createPoint(shape.getCoordinate()) : area;
@@ -58,6 +58,6 @@ final class Repair {
   private static Geometry enclosedBy(Geometry edges) {
     Polygonizer faces = new Polygonizer();
     faces.add(edges);
-    return OverlayNGRobust.union(faces.getGeometry());
+    return Overlays.union(faces.getGeometry());
   }
 }

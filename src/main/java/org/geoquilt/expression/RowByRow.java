@@ -1,4 +1,7 @@
 package org.geoquilt.expression;
+import org.geoquilt.data.HeapSize;
+import org.geoquilt.data.Type;
+import org.geoquilt.data.Headroom;
 
 import java.time.DateTimeException;
 import java.util.Arrays;
@@ -24,12 +27,16 @@ final class RowByRow extends Evaluator {
   private final boolean strict;
   private final Arguments row;
 
+  /** One row of shapes may take long; other rows pass a checkpoint in sixteens. */
+  private final int stepMask;
+
   private RowByRow(Expr.Call call, List<Evaluator> arguments, Body body, boolean strict) {
     this.call = call;
     this.arguments = arguments.toArray(Evaluator[]::new);
     this.body = body;
     this.strict = strict;
     this.row = new Arguments(Functions.typesOf(call.arguments()), new Object[arguments.size()]);
+    this.stepMask = row.types().stream().anyMatch(Type::isSpatial) ? 0 : 15;
   }
 
   /** The result is NULL, without a call, if any argument is. */
@@ -46,9 +53,17 @@ final class RowByRow extends Evaluator {
     Vector[] columns = new Vector[arguments.length];
     Arrays.setAll(columns, i -> arguments[i].evaluate(batch, rows));
     Object[] results = new Object[count(batch, rows)];
+    boolean makesObjects = call.type().storage() == Type.Storage.OBJECT;
+    Headroom headroom = new Headroom();
     try {
       for (int i = 0; i < results.length; i++) {
+        if ((i & stepMask) == 0) {
+          Checkpoint.pass();
+        }
         results[i] = load(columns, i) ? box(body.apply(row)) : null;
+        if (makesObjects) {
+          headroom.took(HeapSize.ofValue(results[i]));
+        }
       }
     } catch (ArithmeticException e) {
       throw Numerics.outOfRange(call.type());

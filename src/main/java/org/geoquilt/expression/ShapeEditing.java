@@ -1,4 +1,6 @@
 package org.geoquilt.expression;
+import org.geoquilt.data.HeapSize;
+import org.geoquilt.data.Headroom;
 
 import static org.geoquilt.data.Type.DOUBLE;
 import static org.geoquilt.data.Type.GEOMETRY;
@@ -141,11 +143,8 @@ final class ShapeEditing {
       throw Arguments.invalid(
           "ST_Segmentize: the length must be positive, and give at most a million segments");
     }
-    Dimensions dimensions = Dimensions.of(shape);
-    return Shapes.rebuild(
-        shape,
-        shape.getSRID(),
-        path -> ShapeConstructors.vertices(cut(path.toCoordinateArray(), longest), dimensions));
+    Headroom.require(2 * HeapSize.VERTEX_BYTES * (long) (shape.getLength() / longest));
+ Dimensions dimensions = Dimensions.of(shape); return Shapes.rebuild( shape, shape.getSRID(), path -> ShapeConstructors.vertices(cut(path.toCoordinateArray(), longest), dimensions));
   }
 
   /** Each edge in equal pieces. */

@@ -1,4 +1,6 @@
 package org.geoquilt.expression;
+import org.locationtech.jts.algorithm.distance.PointPairDistance;
+import org.locationtech.jts.algorithm.distance.DistanceToPoint;
 
 import static org.geoquilt.data.Type.BOOLEAN;
 import static org.geoquilt.data.Type.DOUBLE;
@@ -83,7 +85,19 @@ final class ShapeMeasures {
   }
 
   private static Double hausdorff(Geometry one, Geometry other) {
-    return one.isEmpty() || other.isEmpty() ? null : DiscreteHausdorffDistance.distance(one, other);
+    return one.isEmpty() || other.isEmpty() ? null : Math.max(farthestVertex(one, other), farthestVertex(other, one));
+  }
+
+  /** JTS's own loop compares every vertex with every edge, and cannot be stopped. */
+  private static double farthestVertex(Geometry shape, Geometry from) {
+    double farthest = 0;
+    for (Coordinate vertex : shape.getCoordinates()) {
+      Checkpoint.pass();
+      PointPairDistance nearest = new PointPairDistance();
+      DistanceToPoint.computeDistance(from, vertex, nearest);
+      farthest = Math.max(farthest, nearest.getDistance());
+    }
+    return farthest;
   }
 
   /** Radians clockwise from north; null between equal points. */

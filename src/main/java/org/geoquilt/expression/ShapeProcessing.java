@@ -44,7 +44,7 @@ final class ShapeProcessing {
 
     unary(library, "st_makevalid", Repair::of);
     unary(
-        library, "st_unaryunion", shape -> shape.isEmpty() ? shape : OverlayNGRobust.union(shape));
+        library, "st_unaryunion", shape -> shape.isEmpty() ? shape : Overlays.union(shape));
     unary(library, "st_linemerge", ShapeProcessing::mergeLines);
 
     library
@@ -80,14 +80,14 @@ final class ShapeProcessing {
                     ? a
                     : isMixed(a) || isMixed(b)
                         ? union(List.of(a, b), a)
-                        : OverlayNGRobust.overlay(a, b, OverlayNG.UNION));
+                        : Overlays.overlay(a, b, OverlayNG.UNION));
     binary(
         library,
         "st_symdifference",
         (a, b) ->
             isMixed(a) || isMixed(b)
                 ? union(List.of(difference(a, b), difference(b, a)), a)
-                : OverlayNGRobust.overlay(a, b, OverlayNG.SYMDIFFERENCE));
+                : Overlays.overlay(a, b, OverlayNG.SYMDIFFERENCE));
     binary(
         library,
         "st_closestpoint",
@@ -175,7 +175,7 @@ final class ShapeProcessing {
     if (isMixed(a)) {
       return union(Shapes.parts(a).stream().map(part -> intersection(part, b)).toList(), a);
     }
-    return isMixed(b) ? intersection(b, a) : OverlayNGRobust.overlay(a, b, OverlayNG.INTERSECTION);
+    return isMixed(b) ? intersection(b, a) : Overlays.overlay(a, b, OverlayNG.INTERSECTION);
   }
 
   private static Geometry difference(Geometry a, Geometry b) {
@@ -192,7 +192,7 @@ final class ShapeProcessing {
       }
       return rest;
     }
-    return OverlayNGRobust.overlay(a, b, OverlayNG.DIFFERENCE);
+    return Overlays.overlay(a, b, OverlayNG.DIFFERENCE);
   }
 
   private static Geometry unionOf(List<Geometry> shapes) {
@@ -200,7 +200,7 @@ final class ShapeProcessing {
   }
 
   private static Geometry union(List<Geometry> shapes, Geometry like) {
-    Geometry union = OverlayNGRobust.union(shapes, like.getFactory());
+    Geometry union = Overlays.union(shapes, like.getFactory());
     // PostGIS lists points in the order of their coordinates.
     return union.getDimension() == 0 ? union.norm() : union;
   }

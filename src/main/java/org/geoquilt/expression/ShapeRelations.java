@@ -130,8 +130,7 @@ final class ShapeRelations {
   }
 
   private static IntersectionMatrix matrix(Arguments row) {
-    return RelateNG.relate(
-        RingTouches.asVertices(row.shape(0)), RingTouches.asVertices(row.shape(1)));
+    return WatchedPredicate.matrix(RingTouches.asVertices(row.shape(0)), RingTouches.asVertices(row.shape(1)));
   }
 
   private static boolean isWithin(ShapePair pair, Arguments row) {

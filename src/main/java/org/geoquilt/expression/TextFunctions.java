@@ -1,4 +1,6 @@
 package org.geoquilt.expression;
+import org.geoquilt.data.HeapSize;
+import org.geoquilt.data.Headroom;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.geoquilt.data.Type.BIGINT;
@@ -29,6 +31,7 @@ import org.geoquilt.data.Type;
 final class TextFunctions {
   /** The longest string that a function builds, so that one call cannot fill a node's heap. */
   private static final int MAX_LENGTH = 1 << 24;
+  private static final int SHORT = 1 << 14;
 
   private static final Pattern PLACEHOLDER = Pattern.compile("%(?:(\\d{1,4})\\$)?(.?)");
 
@@ -65,10 +68,7 @@ final class TextFunctions {
         .define("replace", TEXT, TEXT, TEXT)
         .returns(
             TEXT,
-            row ->
-                row.text(1).isEmpty()
-                    ? row.text(0)
-                    : row.text(0).replace(row.text(1), row.text(2)));
+            row -> replace(row.text(0), row.text(1), row.text(2)));
     library.define("translate", TEXT, TEXT, TEXT).returns(TEXT, TextFunctions::translate);
     library
         .define("repeat", TEXT, INTEGER)
@@ -242,11 +242,37 @@ final class TextFunctions {
     if (text.length() * times > MAX_LENGTH) {
       throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "requested length too large");
     }
-    return text.repeat((int) Math.max(times, 0));
+    Headroom.require(text.length() * times);
+ return text.repeat((int) Math.max(times, 0));
+  }
+
+  private static String replace(String text, String old, String replacement) {
+    if (old.isEmpty()) {
+      return text;
+    }
+    // Counting is left out where even a text of nothing else would stay short.
+    if ((long) text.length() * replacement.length() > SHORT) {
+      Headroom.require(text.length() + occurrences(text, old) * replacement.length());
+    }
+    return text.replace(old, replacement);
+  }
+
+  private static long occurrences(String text, String part) {
+    long count = 0;
+    for (int at = text.indexOf(part); at >= 0; at = text.indexOf(part, at + part.length())) {
+      count++;
+    }
+    return count;
   }
 
   private static List<String> split(String text, String separator) {
-    return separator.isEmpty() ? List.of(text) : Splitter.on(separator).splitToList(text);
+    if (separator.isEmpty()) {
+      return List.of(text);
+    }
+    if (text.length() > SHORT) {
+      Headroom.require(text.length() + occurrences(text, separator) * HeapSize.ofValue(""));
+    }
+    return Splitter.on(separator).splitToList(text);
   }
 
   private static String splitPart(Arguments row) {

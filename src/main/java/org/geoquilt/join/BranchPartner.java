@@ -1,4 +1,5 @@
 package org.geoquilt.join;
+import com.google.common.collect.AbstractIterator;
 
 import com.google.common.collect.Iterators;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
@@ -17,19 +18,21 @@ import org.geoquilt.data.Rows;
 import org.geoquilt.data.Type;
 import org.geoquilt.operator.Pairs;
 import org.geoquilt.operator.Projection;
-import org.geoquilt.operator.memory.Footprint;
+import org.geoquilt.data.HeapSize;
 import org.geoquilt.operator.memory.Reservation;
 
 /**
  * A piece of a stored partner that has links of its own. It follows them once for each row and
  * keeps the list of what they gave, so the rest of the join is never repeated for each probe, and
- * is multiplied out only where the probes are. A row whose list is empty is never searched again.
- */
+ * is multiplied out only where the probes are. A row whose list is empty is never searched again. One whose list does not fit in memory follows its links anew whenever it is found. */
 final class BranchPartner implements PartnerLayer {
   /** Many at once, since each round may wait for other workers. */
   private static final int ROWS_A_ROUND = 1 << 16;
 
-  /** The output of some rows, listed by their slots. */
+  /** The place of a row that has output, but for whose list there was no room. */
+ private static final long UNLISTED = -2;
+
+ /** The output of some rows, listed by their slots. */
   private record Lists(Fanout fanout, Batch outputs) {}
 
   private final SegmentLayer layer;
@@ -43,7 +46,7 @@ final class BranchPartner implements PartnerLayer {
   /** For each row that has output: the position of its lists in the high half, its slot below. */
   private final Int2LongMap places = new Int2LongOpenHashMap();
 
-  private boolean overBudget;
+  private boolean anyUnlisted;
 
   /**
    * Prepares a piece.
@@ -76,7 +79,7 @@ final class BranchPartner implements PartnerLayer {
   @Override
   public int[] resolve(int[] rows) {
     for (int from = 0; from < rows.length; from += ROWS_A_ROUND) {
-      ensureKept(Arrays.copyOfRange(rows, from, Math.min(rows.length, from + ROWS_A_ROUND)));
+      ensureKnown(Arrays.copyOfRange(rows, from, Math.min(rows.length, from + ROWS_A_ROUND)));
     }
     IntArrayList alive = new IntArrayList();
     for (int row : rows) {
@@ -87,13 +90,8 @@ final class BranchPartner implements PartnerLayer {
     return alive.toIntArray();
   }
 
-  /** Lists can be made again, so when memory is short the old ones are forgotten. */
-  private void ensureKept(int[] rows) {
+  private void ensureKnown(int[] rows) {
     int[] unknown = unknownAmong(rows);
-    if (unknown.length > 0 && overBudget) {
-      close();
-      unknown = unknownAmong(rows);
-    }
     if (unknown.length > 0) {
       Arrays.sort(unknown);
       followLinks(Distinct.of(unknown).values());
@@ -113,19 +111,43 @@ final class BranchPartner implements PartnerLayer {
   }
 
   private void followLinks(int[] rows) {
+    try (BatchSource joined = follow(rows)) {
+      if (!keepLists(joined)) {
+        for (Batch batch = joined.next(); batch != null; batch = joined.next()) {
+          markUnlisted(origins(batch));
+        }
+      }
+    }
+    for (int row : rows) {
+      if (!places.containsKey(row)) {
+        layer.drop(row);
+      }
+    }
+  }
+
+  private BatchSource follow(int[] rows) {
+    return links.apply(BatchSource.of(List.of(piece().batch(rows))));
+  }
+
+  /** The row of this piece that each joined row came from. */
+  private static int[] origins(Batch joined) {
+    return StoredColumn.tiledBehind(joined.column(0)).rows;
+  }
+
+  /** Reads to the end, which gives true, or until the lists turn out not to fit. */
+  private boolean keepLists(BatchSource joined) {
+    long before = memory.bytes();
     IntArrayList origins = new IntArrayList();
     List<Batch> batches = new ArrayList<>();
-    try (BatchSource joined = links.apply(BatchSource.of(List.of(piece().batch(rows))))) {
-      for (Batch batch = joined.next(); batch != null; batch = joined.next()) {
-        origins.addElements(origins.size(), StoredColumn.tiledBehind(batch.column(0)).rows);
-        Batch output = Batch.concat(types, List.of(outputs.apply(batch)));
-        long total = memory.bytes() + 2 * (Footprint.of(output) + 8L * output.size());
-        if (!memory.tryResize(total)) {
-          memory.resize(total);
-          overBudget = true;
-        }
-        batches.add(output);
+    for (Batch batch = joined.next(); batch != null; batch = joined.next()) {
+      origins.addElements(origins.size(), origins(batch));
+      Batch output = Batch.concat(types, List.of(outputs.apply(batch)));
+      if (!memory.tryResize(memory.bytes() + 2 * (HeapSize.of(output) + 8L * output.size()))) {
+        memory.resize(before);
+        markUnlisted(origins.toIntArray());
+        return false;
       }
+      batches.add(output);
     }
     Distinct slots = Distinct.of(origins.toIntArray());
     for (int slot = 0; slot < slots.values().length; slot++) {
@@ -133,11 +155,13 @@ final class BranchPartner implements PartnerLayer {
     }
     Fanout fanout = new Fanout(slots.positions(), slots.values().length);
     kept.add(new Lists(fanout, Batch.concat(types, batches)));
-    for (int row : rows) {
-      if (!places.containsKey(row)) {
+    return true;
+  }
 
-        layer.drop(row);
-      }
+  private void markUnlisted(int[] rows) {
+    for (int row : rows) {
+      places.put(row, UNLISTED);
+      anyUnlisted = true;
     }
   }
 
@@ -147,7 +171,7 @@ final class BranchPartner implements PartnerLayer {
     if (singles != null) {
       return Iterators.singletonIterator(new Pairs(left, kept.getFirst().outputs, singles));
     }
-    ensureKept(rows);
+    ensureKnown(rows);
     Int2ObjectMap<int[]> slotsByLists = new Int2ObjectArrayMap<>();
     for (int from = 0, to; from < rows.length; from = to) {
       to = from + 1;
@@ -163,7 +187,35 @@ final class BranchPartner implements PartnerLayer {
     }
     List<Iterator<Pairs>> expansions = new ArrayList<>();
     slotsByLists.forEach((which, slots) -> expansions.add(expand(kept.get(which), left, slots)));
+    if (anyUnlisted) {
+      expansions.add(expandUnlisted(left, rows));
+    }
     return Iterators.concat(expansions.iterator());
+  }
+
+  private Iterator<Pairs> expandUnlisted(int[] left, int[] rows) {
+    int[] unlisted = Arrays.stream(rows).filter(row -> places.get(row) == UNLISTED).sorted().distinct().toArray();
+    Fanout finders = new Fanout(slotsAmong(unlisted, rows), unlisted.length);
+    BatchSource joined = follow(unlisted);
+    return Iterators.concat(
+        new AbstractIterator<Iterator<Pairs>>() {
+          @Override
+          protected Iterator<Pairs> computeNext() {
+            Batch batch = joined.next();
+            if (batch == null) {
+              return endOfData();
+            }
+            Batch output = outputs.apply(batch);
+            return Iterators.transform(
+                finders.expand(slotsAmong(unlisted, origins(batch))),
+                some -> new Pairs(Rows.take(left, some.members()), output, some.positions()));
+          }
+        });
+  }
+
+  /** Where each row is among those that ascend, or -1. */
+  private static int[] slotsAmong(int[] ascending, int[] rows) {
+    return Arrays.stream(rows).map(row -> Math.max(-1, Arrays.binarySearch(ascending, row))).toArray();
   }
 
   /** The one output row of each of these, as after an EXISTS; null unless all are known and so. */
@@ -204,6 +256,6 @@ final class BranchPartner implements PartnerLayer {
     kept.clear();
     places.clear();
     memory.close();
-    overBudget = false;
+    
   }
 }

@@ -10,7 +10,7 @@ import org.geoquilt.expression.Evaluator;
 import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.operator.Pairs;
 import org.geoquilt.operator.Projection;
-import org.geoquilt.operator.memory.Footprint;
+import org.geoquilt.data.HeapSize;
 import org.geoquilt.operator.memory.Reservation;
 import org.geoquilt.plan.Operand;
 import org.geoquilt.plan.Partner;
@@ -30,7 +30,7 @@ final class ComputedPartner implements PartnerLayer {
     List<Batch> batches = new ArrayList<>();
     try (source) {
       for (Batch batch = source.next(); batch != null; batch = source.next()) {
-        memory.add(COPIES * Footprint.of(batch));
+        memory.add(COPIES * HeapSize.of(batch));
         batches.add(batch);
       }
     }

@@ -26,8 +26,7 @@ final class PieceScan {
   /** Skipping fewer runs than this saves less than the test costs. */
   private static final int LEAST_RUNS_TO_SKIP = 4;
 
-  /** A batch ends once its shapes are this large, since an expression may decode them all. */
-  private static final long MOST_SHAPE_BYTES = 1 << 20;
+  /** A batch ends once its shapes or its texts are this large, since all may be decoded at once. */ private static final long MOST_BYTES = 1 << 20;
 
   final StoredTable table;
   final Segment segment;
@@ -183,9 +182,15 @@ final class PieceScan {
   private final class Batches extends AbstractIterator<int[]> {
     private final Spans spans;
     private final IntArrayList rows = new IntArrayList();
+    private final int mostRows;
 
     Batches(Spans spans) {
       this.spans = spans;
+      long rowBytes = 1;
+      for (int column : scan.columns()) {
+        rowBytes += column == Scan.ROW_ID ? 0 : segment.meanBytes(column);
+      }
+      mostRows = Math.clamp(MOST_BYTES / rowBytes, 1, Batch.TARGET_ROWS);
     }
 
     @Override
@@ -196,14 +201,12 @@ final class PieceScan {
       context.checkpoint();
       rows.clear();
       long shapeBytes = 0;
-      while (!spans.isEmpty()
-          && rows.size() <= Batch.TARGET_ROWS / 2
-          && shapeBytes <= MOST_SHAPE_BYTES) {
+      while (!spans.isEmpty() && rows.size() <= mostRows / 2 && shapeBytes <= MOST_BYTES) {
         int from = spans.first();
-        int to = from + Math.min(spans.firstEnd() - from, Batch.TARGET_ROWS);
+        int to = from + Math.min(spans.firstEnd() - from, mostRows);
         if (!segment.onlyPoints() && scan.columns().contains(segment.tiledColumn())) {
           int end = to;
-          for (to = from; to < end && shapeBytes <= MOST_SHAPE_BYTES; to++) {
+          for (to = from; to < end && shapeBytes <= MOST_BYTES; to++) {
             shapeBytes += segment.shapeBytes(to);
           }
         }

@@ -9,7 +9,7 @@ import org.geoquilt.data.Batch;
 import org.geoquilt.data.Ordering;
 import org.geoquilt.data.Type;
 import org.geoquilt.data.Vector;
-import org.geoquilt.operator.memory.Footprint;
+import org.geoquilt.data.HeapSize;
 import org.geoquilt.operator.memory.Reservation;
 import org.geoquilt.plan.NearestSearch;
 import org.geoquilt.plan.SortKey;
@@ -52,7 +52,7 @@ final class Shortlists {
   void offer(long[] rows, Batch keys, List<Vector> partners) {
     long bytesEach =
         ENTRY_BYTES
-            + Footprint.of(new Batch(rows.length, partners).flat()) / Math.max(1, rows.length);
+            + HeapSize.of(new Batch(rows.length, partners).flat()) / Math.max(1, rows.length);
     for (int pair = 0; pair < rows.length; pair++) {
       PriorityQueue<Entry> list = lists.get((int) rows[pair]);
       list.add(new Entry(values(keys.columns(), pair), values(partners, pair)));

@@ -1,4 +1,5 @@
 package org.geoquilt.operator;
+import org.geoquilt.expression.Stride;
 
 import java.util.List;
 import java.util.function.Function;
@@ -62,7 +63,7 @@ public final class Operators {
       case Values values -> BatchSource.inSlices(values.rows());
       case Filter filter -> filter(filter);
       case Project project ->
-          evaluate(project.input(), project.expressions(), new Projection(project.expressions()));
+          project(project);
       case Union union -> PhasedSource.each(union.inputs(), this::open);
       case Generate generate -> new Generation(generate, open(generate.input()), context);
       case Limit limit -> new Limiting(open(limit.input()), limit.offset(), limit.count());
@@ -96,13 +97,12 @@ public final class Operators {
           int[] rows = condition.select(batch);
           return rows.length == batch.size() ? batch : batch.take(rows);
         };
-    return evaluate(filter.input(), List.of(filter.condition()), passing).withoutEmptyBatches();
+    return open(filter.input()).map(passing).withoutEmptyBatches();
   }
 
-  private BatchSource evaluate(Plan input, List<Expr> expressions, UnaryOperator<Batch> step) {
-    return expressions.stream().anyMatch(Pacing::mayBeCostly)
-        ? new Pacing(open(input), step, context)
-        : open(input).map(step);
+  private BatchSource project(Project project) {
+    Projection step = new Projection(project.expressions());
+    return project.expressions().stream().anyMatch(Stride::isNeededFor) ? new Pacing(open(project.input()), step, context) : open(project.input()).map(step);
   }
 
   private BatchSource stages(Plan plan) {

@@ -1,4 +1,5 @@
 package org.geoquilt.operator;
+import org.geoquilt.expression.Stride;
 
 import java.util.function.UnaryOperator;
 import org.geoquilt.data.Batch;
@@ -7,11 +8,7 @@ import org.geoquilt.data.Type;
 import org.geoquilt.expression.Expr;
 import org.geoquilt.operator.memory.Workspace;
 
-/**
- * Applies a costly step to only as many rows at once as take about two milliseconds. A whole batch
- * of buffered polygons could fill the heap before anybody had accounted for it, and could keep a
- * cancelled query running for minutes; but little can be allocated in so short a time.
- */
+/** Applies a costly step to a {@link Stride} of rows at a time, and hands each result on. */
 final class Pacing implements BatchSource {
   private final BatchSource input;
   private final UnaryOperator<Batch> step;
@@ -26,13 +23,7 @@ final class Pacing implements BatchSource {
     this.workspace = workspace;
   }
 
-  /** Whether an expression makes an object for each row, or computes with a shape. */
-  static boolean mayBeCostly(Expr expression) {
-    return expression instanceof Expr.Call call
-        && (call.type().storage() == Type.Storage.OBJECT
-            || call.arguments().stream()
-                .anyMatch(argument -> argument.type().isSpatial() || mayBeCostly(argument)));
-  }
+  
 
   @Override
   public Batch next() {

@@ -29,8 +29,7 @@ public final class PairJoin {
   private final Consumer<Pairs> onMatch;
   private final Runnable checkpoint;
 
-  /** Null if the residual is cheap. */
-  private final Stride stride;
+  
 
   /**
    * Prepares a join of kind INNER, LEFT, SEMI or ANTI.
@@ -49,7 +48,7 @@ public final class PairJoin {
       Runnable checkpoint,
       Consumer<Pairs> onMatch) {
     this.checkpoint = checkpoint;
-    stride = Pacing.mayBeCostly(residual) ? new Stride() : null;
+    
     this.kind = kind;
     this.partnerTypes = partnerTypes;
     this.onMatch = onMatch;
@@ -80,9 +79,7 @@ public final class PairJoin {
           return BatchSource.inSlices(remainder(left, matched));
         }
         Pairs pairs = candidates.next();
-        if (stride != null) {
-          return paced(left, pairs, matched);
-        }
+        
         return BatchSource.inSlices(
             pairs.size(),
             2 * Batch.TARGET_ROWS,
@@ -91,21 +88,6 @@ public final class PairJoin {
     }.withoutEmptyBatches();
   }
 
-  private BatchSource paced(Batch left, Pairs pairs, boolean[] matched) {
-    return new BatchSource() {
-      private int position;
-
-      @Override
-      public Batch next() {
-        return position == pairs.size() ? null : stride.take(pairs.size() - position, this::test);
-      }
-
-      private Batch test(int rows) {
-        position += rows;
-        return matches(left, pairs.slice(position - rows, position), matched);
-      }
-    };
-  }
 
   private Batch matches(Batch left, Pairs candidates, boolean[] matched) {
     checkpoint.run();

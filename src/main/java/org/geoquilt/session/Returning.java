@@ -8,7 +8,7 @@ import org.geoquilt.data.BatchSource;
 import org.geoquilt.data.Column;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
-import org.geoquilt.operator.memory.Footprint;
+import org.geoquilt.data.HeapSize;
 import org.geoquilt.sql.Statement;
 
 /** What an INSERT sends back. It is held until all rows are in, however few the client fetches. */
@@ -32,7 +32,7 @@ final class Returning {
   void keep(Batch stored) {
     kept.add(
         new Batch(stored.size(), positions.stream().map(i -> stored.column(i).flat()).toList()));
-    bytes += Footprint.of(kept.getLast());
+    bytes += HeapSize.of(kept.getLast());
     if (bytes > MAX_BYTES) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED, "RETURNING is limited to " + MAX_BYTES + " bytes");

@@ -1,4 +1,5 @@
 package org.geoquilt.storage;
+import org.geoquilt.data.Headroom;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
@@ -44,6 +45,11 @@ final class ColumnReader {
     };
   }
 
+  /** Of all the rows' objects, unless a dictionary holds them. */
+  long heldBytes() {
+    return type.storage() == Type.Storage.OBJECT && objects.ids() == null ? objects.bytes() : 0;
+  }
+
   /** Null if no row can be NULL. */
   private boolean[] readNulls(Picked picked) {
     if (!picked.padded() && nulls.greatest() == 0) {
@@ -60,9 +66,10 @@ final class ColumnReader {
 
   private Vector readObjects(int[] rows, boolean[] isNull) {
     Object[] read = new Object[rows.length];
+ Headroom headroom = new Headroom();
     for (int i = 0; i < rows.length; i++) {
       if (isNull == null || !isNull[i]) {
-        read[i] = i > 0 && rows[i] == rows[i - 1] ? read[i - 1] : decode(objects.get(rows[i]));
+        read[i] = i > 0 && rows[i] == rows[i - 1] ? read[i - 1] : decode(objects.get(rows[i]), headroom);
       }
     }
     return new ObjectVector(read);
@@ -79,11 +86,13 @@ final class ColumnReader {
 
   private Vector readDictionary() {
     Object[] entries = new Object[objects.entries()];
-    Arrays.setAll(entries, entry -> decode(objects.entry(entry)));
+    Headroom headroom = new Headroom();
+ Arrays.setAll(entries, entry -> decode(objects.entry(entry), headroom));
     return new ObjectVector(entries);
   }
 
-  private Object decode(MemorySegment stored) {
+  private Object decode(MemorySegment stored, Headroom headroom) {
+ headroom.took(stored.byteSize());
     byte[] bytes = stored.toArray(JAVA_BYTE);
     return BinaryForm.read(type, bytes, 0, bytes.length);
   }

@@ -49,7 +49,11 @@ final class PackedBlobs implements Blobs {
     return ids;
   }
 
-  int entries() {
+  long bytes() {
+ return starts.greatest();
+ }
+
+ int entries() {
     return packing.entries();
   }
 

@@ -85,7 +85,10 @@ public interface Segment {
    */
   long shapeBytes(int row);
 
-  /** The fragments of a {@link Form#GIANT} whose cells meet the coverage, in key order. */
+  /** What a row adds to a read of a column of objects, on average; 0 for any other, and for the tiled one. */
+ long meanBytes(int column);
+
+ /** The fragments of a {@link Form#GIANT} whose cells meet the coverage, in key order. */
   List<Fragment> fragments(int row);
 
   /** Ranges that hold all the fragments of a {@link Form#GIANT}, here and elsewhere. */

@@ -1,4 +1,6 @@
 package org.geoquilt.storage;
+import org.geoquilt.data.Headroom;
+import org.geoquilt.data.HeapSize;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static org.geoquilt.storage.Blocks.FLOAT;
@@ -207,9 +209,14 @@ final class SegmentFile implements Segment {
       return columns[column].read(rows);
     }
     Object[] geometries = new Object[rows.length];
+Headroom headroom = new Headroom();
     for (int i = 0; i < rows.length; i++) {
-      boolean repeated = i > 0 && rows[i] == rows[i - 1];
-      geometries[i] = repeated ? geometries[i - 1] : rows[i] < 0 ? null : geometry(rows[i]);
+      if (i > 0 && rows[i] == rows[i - 1]) {
+        geometries[i] = geometries[i - 1];
+      } else if (rows[i] >= 0) {
+        geometries[i] = geometry(rows[i]);
+        headroom.took(HeapSize.ofValue(geometries[i]));
+      }
     }
     return new ObjectVector(geometries);
   }
@@ -296,7 +303,11 @@ final class SegmentFile implements Segment {
   }
 
   @Override
-  public long shapeBytes(int row) {
+  public long meanBytes(int column) {
+    return column == schema().tiled() ? 0 : columns[column].heldBytes() / Math.max(1, rows());
+  }
+
+  @Override public long shapeBytes(int row) {
     return blobs[SHAPE].length(row);
   }
 

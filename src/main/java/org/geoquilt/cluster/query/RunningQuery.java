@@ -1,4 +1,5 @@
 package org.geoquilt.cluster.query;
+import org.geoquilt.expression.Checkpoint;
 
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -49,7 +50,7 @@ final class RunningQuery implements Query {
       return null;
     }
     try {
-      return advance();
+      return Checkpoint.during(scope::checkpoint, this::advance);
     } catch (SqlException e) {
       throw fail(e);
     } catch (OutOfMemoryError e) {

@@ -1,4 +1,5 @@
 package org.geoquilt.cluster.query;
+import org.geoquilt.expression.Checkpoint;
 
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -34,8 +35,7 @@ final class TaskRun {
 
   Reply.Outcome run(byte[] plan) {
     try (scope) {
-      compute(RecordCodec.of(Plan.class).decode(plan));
-      return new Reply.Complete();
+      return Checkpoint.during(scope::checkpoint, () -> compute(RecordCodec.of(Plan.class).decode(plan)));
     } catch (RuntimeException | Error e) {
       unsent.clear();
       return outcomeOf(e);
@@ -47,16 +47,14 @@ final class TaskRun {
     return unsent;
   }
 
-  private void compute(Plan plan) {
+  private Reply.Outcome compute(Plan plan) {
     scope.throwIfCancelled();
     try (BatchSource rows = scope.open(plan)) {
       for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
         if (batch.size() > 0) {
           add(batch);
         }
-        scope.checkpoint();
-      }
-    } finally {
+        scope.checkpoint(); } return new Reply.Complete(); } finally {
       // Also after an error, which a damaged file may have caused.
       scope.confirmReads();
     }

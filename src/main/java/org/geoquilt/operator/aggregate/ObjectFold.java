@@ -6,7 +6,7 @@ import java.util.function.BinaryOperator;
 import java.util.function.UnaryOperator;
 import org.geoquilt.data.Type;
 import org.geoquilt.data.Vector;
-import org.geoquilt.operator.memory.Footprint;
+import org.geoquilt.data.HeapSize;
 
 /** An aggregate whose state and result are one boxed value, made by combining two at a time. */
 final class ObjectFold implements Accumulator {
@@ -58,7 +58,7 @@ final class ObjectFold implements Accumulator {
         Object before = values[groups[row]];
         Object after = before == null ? state : combine.apply(before, state);
         values[groups[row]] = after;
-        valueBytes += Footprint.ofValue(after) - Footprint.ofValue(before);
+        valueBytes += HeapSize.ofValue(after) - HeapSize.ofValue(before);
       }
     }
   }

@@ -8,7 +8,7 @@ import org.geoquilt.data.ObjectVector;
 import org.geoquilt.data.Ordering;
 import org.geoquilt.data.Type;
 import org.geoquilt.data.Vector;
-import org.geoquilt.operator.memory.Footprint;
+import org.geoquilt.data.HeapSize;
 
 /** Codes text, numerics, geometries and the other values that are objects. */
 final class ObjectCoder extends ValueCoder {
@@ -42,7 +42,7 @@ final class ObjectCoder extends ValueCoder {
       code = values.size();
       codeOfKey.put(key, code);
       values.add(value);
-      bytes += ENTRY_BYTES + Footprint.ofValue(value);
+      bytes += ENTRY_BYTES + HeapSize.ofValue(value);
     }
     return code;
   }

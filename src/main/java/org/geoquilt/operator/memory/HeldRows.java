@@ -1,4 +1,5 @@
 package org.geoquilt.operator.memory;
+import org.geoquilt.data.HeapSize;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +23,7 @@ public final class HeldRows {
       Batch flat = batch.flat();
       batches.add(flat);
       rows += flat.size();
-      bytes += Footprint.of(flat);
+      bytes += HeapSize.of(flat);
     }
   }
 

@@ -7,7 +7,7 @@ import org.geoquilt.data.BatchSource;
 import org.geoquilt.data.PhasedSource;
 import org.geoquilt.data.Type;
 import org.geoquilt.operator.key.RowOrder;
-import org.geoquilt.operator.memory.Footprint;
+import org.geoquilt.data.HeapSize;
 import org.geoquilt.operator.memory.HeldRows;
 import org.geoquilt.operator.memory.Reservation;
 import org.geoquilt.operator.memory.Workspace;
@@ -34,7 +34,7 @@ final class RunMerge extends PhasedSource {
         Batch next = source.next();
         batch = next == null ? null : next.flat();
         position = 0;
-        long needed = batch == null ? 0 : 3 * Footprint.of(batch);
+        long needed = batch == null ? 0 : 3 * HeapSize.of(batch);
         memory.add(needed - bytes);
         bytes = needed;
       }

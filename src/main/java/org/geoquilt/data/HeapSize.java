@@ -1,19 +1,16 @@
-package org.geoquilt.operator.memory;
+package org.geoquilt.data;
 
 import java.util.List;
-import org.geoquilt.data.Batch;
-import org.geoquilt.data.ObjectVector;
-import org.geoquilt.data.Vector;
 import org.locationtech.jts.geom.Geometry;
 
 /** Estimates of the heap that values occupy. */
-public final class Footprint {
+public final class HeapSize {
   private static final int OBJECT_BYTES = 48;
 
   /** A JTS coordinate with its header and the reference to it. */
-  private static final int VERTEX_BYTES = 36;
+  public static final int VERTEX_BYTES = 36;
 
-  private Footprint() {}
+  private HeapSize() {}
 
   /** A batch as if it were flat. Lazy vectors are read. */
   public static long of(Batch batch) {
@@ -39,7 +36,7 @@ public final class Footprint {
       case byte[] bytes -> OBJECT_BYTES + bytes.length;
       case Geometry shape ->
           3L * OBJECT_BYTES * shape.getNumGeometries() + (long) VERTEX_BYTES * shape.getNumPoints();
-      case List<?> list -> OBJECT_BYTES + list.stream().mapToLong(Footprint::ofValue).sum();
+      case List<?> list -> OBJECT_BYTES + list.stream().mapToLong(HeapSize::ofValue).sum();
       default -> OBJECT_BYTES;
     };
   }

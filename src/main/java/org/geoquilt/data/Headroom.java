@@ -1,0 +1,97 @@
+package org.geoquilt.data;
+
+import java.lang.ref.Reference;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Guards the heap against values in the making, which no budget has counted yet: a function's
+ * results, or the graph of an overlay. It goes by what is really free. The more a computation has
+ * taken, the more it must leave, so the greediest fails first, with SQLSTATE 53200, and the node's
+ * own threads never run short. An instance follows one computation, on one thread.
+ */
+public final class Headroom implements AutoCloseable {
+  private static final long HEAP = Runtime.getRuntime().maxMemory();
+
+  /** Everybody leaves this much free, and the greedy up to twice as much. */
+  private static final long SPARE = Math.min(HEAP / 8, 256 << 20);
+
+  /** Less than this is taken without a look at the heap. */
+  private static final long GRAIN = SPARE / 32;
+
+  private static final int LONGEST_ARRAY = Integer.MAX_VALUE - 8;
+
+  private static final AtomicLong PROMISED = new AtomicLong();
+
+  private long taken;
+  private long checked;
+  private long promised;
+
+  /** Fails unless a value of this size may be made now. */
+  public static void require(long bytes) {
+    if (bytes >= GRAIN) {
+      check(bytes, bytes);
+    }
+  }
+
+  /** Counts bytes that have just been allocated, and fails if they leave too few. */
+  public void took(long bytes) {
+    taken += bytes;
+    if (taken - checked >= GRAIN) {
+      checked = taken;
+      check(0, taken);
+    }
+  }
+
+  /** Keeps this many bytes in all from other computations until this one is closed, or fails. */
+  public void expect(long total) {
+    if (total - promised >= GRAIN) {
+      check(total - promised, total);
+      PROMISED.addAndGet(total - promised);
+      promised = total;
+    }
+  }
+
+  private static void check(long more, long total) {
+    long needed = more + PROMISED.get() + SPARE + Math.min(SPARE, 2 * total);
+    if (more >= HEAP || !isFree(needed)) {
+      throw new SqlException(
+          SqlState.OUT_OF_MEMORY,
+          "out of memory: values of about %d MiB do not fit beside the rest of this node's %d MiB"
+              .formatted(Math.ceilDiv(total, 1 << 20), HEAP >> 20),
+          "Make the values smaller, run it when the node is less busy, or give the node more memory.",
+          null);
+    }
+  }
+
+  /**
+   * Garbage and soft caches count as used. Only an allocation makes the collector give up both, so
+   * one is tried. Nothing refers to it afterwards, and so it takes nothing from other threads.
+   */
+  private static boolean isFree(long bytes) {
+    if (bytes <= unused()) {
+      return true;
+    } else if (bytes >= HEAP) {
+      return false;
+    }
+    try {
+      Reference.reachabilityFence(new long[(int) Math.min(bytes / Long.BYTES, LONGEST_ARRAY)]);
+      return true;
+    } catch (OutOfMemoryError _) {
+      // The heap has just been collected, and may have the room in several pieces.
+      return bytes <= unused();
+    }
+  }
+
+  private static long unused() {
+    return HEAP - Runtime.getRuntime().totalMemory() + Runtime.getRuntime().freeMemory();
+  }
+
+  /** Needed only after {@link #expect}. */
+  @Override
+  public void close() {
+    if (promised > 0) {
+      PROMISED.addAndGet(-promised);
+      promised = 0;
+    }
+  }
+}

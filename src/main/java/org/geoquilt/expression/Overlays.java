@@ -1,0 +1,64 @@
+package org.geoquilt.expression;
+
+import java.util.Collection;
+import java.util.List;
+import org.geoquilt.data.Headroom;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.GeometryFactory;
+import org.locationtech.jts.geom.TopologyException;
+import org.locationtech.jts.noding.MCIndexNoder;
+import org.locationtech.jts.noding.Noder;
+import org.locationtech.jts.noding.ValidatingNoder;
+import org.locationtech.jts.operation.overlayng.OverlayNG;
+import org.locationtech.jts.operation.overlayng.OverlayNGRobust;
+import org.locationtech.jts.operation.union.UnaryUnionOp;
+import org.locationtech.jts.operation.union.UnionStrategy;
+import org.locationtech.jts.util.AssertionFailedException;
+
+/** The results of {@link OverlayNGRobust}, under the watch of {@link Crossings}. */
+final class Overlays {
+  /** The copies that noding makes, and a share of a monotone chain. */
+  private static final long BYTES_PER_VERTEX = 40;
+
+  private static final UnionStrategy PAIRWISE =
+      new UnionStrategy() {
+        @Override
+        public Geometry union(Geometry one, Geometry other) {
+          return overlay(one, other, OverlayNG.UNION);
+        }
+
+        @Override
+        public boolean isFloatingPrecision() {
+          return true;
+        }
+      };
+
+  private Overlays() {}
+
+  /** The operation is one of {@link OverlayNG}'s. */
+  static Geometry overlay(Geometry one, Geometry other, int operation) {
+    Checkpoint.pass();
+    long vertices = (long) one.getNumPoints() + other.getNumPoints();
+    try (Headroom headroom = new Headroom()) {
+      Noder noder =
+          new ValidatingNoder(
+              new MCIndexNoder(new Crossings(headroom, BYTES_PER_VERTEX * vertices)));
+      try {
+        return OverlayNG.overlay(one, other, operation, one.getPrecisionModel(), noder);
+      } catch (TopologyException | AssertionFailedException _) {
+        // Rounding defeated the plain way. Snapping needs about as much memory.
+        return OverlayNGRobust.overlay(one, other, operation);
+      }
+    }
+  }
+
+  static Geometry union(Geometry shape) {
+    return union(List.of(shape), shape.getFactory());
+  }
+
+  static Geometry union(Collection<Geometry> shapes, GeometryFactory factory) {
+    UnaryUnionOp union = new UnaryUnionOp(shapes, factory);
+    union.setUnionFunction(PAIRWISE);
+    return union.union();
+  }
+}

@@ -1,0 +1,104 @@
+package org.geoquilt.expression;
+
+import org.geoquilt.data.Headroom;
+import org.locationtech.jts.geom.Dimension;
+import org.locationtech.jts.geom.Envelope;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.IntersectionMatrix;
+import org.locationtech.jts.geom.Location;
+import org.locationtech.jts.operation.relateng.RelateNG;
+import org.locationtech.jts.operation.relateng.RelatePredicate;
+import org.locationtech.jts.operation.relateng.TopologyPredicate;
+
+/**
+ * A predicate whose evaluation can be stopped, and fails before it fills the heap. RelateNG keeps
+ * every crossing of two shapes, and asks after each few whether the answer is known.
+ */
+class WatchedPredicate implements TopologyPredicate {
+  private static final int QUESTIONS_A_STEP = 256;
+  private static final long BYTES_PER_QUESTION = 300;
+
+  private final TopologyPredicate predicate;
+  private final Headroom headroom = new Headroom();
+  private int questions;
+
+  WatchedPredicate(TopologyPredicate predicate) {
+    this.predicate = predicate;
+  }
+
+  /** What {@link RelateNG#relate(Geometry, Geometry)} gives. */
+  static IntersectionMatrix matrix(Geometry one, Geometry other) {
+    IntersectionMatrix matrix = new IntersectionMatrix();
+    matrix.set(Location.EXTERIOR, Location.EXTERIOR, Dimension.A);
+    TopologyPredicate neverKnownEarly = RelatePredicate.matches("*********");
+    RelateNG.relate(
+        one,
+        other,
+        new WatchedPredicate(neverKnownEarly) {
+          @Override
+          public void updateDimension(int inOne, int inOther, int dimension) {
+            matrix.setAtLeast(inOne, inOther, dimension);
+          }
+        });
+    return matrix;
+  }
+
+  @Override
+  public boolean isKnown() {
+    if (++questions % QUESTIONS_A_STEP == 0) {
+      Checkpoint.pass();
+      headroom.took(QUESTIONS_A_STEP * BYTES_PER_QUESTION);
+    }
+    return predicate.isKnown();
+  }
+
+  @Override
+  public String name() {
+    return predicate.name();
+  }
+
+  @Override
+  public boolean requireSelfNoding() {
+    return predicate.requireSelfNoding();
+  }
+
+  @Override
+  public boolean requireInteraction() {
+    return predicate.requireInteraction();
+  }
+
+  @Override
+  public boolean requireCovers(boolean ofFirst) {
+    return predicate.requireCovers(ofFirst);
+  }
+
+  @Override
+  public boolean requireExteriorCheck(boolean ofFirst) {
+    return predicate.requireExteriorCheck(ofFirst);
+  }
+
+  @Override
+  public void init(int dimension, int otherDimension) {
+    predicate.init(dimension, otherDimension);
+  }
+
+  @Override
+  public void init(Envelope box, Envelope otherBox) {
+    predicate.init(box, otherBox);
+  }
+
+  @Override
+  public void updateDimension(int inOne, int inOther, int dimension) {
+    predicate.updateDimension(inOne, inOther, dimension);
+  }
+
+  @Override
+  public void finish() {
+    predicate.finish();
+  }
+
+  @Override
+  public boolean value() {
+    return predicate.value();
+  }
+}
