@@ -1,12 +1,12 @@
 package org.geoquilt.cli;
-import org.geoquilt.bench.hard.Hostile;
-import java.time.Duration;
 
 import java.io.IOException;
 import java.sql.SQLException;
+import java.time.Duration;
 import org.geoquilt.bench.client.Client;
 import org.geoquilt.bench.hard.BlowUp;
 import org.geoquilt.bench.hard.Giants;
+import org.geoquilt.bench.hard.Hostile;
 import org.geoquilt.bench.hard.Skew;
 import org.geoquilt.bench.hard.Stopping;
 import picocli.CommandLine.Command;
@@ -57,7 +57,8 @@ final class HardCasesCommand {
   @Command(description = "What queries that want too much memory do to a bystander.")
   void hostile(
       @Mixin ServerOption target,
-      @Option(names = "--only", defaultValue = ".*", description = "A pattern for their names.") String names,
+      @Option(names = "--only", defaultValue = ".*", description = "A pattern for their names.")
+          String names,
       @Option(names = "--copies", defaultValue = "4", description = "Of each, at once.") int copies,
       @Option(names = "--timeout", defaultValue = "10", description = "In seconds.") int seconds)
       throws IOException, SQLException {

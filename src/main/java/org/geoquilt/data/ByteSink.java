@@ -27,7 +27,7 @@ final class ByteSink {
       }
       int capacity = Math.clamp(2L * buffer.capacity(), (int) needed, MAX_BYTES);
       Headroom.require(capacity);
- buffer = ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN).put(buffer.flip());
+      buffer = ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN).put(buffer.flip());
     }
     return buffer;
   }

@@ -11,11 +11,15 @@ import org.locationtech.jts.geom.Geometry;
 
 /** One message being read, as {@link ByteSink} wrote it. */
 final class ByteSource {
+  /** About how much larger a message is once it has been decoded. */
+  private static final long GROWTH = 2;
+
   private final List<String> names = new ArrayList<>();
   private final List<Geometry> geometries = new ArrayList<>();
   private final ByteBuffer buffer;
 
   ByteSource(byte[] bytes) {
+    Headroom.require(GROWTH * bytes.length);
     buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
   }
 

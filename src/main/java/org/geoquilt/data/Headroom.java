@@ -63,23 +63,27 @@ public final class Headroom implements AutoCloseable {
     }
   }
 
-  /**
-   * Garbage and soft caches count as used. Only an allocation makes the collector give up both, so
-   * one is tried. Nothing refers to it afterwards, and so it takes nothing from other threads.
-   */
   private static boolean isFree(long bytes) {
-    if (bytes <= unused()) {
-      return true;
-    } else if (bytes >= HEAP) {
-      return false;
+    return bytes <= unused() || (bytes < HEAP && isFreeAfterCollecting(bytes));
+  }
+
+  /**
+   * Garbage and soft caches count as used. The collector gives up the caches only before it refuses
+   * an allocation, so one is tried that cannot succeed; one that could would starve other threads.
+   */
+  @SuppressWarnings("ReachabilityFenceUsage") // It only keeps the compiler from dropping the array.
+  private static synchronized boolean isFreeAfterCollecting(long bytes) {
+    if (bytes > unused()) {
+      System.gc();
     }
-    try {
-      Reference.reachabilityFence(new long[(int) Math.min(bytes / Long.BYTES, LONGEST_ARRAY)]);
-      return true;
-    } catch (OutOfMemoryError _) {
-      // The heap has just been collected, and may have the room in several pieces.
-      return bytes <= unused();
+    if (bytes > unused()) {
+      try {
+        Reference.reachabilityFence(new long[(int) Math.min(HEAP / Long.BYTES, LONGEST_ARRAY)]);
+      } catch (OutOfMemoryError _) {
+        // As intended.
+      }
     }
+    return bytes <= unused();
   }
 
   private static long unused() {

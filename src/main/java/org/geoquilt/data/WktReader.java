@@ -26,6 +26,7 @@ final class WktReader {
   private final int start;
   private final int end;
   private final DoubleArrayList ordinates = new DoubleArrayList();
+  private final Headroom headroom = new Headroom();
   private int at;
   private GeometryFactory factory = Shapes.factory(0);
 
@@ -148,6 +149,7 @@ final class WktReader {
       ordinates.add(number());
       count++;
     }
+    headroom.took(HeapSize.VERTEX_BYTES);
     if (dimensions == null || dimensions.count() != count) {
       declare(Dimensions.of(count > 2, count > 3));
     }

@@ -1,9 +1,4 @@
 package org.geoquilt.expression;
-import org.geoquilt.data.HeapSize;
-import org.locationtech.jts.algorithm.Angle;
-import org.locationtech.jts.operation.buffer.BufferCurveSetBuilder;
-import org.locationtech.jts.noding.MCIndexNoder;
-import org.geoquilt.data.Headroom;
 
 import static org.geoquilt.data.Type.DOUBLE;
 import static org.geoquilt.data.Type.GEOGRAPHY;
@@ -16,17 +11,21 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
+import org.geoquilt.data.Headroom;
+import org.geoquilt.data.HeapSize;
 import org.geoquilt.geometry.Geodesy;
+import org.locationtech.jts.algorithm.Angle;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.LineString;
 import org.locationtech.jts.geom.Point;
 import org.locationtech.jts.geom.Puntal;
 import org.locationtech.jts.geom.util.LinearComponentExtracter;
+import org.locationtech.jts.noding.MCIndexNoder;
+import org.locationtech.jts.operation.buffer.BufferCurveSetBuilder;
 import org.locationtech.jts.operation.buffer.BufferOp;
 import org.locationtech.jts.operation.buffer.BufferParameters;
 import org.locationtech.jts.operation.distance.IndexedFacetDistance;
-import org.locationtech.jts.operation.overlayng.OverlayNGRobust;
 import org.locationtech.jts.operation.relateng.RelateNG;
 import org.locationtech.jts.operation.relateng.RelatePredicate;
 
@@ -129,7 +128,7 @@ final class Buffers {
 
   private static Geometry byEdges(Geometry shape, double distance, BufferParameters style) {
     List<Geometry> pieces = new ArrayList<>();
- Headroom headroom = new Headroom();
+    Headroom headroom = new Headroom();
     for (Geometry part : Geodesy.simpleParts(shape)) {
       if (!(part instanceof LineString)) {
         pieces.add(BufferOp.bufferOp(part, part instanceof Point ? distance : 0, style));

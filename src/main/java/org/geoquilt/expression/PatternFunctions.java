@@ -1,5 +1,4 @@
 package org.geoquilt.expression;
-import org.geoquilt.data.Headroom;
 
 import static org.geoquilt.data.Type.BOOLEAN;
 import static org.geoquilt.data.Type.TEXT;
@@ -13,6 +12,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.geoquilt.data.Headroom;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 
@@ -138,7 +138,7 @@ final class PatternFunctions {
       throw SqlException.unsupported("a regular expression option among \"" + flags + "\"");
     }
     PatternSize.requireModest(pattern);
- boolean reluctant = Pattern.matches(".*[^\\\\][*+?}]\\?.*", pattern);
+    boolean reluctant = Pattern.matches(".*[^\\\\][*+?}]\\?.*", pattern);
     int options =
         Pattern.DOTALL
             | (reluctant ? 0 : Pattern.LONGEST_MATCH)
@@ -190,7 +190,7 @@ final class PatternFunctions {
     StringBuilder out = new StringBuilder();
     String text = row.text(0);
     Headroom headroom = new Headroom();
- int copied = 0;
+    int copied = 0;
     for (int from = 0; match.find(from); ) {
       int before = out.length();
       out.append(text, copied, match.start());

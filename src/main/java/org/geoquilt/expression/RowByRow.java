@@ -1,15 +1,15 @@
 package org.geoquilt.expression;
-import org.geoquilt.data.HeapSize;
-import org.geoquilt.data.Type;
-import org.geoquilt.data.Headroom;
 
 import java.time.DateTimeException;
 import java.util.Arrays;
 import java.util.List;
 import org.geoquilt.data.Batch;
+import org.geoquilt.data.Headroom;
+import org.geoquilt.data.HeapSize;
 import org.geoquilt.data.Numerics;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
+import org.geoquilt.data.Type;
 import org.geoquilt.data.Vector;
 import org.locationtech.jts.geom.TopologyException;
 

@@ -1,6 +1,4 @@
 package org.geoquilt.expression;
-import org.geoquilt.data.HeapSize;
-import org.geoquilt.data.Headroom;
 
 import static org.geoquilt.data.Type.DOUBLE;
 import static org.geoquilt.data.Type.GEOMETRY;
@@ -11,6 +9,8 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.geoquilt.data.Dimensions;
+import org.geoquilt.data.Headroom;
+import org.geoquilt.data.HeapSize;
 import org.geoquilt.data.ShapeKind;
 import org.geoquilt.data.Shapes;
 import org.locationtech.jts.algorithm.Orientation;
@@ -144,7 +144,11 @@ final class ShapeEditing {
           "ST_Segmentize: the length must be positive, and give at most a million segments");
     }
     Headroom.require(2 * HeapSize.VERTEX_BYTES * (long) (shape.getLength() / longest));
- Dimensions dimensions = Dimensions.of(shape); return Shapes.rebuild( shape, shape.getSRID(), path -> ShapeConstructors.vertices(cut(path.toCoordinateArray(), longest), dimensions));
+    Dimensions dimensions = Dimensions.of(shape);
+    return Shapes.rebuild(
+        shape,
+        shape.getSRID(),
+        path -> ShapeConstructors.vertices(cut(path.toCoordinateArray(), longest), dimensions));
   }
 
   /** Each edge in equal pieces. */

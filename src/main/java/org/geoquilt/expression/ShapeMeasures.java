@@ -1,6 +1,4 @@
 package org.geoquilt.expression;
-import org.locationtech.jts.algorithm.distance.PointPairDistance;
-import org.locationtech.jts.algorithm.distance.DistanceToPoint;
 
 import static org.geoquilt.data.Type.BOOLEAN;
 import static org.geoquilt.data.Type.DOUBLE;
@@ -11,7 +9,8 @@ import net.sf.geographiclib.Geodesic;
 import net.sf.geographiclib.GeodesicData;
 import org.geoquilt.data.Shapes;
 import org.geoquilt.geometry.Geodesy;
-import org.locationtech.jts.algorithm.distance.DiscreteHausdorffDistance;
+import org.locationtech.jts.algorithm.distance.DistanceToPoint;
+import org.locationtech.jts.algorithm.distance.PointPairDistance;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.Point;
@@ -85,7 +84,9 @@ final class ShapeMeasures {
   }
 
   private static Double hausdorff(Geometry one, Geometry other) {
-    return one.isEmpty() || other.isEmpty() ? null : Math.max(farthestVertex(one, other), farthestVertex(other, one));
+    return one.isEmpty() || other.isEmpty()
+        ? null
+        : Math.max(farthestVertex(one, other), farthestVertex(other, one));
   }
 
   /** JTS's own loop compares every vertex with every edge, and cannot be stopped. */

@@ -127,12 +127,14 @@ final class ShapePair {
   boolean relate(Supplier<TopologyPredicate> predicate, Supplier<TopologyPredicate> converse) {
     Side larger = larger();
     if (!larger.repeated) {
-      return RelateNG.relate(first.relatable(), second.relatable(), new WatchedPredicate(predicate.get()));
+      return RelateNG.relate(
+          first.relatable(), second.relatable(), new WatchedPredicate(predicate.get()));
     }
     return larger
         .topology()
         .evaluate(
-            opposite(larger).relatable(), new WatchedPredicate((larger.equals(first) ? predicate : converse).get()));
+            opposite(larger).relatable(),
+            new WatchedPredicate((larger.equals(first) ? predicate : converse).get()));
   }
 
   /** Collections are taken apart, since RelateNG can fail on the nodes between their members. */

@@ -23,7 +23,6 @@ import org.locationtech.jts.linearref.LengthIndexedLine;
 import org.locationtech.jts.operation.distance.DistanceOp;
 import org.locationtech.jts.operation.linemerge.LineMerger;
 import org.locationtech.jts.operation.overlayng.OverlayNG;
-import org.locationtech.jts.operation.overlayng.OverlayNGRobust;
 import org.locationtech.jts.precision.GeometryPrecisionReducer;
 
 /** Functions that compute new shapes: overlays, hulls, and places along a line. */
@@ -43,8 +42,7 @@ final class ShapeProcessing {
         shape -> shape instanceof Puntal ? emptyLike(shape) : shape.getBoundary());
 
     unary(library, "st_makevalid", Repair::of);
-    unary(
-        library, "st_unaryunion", shape -> shape.isEmpty() ? shape : Overlays.union(shape));
+    unary(library, "st_unaryunion", shape -> shape.isEmpty() ? shape : Overlays.union(shape));
     unary(library, "st_linemerge", ShapeProcessing::mergeLines);
 
     library

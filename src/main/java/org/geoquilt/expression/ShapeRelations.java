@@ -16,7 +16,6 @@ import org.geoquilt.geometry.GeocentricBox;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.IntersectionMatrix;
 import org.locationtech.jts.geom.Point;
-import org.locationtech.jts.operation.relateng.RelateNG;
 import org.locationtech.jts.operation.relateng.RelatePredicate;
 import org.locationtech.jts.operation.relateng.TopologyPredicate;
 
@@ -130,7 +129,8 @@ final class ShapeRelations {
   }
 
   private static IntersectionMatrix matrix(Arguments row) {
-    return WatchedPredicate.matrix(RingTouches.asVertices(row.shape(0)), RingTouches.asVertices(row.shape(1)));
+    return WatchedPredicate.matrix(
+        RingTouches.asVertices(row.shape(0)), RingTouches.asVertices(row.shape(1)));
   }
 
   private static boolean isWithin(ShapePair pair, Arguments row) {

@@ -27,7 +27,8 @@ public final class Stride {
     long start = System.nanoTime();
     T result = step.apply(rows);
     long elapsed = System.nanoTime() - start + 1;
-    stride = Math.clamp(rows * STEP_NANOS / elapsed, 1, Math.min(4 * stride, 2 * Batch.TARGET_ROWS));
+    stride =
+        Math.clamp(rows * STEP_NANOS / elapsed, 1, Math.min(4 * stride, 2 * Batch.TARGET_ROWS));
     return result;
   }
 }

@@ -1,6 +1,4 @@
 package org.geoquilt.expression;
-import org.geoquilt.data.HeapSize;
-import org.geoquilt.data.Headroom;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.geoquilt.data.Type.BIGINT;
@@ -22,6 +20,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.geoquilt.data.Headroom;
+import org.geoquilt.data.HeapSize;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 import org.geoquilt.data.TextForm;
@@ -31,6 +31,7 @@ import org.geoquilt.data.Type;
 final class TextFunctions {
   /** The longest string that a function builds, so that one call cannot fill a node's heap. */
   private static final int MAX_LENGTH = 1 << 24;
+
   private static final int SHORT = 1 << 14;
 
   private static final Pattern PLACEHOLDER = Pattern.compile("%(?:(\\d{1,4})\\$)?(.?)");
@@ -66,9 +67,7 @@ final class TextFunctions {
         .returns(BOOLEAN, row -> row.text(0).startsWith(row.text(1)));
     library
         .define("replace", TEXT, TEXT, TEXT)
-        .returns(
-            TEXT,
-            row -> replace(row.text(0), row.text(1), row.text(2)));
+        .returns(TEXT, row -> replace(row.text(0), row.text(1), row.text(2)));
     library.define("translate", TEXT, TEXT, TEXT).returns(TEXT, TextFunctions::translate);
     library
         .define("repeat", TEXT, INTEGER)
@@ -243,7 +242,7 @@ final class TextFunctions {
       throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "requested length too large");
     }
     Headroom.require(text.length() * times);
- return text.repeat((int) Math.max(times, 0));
+    return text.repeat((int) Math.max(times, 0));
   }
 
   private static String replace(String text, String old, String replacement) {

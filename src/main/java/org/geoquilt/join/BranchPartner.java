@@ -1,6 +1,6 @@
 package org.geoquilt.join;
-import com.google.common.collect.AbstractIterator;
 
+import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -14,25 +14,27 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import org.geoquilt.data.Batch;
 import org.geoquilt.data.BatchSource;
+import org.geoquilt.data.HeapSize;
 import org.geoquilt.data.Rows;
 import org.geoquilt.data.Type;
 import org.geoquilt.operator.Pairs;
 import org.geoquilt.operator.Projection;
-import org.geoquilt.data.HeapSize;
 import org.geoquilt.operator.memory.Reservation;
 
 /**
  * A piece of a stored partner that has links of its own. It follows them once for each row and
  * keeps the list of what they gave, so the rest of the join is never repeated for each probe, and
- * is multiplied out only where the probes are. A row whose list is empty is never searched again. One whose list does not fit in memory follows its links anew whenever it is found. */
+ * is multiplied out only where the probes are. A row whose list is empty is never searched again.
+ * One whose list does not fit in memory follows its links anew whenever it is found.
+ */
 final class BranchPartner implements PartnerLayer {
   /** Many at once, since each round may wait for other workers. */
   private static final int ROWS_A_ROUND = 1 << 16;
 
   /** The place of a row that has output, but for whose list there was no room. */
- private static final long UNLISTED = -2;
+  private static final long UNLISTED = -2;
 
- /** The output of some rows, listed by their slots. */
+  /** The output of some rows, listed by their slots. */
   private record Lists(Fanout fanout, Batch outputs) {}
 
   private final SegmentLayer layer;
@@ -194,7 +196,12 @@ final class BranchPartner implements PartnerLayer {
   }
 
   private Iterator<Pairs> expandUnlisted(int[] left, int[] rows) {
-    int[] unlisted = Arrays.stream(rows).filter(row -> places.get(row) == UNLISTED).sorted().distinct().toArray();
+    int[] unlisted =
+        Arrays.stream(rows)
+            .filter(row -> places.get(row) == UNLISTED)
+            .sorted()
+            .distinct()
+            .toArray();
     Fanout finders = new Fanout(slotsAmong(unlisted, rows), unlisted.length);
     BatchSource joined = follow(unlisted);
     return Iterators.concat(
@@ -215,7 +222,9 @@ final class BranchPartner implements PartnerLayer {
 
   /** Where each row is among those that ascend, or -1. */
   private static int[] slotsAmong(int[] ascending, int[] rows) {
-    return Arrays.stream(rows).map(row -> Math.max(-1, Arrays.binarySearch(ascending, row))).toArray();
+    return Arrays.stream(rows)
+        .map(row -> Math.max(-1, Arrays.binarySearch(ascending, row)))
+        .toArray();
   }
 
   /** The one output row of each of these, as after an EXISTS; null unless all are known and so. */
@@ -256,6 +265,5 @@ final class BranchPartner implements PartnerLayer {
     kept.clear();
     places.clear();
     memory.close();
-    
   }
 }

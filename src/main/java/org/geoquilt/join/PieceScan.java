@@ -26,7 +26,8 @@ final class PieceScan {
   /** Skipping fewer runs than this saves less than the test costs. */
   private static final int LEAST_RUNS_TO_SKIP = 4;
 
-  /** A batch ends once its shapes or its texts are this large, since all may be decoded at once. */ private static final long MOST_BYTES = 1 << 20;
+  /** A batch ends once its shapes or its texts are this large, since all may be decoded at once. */
+  private static final long MOST_BYTES = 1 << 20;
 
   final StoredTable table;
   final Segment segment;

@@ -1,5 +1,4 @@
 package org.geoquilt.operator;
-import org.geoquilt.expression.Stride;
 
 import java.util.List;
 import java.util.function.Function;
@@ -8,7 +7,7 @@ import org.geoquilt.data.Batch;
 import org.geoquilt.data.BatchSource;
 import org.geoquilt.data.PhasedSource;
 import org.geoquilt.expression.Evaluator;
-import org.geoquilt.expression.Expr;
+import org.geoquilt.expression.Stride;
 import org.geoquilt.operator.aggregate.HashAggregation;
 import org.geoquilt.operator.aggregate.PartialAggregation;
 import org.geoquilt.operator.order.Limiting;
@@ -62,8 +61,7 @@ public final class Operators {
     return switch (plan) {
       case Values values -> BatchSource.inSlices(values.rows());
       case Filter filter -> filter(filter);
-      case Project project ->
-          project(project);
+      case Project project -> project(project);
       case Union union -> PhasedSource.each(union.inputs(), this::open);
       case Generate generate -> new Generation(generate, open(generate.input()), context);
       case Limit limit -> new Limiting(open(limit.input()), limit.offset(), limit.count());
@@ -102,7 +100,9 @@ public final class Operators {
 
   private BatchSource project(Project project) {
     Projection step = new Projection(project.expressions());
-    return project.expressions().stream().anyMatch(Stride::isNeededFor) ? new Pacing(open(project.input()), step, context) : open(project.input()).map(step);
+    return project.expressions().stream().anyMatch(Stride::isNeededFor)
+        ? new Pacing(open(project.input()), step, context)
+        : open(project.input()).map(step);
   }
 
   private BatchSource stages(Plan plan) {

@@ -1,11 +1,9 @@
 package org.geoquilt.operator;
-import org.geoquilt.expression.Stride;
 
 import java.util.function.UnaryOperator;
 import org.geoquilt.data.Batch;
 import org.geoquilt.data.BatchSource;
-import org.geoquilt.data.Type;
-import org.geoquilt.expression.Expr;
+import org.geoquilt.expression.Stride;
 import org.geoquilt.operator.memory.Workspace;
 
 /** Applies a costly step to a {@link Stride} of rows at a time, and hands each result on. */
@@ -22,8 +20,6 @@ final class Pacing implements BatchSource {
     this.step = step;
     this.workspace = workspace;
   }
-
-  
 
   @Override
   public Batch next() {

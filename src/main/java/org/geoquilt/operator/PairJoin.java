@@ -29,8 +29,6 @@ public final class PairJoin {
   private final Consumer<Pairs> onMatch;
   private final Runnable checkpoint;
 
-  
-
   /**
    * Prepares a join of kind INNER, LEFT, SEMI or ANTI.
    *
@@ -48,7 +46,7 @@ public final class PairJoin {
       Runnable checkpoint,
       Consumer<Pairs> onMatch) {
     this.checkpoint = checkpoint;
-    
+
     this.kind = kind;
     this.partnerTypes = partnerTypes;
     this.onMatch = onMatch;
@@ -79,7 +77,7 @@ public final class PairJoin {
           return BatchSource.inSlices(remainder(left, matched));
         }
         Pairs pairs = candidates.next();
-        
+
         return BatchSource.inSlices(
             pairs.size(),
             2 * Batch.TARGET_ROWS,
@@ -87,7 +85,6 @@ public final class PairJoin {
       }
     }.withoutEmptyBatches();
   }
-
 
   private Batch matches(Batch left, Pairs candidates, boolean[] matched) {
     checkpoint.run();

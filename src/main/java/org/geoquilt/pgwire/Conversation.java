@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.net.ProtocolException;
 import java.util.List;
 import java.util.Map;
+import org.geoquilt.data.Headroom;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 import org.geoquilt.session.Access;
@@ -19,6 +20,9 @@ import org.geoquilt.session.Session;
 
 /** One client's messages and their answers, from the end of startup until it leaves. */
 final class Conversation implements Client, AutoCloseable {
+
+  /** Of a long literal: as text, as a token, in the syntax tree, and as a value. */
+  private static final long COPIES = 5;
 
   private final Inbox inbox;
   private final DataInputStream input;
@@ -64,8 +68,9 @@ final class Conversation implements Client, AutoCloseable {
   private void answer(int type, Message message) throws IOException {
     boolean endsCycle = type == 'Q' || type == 'S' || type == 'F';
     skipping = false;
-    try {
+    try (Headroom headroom = new Headroom()) {
       session.beginWork();
+      headroom.expect(COPIES * message.size());
       dispatch(type, message);
     } catch (UncheckedIOException broken) {
       throw broken.getCause();

@@ -3,11 +3,12 @@ package org.geoquilt.pgwire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.DataInputStream;
-import java.io.EOFException;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.util.Arrays;
+import org.geoquilt.data.Headroom;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 
@@ -16,20 +17,42 @@ final class Message {
   /** Room for a statement that spells out a giant, but not for one that could fill the heap. */
   static final int MAX_BYTES = (int) Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 8);
 
+  private static final int CHUNK_BYTES = 1 << 13;
+
   private final ByteBuffer body;
 
-  private Message(byte[] body) {
+  /** Why the body was skipped, if it was. */
+  private final SqlException refusal;
+
+  private Message(byte[] body, SqlException refusal) {
     this.body = ByteBuffer.wrap(body);
+    this.refusal = refusal;
   }
 
-  /** Reads a length and then the body. Memory is taken as the bytes come, not on their promise. */
+  /**
+   * Reads a length and then the body. Memory is taken as the bytes come, not on their promise. A
+   * body for which there is no room is skipped, and fails when it is read.
+   */
   static Message read(DataInputStream input, int maxBytes) throws IOException {
     int length = readLength(input, maxBytes);
-    byte[] body = input.readNBytes(length);
-    if (body.length < length) {
-      throw new EOFException();
-    }
-    return new Message(body);
+    byte[] body = {};
+    do {
+      int done = body.length;
+      int next = (int) Math.min(length, Math.max(CHUNK_BYTES, 2L * done));
+      try {
+        Headroom.require(next);
+      } catch (SqlException noRoom) {
+        input.skipNBytes(length - done);
+        return new Message(new byte[0], noRoom);
+      }
+      body = Arrays.copyOf(body, next);
+      input.readFully(body, done, next - done);
+    } while (body.length < length);
+    return new Message(body, null);
+  }
+
+  int size() {
+    return body.capacity();
   }
 
   /** The length of the body that follows. */
@@ -95,7 +118,9 @@ final class Message {
   }
 
   private ByteBuffer require(int bytes) {
-    if (bytes < 0 || bytes > body.remaining()) {
+    if (refusal != null) {
+      throw refusal;
+    } else if (bytes < 0 || bytes > body.remaining()) {
       throw new SqlException(SqlState.PROTOCOL_VIOLATION, "insufficient data left in message");
     }
     return body;

@@ -6,9 +6,9 @@ import org.geoquilt.catalog.Table;
 import org.geoquilt.data.Batch;
 import org.geoquilt.data.BatchSource;
 import org.geoquilt.data.Column;
+import org.geoquilt.data.HeapSize;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
-import org.geoquilt.data.HeapSize;
 import org.geoquilt.sql.Statement;
 
 /** What an INSERT sends back. It is held until all rows are in, however few the client fetches. */

@@ -2,6 +2,7 @@ package org.geoquilt.sql;
 
 import java.util.List;
 import java.util.function.Function;
+import org.geoquilt.data.Headroom;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 import org.geoquilt.data.Type;
@@ -17,6 +18,8 @@ public final class Planner {
    * key of a table that has no other. It is never preferred to anything else of that name.
    */
   public static final String OID_COLUMN = "oid";
+
+  private static final long BYTES_PER_TOKEN = 600;
 
   private Planner() {}
 
@@ -59,7 +62,8 @@ public final class Planner {
             new Planning(
                     environment, new StatementBindings(environment, parameters, withRows, rowId))
                 .plan(statement);
-    try {
+    try (Headroom headroom = new Headroom()) {
+      headroom.expect(BYTES_PER_TOKEN * statement.query().tokens().size());
       return withRowIdAs.apply(ColumnNames.ROW_ID);
     } catch (SqlException error) {
       if (error.state() == SqlState.UNDEFINED_COLUMN && mayMeanRowId(statement.query().tokens())) {

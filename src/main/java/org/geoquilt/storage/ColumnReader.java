@@ -1,5 +1,4 @@
 package org.geoquilt.storage;
-import org.geoquilt.data.Headroom;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
@@ -10,6 +9,7 @@ import java.util.function.Supplier;
 import org.geoquilt.data.BinaryForm;
 import org.geoquilt.data.DictionaryVector;
 import org.geoquilt.data.DoubleVector;
+import org.geoquilt.data.Headroom;
 import org.geoquilt.data.LongVector;
 import org.geoquilt.data.ObjectVector;
 import org.geoquilt.data.Type;
@@ -66,10 +66,11 @@ final class ColumnReader {
 
   private Vector readObjects(int[] rows, boolean[] isNull) {
     Object[] read = new Object[rows.length];
- Headroom headroom = new Headroom();
+    Headroom headroom = new Headroom();
     for (int i = 0; i < rows.length; i++) {
       if (isNull == null || !isNull[i]) {
-        read[i] = i > 0 && rows[i] == rows[i - 1] ? read[i - 1] : decode(objects.get(rows[i]), headroom);
+        read[i] =
+            i > 0 && rows[i] == rows[i - 1] ? read[i - 1] : decode(objects.get(rows[i]), headroom);
       }
     }
     return new ObjectVector(read);
@@ -87,12 +88,12 @@ final class ColumnReader {
   private Vector readDictionary() {
     Object[] entries = new Object[objects.entries()];
     Headroom headroom = new Headroom();
- Arrays.setAll(entries, entry -> decode(objects.entry(entry), headroom));
+    Arrays.setAll(entries, entry -> decode(objects.entry(entry), headroom));
     return new ObjectVector(entries);
   }
 
   private Object decode(MemorySegment stored, Headroom headroom) {
- headroom.took(stored.byteSize());
+    headroom.took(stored.byteSize());
     byte[] bytes = stored.toArray(JAVA_BYTE);
     return BinaryForm.read(type, bytes, 0, bytes.length);
   }

@@ -50,10 +50,10 @@ final class PackedBlobs implements Blobs {
   }
 
   long bytes() {
- return starts.greatest();
- }
+    return starts.greatest();
+  }
 
- int entries() {
+  int entries() {
     return packing.entries();
   }
 

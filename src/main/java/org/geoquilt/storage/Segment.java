@@ -85,10 +85,13 @@ public interface Segment {
    */
   long shapeBytes(int row);
 
-  /** What a row adds to a read of a column of objects, on average; 0 for any other, and for the tiled one. */
- long meanBytes(int column);
+  /**
+   * What a row adds to a read of a column of objects, on average; 0 for any other, and for the
+   * tiled one.
+   */
+  long meanBytes(int column);
 
- /** The fragments of a {@link Form#GIANT} whose cells meet the coverage, in key order. */
+  /** The fragments of a {@link Form#GIANT} whose cells meet the coverage, in key order. */
   List<Fragment> fragments(int row);
 
   /** Ranges that hold all the fragments of a {@link Form#GIANT}, here and elsewhere. */

@@ -1,6 +1,4 @@
 package org.geoquilt.storage;
-import org.geoquilt.data.Headroom;
-import org.geoquilt.data.HeapSize;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static org.geoquilt.storage.Blocks.FLOAT;
@@ -23,6 +21,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.geoquilt.data.Ewkb;
+import org.geoquilt.data.Headroom;
+import org.geoquilt.data.HeapSize;
 import org.geoquilt.data.ObjectVector;
 import org.geoquilt.data.Shapes;
 import org.geoquilt.data.Vector;
@@ -209,7 +209,7 @@ final class SegmentFile implements Segment {
       return columns[column].read(rows);
     }
     Object[] geometries = new Object[rows.length];
-Headroom headroom = new Headroom();
+    Headroom headroom = new Headroom();
     for (int i = 0; i < rows.length; i++) {
       if (i > 0 && rows[i] == rows[i - 1]) {
         geometries[i] = geometries[i - 1];
@@ -307,7 +307,8 @@ Headroom headroom = new Headroom();
     return column == schema().tiled() ? 0 : columns[column].heldBytes() / Math.max(1, rows());
   }
 
-  @Override public long shapeBytes(int row) {
+  @Override
+  public long shapeBytes(int row) {
     return blobs[SHAPE].length(row);
   }
 

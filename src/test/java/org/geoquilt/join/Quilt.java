@@ -43,6 +43,9 @@ final class Quilt {
 
   private record Worker(KeyRanges held, Map<Long, TableView> tables) {}
 
+  /** The budget of each task on a worker from now on. */
+  long taskBytes = 1L << 30;
+
   Quilt(Random random, Snapshot snapshot, List<RandomTable> tables) {
     this.random = random;
     this.snapshot = snapshot;
@@ -128,10 +131,14 @@ final class Quilt {
   private final class Task implements TaskContext {
     private final Worker worker;
     private final KeyRanges ranges;
-    private final MemoryBudget memory =
-        MemoryBudget.ofNode(Path.of(System.getProperty("java.io.tmpdir")));
+    private final MemoryBudget memory;
 
     Task(Worker worker, KeyRanges ranges) {
+      boolean isGateway = ranges.isEmpty();
+      memory =
+          MemoryBudget.ofNode(
+              isGateway ? Integer.MAX_VALUE : taskBytes,
+              Path.of(System.getProperty("java.io.tmpdir")));
       this.worker = worker;
       this.ranges = ranges;
     }

@@ -16,6 +16,7 @@ import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.data.Batch;
 import org.geoquilt.data.BatchSource;
 import org.geoquilt.data.SqlException;
+import org.geoquilt.data.SqlState;
 import org.geoquilt.data.Type;
 import org.geoquilt.expression.Evaluator;
 import org.geoquilt.expression.Expr;
@@ -119,9 +120,23 @@ class RandomJoinsTest {
               .toList();
       try {
         Plan planned = JoinPlanner.plan(logical, snapshot);
+        quilt.taskBytes = 1L << 30;
         assertThat(print(quilt.run(Distribution.plan(planned)))).isEqualTo(expected);
+        compareStarved(quilt, Distribution.plan(planned), expected);
       } catch (AssertionError failure) {
         throw new AssertionError("seed " + seed + ": " + logical, failure);
+      }
+    }
+
+    /** With room for few of a branch's lists. What cannot do without memory may fail. */
+    private static void compareStarved(Quilt quilt, Plan plan, List<String> expected) {
+      quilt.taskBytes = 500L * (expected.size() % 4);
+      try {
+        assertThat(print(quilt.run(plan))).as("starved").isEqualTo(expected);
+      } catch (SqlException failure) {
+        if (failure.state() != SqlState.OUT_OF_MEMORY) {
+          throw failure;
+        }
       }
     }
 

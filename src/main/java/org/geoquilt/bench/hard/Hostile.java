@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.geoquilt.bench.client.Client;
 import org.geoquilt.bench.client.Server;
 
@@ -25,7 +24,7 @@ import org.geoquilt.bench.client.Server;
  */
 public final class Hostile implements AutoCloseable {
   /** The outcome of a query that did not fail. */
-  static final String ANSWERED = "ok";
+  public static final String ANSWERED = "ok";
 
   private static final String ORDINARY =
       """
@@ -38,22 +37,25 @@ public final class Hostile implements AutoCloseable {
    * @param attackers for each copy, its SQLSTATE or {@link #ANSWERED}
    * @param bystander the same for each of its joins, of which the last began after the attack
    */
-  record Outcome(List<String> attackers, List<String> bystander, Duration took) {}
+  public record Outcome(List<String> attackers, List<String> bystander, Duration took) {}
 
   private final Server server;
   private final Client client;
   private final Map<String, String> queries = new LinkedHashMap<>();
   private final String expected;
 
-  Hostile(Server server) throws SQLException, IOException {
+  /** Loads the tables that the queries read. */
+  public Hostile(Server server) throws SQLException, IOException {
     this.server = server;
     String file = Resources.toString(Resources.getResource(Hostile.class, "hostile.sql"), UTF_8);
     for (String entry : Splitter.on("-- ").omitEmptyStrings().split(file)) {
       List<String> nameAndText = Splitter.on('\n').limit(2).splitToList(entry);
       queries.put(nameAndText.getFirst(), nameAndText.getLast());
     }
-    String numbers = IntStream.range(0, 100_000).mapToObj(n -> n + "").collect(Collectors.joining(","));
-    queries.put("a long IN list", "SELECT count(*) FROM hostile_points WHERE id IN (" + numbers + ")");
+    String numbers =
+        IntStream.range(0, 100_000).mapToObj(n -> n + "").collect(Collectors.joining(","));
+    queries.put(
+        "a long IN list", "SELECT count(*) FROM hostile_points WHERE id IN (" + numbers + ")");
     queries.put(
         "a huge literal",
         "SELECT count(*) FROM hostile_points WHERE ST_Intersects(geom, 'LINESTRING(%s0 0)')"
@@ -70,7 +72,8 @@ public final class Hostile implements AutoCloseable {
   public static void run(Server server, String names, int copies, Duration timeout, PrintStream out)
       throws SQLException, IOException {
     try (Hostile hostile = new Hostile(server)) {
-      for (String name : hostile.names().filter(each -> each.matches(names)).toList()) {
+      for (String name :
+          hostile.queries.keySet().stream().filter(each -> each.matches(names)).toList()) {
         Outcome outcome = hostile.attack(name, copies, timeout);
         out.printf(
             "%-34s %6d ms  %-24s bystander %s%n",
@@ -83,11 +86,8 @@ public final class Hostile implements AutoCloseable {
     return outcomes.stream().collect(Collectors.groupingBy(each -> each, Collectors.counting()));
   }
 
-  Stream<String> names() {
-    return queries.keySet().stream();
-  }
-
-  Outcome attack(String name, int copies, Duration timeout) {
+  /** Runs copies of the query of this name. A timeout of zero is none. */
+  public Outcome attack(String name, int copies, Duration timeout) {
     long start = System.nanoTime();
     List<CompletableFuture<String>> attackers = new ArrayList<>();
     for (int copy = 0; copy < copies; copy++) {

@@ -124,7 +124,7 @@ public final class Controller implements AutoCloseable {
       }
     } catch (SqlException e) {
       LOG.warn("the controller will try again: {}", e.getMessage());
-    } catch (InterruptedException | RuntimeException e) {
+    } catch (InterruptedException | RuntimeException | OutOfMemoryError e) {
       if (!closed) {
         LOG.warn("the controller will try again", e);
       }

@@ -143,7 +143,11 @@ public final class SegmentService implements AutoCloseable {
     try {
       while (true) {
         Thread.sleep(PAUSE_BETWEEN_SCRUBS);
-        store.scrub(pace::acquire);
+        try {
+          store.scrub(pace::acquire);
+        } catch (OutOfMemoryError e) {
+          LOG.warn("the scrub will start again", e);
+        }
       }
     } catch (InterruptedException _) {
       LOG.debug("the scrub has stopped");

@@ -1,5 +1,4 @@
 package org.geoquilt.cluster.query;
-import org.geoquilt.expression.Checkpoint;
 
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -11,6 +10,7 @@ import org.geoquilt.data.Batch;
 import org.geoquilt.data.BatchSource;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
+import org.geoquilt.expression.Checkpoint;
 import org.geoquilt.plan.Plan;
 
 /** One query at its gateway, from its start until it has ended in one way or another. */

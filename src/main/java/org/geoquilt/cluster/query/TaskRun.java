@@ -1,5 +1,4 @@
 package org.geoquilt.cluster.query;
-import org.geoquilt.expression.Checkpoint;
 
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -11,6 +10,7 @@ import org.geoquilt.data.RecordCodec;
 import org.geoquilt.data.Rows;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
+import org.geoquilt.expression.Checkpoint;
 import org.geoquilt.plan.Plan;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,7 +35,8 @@ final class TaskRun {
 
   Reply.Outcome run(byte[] plan) {
     try (scope) {
-      return Checkpoint.during(scope::checkpoint, () -> compute(RecordCodec.of(Plan.class).decode(plan)));
+      return Checkpoint.during(
+          scope::checkpoint, () -> compute(RecordCodec.of(Plan.class).decode(plan)));
     } catch (RuntimeException | Error e) {
       unsent.clear();
       return outcomeOf(e);
@@ -54,7 +55,10 @@ final class TaskRun {
         if (batch.size() > 0) {
           add(batch);
         }
-        scope.checkpoint(); } return new Reply.Complete(); } finally {
+        scope.checkpoint();
+      }
+      return new Reply.Complete();
+    } finally {
       // Also after an error, which a damaged file may have caused.
       scope.confirmReads();
     }

@@ -4,9 +4,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.BinaryOperator;
 import java.util.function.UnaryOperator;
+import org.geoquilt.data.HeapSize;
 import org.geoquilt.data.Type;
 import org.geoquilt.data.Vector;
-import org.geoquilt.data.HeapSize;
 
 /** An aggregate whose state and result are one boxed value, made by combining two at a time. */
 final class ObjectFold implements Accumulator {

@@ -4,11 +4,11 @@ import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.geoquilt.data.HeapSize;
 import org.geoquilt.data.ObjectVector;
 import org.geoquilt.data.Ordering;
 import org.geoquilt.data.Type;
 import org.geoquilt.data.Vector;
-import org.geoquilt.data.HeapSize;
 
 /** Codes text, numerics, geometries and the other values that are objects. */
 final class ObjectCoder extends ValueCoder {

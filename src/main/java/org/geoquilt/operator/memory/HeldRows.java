@@ -1,10 +1,10 @@
 package org.geoquilt.operator.memory;
-import org.geoquilt.data.HeapSize;
 
 import java.util.ArrayList;
 import java.util.List;
 import org.geoquilt.data.Batch;
 import org.geoquilt.data.BatchSource;
+import org.geoquilt.data.HeapSize;
 import org.geoquilt.data.Type;
 
 /** Rows that an operator keeps, flat, with their count and their estimated size. */

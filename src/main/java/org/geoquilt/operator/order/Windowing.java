@@ -6,6 +6,8 @@ import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.geoquilt.data.Batch;
 import org.geoquilt.data.BatchSource;
+import org.geoquilt.data.Headroom;
+import org.geoquilt.data.HeapSize;
 import org.geoquilt.data.PhasedSource;
 import org.geoquilt.data.Type;
 import org.geoquilt.data.Vector;
@@ -80,6 +82,7 @@ public final class Windowing extends PhasedSource {
   /** Some whole partitions, with the calls' columns. */
   private BatchSource evaluate(Batch rows) {
     Object[][] results = new Object[plan.calls().size()][rows.size()];
+    Headroom headroom = new Headroom();
     int from = 0;
     for (int to = 1; to <= rows.size(); to++) {
       if (to == rows.size() || partitionOrder.compare(rows, from, rows, to) != 0) {
@@ -93,6 +96,7 @@ public final class Windowing extends PhasedSource {
               workspace.checkpoint();
             }
             results[call][row] = valueAt.apply(row - from);
+            headroom.took(HeapSize.ofValue(results[call][row]));
           }
         }
         from = to;

@@ -4,6 +4,8 @@ import com.google.common.base.Ascii;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import org.geoquilt.data.Headroom;
+import org.geoquilt.data.HeapSize;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 import org.geoquilt.sql.syntax.Token.Kind;
@@ -36,8 +38,10 @@ public final class Lexer {
     }
     Lexer lexer = new Lexer(text);
     List<Token> tokens = new ArrayList<>();
+    Headroom headroom = new Headroom();
     while (lexer.skipBlanks()) {
       tokens.add(lexer.token());
+      headroom.took(HeapSize.ofValue(tokens.getLast().text()));
       if (tokens.size() > MAX_TOKENS) {
         throw new SqlException(
             SqlState.OUT_OF_MEMORY,
