@@ -45,7 +45,7 @@ public final class Catalog implements AutoCloseable {
     leases = new Leases(entries);
     loads = new Loads(entries);
     members = new Members(entries);
-    users = new Users(entries, pins);
+    users = new Users(entries);
   }
 
   /** Creates an empty catalog, unless there is one. */

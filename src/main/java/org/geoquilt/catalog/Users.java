@@ -4,6 +4,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.geoquilt.catalog.ledger.Step;
@@ -22,7 +24,8 @@ public final class Users {
   private static final String ACCOUNTS = Entries.path(Entries.NOTES, "users");
 
   private final Entries entries;
-  private final Pins pins;
+  private final ReentrantLock catchingUp = new ReentrantLock(true);
+  private final AtomicLong roundsBegun = new AtomicLong();
   private final Set<Runnable> listeners = ConcurrentHashMap.newKeySet();
   private volatile Stamped copy = new Stamped(new Stamp(""), Accounts.none());
 
@@ -30,8 +33,7 @@ public final class Users {
 
   private record Stamped(Stamp stamp, Accounts accounts) {}
 
-  Users(Entries entries, Pins pins) {
-    this.pins = pins;
+  Users(Entries entries) {
     this.entries = entries;
   }
 
@@ -48,17 +50,25 @@ public final class Users {
     }
   }
 
-  /** Reads the very latest, but leaves the copy as it is if the catalog cannot be reached. */
+  /**
+   * Reads the very latest, but leaves the copy as it is if the catalog cannot be reached. That
+   * takes a write, so all who arrive during one share the next.
+   */
   public void refreshIfPossible() {
-    if (entries.ledger().session() == 0) {
-      return;
-    }
-    try (Pin _ = pins.pin()) {
-      refresh();
+    long begunBefore = roundsBegun.get();
+    catchingUp.lock();
+    try {
+      if (entries.ledger().session() != 0
+          && roundsBegun.compareAndSet(begunBefore, begunBefore + 1)) {
+        Entries.insist(entries::catchUp);
+        refresh();
+      }
     } catch (SqlException failure) {
       if (failure.state() != SqlState.UNAVAILABLE) {
         throw failure;
       }
+    } finally {
+      catchingUp.unlock();
     }
   }
 

@@ -65,8 +65,8 @@ record ClusterShape(int port, Ensemble ensemble, List<Integer> workerPorts) {
     return port + consoleOffset(ensemble.size());
   }
 
-  String consoleUrl() {
-    return "http://" + LOOPBACK + ":" + consolePort() + "/";
+  String consoleAddress() {
+    return LOOPBACK + ":" + consolePort();
   }
 
   /** With at least so many workers. */
@@ -111,7 +111,7 @@ record ClusterShape(int port, Ensemble ensemble, List<Integer> workerPorts) {
   }
 
   /** Those that lead libpq to the gateways. */
-  Map<String, String> variables(String password) {
+  Map<String, String> variables() {
     return Map.of(
         "PGHOST",
         coordinators().stream().map(_ -> LOOPBACK).collect(joining(",")),
@@ -119,22 +119,8 @@ record ClusterShape(int port, Ensemble ensemble, List<Integer> workerPorts) {
         commas(IntStream.range(port, port + ensemble.size()).boxed().toList()),
         "PGUSER",
         Accounts.FIRST_ADMINISTRATOR,
-        "PGPASSWORD",
-        password,
         "PGDATABASE",
         "geoquilt");
-  }
-
-  /** For a shell to source. */
-  String environment(String password) {
-    return variables(password).entrySet().stream()
-        .map(variable -> "export " + variable.getKey() + "=" + quoted(variable.getValue()) + "\n")
-        .sorted()
-        .collect(joining());
-  }
-
-  private static String quoted(String word) {
-    return word.matches("[\\w,./-]+") ? word : "'" + word.replace("'", "'\\''") + "'";
   }
 
   String toProperties() {

@@ -33,22 +33,21 @@ final class DemoCommand implements Callable<Integer> {
     System.out.println("Starting a cluster in " + target.directory + " ...");
     LocalCluster cluster = target.cluster();
     ClusterShape shape =
-        cluster.up(new LocalCluster.Request(null, null, port, null, null, false, null, null));
+        cluster.up(
+            new LocalCluster.Request(null, null, port, null, null, false, null, null, false));
     System.out.printf(
         "%d coordinators and %d workers are up.%n%n",
         shape.coordinators().size(), shape.workers().size());
-    Server server = Server.of(cluster.variables(shape));
+    Server server = Server.of(cluster.keys().variables(shape));
     try (Client client = server.connect(0)) {
       load(new Loader(server, atlas, 1), client);
       showJoin(client);
     }
-    System.out.printf(
-        "%nThe console:  %s%nTo log in:    as %s, with the password in %s",
-        shape.consoleUrl(), server.user(), cluster.passwordFile());
+    System.out.printf("%nThe console:  %s", cluster.keys().describeConsole(shape));
     String where = " --dir " + target.directory;
     System.out.printf(
         "%nTo connect:   . %s && psql%n              or %s%nTo measure:   %s%nTo stop:      %s%n",
-        cluster.environmentFile(),
+        cluster.keys().environmentFile(),
         "jdbc:postgresql://" + server.gateways().getFirst() + "/geoquilt?user=geoquilt",
         "./geoquilt bench solo" + where,
         "./geoquilt down" + where);

@@ -48,7 +48,8 @@ final class LocalCluster {
       String only,
       boolean forceRecover,
       Size memory,
-      Integer threads) {}
+      Integer threads,
+      boolean tls) {}
 
   LocalCluster(Path directory, PrintStream out) throws IOException {
     this.directory = directory.toFile().getCanonicalFile().toPath();
@@ -60,24 +61,8 @@ final class LocalCluster {
     return processes;
   }
 
-  Path environmentFile() {
-    return directory.resolve("env");
-  }
-
-  /** The administrator's. */
-  Path passwordFile() {
-    return directory.resolve("password");
-  }
-
-  /** What {@link #environmentFile} exports. */
-  Map<String, String> variables(ClusterShape shape) throws IOException {
-    return shape.variables(Secrets.passwordIn(passwordFile()));
-  }
-
-  /** Keeps the administrator's password where scripts and commands look for it. */
-  void remember(ClusterShape shape, String password) throws IOException {
-    Secrets.save(passwordFile(), password + "\n");
-    Secrets.save(environmentFile(), shape.environment(password));
+  ClusterKeys keys() {
+    return new ClusterKeys(directory);
   }
 
   /** Nothing if no cluster was ever started here. */
@@ -125,11 +110,23 @@ final class LocalCluster {
     if (request.only != null && !shape.nodes().contains(request.only)) {
       throw new IllegalArgumentException("the cluster has no node called " + request.only);
     }
-    if (!shape.equals(old) || !Files.exists(environmentFile()) || !Files.exists(passwordFile())) {
-      Secrets.save(directory.resolve("cluster.properties"), shape.toProperties());
-      remember(shape, Secrets.passwordIn(passwordFile()));
+    if (request.tls) {
+      secure();
     }
+    if (!shape.equals(old)) {
+      Secrets.save(directory.resolve("cluster.properties"), shape.toProperties());
+    }
+    keys().export(shape);
     return shape;
+  }
+
+  private void secure() throws IOException {
+    if (processes.running().isEmpty()) {
+      keys().issueCertificates();
+    } else if (keys().certificates().isEmpty()) {
+      throw new IllegalStateException(
+          "stop the cluster first: all nodes must change to TLS together");
+    }
   }
 
   private void keep(String option, Integer wanted, int actual) {
@@ -168,8 +165,12 @@ final class LocalCluster {
         boolean coordinator = shape.coordinators().contains(node);
         List<String> arguments = new ArrayList<>(shape.arguments(node));
         if (coordinator) {
-          arguments.addAll(List.of("--password-file", passwordFile().toString()));
+          arguments.addAll(List.of("--password-file", keys().passwordFile().toString()));
         }
+        keys()
+            .certificates()
+            .ifPresent(
+                own -> arguments.addAll(List.of("--certificates", own.directory().toString())));
         if (request.forceRecover) {
           arguments.add("--force-recover");
         }
@@ -210,8 +211,9 @@ final class LocalCluster {
             && latest.layout().tiles().size() >= catalog.minTiles());
   }
 
-  static Catalog connect(ClusterShape shape, Duration patience) {
-    return new Catalog(new ZooKeeperLedger(shape.ensemble().servers(), patience));
+  Catalog connect(ClusterShape shape, Duration patience) {
+    return new Catalog(
+        new ZooKeeperLedger(shape.ensemble().servers(), patience, keys().certificates()));
   }
 
   /** Stops the workers and then the coordinators, and says how many ran. */

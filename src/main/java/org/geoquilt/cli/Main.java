@@ -25,6 +25,7 @@ import picocli.CommandLine.ScopeType;
       DownCommand.class,
       StatusCommand.class,
       PasswordCommand.class,
+      CertificatesCommand.class,
       LoadCommand.class,
       QueryCommand.class,
       CoordinatorCommand.class,

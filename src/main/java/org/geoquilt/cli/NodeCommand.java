@@ -11,6 +11,7 @@ import java.util.concurrent.Callable;
 import org.geoquilt.catalog.ledger.Ensemble;
 import org.geoquilt.node.Node;
 import org.geoquilt.node.NodeOptions;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Runs one node in the foreground, until it is told to stop or finds that it must. */
@@ -57,6 +58,8 @@ abstract class NodeCommand implements Callable<Integer> {
   @Option(names = "--threads", description = "How many processors to use. Default: all.")
   Integer threads;
 
+  @Mixin CertificatesOption tls;
+
   @Option(
       names = "--insecure",
       description = "Listen beyond loopback without TLS. Whoever reaches a node owns the cluster.")
@@ -95,11 +98,11 @@ abstract class NodeCommand implements Callable<Integer> {
     HostAndPort advertised = advertised();
     HostAndPort listening = bind == null ? advertised : bind.withDefaultPort(advertised.getPort());
     InetAddress address = InetAddress.getByName(listening.getHost());
-    if (!address.isLoopbackAddress() && !insecure) {
+    if (!address.isLoopbackAddress() && !insecure && tls.directory == null) {
       throw new IllegalArgumentException(
           "anybody who reaches "
               + listening
-              + " could read and change all data; give --insecure if only trusted machines can");
+              + " could read and change all data; give --certificates, or --insecure if only trusted machines can");
     }
     return new NodeOptions(
         name(),
@@ -107,7 +110,8 @@ abstract class NodeCommand implements Callable<Integer> {
         new InetSocketAddress(address, listening.getPort()),
         advertised,
         hostLabel == null ? advertised.getHost() : hostLabel,
-        zooKeeper == null ? coordinators.servers() : zooKeeper);
+        zooKeeper == null ? coordinators.servers() : zooKeeper,
+        tls.certificates());
   }
 
   private HostAndPort advertised() throws UnknownHostException {

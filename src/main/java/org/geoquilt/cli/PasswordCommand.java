@@ -2,11 +2,13 @@ package org.geoquilt.cli;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.geoquilt.catalog.Catalog;
 import org.geoquilt.catalog.ledger.Ensemble;
 import org.geoquilt.catalog.ledger.ZooKeeperLedger;
 import org.geoquilt.security.Accounts;
+import org.geoquilt.security.Certificates;
 import org.geoquilt.security.Secrets;
 import org.geoquilt.security.Verifier;
 import picocli.CommandLine.Command;
@@ -33,6 +35,8 @@ final class PasswordCommand implements Callable<Integer> {
       description = "Or the ZooKeeper ensemble that it uses.")
   String zooKeeper;
 
+  @Mixin CertificatesOption tls;
+
   @Override
   public Integer call() throws IOException {
     LocalCluster cluster = target.cluster();
@@ -43,21 +47,24 @@ final class PasswordCommand implements Callable<Integer> {
           cluster
               .shape()
               .orElseThrow(() -> new IllegalStateException("no cluster in " + target.directory));
-      readmit(shape.ensemble().servers(), password);
-      cluster.remember(shape, password);
+      readmit(shape.ensemble().servers(), cluster.keys().certificates(), password);
+      Secrets.save(cluster.keys().passwordFile(), password + "\n");
+      cluster.keys().export(shape);
     } else {
       Files.createDirectories(target.directory);
-      readmit(servers, password);
-      Secrets.save(cluster.passwordFile(), password + "\n");
+      readmit(servers, tls.certificates(), password);
+      Secrets.save(cluster.keys().passwordFile(), password + "\n");
     }
     System.out.printf(
         "The password of %s is now the one in %s%n",
-        Accounts.FIRST_ADMINISTRATOR, cluster.passwordFile());
+        Accounts.FIRST_ADMINISTRATOR, cluster.keys().passwordFile());
     return 0;
   }
 
-  private static void readmit(String servers, String password) {
-    try (Catalog catalog = new Catalog(new ZooKeeperLedger(servers, ZooKeeperLedger.PATIENCE))) {
+  private static void readmit(
+      String servers, Optional<Certificates> certificates, String password) {
+    try (Catalog catalog =
+        new Catalog(new ZooKeeperLedger(servers, ZooKeeperLedger.PATIENCE, certificates))) {
       catalog.users().update(accounts -> accounts.readmit(Verifier.of(password)));
     }
   }

@@ -26,6 +26,6 @@ final class ServerOption {
                         "no cluster in "
                             + target.directory
                             + "; run `./geoquilt demo`, or set PGHOST"));
-    return Server.of(cluster.variables(shape));
+    return Server.of(cluster.keys().variables(shape));
   }
 }

@@ -29,7 +29,7 @@ final class StatusCommand implements Callable<Integer> {
             .shape()
             .orElseThrow(() -> new IllegalStateException("no cluster in " + target.directory));
     Map<String, ProcessHandle> running = cluster.processes().running();
-    Map<String, String> states = running.isEmpty() ? Map.of() : askCatalog(shape);
+    Map<String, String> states = running.isEmpty() ? Map.of() : askCatalog(cluster, shape);
     boolean healthy = true;
     System.out.printf(ROW, "node", "pid", "catalog", "process");
     for (String node : shape.nodes()) {
@@ -52,9 +52,9 @@ final class StatusCommand implements Callable<Integer> {
   }
 
   /** Prints what the catalog holds, and returns each member's state. */
-  private static Map<String, String> askCatalog(ClusterShape shape) {
+  private static Map<String, String> askCatalog(LocalCluster cluster, ClusterShape shape) {
     Map<String, String> states = new HashMap<>();
-    try (Catalog catalog = LocalCluster.connect(shape, PATIENCE)) {
+    try (Catalog catalog = cluster.connect(shape, PATIENCE)) {
       Snapshot latest = catalog.latest();
       System.out.printf(
           "version %d: %d tables, %d tiles; the controller is %s%n",

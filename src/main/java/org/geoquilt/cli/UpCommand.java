@@ -2,7 +2,6 @@ package org.geoquilt.cli;
 
 import java.io.IOException;
 import java.util.concurrent.Callable;
-import org.geoquilt.security.Accounts;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -42,6 +41,9 @@ final class UpCommand implements Callable<Integer> {
   @Option(names = "--threads", description = "How many processors each worker uses.")
   Integer threads;
 
+  @Option(names = "--tls", description = "Issue certificates, and speak only TLS from now on.")
+  boolean tls;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (forceRecover && (only == null || !only.startsWith("coordinator-"))) {
@@ -51,16 +53,13 @@ final class UpCommand implements Callable<Integer> {
     ClusterShape shape =
         cluster.up(
             new LocalCluster.Request(
-                workers, coordinators, port, minTiles, only, forceRecover, memory, threads));
+                workers, coordinators, port, minTiles, only, forceRecover, memory, threads, tls));
     if (only == null) {
       System.out.printf(
-          "Geoquilt is up, with %d workers. To connect:  . %s && psql%n"
-              + "The console: %s  (as %s, with the password in %s)%n",
+          "Geoquilt is up, with %d workers. To connect:  . %s && psql%n" + "The console: %s  %n",
           shape.workerPorts().size(),
-          cluster.environmentFile(),
-          shape.consoleUrl(),
-          Accounts.FIRST_ADMINISTRATOR,
-          cluster.passwordFile());
+          cluster.keys().environmentFile(),
+          cluster.keys().describeConsole(shape));
     }
     return 0;
   }

@@ -1,7 +1,6 @@
 package org.geoquilt.console;
 
 import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
@@ -10,6 +9,7 @@ import java.util.Optional;
 import org.geoquilt.catalog.Pin;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
+import org.geoquilt.security.Certificates;
 import org.geoquilt.security.Role;
 import org.geoquilt.session.Access;
 import org.geoquilt.session.Failures;
@@ -19,27 +19,19 @@ import org.geoquilt.sql.VirtualTable;
 
 /** Serves the page and its requests, each on a virtual thread. */
 public final class Console implements AutoCloseable {
-  /** Further sockets are closed unread. A browser opens six. */
-  private static final int MAX_SOCKETS = 1000;
-
-  static {
-    // The JDK's server takes these settings in no other way.
-    System.setProperty("jdk.httpserver.maxConnections", Integer.toString(MAX_SOCKETS));
-    System.setProperty("sun.net.httpserver.nodelay", "true");
-  }
 
   private record Overview(List<Layer> tables, List<Example> examples) {}
 
   private record Listing(List<Event.Heading> columns, List<List<Object>> rows) {}
 
-  private final HttpServer server;
+  private final Listener listener;
   private final Guard guard;
   private final Services services;
   private final Visits visits;
   private final Logins logins;
 
-  private Console(HttpServer server, Guard guard, Services services) {
-    this.server = server;
+  private Console(Listener listener, Guard guard, Services services) {
+    this.listener = listener;
     this.guard = guard;
     this.services = services;
     this.visits = new Visits(services);
@@ -51,13 +43,15 @@ public final class Console implements AutoCloseable {
    *
    * @param hostName what browsers may call this machine, besides localhost and any IP address
    */
-  public static Console start(InetSocketAddress address, String hostName, Services services)
+  public static Console start(
+      InetSocketAddress address,
+      String hostName,
+      Optional<Certificates.Front> front,
+      Services services)
       throws IOException {
-    HttpServer server = HttpServer.create(address, 0);
-    Console console = new Console(server, new Guard(hostName), services);
-    server.setExecutor(Thread::startVirtualThread);
-    server.createContext("/", console::handle);
-    server.start();
+    Console console =
+        new Console(new Listener(address, front), new Guard(hostName, front.isPresent()), services);
+    console.listener.start(console::handle);
     return console;
   }
 
@@ -80,7 +74,10 @@ public final class Console implements AutoCloseable {
   private void route(Request request) throws IOException {
     if (!request.path().startsWith("/api/")) {
       Assets.serve(request);
-    } else if (request.path().equals("/api/login")) {
+      return;
+    }
+    Listener.leaveLobby();
+    if (request.path().equals("/api/login")) {
       request.answer(logins.logIn(request.authorization()));
     } else {
       serve(request, new Access(services.catalog(), logins.identify(request.authorization())));
@@ -162,7 +159,7 @@ public final class Console implements AutoCloseable {
   /** Stops listening, and cancels what the browsers have started. */
   @Override
   public void close() {
-    server.stop(0);
+    listener.close();
     visits.cancelAll();
   }
 }

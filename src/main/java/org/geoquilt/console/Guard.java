@@ -9,14 +9,15 @@ import java.util.Optional;
  * Keeps other sites from using an analyst's browser as their way into the cluster.
  *
  * @param hostName the only name, other than localhost, that may lead to this console
+ * @param certified whether the browser checks the name against a certificate, so that any will do
  */
-record Guard(String hostName) {
+record Guard(String hostName, boolean certified) {
   /** A browser sends it for another site only if the server consents, which this one never does. */
   static final String OWN_HEADER = "Geoquilt-Console";
 
   Optional<String> objection(String path, Headers headers) {
     String host = headers.getFirst("Host");
-    if (host == null || !isOwn(host)) {
+    if (host == null || !(certified || isOwn(host))) {
       return Optional.of("open the console by its IP address, as localhost, or as " + hostName);
     }
     String origin = headers.getFirst("Origin");

@@ -56,7 +56,11 @@ public final class Coordinator {
             .map(ensemble -> ensemble.serversFrom(options.number))
             .orElse(node.options().catalog());
     node.connect(
-        new ZooKeeperLedger(servers, options.ensemble.isPresent(), ZooKeeperLedger.PATIENCE),
+        new ZooKeeperLedger(
+            servers,
+            options.ensemble.isPresent(),
+            ZooKeeperLedger.PATIENCE,
+            node.options().certificates()),
         catalog -> {
           catalog.create();
           options.firstPassword.ifPresent(

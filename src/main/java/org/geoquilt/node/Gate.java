@@ -58,7 +58,7 @@ final class Gate {
 
   /** Waits for as long as it takes, and says in the node's status for whom. */
   void pass() {
-    try (RpcClient client = new RpcClient(this::addressOf)) {
+    try (RpcClient client = new RpcClient(this::addressOf, node.options().certificates())) {
       node.persevere(() -> mayVote(client));
     }
     force();
@@ -76,6 +76,7 @@ final class Gate {
             ensemble,
             number,
             node.options().bind(),
+            node.options().certificates(),
             () -> node.fail("ZooKeeper cannot go on; is the disk full?")));
     node.repeat("purge ZooKeeper's logs", PURGE_PAUSE, disk::purge);
   }
@@ -92,7 +93,8 @@ final class Gate {
       case Verdict.CommitThrough(List<Integer> voters) -> {
         await(voters, " to commit a write");
         String servers = voters.stream().map(ensemble::server).collect(joining(","));
-        try (ZooKeeperLedger others = new ZooKeeperLedger(servers, ANSWER_LIMIT)) {
+        try (ZooKeeperLedger others =
+            new ZooKeeperLedger(servers, ANSWER_LIMIT, node.options().certificates())) {
           boolean committed = others.canCommit();
           // The others now have all that this copy has, so one that is in doubt can go.
           intact = intact && !(committed && inDoubt);

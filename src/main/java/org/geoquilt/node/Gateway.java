@@ -17,6 +17,7 @@ import org.geoquilt.cluster.query.QueryDriver;
 import org.geoquilt.console.Console;
 import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.pgwire.Server;
+import org.geoquilt.security.Certificates;
 import org.geoquilt.session.Services;
 import org.geoquilt.sql.Planner;
 import org.slf4j.Logger;
@@ -63,18 +64,20 @@ public final class Gateway {
         new ControlClient(catalog, node.client(), new RemoteReplicas(node.client()));
     Loader loader = new Loader(catalog, node.client(), control, node.path("scratch"));
     Services services = new Services(catalog, driver, loader, control);
+    Optional<Certificates.Front> front = node.options().certificates().map(Certificates::front);
     try {
-      node.own(Server.start(clients, services));
+      node.own(Server.start(clients, front, services));
     } catch (IOException failure) {
       throw new UncheckedIOException("cannot listen for clients on " + clients, failure);
     }
-    console.ifPresent(address -> serveConsole(node, address, services));
+    console.ifPresent(address -> serveConsole(node, address, front, services));
   }
 
   /** A gateway is of use without its console, so a port that is taken does not stop it. */
-  private static void serveConsole(Node node, InetSocketAddress address, Services services) {
+  private static void serveConsole(
+      Node node, InetSocketAddress address, Optional<Certificates.Front> front, Services services) {
     try {
-      node.own(Console.start(address, node.options().advertised().getHost(), services));
+      node.own(Console.start(address, node.options().advertised().getHost(), front, services));
     } catch (IOException failure) {
       LOG.warn("No console: cannot listen on {}; choose another --console-port", address, failure);
     }

@@ -43,7 +43,7 @@ public final class Node implements AutoCloseable {
     this.options = options;
     directory = own(new NodeDirectory(options.directory()));
     try {
-      server = new RpcServer(options.name(), options.bind());
+      server = new RpcServer(options.name(), options.bind(), options.certificates());
     } catch (RuntimeException e) {
       closeOwned();
       throw e;
@@ -93,7 +93,9 @@ public final class Node implements AutoCloseable {
 
   /** Waits until the catalog can be reached. */
   void connect() {
-    connect(new ZooKeeperLedger(options.catalog(), ZooKeeperLedger.PATIENCE), _ -> {});
+    connect(
+        new ZooKeeperLedger(options.catalog(), ZooKeeperLedger.PATIENCE, options.certificates()),
+        _ -> {});
   }
 
   /**
@@ -103,7 +105,11 @@ public final class Node implements AutoCloseable {
    */
   void connect(Ledger ledger, Consumer<Catalog> prepare) {
     catalog = own(new Catalog(ledger));
-    client = own(new RpcClient(peer -> catalog.members().named(peer).map(Member::address)));
+    client =
+        own(
+            new RpcClient(
+                peer -> catalog.members().named(peer).map(Member::address),
+                options.certificates()));
     directory.report(NodeStatus.WAITING + "the catalog at " + options.catalog());
     persevere(
         () -> {

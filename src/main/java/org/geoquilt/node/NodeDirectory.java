@@ -14,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.Optional;
 import org.geoquilt.catalog.Lineage;
@@ -22,8 +23,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A node's directory, locked for as long as it runs. Its own files are all advisory: a disk too
- * full to write them does not stop the node from serving what it has.
+ * A node's directory, locked for as long as it runs, and closed to other accounts. Its own files
+ * are all advisory: a disk too full to write them does not stop the node from serving what it has.
  */
 final class NodeDirectory implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeDirectory.class);
@@ -37,6 +38,7 @@ final class NodeDirectory implements AutoCloseable {
     this.path = path;
     try {
       Files.createDirectories(path);
+      Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwx------"));
       lock = FileChannel.open(path.resolve("lock"), CREATE, WRITE);
       if (lock.tryLock() == null) {
         lock.close();

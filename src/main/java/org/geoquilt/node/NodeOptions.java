@@ -3,6 +3,8 @@ package org.geoquilt.node;
 import com.google.common.net.HostAndPort;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.Optional;
+import org.geoquilt.security.Certificates;
 
 /**
  * What every node is told.
@@ -11,6 +13,7 @@ import java.nio.file.Path;
  * @param advertised where they reach it
  * @param host a label that nodes share if they may fail together
  * @param catalog ZooKeeper's servers, as {@code host:port,host:port}
+ * @param certificates with them it speaks nothing but TLS, and without them none
  */
 public record NodeOptions(
     String name,
@@ -18,4 +21,5 @@ public record NodeOptions(
     InetSocketAddress bind,
     HostAndPort advertised,
     String host,
-    String catalog) {}
+    String catalog,
+    Optional<Certificates> certificates) {}

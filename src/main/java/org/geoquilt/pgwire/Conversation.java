@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.ProtocolException;
+import java.net.SocketTimeoutException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.geoquilt.data.Headroom;
@@ -17,6 +19,7 @@ import org.geoquilt.session.Failures;
 import org.geoquilt.session.Notice;
 import org.geoquilt.session.Services;
 import org.geoquilt.session.Session;
+import org.geoquilt.session.TransactionStatus;
 
 /** One client's messages and their answers, from the end of startup until it leaves. */
 final class Conversation implements Client, AutoCloseable {
@@ -32,6 +35,9 @@ final class Conversation implements Client, AutoCloseable {
 
   /** After an error in the extended protocol, everything up to the next Sync is dropped. */
   private boolean skipping;
+
+  /** Whether it waits for the client with no statement begun and no transaction open. */
+  private boolean idle;
 
   Conversation(
       Services services,
@@ -51,6 +57,19 @@ final class Conversation implements Client, AutoCloseable {
   }
 
   void run() throws IOException {
+    try {
+      answerAll();
+    } catch (SocketTimeoutException _) {
+
+      throw new SqlException(
+          idle ? SqlState.IDLE_SESSION_TIMEOUT : SqlState.IDLE_IN_TRANSACTION_TIMEOUT,
+          "terminating connection due to "
+              + (idle ? "idle-session" : "idle-in-transaction")
+              + " timeout");
+    }
+  }
+
+  private void answerAll() throws IOException {
     ready();
     for (int type = input.read(); type >= 0 && type != 'X'; type = input.read()) {
       if (type == 'd' || type == 'c' || type == 'f') {
@@ -69,7 +88,7 @@ final class Conversation implements Client, AutoCloseable {
     boolean endsCycle = type == 'Q' || type == 'S' || type == 'F';
     skipping = false;
     try (Headroom headroom = new Headroom()) {
-      session.beginWork();
+      beginWork();
       headroom.expect(COPIES * message.size());
       dispatch(type, message);
     } catch (UncheckedIOException broken) {
@@ -112,7 +131,7 @@ final class Conversation implements Client, AutoCloseable {
     List<Command> commands = Command.parse(text);
     for (int i = 0; i < commands.size(); i++) {
       if (i > 0) {
-        session.beginWork();
+        beginWork();
       }
       String tag;
       try (Portal portal = new Portal(session, commands.get(i))) {
@@ -126,7 +145,21 @@ final class Conversation implements Client, AutoCloseable {
     }
   }
 
+  private void beginWork() {
+    session.beginWork();
+    idle = false;
+    bePatient();
+  }
+
+  private void bePatient() {
+    Duration limit = session.patience(idle);
+    inbox.setPatience(limit);
+    outbox.setPatience(limit);
+  }
+
   private void ready() throws IOException {
+    idle = session.status() == TransactionStatus.IDLE;
+    bePatient();
     outbox.ready(session.takeChangedSettings(), session.status());
   }
 

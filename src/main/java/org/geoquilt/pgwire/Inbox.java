@@ -3,9 +3,12 @@ package org.geoquilt.pgwire;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
+import java.net.SocketTimeoutException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.TimeUnit;
 
 /**
  * A client's bytes, read a little ahead by a thread of their own. Only a read can tell that a
@@ -21,6 +24,7 @@ final class Inbox extends InputStream {
   private byte[] chunk = END;
   private int position;
   private boolean ended;
+  private Duration patience = Duration.ZERO;
 
   Inbox(InputStream socket, Runnable onDisconnect) {
     Thread.ofVirtual().name("pgwire-inbox").start(() -> readAhead(socket, onDisconnect));
@@ -50,6 +54,11 @@ final class Inbox extends InputStream {
     }
   }
 
+  /** How long a read may wait before it throws {@link SocketTimeoutException}. Zero is for ever. */
+  void setPatience(Duration limit) {
+    patience = limit;
+  }
+
   @Override
   public int read() throws IOException {
     return awaitBytes() ? chunk[position++] & 0xff : -1;
@@ -72,7 +81,14 @@ final class Inbox extends InputStream {
   private boolean awaitBytes() throws IOException {
     if (position == chunk.length && !ended) {
       try {
-        chunk = chunks.take();
+        byte[] next =
+            patience.isZero()
+                ? chunks.take()
+                : chunks.poll(patience.toMillis(), TimeUnit.MILLISECONDS);
+        if (next == null) {
+          throw new SocketTimeoutException();
+        }
+        chunk = next;
       } catch (InterruptedException interrupted) {
         Thread.currentThread().interrupt();
         throw new InterruptedIOException();

@@ -15,7 +15,7 @@ final class Login {
 
   /** Throws 28P01 unless it does. The channel is as {@link ScramExchange} takes it. */
   static Access perform(
-      Catalog catalog, String name, byte[] channel, DataInputStream input, Outbox outbox)
+      Catalog catalog, String name, String channel, DataInputStream input, Outbox outbox)
       throws IOException {
     outbox.offerMechanisms(ScramExchange.mechanisms(channel));
     Message first = response(input);

@@ -4,8 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.geoquilt.data.Batch;
 import org.geoquilt.data.Column;
 import org.geoquilt.data.SqlException;
@@ -19,7 +23,7 @@ import org.geoquilt.session.copy.OutputBuffer;
 
 /**
  * The server's messages. They gather in a buffer until they are flushed or it is full; then the
- * write blocks for as long as the client does not read, which is the back-pressure on its query.
+ * write blocks while the client does not read, which is the back-pressure on its query.
  */
 final class Outbox {
   private static final int FLUSH_BYTES = 1 << 16;
@@ -41,12 +45,15 @@ final class Outbox {
   }
 
   private final OutputStream socket;
+  private final Runnable hangUp;
+  private Duration patience = Duration.ZERO;
   private final OutputBuffer buffer = new OutputBuffer();
 
   /** Where the last whole message ends. What a failure left after it is never sent. */
   private int complete;
 
-  Outbox(OutputStream socket) {
+  Outbox(OutputStream socket, Runnable hangUp) {
+    this.hangUp = hangUp;
     this.socket = socket;
   }
 
@@ -55,8 +62,9 @@ final class Outbox {
     end();
   }
 
-  void declineEncryption() throws IOException {
-    socket.write('N');
+  /** How long a write may wait for a client that does not read. Zero is for ever. */
+  void setPatience(Duration limit) {
+    patience = limit;
   }
 
   void negotiateProtocol(int version, List<String> unknownOptions) {
@@ -213,7 +221,17 @@ final class Outbox {
   void flush() throws IOException {
     buffer.truncate(complete);
     complete = 0;
-    buffer.drainTo(socket);
+    if (patience.isZero()) {
+      buffer.drainTo(socket);
+      return;
+    }
+    Future<?> timeout =
+        ForkJoinPool.commonPool().schedule(hangUp, patience.toMillis(), TimeUnit.MILLISECONDS);
+    try {
+      buffer.drainTo(socket);
+    } finally {
+      timeout.cancel(false);
+    }
   }
 
   void flushIfFull() throws IOException {

@@ -26,19 +26,18 @@ sealed interface Startup {
   /** The user, the database and initial settings, by name. */
   record Open(Map<String, String> parameters) implements Startup {}
 
-  /** Reads the first message, after declining at most one request for each kind of encryption. */
+  /** A request for TLS, or else for GSSAPI. Another of these messages follows it. */
+  record Encrypt(boolean byTls) implements Startup {}
+
   static Startup read(DataInputStream input, Outbox outbox) throws IOException {
-    for (int attempt = 0; attempt < 3; attempt++) {
-      Message message = Message.read(input, MAX_BYTES);
-      int code = message.integer();
-      if (code == CANCEL_CODE) {
-        return new Cancel(new CancelKey(message.integer(), message.integer()));
-      } else if (code >>> 16 == VERSION >>> 16) {
-        return open(code, message, outbox);
-      } else if (code != SSL_CODE && code != GSS_CODE) {
-        break;
-      }
-      outbox.declineEncryption();
+    Message message = Message.read(input, MAX_BYTES);
+    int code = message.integer();
+    if (code == CANCEL_CODE) {
+      return new Cancel(new CancelKey(message.integer(), message.integer()));
+    } else if (code == SSL_CODE || code == GSS_CODE) {
+      return new Encrypt(code == SSL_CODE);
+    } else if (code >>> 16 == VERSION >>> 16) {
+      return open(code, message, outbox);
     }
     throw new ProtocolException("unsupported frontend protocol: the server speaks 3.0");
   }

@@ -25,21 +25,21 @@ public final class ScramExchange {
   private static final Pattern LAST_MESSAGE = Pattern.compile("(.*),p=([\\p{Alnum}+/]{43}=)");
 
   private final Verifier verifier;
-  private final byte[] channel;
+  private final String channel;
   private String transcript;
   private String expected;
 
   /**
-   * The channel is the hash of this server's certificate, or empty without TLS. A proof that is
-   * bound to it is of no use to somebody in the middle.
+   * The channel is the hash of this server's certificate in base 64, or empty without TLS. A proof
+   * that is bound to it is of no use to somebody in the middle.
    */
-  public ScramExchange(Verifier verifier, byte[] channel) {
+  public ScramExchange(Verifier verifier, String channel) {
     this.verifier = verifier;
-    this.channel = channel.clone();
+    this.channel = channel;
   }
 
-  public static List<String> mechanisms(byte[] channel) {
-    return channel.length == 0 ? List.of(UNBOUND) : List.of(BOUND, UNBOUND);
+  public static List<String> mechanisms(String channel) {
+    return channel.isEmpty() ? List.of(UNBOUND) : List.of(BOUND, UNBOUND);
   }
 
   /** The answer to the client's first message. */
@@ -50,7 +50,8 @@ public final class ScramExchange {
       throw malformed("the mechanism or its channel binding was not offered");
     }
     byte[] header = (parts[0] + ",,").getBytes(UTF_8);
-    byte[] binding = first.isChannelBindingRequired() ? Bytes.concat(header, channel) : header;
+    byte[] binding =
+        first.isChannelBindingRequired() ? Bytes.concat(header, Verifier.decode(channel)) : header;
     ServerFirstMessage challenge =
         new ServerFirstMessage(
             first.getClientNonce(), Secrets.random(), verifier.salt(), verifier.iterations());
@@ -77,7 +78,7 @@ public final class ScramExchange {
     Gs2CbindFlag flag = first.getGs2Header().getChannelBindingFlag();
     return switch (flag) {
       case CLIENT_NOT -> mechanism.equals(UNBOUND);
-      case CLIENT_YES_SERVER_NOT -> channel.length == 0;
+      case CLIENT_YES_SERVER_NOT -> channel.isEmpty();
       case CHANNEL_BINDING_REQUIRED ->
           mechanism.equals(BOUND)
               && TlsServerEndpoint.TLS_SERVER_END_POINT.equals(

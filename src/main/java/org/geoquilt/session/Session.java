@@ -1,5 +1,6 @@
 package org.geoquilt.session;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.geoquilt.cluster.load.Load;
@@ -62,7 +63,12 @@ public final class Session implements AutoCloseable {
 
   /** Starts the clock of {@code statement_timeout}, again if it is running. */
   public void beginWork() {
-    interruption.begin(settings.statementTimeout());
+    interruption.begin(settings.duration(Setting.STATEMENT_TIMEOUT));
+  }
+
+  /** How long to wait for a client that is idle, or else in a statement or transaction. */
+  public Duration patience(boolean idle) {
+    return settings.duration(idle ? Setting.IDLE_TIMEOUT : Setting.BUSY_TIMEOUT);
   }
 
   public void endWork() {

@@ -26,6 +26,8 @@ record Setting(
 
   static final String APPLICATION_NAME = "application_name";
   static final String STATEMENT_TIMEOUT = "statement_timeout";
+  static final String IDLE_TIMEOUT = "idle_session_timeout";
+  static final String BUSY_TIMEOUT = "idle_in_transaction_session_timeout";
   static final String LOAD_LABEL = "geoquilt.load_label";
   static final String READ_ONLY = "transaction_read_only";
   static final String ISOLATION = "transaction_isolation";
@@ -45,6 +47,8 @@ record Setting(
               new Setting("role", "none", false, "none"::equals, true),
               free("password_encryption", "scram-sha-256", "scram-sha-256"),
               free(STATEMENT_TIMEOUT, "0", DURATION.pattern()),
+              free(IDLE_TIMEOUT, "12h", DURATION.pattern()),
+              free(BUSY_TIMEOUT, "1h", DURATION.pattern()),
               free(LOAD_LABEL, "", "(?s).{0,200}"),
               free("default_" + READ_ONLY, "off", ON + "|off|false|no|0"),
               free("default_" + ISOLATION, "read committed", "read (un)?committed|repeatable read"),

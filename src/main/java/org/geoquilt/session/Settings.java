@@ -53,8 +53,8 @@ final class Settings {
     return value == null ? Setting.named(name).initial() : value;
   }
 
-  Duration statementTimeout() {
-    return Setting.duration(get(Setting.STATEMENT_TIMEOUT));
+  Duration duration(String name) {
+    return Setting.duration(get(name));
   }
 
   /** A null value resets it. A local one lasts until the transaction ends. */

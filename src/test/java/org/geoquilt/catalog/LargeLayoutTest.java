@@ -6,6 +6,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import org.geoquilt.catalog.ledger.Ensemble;
 import org.geoquilt.catalog.ledger.LedgerDisk;
@@ -47,11 +48,16 @@ class LargeLayoutTest {
     Ensemble ensemble = Ensemble.parse("127.0.0.1:" + address.getPort());
     Layout layout = productionSize();
     try (LedgerServer _ =
-            new LedgerServer(new LedgerDisk(directory), ensemble, 1, address, () -> {});
+            new LedgerServer(
+                new LedgerDisk(directory), ensemble, 1, address, Optional.empty(), () -> {});
         Catalog writer =
-            new Catalog(new ZooKeeperLedger(ensemble.servers(), ZooKeeperLedger.PATIENCE));
+            new Catalog(
+                new ZooKeeperLedger(
+                    ensemble.servers(), ZooKeeperLedger.PATIENCE, Optional.empty()));
         Catalog reader =
-            new Catalog(new ZooKeeperLedger(ensemble.servers(), ZooKeeperLedger.PATIENCE))) {
+            new Catalog(
+                new ZooKeeperLedger(
+                    ensemble.servers(), ZooKeeperLedger.PATIENCE, Optional.empty()))) {
       writer.create();
       install(writer, layout);
 

@@ -22,7 +22,7 @@ class LocalClusterTest {
   private final int port = FreePorts.take(20);
 
   private LocalCluster.Request request(int workers, String only) {
-    return new LocalCluster.Request(workers, 1, port, null, only, false, null, null);
+    return new LocalCluster.Request(workers, 1, port, null, only, false, null, null, false);
   }
 
   private Analyst connect() throws SQLException, IOException {
@@ -46,7 +46,9 @@ class LocalClusterTest {
       assertThat(first).containsOnlyKeys("coordinator-1", "worker-1", "worker-2", "worker-3");
       assertThat(Files.readString(directory.resolve("worker-2/pid")).strip())
           .isEqualTo(Long.toString(first.get("worker-2").pid()));
-      assertThat(cluster.environmentFile()).content().contains("export PGPORT=" + port + "\n");
+      assertThat(cluster.keys().environmentFile())
+          .content()
+          .contains("export PGPORT=" + port + "\n");
 
       first.values().forEach(ProcessHandle::destroyForcibly);
       await(() -> first.values().stream().noneMatch(ProcessHandle::isAlive));

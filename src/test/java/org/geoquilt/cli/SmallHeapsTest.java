@@ -25,7 +25,7 @@ class SmallHeapsTest {
     int port = FreePorts.take(20);
     LocalCluster cluster = new LocalCluster(directory, System.out);
     try {
-      cluster.up(new LocalCluster.Request(2, 1, port, null, null, false, new Size(256), 1));
+      cluster.up(new LocalCluster.Request(2, 1, port, null, null, false, new Size(256), 1, false));
       String password = Files.readString(directory.resolve("password")).strip();
       Server server = new Server(List.of("127.0.0.1:" + port), "geoquilt", "geoquilt", password);
       try (Hostile hostile = new Hostile(server)) {

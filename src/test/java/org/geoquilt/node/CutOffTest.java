@@ -23,7 +23,8 @@ class CutOffTest {
             address,
             HostAndPort.fromParts("127.0.0.1", address.getPort()),
             "localhost",
-            proxy.address().toString()));
+            proxy.address().toString(),
+            Optional.empty()));
   }
 
   /** The workers stay within the gateway's reach, so it could answer if it were willing to. */

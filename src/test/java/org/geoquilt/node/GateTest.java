@@ -11,6 +11,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -48,7 +49,8 @@ class GateTest {
 
   private boolean hasTable(int server) {
     String address = cluster.ensemble().server(server);
-    try (Catalog catalog = new Catalog(new ZooKeeperLedger(address, ZooKeeperLedger.PATIENCE));
+    try (Catalog catalog =
+            new Catalog(new ZooKeeperLedger(address, ZooKeeperLedger.PATIENCE, Optional.empty()));
         Pin pin = catalog.pin()) {
       return pin.snapshot().table("acknowledged").isPresent();
     }
@@ -81,6 +83,7 @@ class GateTest {
         cluster.ensemble(),
         number,
         FreePorts.onLoopback(cluster.ensemble().address(number).getPort()),
+        Optional.empty(),
         () -> {});
   }
 

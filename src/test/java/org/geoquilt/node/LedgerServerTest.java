@@ -10,6 +10,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
@@ -52,6 +53,7 @@ class LedgerServerTest {
               ensemble,
               number,
               FreePorts.onLoopback(port),
+              Optional.empty(),
               () -> failed.add(number)));
     }
   }
@@ -62,7 +64,7 @@ class LedgerServerTest {
 
   private void commitThrough(int number) {
     try (ZooKeeperLedger ledger =
-        new ZooKeeperLedger(ensemble.server(number), ZooKeeperLedger.PATIENCE)) {
+        new ZooKeeperLedger(ensemble.server(number), ZooKeeperLedger.PATIENCE, Optional.empty())) {
       await(ledger::canCommit);
     }
   }

@@ -67,7 +67,9 @@ public final class TestCluster implements AutoCloseable {
     IntStream.rangeClosed(1, coordinators).mapToObj(Coordinator::name).forEach(names::add);
     IntStream.rangeClosed(1, workers).forEach(number -> names.add("worker-" + number));
     start(names.toArray(String[]::new));
-    catalog = new Catalog(new ZooKeeperLedger(ensemble.servers(), ZooKeeperLedger.PATIENCE));
+    catalog =
+        new Catalog(
+            new ZooKeeperLedger(ensemble.servers(), ZooKeeperLedger.PATIENCE, Optional.empty()));
     await(() -> catalog.refreshLayout().workers().size() == workers);
   }
 
@@ -94,7 +96,8 @@ public final class TestCluster implements AutoCloseable {
                 FreePorts.onLoopback(port),
                 HostAndPort.fromParts(LOOPBACK, port),
                 "localhost",
-                ensemble.servers()));
+                ensemble.servers(),
+                Optional.empty()));
     running.put(name, node);
     return CompletableFuture.runAsync(
         worker ? () -> Worker.start(node) : () -> startCoordinator(node, number, forceRecover),

@@ -78,6 +78,7 @@ public record BulkLoader(Server server, Atlas atlas, int machines, int writers, 
   /** Leaves a transaction open, which the end of the connection rolls back. */
   private void reserve(Client client) throws SQLException {
     long workers = client.number("SELECT count(*) FROM system.workers");
+    client.execute("SET idle_in_transaction_session_timeout = 0");
     client.execute("BEGIN");
     for (AtlasTable table : AtlasTable.values()) {
       long whole = table == AtlasTable.RESERVES ? FIRST_RESERVES : 0;

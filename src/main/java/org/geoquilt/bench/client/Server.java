@@ -6,16 +6,25 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Properties;
 
 /**
  * A database to connect to.
  *
  * @param gateways each as {@code host:port}; a PostgreSQL server is one gateway
+ * @param tls the driver's {@code sslmode} and {@code sslrootcert}, if they are given
  */
-public record Server(List<String> gateways, String database, String user, String password) {
+public record Server(
+    List<String> gateways, String database, String user, String password, Map<String, String> tls) {
+  public Server(List<String> gateways, String database, String user, String password) {
+    this(gateways, database, user, password, Map.of());
+  }
+
   /** The one that libpq's variables name, where several hosts or ports are several gateways. */
   public static Server of(Map<String, String> environment) {
     String[] hosts = environment.getOrDefault("PGHOST", "127.0.0.1").split(",", -1);
@@ -25,11 +34,17 @@ public record Server(List<String> gateways, String database, String user, String
       gateways.add(hosts[i % hosts.length] + ":" + ports[i % ports.length]);
     }
     String user = environment.getOrDefault("PGUSER", System.getProperty("user.name"));
+    Map<String, String> tls = new HashMap<>();
+    for (String name : List.of("sslmode", "sslrootcert")) {
+      Optional.ofNullable(environment.get("PG" + name.toUpperCase(Locale.ROOT)))
+          .ifPresent(value -> tls.put(name, value));
+    }
     return new Server(
         gateways,
         environment.getOrDefault("PGDATABASE", user),
         user,
-        environment.getOrDefault("PGPASSWORD", ""));
+        environment.getOrDefault("PGPASSWORD", ""),
+        tls);
   }
 
   /** The one at {@code postgresql://user:password@host:port/database}. */
@@ -62,6 +77,7 @@ public record Server(List<String> gateways, String database, String user, String
       throws SQLException {
     List<String> order = new ArrayList<>(gateways);
     Collections.rotate(order, -number);
+    tls.forEach(properties::setProperty);
     properties.setProperty("user", user);
     properties.setProperty("password", password);
     properties.setProperty("ApplicationName", application);

@@ -7,6 +7,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -19,6 +20,7 @@ import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig.ConfigException;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
 import org.apache.zookeeper.util.ServiceUtils;
+import org.geoquilt.security.Certificates;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -73,6 +75,7 @@ public final class LedgerServer implements AutoCloseable {
       Ensemble ensemble,
       int number,
       InetSocketAddress bind,
+      Optional<Certificates> certificates,
       Runnable onFatalError) {
     this.onFatalError = onFatalError;
     ServiceUtils.setSystemExitProcedure(
@@ -82,7 +85,9 @@ public final class LedgerServer implements AutoCloseable {
       Files.writeString(disk.directory().resolve("myid"), Integer.toString(number));
       disk.prepare();
       QuorumPeerConfig configuration = new QuorumPeerConfig();
-      configuration.parseProperties(configuration(disk, ensemble, number, bind));
+      Properties settings = configuration(disk, ensemble, number, bind);
+      certificates.ifPresent(own -> LedgerTls.secure(settings, own));
+      configuration.parseProperties(settings);
       thread = Thread.ofPlatform().name("zookeeper").start(() -> run(configuration));
       Uninterruptibles.getUninterruptibly(started, START_LIMIT);
     } catch (IOException | ConfigException | ExecutionException | TimeoutException e) {

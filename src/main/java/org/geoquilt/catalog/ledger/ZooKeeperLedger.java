@@ -21,6 +21,7 @@ import org.apache.zookeeper.client.ZKClientConfig;
 import org.apache.zookeeper.data.Stat;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
+import org.geoquilt.security.Certificates;
 
 /** The ledger in a ZooKeeper ensemble. When a session expires, it starts another. */
 public final class ZooKeeperLedger implements Ledger {
@@ -44,6 +45,7 @@ public final class ZooKeeperLedger implements Ledger {
   private final String servers;
   private final ServerChoice choice;
   private final Duration patience;
+  private final Optional<Certificates> certificates;
   private final List<Watch> watches = new CopyOnWriteArrayList<>();
   private final AtomicReference<Long> offlineSince = new AtomicReference<>();
   private ZooKeeper handle;
@@ -56,12 +58,14 @@ public final class ZooKeeperLedger implements Ledger {
   }
 
   /** Starts to connect to any of the servers, given as {@code host:port,host:port}. */
-  public ZooKeeperLedger(String servers, Duration patience) {
-    this(servers, false, patience);
+  public ZooKeeperLedger(String servers, Duration patience, Optional<Certificates> certificates) {
+    this(servers, false, patience, certificates);
   }
 
   /** The same, but preferring the first server if it runs in this process. */
-  public ZooKeeperLedger(String servers, boolean firstIsOwn, Duration patience) {
+  public ZooKeeperLedger(
+      String servers, boolean firstIsOwn, Duration patience, Optional<Certificates> certificates) {
+    this.certificates = certificates;
     choice = new ServerChoice(servers, firstIsOwn);
     this.servers = servers;
     this.patience = patience;
@@ -75,6 +79,7 @@ public final class ZooKeeperLedger implements Ledger {
     if (handle == null || !handle.getState().isAlive()) {
       ZKClientConfig config = new ZKClientConfig();
       config.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
+      certificates.ifPresent(own -> LedgerTls.secure(config, own));
       try {
         handle =
             new ZooKeeper(

@@ -12,6 +12,7 @@ import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import io.grpc.netty.shaded.io.netty.channel.ConnectTimeoutException;
 import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -21,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.geoquilt.data.RecordCodec;
+import org.geoquilt.security.Certificates;
 
 /**
  * Calls other nodes by name. It connects to a peer on the first call, and hangs up when idle. All
@@ -32,13 +34,16 @@ public final class RpcClient implements AutoCloseable {
   private static final int CONNECT_TIMEOUT_MILLIS = 5000;
 
   private final Function<String, Optional<String>> addresses;
+  private final Optional<SslContext> tls;
   private final Map<String, Link> links = new ConcurrentHashMap<>();
 
   private record Link(String address, ManagedChannel channel) {}
 
   /** The function gives a node's {@code host:port}. It is asked on every call, so it caches. */
-  public RpcClient(Function<String, Optional<String>> addresses) {
+  public RpcClient(
+      Function<String, Optional<String>> addresses, Optional<Certificates> certificates) {
     this.addresses = addresses;
+    tls = certificates.map(RpcTls::forClient);
   }
 
   /** Waits for the answer, at most for the time limit. */
@@ -125,10 +130,14 @@ public final class RpcClient implements AutoCloseable {
     }
   }
 
-  private static ManagedChannel connect(String address) {
+  private ManagedChannel connect(String address) {
     HostAndPort target = HostAndPort.fromString(address);
-    return NettyChannelBuilder.forAddress(new InetSocketAddress(target.getHost(), target.getPort()))
-        .usePlaintext()
+    NettyChannelBuilder builder =
+        NettyChannelBuilder.forAddress(new InetSocketAddress(target.getHost(), target.getPort()));
+    tls.ifPresentOrElse(
+        context -> builder.sslContext(context).overrideAuthority(Certificates.MEMBER_NAME),
+        builder::usePlaintext);
+    return builder
         .channelType(NioSocketChannel.class)
         .eventLoopGroup(Wire.EVENT_LOOPS)
         .directExecutor()

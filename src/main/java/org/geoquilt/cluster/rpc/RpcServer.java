@@ -15,10 +15,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.geoquilt.security.Certificates;
 
 /** Serves one node's methods, which may be added before or after it starts. */
 public final class RpcServer implements AutoCloseable {
@@ -29,7 +31,7 @@ public final class RpcServer implements AutoCloseable {
   private final Server server;
 
   /** Listens at once, on any free port if the address has port 0. */
-  public RpcServer(String name, InetSocketAddress address) {
+  public RpcServer(String name, InetSocketAddress address, Optional<Certificates> certificates) {
     this.name = name;
     HandlerRegistry registry =
         new HandlerRegistry() {
@@ -40,6 +42,7 @@ public final class RpcServer implements AutoCloseable {
         };
     server =
         NettyServerBuilder.forAddress(address)
+            .sslContext(certificates.map(RpcTls::forServer).orElse(null))
             .channelType(NioServerSocketChannel.class)
             .bossEventLoopGroup(Wire.EVENT_LOOPS)
             .workerEventLoopGroup(Wire.EVENT_LOOPS)

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -44,7 +45,7 @@ class ControllerTest {
   private final TestCluster cluster = new TestCluster(5);
   private final Catalog catalog = cluster.node("coordinator-1").catalog();
   private final RpcClient client =
-      new RpcClient(name -> catalog.members().named(name).map(Member::address));
+      new RpcClient(name -> catalog.members().named(name).map(Member::address), Optional.empty());
   private final ControlClient control =
       new ControlClient(catalog, client, new RemoteReplicas(client));
   private long table;

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -65,7 +66,7 @@ class LoadTest {
   private final MemoryEnsemble ensemble = new MemoryEnsemble();
   private final Catalog catalog = new Catalog(ensemble.connect());
   private final RpcClient client =
-      new RpcClient(name -> catalog.members().named(name).map(Member::address));
+      new RpcClient(name -> catalog.members().named(name).map(Member::address), Optional.empty());
   private final Map<String, Worker> workers = new HashMap<>();
   private long table;
 
@@ -87,7 +88,8 @@ class LoadTest {
   private void start(String name) {
     Store store = Store.open(directory.resolve(name));
     RpcServer server =
-        new RpcServer(name, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+        new RpcServer(
+            name, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), Optional.empty());
     workers.put(name, new Worker(store, server, new SegmentService(store, server, client)));
     String address = "localhost:" + server.port();
     catalog

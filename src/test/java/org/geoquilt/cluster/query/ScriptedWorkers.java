@@ -64,7 +64,8 @@ final class ScriptedWorkers implements Directory, AutoCloseable {
 
   private final Map<String, RpcServer> servers = new ConcurrentHashMap<>();
   private final Map<String, String> addresses = new ConcurrentHashMap<>();
-  private final RpcClient rpc = new RpcClient(name -> Optional.ofNullable(addresses.get(name)));
+  private final RpcClient rpc =
+      new RpcClient(name -> Optional.ofNullable(addresses.get(name)), Optional.empty());
   private final Dispatcher dispatcher = new Dispatcher("gateway", rpc, this, () -> Pressure.NONE);
 
   ScriptedWorkers(Path spillDirectory) {
@@ -74,7 +75,8 @@ final class ScriptedWorkers implements Directory, AutoCloseable {
 
   private void start(String name) {
     RpcServer server =
-        new RpcServer(name, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+        new RpcServer(
+            name, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), Optional.empty());
     server.serve(
         Task.RUN,
         (task, call) -> {

@@ -32,8 +32,8 @@ class RpcTest {
 
   private final InetSocketAddress address = FreePorts.onLoopback(FreePorts.take(1));
   private final RpcClient client =
-      new RpcClient(_ -> Optional.of("127.0.0.1:" + address.getPort()));
-  private RpcServer server = new RpcServer("peer", address);
+      new RpcClient(_ -> Optional.of("127.0.0.1:" + address.getPort()), Optional.empty());
+  private RpcServer server = new RpcServer("peer", address, Optional.empty());
 
   @AfterEach
   void close() {
@@ -162,7 +162,7 @@ class RpcTest {
     for (int i = 0; i < 5; i++) {
       assertThatThrownBy(() -> next("peer")).isInstanceOf(RpcException.class);
     }
-    server = new RpcServer("peer", address);
+    server = new RpcServer("peer", address, Optional.empty());
     server.serve(NEXT, count -> new Count(count.value + 1));
 
     assertThat(next("peer")).isEqualTo(new Count(2));
