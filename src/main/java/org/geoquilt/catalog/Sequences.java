@@ -33,6 +33,14 @@ public final class Sequences {
         });
   }
 
+  /** The greatest number that has been taken or used; 0 if none. */
+  public long last(long table) {
+    return entries
+        .value(Entries.path(Entries.SEQUENCES, table), Counter.class)
+        .map(Counter::last)
+        .orElse(0L);
+  }
+
   /** Deletes the counters of tables that are gone, or whose creation was aborted. */
   void forgetDropped(long firstOpenId, Snapshot latest) {
     for (long table : entries.numbers(Entries.SEQUENCES)) {

@@ -70,6 +70,10 @@ final class LocalCluster {
     return ClusterShape.read(directory.resolve("cluster.properties"));
   }
 
+  ClusterShape existingShape() throws IOException {
+    return shape().orElseThrow(() -> new IllegalStateException("no cluster in " + directory));
+  }
+
   /** Starts whatever is not running, and returns when it can serve. */
   ClusterShape up(Request request) throws IOException, InterruptedException {
     Files.createDirectories(directory);
@@ -160,6 +164,12 @@ final class LocalCluster {
     }
     Map<String, ProcessHandle> running = processes.running();
     for (String node : request.only == null ? shape.nodes() : List.of(request.only)) {
+      Optional<NodeStatus> status =
+          Optional.ofNullable(running.get(node))
+              .flatMap(process -> NodeStatus.read(directory.resolve(node), process.pid()));
+      if (status.filter(NodeStatus::isStopping).isPresent()) {
+        processes.stop(List.of(running.remove(node)), NodeCommand.LONGEST_USUAL_STOP);
+      }
       if (!running.containsKey(node)) {
         startup.awaitAllBut(shape.ensemble().size() + 2 * machine.processors());
         boolean coordinator = shape.coordinators().contains(node);
@@ -175,7 +185,7 @@ final class LocalCluster {
           arguments.add("--force-recover");
         }
         startup.add(node, processes.start(node, coordinator ? gateway : worker, arguments));
-      } else if (NodeStatus.read(directory.resolve(node), running.get(node).pid()).isPresent()) {
+      } else if (status.isPresent()) {
         startup.add(node, running.get(node));
       }
     }

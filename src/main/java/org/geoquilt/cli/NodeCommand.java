@@ -19,6 +19,10 @@ abstract class NodeCommand implements Callable<Integer> {
   /** Saying goodbye is a courtesy, and not worth waiting long for an unreachable catalog. */
   private static final Duration GOODBYE_LIMIT = Duration.ofSeconds(3);
 
+  private static final long USUAL_GRACE_SECONDS = 30;
+  static final Duration LONGEST_USUAL_STOP =
+      GOODBYE_LIMIT.multipliedBy(2).plusSeconds(USUAL_GRACE_SECONDS);
+
   @Option(names = "--dir", required = true, description = "Where the node keeps everything.")
   Path directory;
 
@@ -64,6 +68,12 @@ abstract class NodeCommand implements Callable<Integer> {
       names = "--insecure",
       description = "Listen beyond loopback without TLS. Whoever reaches a node owns the cluster.")
   boolean insecure;
+
+  @Option(
+      names = "--grace",
+      paramLabel = "SECONDS",
+      description = "How long the work in progress may go on after SIGTERM.")
+  long grace = USUAL_GRACE_SECONDS;
 
   /** The launcher asks first, since a running JVM cannot change them. */
   @Option(names = "--print-jvm-options", hidden = true)
@@ -127,7 +137,8 @@ abstract class NodeCommand implements Callable<Integer> {
         anywhere ? InetAddress.getLocalHost().getHostName() : bind.getHost(), port);
   }
 
-  private static void stop(Node node) {
+  private void stop(Node node) {
+    node.finishWork(Duration.ofSeconds(grace));
     try {
       Thread.ofPlatform().daemon().start(node::close).join(GOODBYE_LIMIT);
     } catch (InterruptedException e) {

@@ -75,8 +75,12 @@ record NodeProcesses(Path directory) {
 
   /** Asks the processes to stop, and kills those that do not, such as paused ones. */
   void stop(Collection<ProcessHandle> processes) throws InterruptedException {
+    stop(processes, STOP_LIMIT);
+  }
+
+  void stop(Collection<ProcessHandle> processes, Duration patience) throws InterruptedException {
     processes.forEach(ProcessHandle::destroy);
-    if (!awaitExit(processes, STOP_LIMIT)) {
+    if (!awaitExit(processes, patience)) {
       processes.forEach(ProcessHandle::destroyForcibly);
       if (!awaitExit(processes, KILL_LIMIT)) {
         throw new IllegalStateException("these nodes cannot be killed: " + running().keySet());

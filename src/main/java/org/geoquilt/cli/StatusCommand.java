@@ -25,9 +25,7 @@ final class StatusCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     LocalCluster cluster = target.cluster();
     ClusterShape shape =
-        cluster
-            .shape()
-            .orElseThrow(() -> new IllegalStateException("no cluster in " + target.directory));
+        cluster.existingShape();
     Map<String, ProcessHandle> running = cluster.processes().running();
     Map<String, String> states = running.isEmpty() ? Map.of() : askCatalog(cluster, shape);
     boolean healthy = true;

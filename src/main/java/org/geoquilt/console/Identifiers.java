@@ -1,5 +1,6 @@
 package org.geoquilt.console;
 
+import org.geoquilt.data.Quoting;
 import java.util.regex.Pattern;
 import org.geoquilt.sql.syntax.Keywords;
 
@@ -13,6 +14,6 @@ final class Identifiers {
   static String quote(String name) {
     return PLAIN.matcher(name).matches() && Keywords.mayNameColumn(name)
         ? name
-        : '"' + name.replace("\"", "\"\"") + '"';
+        : Quoting.name(name);
   }
 }

@@ -38,6 +38,11 @@ public final class RecordCodec<T> {
     return (RecordCodec<T>) CODECS.get(type);
   }
 
+  /** It differs between releases if the bytes do. */
+  public int fingerprint() {
+    return fingerprint;
+  }
+
   public byte[] encode(T value) {
     ByteSink sink = new ByteSink();
     sink.reserve(Integer.BYTES).putInt(fingerprint);

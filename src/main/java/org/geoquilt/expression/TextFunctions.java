@@ -1,5 +1,6 @@
 package org.geoquilt.expression;
 
+import org.geoquilt.data.Quoting;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.geoquilt.data.Type.BIGINT;
 import static org.geoquilt.data.Type.BOOLEAN;
@@ -343,6 +344,6 @@ final class TextFunctions {
   }
 
   private static String quoteIdentifier(String name) {
-    return name.matches("[a-z_][a-z0-9_]*") ? name : '"' + name.replace("\"", "\"\"") + '"';
+    return name.matches("[a-z_][a-z0-9_]*") ? name : Quoting.name(name);
   }
 }

@@ -38,6 +38,14 @@ public final class Draft implements AutoCloseable {
       file.force(true);
     }
     Files.move(path, target, StandardCopyOption.ATOMIC_MOVE);
+    syncName(target);
+  }
+
+  /** Makes a new name in a directory survive a loss of power. */
+  public static void syncName(Path path) throws IOException {
+    try (FileChannel directory = FileChannel.open(path.toAbsolutePath().getParent())) {
+      directory.force(true);
+    }
   }
 
   @Override

@@ -79,6 +79,14 @@ public final class Coordinator {
             node.client(),
             new RemoteReplicas(node.client()),
             new ControlSettings(node.catalog()::minTiles, options.patience)));
+    options.ensemble.ifPresent(ensemble -> awaitVote(node, ensemble.server(options.number)));
     membership.join(Member.Role.COORDINATOR, ThreadLocalRandom.current().nextLong());
+  }
+
+  /** It is shown as up only once its own copy has caught up, since then another may be stopped. */
+  private static void awaitVote(Node node, String ownServer) {
+    try (ZooKeeperLedger own = new ZooKeeperLedger(ownServer, Duration.ZERO, node.options().certificates())) {
+      node.persevere(own::canCommit);
+    }
   }
 }

@@ -66,7 +66,7 @@ public final class Gateway {
     Services services = new Services(catalog, driver, loader, control);
     Optional<Certificates.Front> front = node.options().certificates().map(Certificates::front);
     try {
-      node.own(Server.start(clients, front, services));
+      node.finishesBy(node.own(Server.start(clients, front, services))::finish);
     } catch (IOException failure) {
       throw new UncheckedIOException("cannot listen for clients on " + clients, failure);
     }

@@ -35,6 +35,7 @@ public final class Node implements AutoCloseable {
   private final Deque<AutoCloseable> owned = new ConcurrentLinkedDeque<>();
   private final CountDownLatch closed = new CountDownLatch(1);
   private final CompletableFuture<String> failure = new CompletableFuture<>();
+  private volatile Consumer<Duration> finish = _ -> {};
   private Catalog catalog;
   private RpcClient client;
 
@@ -181,6 +182,19 @@ public final class Node implements AutoCloseable {
   public Optional<String> awaitStop() {
     Uninterruptibles.awaitUninterruptibly(closed);
     return Optional.ofNullable(failure.getNow(null));
+  }
+
+  /** Says how this kind of node refuses new work and waits, so long at most, for what it has. */
+  void finishesBy(Consumer<Duration> finishing) {
+    finish = finishing;
+  }
+
+  /** Before a stop that was asked for: takes no more work, and waits for what is in progress. */
+  public void finishWork(Duration grace) {
+    if (closed.getCount() > 0) {
+      directory.report(NodeStatus.STOPPING);
+      finish.accept(grace);
+    }
   }
 
   /** It stops answering first, and then lets go of everything else. */

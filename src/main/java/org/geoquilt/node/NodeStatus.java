@@ -10,6 +10,7 @@ import java.util.Optional;
 public record NodeStatus(long pid, String text) {
   static final String FILE = "status";
   static final String SERVING = "serving";
+  static final String STOPPING = "stopping";
   static final String WAITING = "waiting for ";
 
   /** What this process last wrote there. The file may be another's, in a restored directory. */
@@ -26,6 +27,10 @@ public record NodeStatus(long pid, String text) {
 
   public boolean isServing() {
     return text.equals(SERVING);
+  }
+
+  public boolean isStopping() {
+    return text.equals(STOPPING);
   }
 
   /** Whether it cannot go on until other nodes run. */

@@ -31,6 +31,7 @@ public final class Worker {
             MemoryBudget.ofNode(node.path("spill")),
             Runtime.getRuntime().availableProcessors())
         .serveOn(node.server());
+    node.finishesBy(node.server()::finish);
     membership.join(Member.Role.WORKER, store.incarnation());
   }
 

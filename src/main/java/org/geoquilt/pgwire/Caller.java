@@ -142,7 +142,7 @@ final class Caller implements AutoCloseable {
   private void converse(Access access, Map<String, String> parameters) throws IOException {
     try (Conversation conversation =
         new Conversation(services, access, parameters, socket.getInputStream(), outbox)) {
-      CancelKey key = sessions.add(access, conversation.session());
+      CancelKey key = sessions.add(access, conversation);
       try {
         outbox.welcome(key);
         conversation.run();

@@ -39,6 +39,8 @@ final class Conversation implements Client, AutoCloseable {
   /** Whether it waits for the client with no statement begun and no transaction open. */
   private boolean idle;
 
+  private boolean dismissed;
+
   Conversation(
       Services services,
       Access access,
@@ -59,8 +61,8 @@ final class Conversation implements Client, AutoCloseable {
   void run() throws IOException {
     try {
       answerAll();
+      leaveIdleness();
     } catch (SocketTimeoutException _) {
-
       throw new SqlException(
           idle ? SqlState.IDLE_SESSION_TIMEOUT : SqlState.IDLE_IN_TRANSACTION_TIMEOUT,
           "terminating connection due to "
@@ -79,9 +81,29 @@ final class Conversation implements Client, AutoCloseable {
       }
       Message message = Message.read(input, Message.MAX_BYTES);
       if (type == 'S' || !skipping) {
+        leaveIdleness();
         answer(type, message);
       }
     }
+  }
+
+  /** Ends the conversation if it is idle, and otherwise when it next is. For any thread. */
+  synchronized void dismiss() {
+    dismissed = true;
+    if (idle) {
+      inbox.end();
+    }
+  }
+
+  private synchronized void leaveIdleness() {
+    if (idle && dismissed) {
+      throw new SqlException(
+          SqlState.ADMIN_SHUTDOWN,
+          "terminating connection because the gateway is stopping",
+          "Connect to another. Nothing that is still unanswered has been run.",
+          null);
+    }
+    idle = false;
   }
 
   private void answer(int type, Message message) throws IOException {
@@ -147,7 +169,6 @@ final class Conversation implements Client, AutoCloseable {
 
   private void beginWork() {
     session.beginWork();
-    idle = false;
     bePatient();
   }
 
@@ -158,7 +179,9 @@ final class Conversation implements Client, AutoCloseable {
   }
 
   private void ready() throws IOException {
-    idle = session.status() == TransactionStatus.IDLE;
+    synchronized (this) {
+      idle = session.status() == TransactionStatus.IDLE;
+    }
     bePatient();
     outbox.ready(session.takeChangedSettings(), session.status());
   }

@@ -99,6 +99,11 @@ final class Inbox extends InputStream {
     return !ended;
   }
 
+  /** Wakes a thread that waits for bytes, as if the client had left. */
+  void end() {
+    var _ = chunks.offer(END);
+  }
+
   /**
    * The reader ends with the socket. Interrupting it would close that before a last error is sent.
    */

@@ -82,6 +82,25 @@ public final class Server implements AutoCloseable {
     }
   }
 
+  /** How many clients have logged in and not left. */
+  public int clients() {
+    return sessions.count();
+  }
+
+  /** Stops listening, and waits so long at most while each client ends its transaction. */
+  public void finish(Duration limit) {
+    try {
+      listener.close();
+    } catch (IOException failure) {
+      LOG.warn("Could not stop listening", failure);
+    }
+    long start = System.nanoTime();
+    while (clients() > 0 && System.nanoTime() - start < limit.toNanos()) {
+      sessions.dismissAll();
+      LockSupport.parkNanos(ACCEPT_PAUSE.toNanos());
+    }
+  }
+
   /** Stops listening and drops every client, which cancels its query and aborts its load. */
   @Override
   public void close() throws IOException {

@@ -26,13 +26,13 @@ final class Sessions {
   private final Multiset<String> users = HashMultiset.create();
   private final SecureRandom random = new SecureRandom();
 
-  private record Entry(String user, Session session) {}
+  private record Entry(String user, Conversation conversation) {}
 
   /**
    * Throws 53300 if there is no room. Both halves of the key are random, since it is all that a
    * cancel request shows.
    */
-  synchronized CancelKey add(Access access, Session session) {
+  synchronized CancelKey add(Access access, Conversation conversation) {
     boolean full =
         access.holds(Role.ADMINISTRATOR)
             ? open.size() >= MAX_SESSIONS
@@ -42,7 +42,7 @@ final class Sessions {
       throw new SqlException(SqlState.TOO_MANY_CONNECTIONS, "sorry, too many clients already");
     }
     CancelKey key = new CancelKey(random.nextInt(1, Integer.MAX_VALUE), random.nextInt());
-    open.put(key, new Entry(access.name(), session));
+    open.put(key, new Entry(access.name(), conversation));
     users.add(access.name());
     return key;
   }
@@ -51,8 +51,16 @@ final class Sessions {
     users.remove(open.remove(key).user);
   }
 
+  synchronized int count() {
+    return open.size();
+  }
+
+  synchronized void dismissAll() {
+    open.values().forEach(entry -> entry.conversation.dismiss());
+  }
+
   void cancel(CancelKey key) {
-    find(key).ifPresent(entry -> entry.session.cancel());
+    find(key).ifPresent(entry -> entry.conversation.session().cancel());
   }
 
   private synchronized Optional<Entry> find(CancelKey key) {

@@ -99,6 +99,11 @@ public record Verifier(int iterations, String salt, String storedKey, String ser
             decode(storedKey), decode(derive(password, iterations, salt).storedKey));
   }
 
+  /** What {@link #parse} takes. It is as secret as a password's hash. */
+  public String text() {
+    return PREFIX + iterations + ":" + salt + "$" + storedKey + ":" + serverKey;
+  }
+
   static String encode(byte[] bytes) {
     return Base64.getEncoder().encodeToString(bytes);
   }

@@ -1,5 +1,7 @@
 package org.geoquilt.session;
 
+import org.geoquilt.data.TextForm;
+import org.geoquilt.data.Type;
 import com.google.common.primitives.Doubles;
 import java.util.List;
 import org.geoquilt.cluster.control.ControlClient;
@@ -13,7 +15,8 @@ record Procedures(Services services, Settings settings, Runnable checkpoint) {
   private static final double GREATEST_NUMBER = 1e9;
   private static final int MEBIBYTE = 1 << 20;
 
-  void call(Statement.Call call, Transaction transaction, boolean inBlock) {
+  void call(Statement.Call call, Scope scope, boolean inBlock) {
+    Transaction transaction = scope.transaction();
     transaction.access().confirm();
     ControlClient control = services.control();
     List<String> arguments = call.arguments();
@@ -35,12 +38,18 @@ record Procedures(Services services, Settings settings, Runnable checkpoint) {
             .loader()
             .append(arguments.getFirst(), arguments.getLast(), settings.takeLoadLabel());
       }
+      case "system.advance/2" -> {
+        transaction.load("CALL");
+        long used = (Long) TextForm.parse(Type.BIGINT, arguments.getLast());
+        services.catalog().sequences().take(scope.table(arguments.getFirst()).id(), 0, used);
+      }
       default ->
           throw new SqlException(
               SqlState.UNDEFINED_FUNCTION,
               "procedure " + call.procedure() + " does not exist with these arguments",
               "The schema system has rebalance(), drain(worker), undrain(worker),"
-                  + " throttle(mebibytes_per_second), expect(factor), reserve() and append(source, target).",
+                  + " throttle(mebibytes_per_second), expect(factor), reserve(), append(source, target)"
+ + " and advance(table, serial).",
               null);
     }
   }

@@ -1,5 +1,8 @@
 package org.geoquilt.session;
 
+import org.geoquilt.security.Role;
+import org.geoquilt.security.User;
+import org.geoquilt.session.catalog.Definitions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -96,6 +99,8 @@ final class Scope implements Environment, AutoCloseable {
     if (database == null) {
       List<View> own = new ArrayList<>(new SystemTables(services, transaction.access()).views());
       own.add(settings.view());
+      own.addAll(
+          new Definitions(this::snapshot, services.catalog().sequences(), this::visibleUsers).views());
       database =
           new Database(
               settings.database(),
@@ -105,6 +110,12 @@ final class Scope implements Environment, AutoCloseable {
               own);
     }
     return database;
+  }
+
+  private List<User> visibleUsers() {
+    return transaction.access().holds(Role.ADMINISTRATOR)
+        ? services.catalog().users().known().users()
+        : List.of();
   }
 
   PlannedQuery plan(Statement.Plannable statement) {

@@ -156,7 +156,7 @@ public final class Session implements AutoCloseable {
       case Statement.Set set -> done(set.value() == null ? "RESET" : "SET", () -> set(set));
       case Statement.SetModes set -> done("SET", () -> set.modes().forEach(this::set));
       case Statement.Call call ->
-          done("CALL", () -> procedures.call(call, transaction, status != TransactionStatus.IDLE));
+          done("CALL", () -> procedures.call(call, scope, status != TransactionStatus.IDLE));
       case Statement.OnUsers change -> new Result.Done(transaction.userChanges().add(change));
       case Statement.Deallocate one -> done("DEALLOCATE", () -> client.deallocate(one.name()));
       case Statement.DiscardAll _ -> done("DISCARD ALL", this::discardAll);

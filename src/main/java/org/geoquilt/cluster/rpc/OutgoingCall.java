@@ -28,6 +28,7 @@ public final class OutgoingCall<Q, A> implements AutoCloseable {
   void start(Consumer<Status> onEnd, Consumer<OutgoingCall<Q, A>> onArrival) {
     Metadata headers = new Metadata();
     headers.put(Wire.ADDRESSEE, peer);
+    headers.put(Wire.VERSION, Wire.versionOf(method));
     call.start(
         new ClientCall.Listener<>() {
           @Override

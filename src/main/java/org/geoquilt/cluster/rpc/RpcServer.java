@@ -1,5 +1,9 @@
 package org.geoquilt.cluster.rpc;
 
+import java.time.Duration;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.grpc.HandlerRegistry;
@@ -24,9 +28,11 @@ import org.geoquilt.security.Certificates;
 
 /** Serves one node's methods, which may be added before or after it starts. */
 public final class RpcServer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(RpcServer.class);
   private static final int MAX_CALLS_PER_CONNECTION = 10_000;
 
   private final Map<String, ServerMethodDefinition<?, ?>> methods = new ConcurrentHashMap<>();
+  private final Set<String> complainedOf = ConcurrentHashMap.newKeySet();
   private final String name;
   private final Server server;
 
@@ -106,13 +112,41 @@ public final class RpcServer implements AutoCloseable {
       RpcMethod<Q, A> method, Function<IncomingCall<Q, A>, ServerCall.Listener<byte[]>> start) {
     ServerCallHandler<byte[], byte[]> starter =
         (call, headers) -> {
-          if (!name.equals(headers.get(Wire.ADDRESSEE))) {
-            call.close(Status.UNAVAILABLE.withDescription("this is " + name), new Metadata());
+          String refusal = refusal(method, headers);
+          if (refusal != null) {
+            call.close(Status.UNAVAILABLE.withDescription(refusal), new Metadata());
             return new ServerCall.Listener<>() {};
           }
           return start.apply(new IncomingCall<>(method, call));
         };
     methods.put(method.name(), ServerMethodDefinition.create(Wire.describe(method), starter));
+  }
+
+  /** Null if the call is meant for this node, and in a version that it speaks. */
+  private String refusal(RpcMethod<?, ?> method, Metadata headers) {
+    String theirs = headers.get(Wire.VERSION);
+    String ours = Wire.versionOf(method);
+    if (!name.equals(headers.get(Wire.ADDRESSEE))) {
+      return "this is " + name;
+    } else if (ours.equals(theirs)) {
+      return null;
+    }
+    String refusal =
+        "%s runs another release: it speaks version %s of %s, and the caller %s"
+            .formatted(name, ours, method.name(), theirs);
+    if (complainedOf.add(method.name())) {
+      LOG.error(refusal);
+    }
+    return refusal;
+  }
+
+  /** Refuses new calls, which go to other replicas, and waits so long at most for the others. */
+  public void finish(Duration limit) {
+    try {
+      server.shutdown().awaitTermination(limit.toSeconds(), SECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   /** Cancels the calls in progress, and frees the port. */

@@ -31,6 +31,16 @@ final class Wire {
   static final Metadata.Key<String> ADDRESSEE =
       Metadata.Key.of("addressee", Metadata.ASCII_STRING_MARSHALLER);
 
+  /** See {@link #versionOf}. */
+  static final Metadata.Key<String> VERSION =
+      Metadata.Key.of("version", Metadata.ASCII_STRING_MARSHALLER);
+
+  /**
+   * Raise it when two releases must not work together though their records have the same shape:
+   * when a key, a hash or a function's result changes.
+   */
+  private static final int PROTOCOL = 1;
+
   /** Shared by all the process's connections: one daemon thread for every eight processors. */
   static final EventLoopGroup EVENT_LOOPS =
       new MultiThreadIoEventLoopGroup(
@@ -71,6 +81,18 @@ final class Wire {
   }
 
   private Wire() {}
+
+  /**
+   * The protocol, and the shapes of the request and the answer. Both ends must agree before a
+   * handler runs, so a node of another release is like one that is down, and never half understood.
+   */
+  static String versionOf(RpcMethod<?, ?> method) {
+    return PROTOCOL
+        + "."
+        + Integer.toHexString(RecordCodec.of(method.request()).fingerprint())
+        + "."
+        + Integer.toHexString(RecordCodec.of(method.answer()).fingerprint());
+  }
 
   static MethodDescriptor<byte[], byte[]> describe(RpcMethod<?, ?> method) {
     // Told that there is one request, gRPC sends it with the headers and the end, in one write.

@@ -1,5 +1,6 @@
 package org.geoquilt.files.load;
 
+import org.geoquilt.data.Quoting;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -62,8 +63,8 @@ record Target(Connection connection, String name) {
   void create(List<Column> columns) throws SQLException {
     execute(
         columns.stream()
-            .map(column -> quoted(column.name()) + " " + written(column))
-            .collect(Collectors.joining(", ", "CREATE TABLE " + quoted(name) + " (", ")")));
+            .map(column -> Quoting.name(column.name()) + " " + written(column))
+            .collect(Collectors.joining(", ", "CREATE TABLE " + Quoting.name(name) + " (", ")")));
   }
 
   static String written(Column column) {
@@ -73,16 +74,16 @@ record Target(Connection connection, String name) {
   }
 
   void truncate() throws SQLException {
-    execute("TRUNCATE " + quoted(name));
+    execute("TRUNCATE " + Quoting.name(name));
   }
 
   /** Takes CSV, in which only NULL has no quotes. */
   PGCopyOutputStream copy(List<Column> columns) throws SQLException {
     String names =
-        columns.stream().map(column -> quoted(column.name())).collect(Collectors.joining(", "));
+        columns.stream().map(column -> Quoting.name(column.name())).collect(Collectors.joining(", "));
     return new PGCopyOutputStream(
         connection.unwrap(PGConnection.class),
-        "COPY %s (%s) FROM STDIN (FORMAT csv)".formatted(quoted(name), names),
+        "COPY %s (%s) FROM STDIN (FORMAT csv)".formatted(Quoting.name(name), names),
         BUFFER_BYTES);
   }
 
@@ -90,9 +91,5 @@ record Target(Connection connection, String name) {
     try (Statement statement = connection.createStatement()) {
       statement.execute(sql);
     }
-  }
-
-  private static String quoted(String name) {
-    return '"' + name.replace("\"", "\"\"") + '"';
   }
 }

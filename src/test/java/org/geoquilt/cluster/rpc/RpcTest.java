@@ -45,6 +45,20 @@ class RpcTest {
     return client.call(peer, NEXT, new Count(1), LONG);
   }
 
+  private record WiderCount(long value, long more) {}
+
+  @Test
+  void aPeerWhoseAnswerHasAnotherShapeIsRefusedBeforeItsHandlerRuns() {
+    server.serve(
+        new RpcMethod.Unary<>(NEXT.name(), Count.class, WiderCount.class),
+        _ -> {
+          throw new AssertionError("it ran");
+        });
+    assertThatThrownBy(() -> next("peer"))
+        .isInstanceOf(RpcException.class)
+        .hasMessageContaining("peer runs another release");
+  }
+
   @Test
   void anErrorCrossesIntactAfterTheAnswersBeforeIt() {
     server.serve(

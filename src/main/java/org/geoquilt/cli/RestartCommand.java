@@ -1,0 +1,53 @@
+package org.geoquilt.cli;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.geoquilt.bench.client.Server;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "restart",
+    description = {
+      "Restart the running nodes of a cluster on this machine one at a time, while it serves.",
+      "Each goes only when the cluster has settled; see `settle`."
+    })
+final class RestartCommand implements Callable<Integer> {
+  @Mixin ClusterOption target;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      description = "How long to wait for the cluster to settle, each time.")
+  long timeout = Settling.USUAL_SECONDS;
+
+  @Option(names = "--memory", description = "Each worker's heap, as for `up`.")
+  Size memory;
+
+  @Option(names = "--threads", description = "Each worker's processors, as for `up`.")
+  Integer threads;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    LocalCluster cluster = target.cluster();
+    ClusterShape shape = cluster.existingShape();
+    Map<String, ProcessHandle> running = cluster.processes().running();
+    if (running.isEmpty()) {
+      throw new IllegalStateException("nothing is running; use `up`");
+    }
+    Settling settling = new Settling(Server.of(cluster.variables(shape)));
+    settling.await(Duration.ofSeconds(timeout));
+    for (String node : shape.nodes().reversed().stream().filter(running::containsKey).toList()) {
+      System.out.println("Restarting " + node);
+      cluster.processes().stop(List.of(running.get(node)), NodeCommand.LONGEST_USUAL_STOP);
+      cluster.up(new LocalCluster.Request(null, null, null, null, node, false, memory, threads));
+      settling.await(Duration.ofSeconds(timeout));
+    }
+    System.out.println("Restarted " + running.size() + " nodes.");
+    return 0;
+  }
+}

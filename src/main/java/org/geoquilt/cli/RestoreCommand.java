@@ -1,0 +1,42 @@
+package org.geoquilt.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.concurrent.Callable;
+import org.geoquilt.files.backup.Manifest;
+import org.geoquilt.files.backup.Restore;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "restore",
+    description = {
+      "Make a backup's tables, all or none, in a cluster of any size that has none of their names.",
+      "Users that the cluster lacks are made too."
+    })
+final class RestoreCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "BACKUP", description = "What `backup` wrote.")
+  Path backup;
+
+  @Option(names = "--check", description = "Only verify the checksums. It needs no cluster.")
+  boolean check;
+
+  @Mixin ServerOption target;
+
+  @Override
+  public Integer call() throws IOException, SQLException {
+    if (check) {
+      System.out.printf("Verified %s.%n", BackupCommand.describe(Manifest.verified(backup)));
+      return 0;
+    }
+    try (Connection connection = target.server().open("geoquilt restore")) {
+      Manifest manifest = new Restore(connection, backup).run();
+      System.out.printf("Restored %s.%n", BackupCommand.describe(manifest));
+    }
+    return 0;
+  }
+}

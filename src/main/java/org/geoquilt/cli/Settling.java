@@ -1,0 +1,51 @@
+package org.geoquilt.cli;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.geoquilt.bench.client.Server;
+import org.geoquilt.files.Answers;
+
+/** Whether a cluster can spare any one node: nothing that matters is down, or still catching up. */
+record Settling(Server server) {
+  static final long USUAL_SECONDS = 600;
+  private static final Duration POLL = Duration.ofMillis(250);
+
+  /** Each row is a reason to wait. A worker that is down with no tiles has been replaced. */
+  private static final List<String> TROUBLES =
+      List.of(
+          "SELECT name || ' is down' FROM system.coordinators WHERE state <> 'up'",
+          "SELECT 'there is no controller' FROM system.coordinators HAVING NOT bool_or(leader)",
+          "SELECT name || ' is down' FROM system.workers WHERE state = 'down' AND tiles > 0",
+          """
+          SELECT count(*) || ' tiles lack a reachable, up-to-date replica' FROM system.tiles
+          WHERE healthy_replicas <= length(replicas) - length(replace(replicas, ',', ''))
+          HAVING count(*) > 0
+          """);
+
+  /** None if it has settled. */
+  List<String> troubles() {
+    List<String> troubles = new ArrayList<>();
+    try (Connection connection = server.open("geoquilt settle")) {
+      for (String query : TROUBLES) {
+        troubles.addAll(Answers.values(connection, query));
+      }
+    } catch (SQLException e) {
+      troubles.add(e.getMessage());
+    }
+    return troubles;
+  }
+
+  /** Throws, with the reasons, if it has not settled in time. */
+  void await(Duration limit) throws InterruptedException {
+    long start = System.nanoTime();
+    for (List<String> troubles = troubles(); !troubles.isEmpty(); troubles = troubles()) {
+      if (System.nanoTime() - start > limit.toNanos()) {
+        throw new IllegalStateException("no node can be spared: " + String.join("; ", troubles));
+      }
+      Thread.sleep(POLL);
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package org.geoquilt.files;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import org.geoquilt.files.backup.Backup;
+import org.geoquilt.files.backup.Manifest;
+import org.geoquilt.files.backup.Restore;
+import org.geoquilt.node.TestCluster;
+import org.geoquilt.session.Analyst;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BackupTest {
+  private static final String CONTENT =
+      """
+      CREATE TABLE "odd ""name's" (id serial PRIMARY KEY, "the text" varchar(20) UNIQUE,
+        amount numeric(7,2) NOT NULL, seen timestamptz(3), span interval, raw bytea, tags text[],
+        ratio float8, note json, area geography, geom geometry(PointZ, 3857));
+      INSERT INTO "odd ""name's" VALUES
+        (DEFAULT, E'a\\tb\\n\\\\.', 1.5, '2024-02-29 10:00:00.125+02', '-2562047788:00:54.775807',
+         '\\x00ff', ARRAY['x y', NULL], 0.1::float8 + 0.2, '{"a": 1}', 'POLYGON((0 0,1 0,1 1,0 0))',
+         'SRID=3857;POINT Z (0.1 1e-300 3)'),
+        (DEFAULT, '\\N', 0, NULL, NULL, NULL, '{}', '-Infinity', NULL, NULL, NULL),
+        (900, 'gone', 0, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL);
+      DELETE FROM "odd ""name's" WHERE id = 900;
+      CREATE TABLE points AS SELECT n, ST_MakePoint(n % 97, n / 7.0 % 80) AS geom
+        FROM generate_series(1, 5000) n;
+      CREATE TABLE pg_class AS SELECT 'name'::name AS a, 1::oid AS b, NULL AS c,
+        Box2D('POINT(0.1 2)'::geometry) AS d, ARRAY['POINT(1 2)'::geometry] AS e, 'x'::"char" AS f;
+      CREATE TABLE nothing ();
+      CREATE TABLE last (n integer)
+      """;
+
+  private static final List<String> QUESTIONS =
+      List.of(
+          "SELECT * FROM \"odd \"\"name's\" ORDER BY id",
+          "SELECT * FROM points ORDER BY n",
+          "SELECT * FROM public.pg_class",
+          "SELECT kind, name, sql FROM system.definitions WHERE name <> 'geoquilt' ORDER BY 1, 2");
+
+  @TempDir static Path directory;
+  private static TestCluster source;
+  private static TestCluster target;
+  private static Analyst atSource;
+  private static Analyst atTarget;
+
+  @BeforeAll
+  static void start() throws SQLException {
+    source = new TestCluster(3);
+    target = new TestCluster(5);
+    atSource = new Analyst(source.connect());
+    atTarget = new Analyst(target.connect());
+    atSource.run("SET geoquilt.load_label = 'before'; " + CONTENT);
+    atSource.run("CREATE USER ann PASSWORD 'secret' IN ROLE reader; CREATE ROLE locked");
+  }
+
+  @AfterAll
+  static void stop() throws SQLException {
+    atSource.close();
+    atTarget.close();
+    source.close();
+    target.close();
+  }
+
+  @Test
+  void aClusterOfAnotherSizeGetsOneSnapshotAndGivesTheSameAnswers() throws Exception {
+    Manifest manifest = backUp("whole", beforeEachTable("INSERT INTO last VALUES (1)"));
+    assertThat(manifest.labels()).containsExactly("before");
+    restore("whole");
+
+    for (String question : QUESTIONS) {
+      assertThat(atTarget.run(question)).isNotEmpty().isEqualTo(atSource.run(question));
+    }
+    assertThat(atTarget.run("SELECT * FROM last")).isEmpty();
+    String nextSerial = "INSERT INTO \"odd \"\"name's\" (amount) VALUES (1) RETURNING id";
+    assertThat(atTarget.run(nextSerial)).isEqualTo(atSource.run(nextSerial));
+    try (Connection ann = logInAsAnn(target)) {
+      assertThat(new Analyst(ann).failure("DROP TABLE points")).isEqualTo("42501");
+    }
+
+    atTarget.run("DROP TABLE \"odd \"\"name's\", points, public.pg_class, nothing");
+    assertThatThrownBy(() -> restore("whole")).hasMessageContaining("\"last\" already exists");
+    atTarget.run("DROP TABLE last");
+    requireNoTables();
+  }
+
+  @Test
+  void anUnfinishedDamagedOrNewerBackupRestoresNothing() throws Exception {
+    assertThatThrownBy(() -> backUp("unfinished", beforeEachTable("SELECT 1 / 0")));
+    assertThatThrownBy(() -> restore("unfinished")).hasMessageContaining("not a finished backup");
+
+    Manifest manifest = backUp("damaged", Progress.SILENT);
+    Path file = directory.resolve("damaged/manifest.json");
+    String good = Files.readString(file);
+    Files.writeString(file, good.replace("varying(20)", "varying(21)"));
+    assertThatThrownBy(() -> restore("damaged")).hasMessageContaining("manifest.json is damaged");
+    Files.writeString(file, good.replace("\"format\" : 1", "\"format\" : 2"));
+    assertThatThrownBy(() -> restore("damaged")).hasMessageContaining("format version 2");
+    Files.writeString(file, good);
+    Files.writeString(file.resolveSibling(manifest.tables().get(1).file()), "");
+    assertThatThrownBy(() -> restore("damaged")).hasMessageContaining("2.copy.zst is damaged");
+    requireNoTables();
+
+    assertThatThrownBy(() -> backUp("damaged", Progress.SILENT)).hasMessageContaining("not empty");
+  }
+
+  @Test
+  void onlyAnAdministratorSeesTheVerifiers() throws SQLException {
+    try (Connection ann = logInAsAnn(source)) {
+      assertThat(new Analyst(ann).run("SELECT 1 FROM system.definitions WHERE kind = 'user'"))
+          .isEmpty();
+      assertThatThrownBy(new Backup(ann, directory.resolve("ann"), Progress.SILENT)::run)
+          .hasMessageContaining("needs an administrator");
+    }
+  }
+
+  private static Connection logInAsAnn(TestCluster cluster) throws SQLException {
+    return DriverManager.getConnection(cluster.url(1).replaceAll("\\?.*", ""), "ann", "secret");
+  }
+
+  private static void requireNoTables() throws SQLException {
+    assertThat(atTarget.run("SELECT name FROM system.definitions WHERE kind = 'table'")).isEmpty();
+  }
+
+  private static Progress beforeEachTable(String sql) {
+    return new Progress() {
+      @Override
+      public void begin(String task, long rows) {
+        atSource.sees(sql);
+      }
+
+      @Override
+      public void row() {}
+    };
+  }
+
+  private static Manifest backUp(String name, Progress progress) throws IOException, SQLException {
+    try (Connection connection = source.connect()) {
+      Manifest manifest = new Backup(connection, directory.resolve(name), progress).run();
+      atSource.run("TRUNCATE last");
+      return manifest;
+    }
+  }
+
+  private static void restore(String name) throws IOException, SQLException {
+    try (Connection connection = target.connect()) {
+      new Restore(connection, directory.resolve(name)).run();
+    }
+  }
+}

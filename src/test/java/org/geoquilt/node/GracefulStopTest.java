@@ -1,0 +1,44 @@
+package org.geoquilt.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.geoquilt.node.TestCluster.await;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.geoquilt.session.Analyst;
+import org.junit.jupiter.api.Test;
+
+class GracefulStopTest {
+  private static final Duration UNLIMITED = Duration.ofHours(1);
+
+  @Test
+  void aGatewayLetsATransactionEndAndTakesNothingNew() throws SQLException {
+    try (TestCluster cluster = new TestCluster(3);
+        Analyst idle = new Analyst(cluster.connect());
+        Analyst busy = new Analyst(cluster.connect())) {
+      busy.run("BEGIN; CREATE TABLE kept AS SELECT 1 AS n");
+      CompletableFuture<Void> finished =
+          CompletableFuture.runAsync(() -> cluster.node("coordinator-1").finishWork(UNLIMITED));
+      await(() -> isGone(idle));
+
+      assertThatThrownBy(cluster::connect).isInstanceOf(SQLException.class);
+      assertThat(busy.run("INSERT INTO kept VALUES (2) RETURNING n")).containsExactly("2");
+      assertThat(finished).isNotDone();
+      busy.run("COMMIT");
+      finished.join();
+      assertThat(cluster.catalog().pin().snapshot().table("kept").orElseThrow().rows()).isEqualTo(2);
+    }
+  }
+
+  private static boolean isGone(Analyst analyst) {
+    try {
+      analyst.run("SELECT 1");
+      return false;
+    } catch (SQLException e) {
+      assertThat(e.getSQLState()).isIn("57P01", "08006");
+      return true;
+    }
+  }
+}
