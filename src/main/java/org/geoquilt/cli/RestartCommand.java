@@ -39,12 +39,13 @@ final class RestartCommand implements Callable<Integer> {
     if (running.isEmpty()) {
       throw new IllegalStateException("nothing is running; use `up`");
     }
-    Settling settling = new Settling(Server.of(cluster.variables(shape)));
+    Settling settling = new Settling(Server.of(cluster.keys().variables(shape)));
     settling.await(Duration.ofSeconds(timeout));
     for (String node : shape.nodes().reversed().stream().filter(running::containsKey).toList()) {
       System.out.println("Restarting " + node);
       cluster.processes().stop(List.of(running.get(node)), NodeCommand.LONGEST_USUAL_STOP);
-      cluster.up(new LocalCluster.Request(null, null, null, null, node, false, memory, threads));
+      cluster.up(
+          new LocalCluster.Request(null, null, null, null, node, false, memory, threads, false));
       settling.await(Duration.ofSeconds(timeout));
     }
     System.out.println("Restarted " + running.size() + " nodes.");

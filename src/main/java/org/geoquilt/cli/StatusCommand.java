@@ -24,8 +24,7 @@ final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     LocalCluster cluster = target.cluster();
-    ClusterShape shape =
-        cluster.existingShape();
+    ClusterShape shape = cluster.existingShape();
     Map<String, ProcessHandle> running = cluster.processes().running();
     Map<String, String> states = running.isEmpty() ? Map.of() : askCatalog(cluster, shape);
     boolean healthy = true;

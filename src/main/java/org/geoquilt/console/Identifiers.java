@@ -1,7 +1,7 @@
 package org.geoquilt.console;
 
-import org.geoquilt.data.Quoting;
 import java.util.regex.Pattern;
+import org.geoquilt.data.Quoting;
 import org.geoquilt.sql.syntax.Keywords;
 
 /** The only way by which the name of a table or a column gets into the console's SQL. */

@@ -1,6 +1,5 @@
 package org.geoquilt.expression;
 
-import org.geoquilt.data.Quoting;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.geoquilt.data.Type.BIGINT;
 import static org.geoquilt.data.Type.BOOLEAN;
@@ -23,6 +22,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.geoquilt.data.Headroom;
 import org.geoquilt.data.HeapSize;
+import org.geoquilt.data.Quoting;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 import org.geoquilt.data.TextForm;

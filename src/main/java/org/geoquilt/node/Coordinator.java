@@ -85,7 +85,8 @@ public final class Coordinator {
 
   /** It is shown as up only once its own copy has caught up, since then another may be stopped. */
   private static void awaitVote(Node node, String ownServer) {
-    try (ZooKeeperLedger own = new ZooKeeperLedger(ownServer, Duration.ZERO, node.options().certificates())) {
+    try (ZooKeeperLedger own =
+        new ZooKeeperLedger(ownServer, Duration.ZERO, node.options().certificates())) {
       node.persevere(own::canCommit);
     }
   }

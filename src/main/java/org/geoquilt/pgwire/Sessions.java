@@ -10,7 +10,6 @@ import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 import org.geoquilt.security.Role;
 import org.geoquilt.session.Access;
-import org.geoquilt.session.Session;
 
 /** The connections that have logged in, by the keys with which their queries can be cancelled. */
 final class Sessions {

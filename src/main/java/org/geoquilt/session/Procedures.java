@@ -1,13 +1,13 @@
 package org.geoquilt.session;
 
-import org.geoquilt.data.TextForm;
-import org.geoquilt.data.Type;
 import com.google.common.primitives.Doubles;
 import java.util.List;
 import org.geoquilt.cluster.control.ControlClient;
 import org.geoquilt.cluster.load.Load;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
+import org.geoquilt.data.TextForm;
+import org.geoquilt.data.Type;
 import org.geoquilt.sql.Statement;
 
 /** What CALL can run. Cancelling one stops the wait for it; the controller's work goes on. */
@@ -49,7 +49,7 @@ record Procedures(Services services, Settings settings, Runnable checkpoint) {
               "procedure " + call.procedure() + " does not exist with these arguments",
               "The schema system has rebalance(), drain(worker), undrain(worker),"
                   + " throttle(mebibytes_per_second), expect(factor), reserve(), append(source, target)"
- + " and advance(table, serial).",
+                  + " and advance(table, serial).",
               null);
     }
   }

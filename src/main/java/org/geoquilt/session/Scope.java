@@ -1,8 +1,5 @@
 package org.geoquilt.session;
 
-import org.geoquilt.security.Role;
-import org.geoquilt.security.User;
-import org.geoquilt.session.catalog.Definitions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +16,10 @@ import org.geoquilt.data.SqlState;
 import org.geoquilt.expression.Expr;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Scan;
+import org.geoquilt.security.Role;
+import org.geoquilt.security.User;
 import org.geoquilt.session.catalog.Database;
+import org.geoquilt.session.catalog.Definitions;
 import org.geoquilt.session.catalog.View;
 import org.geoquilt.sql.Environment;
 import org.geoquilt.sql.PlannedQuery;
@@ -100,7 +100,8 @@ final class Scope implements Environment, AutoCloseable {
       List<View> own = new ArrayList<>(new SystemTables(services, transaction.access()).views());
       own.add(settings.view());
       own.addAll(
-          new Definitions(this::snapshot, services.catalog().sequences(), this::visibleUsers).views());
+          new Definitions(this::snapshot, services.catalog().sequences(), this::visibleUsers)
+              .views());
       database =
           new Database(
               settings.database(),

@@ -28,7 +28,8 @@ class GracefulStopTest {
       assertThat(finished).isNotDone();
       busy.run("COMMIT");
       finished.join();
-      assertThat(cluster.catalog().pin().snapshot().table("kept").orElseThrow().rows()).isEqualTo(2);
+      assertThat(cluster.catalog().pin().snapshot().table("kept").orElseThrow().rows())
+          .isEqualTo(2);
     }
   }
 

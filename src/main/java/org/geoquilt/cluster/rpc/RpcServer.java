@@ -1,9 +1,5 @@
 package org.geoquilt.cluster.rpc;
 
-import java.time.Duration;
-import java.util.Set;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.grpc.HandlerRegistry;
@@ -18,13 +14,17 @@ import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.geoquilt.security.Certificates;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Serves one node's methods, which may be added before or after it starts. */
 public final class RpcServer implements AutoCloseable {

@@ -16,9 +16,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.geoquilt.data.Quoting;
+import org.geoquilt.files.Answers;
 import org.geoquilt.files.Draft;
 import org.geoquilt.files.Progress;
-import org.geoquilt.files.Answers;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
 
@@ -34,7 +34,9 @@ public record Backup(Connection connection, Path directory, Progress progress) {
     String taken = Instant.now().toString();
     List<Manifest.Definition> definitions = definitions();
     List<String> labels =
-        Answers.values(connection, "SELECT label FROM system.loads WHERE label <> '' AND version <= " + snapshot);
+        Answers.values(
+            connection,
+            "SELECT label FROM system.loads WHERE label <> '' AND version <= " + snapshot);
     makeDirectory();
     List<Manifest.Rows> tables = new ArrayList<>();
     for (Manifest.Definition definition : definitions) {
@@ -50,7 +52,9 @@ public record Backup(Connection connection, Path directory, Progress progress) {
 
   private List<Manifest.Definition> definitions() throws SQLException {
     List<Manifest.Definition> definitions =
-        Answers.rows(connection, "SELECT kind, name, sql FROM system.definitions ORDER BY \"position\"").stream()
+        Answers.rows(
+                connection, "SELECT kind, name, sql FROM system.definitions ORDER BY \"position\"")
+            .stream()
             .map(row -> new Manifest.Definition(row.get(0), row.get(1), row.get(2)))
             .toList();
     // There is always a user, for those who may see them.

@@ -1,6 +1,5 @@
 package org.geoquilt.files.load;
 
-import org.geoquilt.data.Quoting;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -13,6 +12,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.geoquilt.data.Column;
+import org.geoquilt.data.Quoting;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.Type;
 import org.postgresql.PGConnection;
@@ -80,7 +80,9 @@ record Target(Connection connection, String name) {
   /** Takes CSV, in which only NULL has no quotes. */
   PGCopyOutputStream copy(List<Column> columns) throws SQLException {
     String names =
-        columns.stream().map(column -> Quoting.name(column.name())).collect(Collectors.joining(", "));
+        columns.stream()
+            .map(column -> Quoting.name(column.name()))
+            .collect(Collectors.joining(", "));
     return new PGCopyOutputStream(
         connection.unwrap(PGConnection.class),
         "COPY %s (%s) FROM STDIN (FORMAT csv)".formatted(Quoting.name(name), names),

@@ -28,7 +28,8 @@ public record Definitions(
     Supplier<Snapshot> snapshot, Sequences sequences, Supplier<List<User>> users) {
   public List<View> views() {
     return List.of(
-        new View("system", "definitions", "position int4, kind text, name text, sql text", this::rows),
+        new View(
+            "system", "definitions", "position int4, kind text, name text, sql text", this::rows),
         new View(
             "system",
             "snapshot",
