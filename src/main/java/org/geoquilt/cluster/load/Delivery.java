@@ -75,7 +75,7 @@ final class Delivery {
       Optional<Tile> awaited = unsaved(cargo).or(() -> unreached(false));
       Optional<Tile> lost = unsavable(cargo).or(() -> unreached(true));
       if (hopeless.lasted(lost.isPresent()).compareTo(PATIENCE) > 0) {
-        throw refusal(lost.orElseThrow());
+        throw refusal(lost.orElseThrow(), latest);
       }
       dispatch(cargo, kept.apply(latest), lost.isPresent());
       Duration waited = saved.lasted(awaited.isEmpty());
@@ -85,7 +85,7 @@ final class Delivery {
       }
       boolean moved = absorbReports();
       if (stalled.lasted(!moved).compareTo(STALL) > 0 && awaited.isPresent()) {
-        throw refusal(awaited.get());
+        throw refusal(awaited.get(), latest);
       }
       if (sinceRead.lasted(true).compareTo(ROUND) >= 0) {
         latest = catalog.latest();
@@ -207,7 +207,7 @@ final class Delivery {
     return courier.hasProgressed() || shipped;
   }
 
-  private SqlException refusal(Tile tile) {
+  private SqlException refusal(Tile tile, Snapshot latest) {
     List<SqlException> failures =
         tile.replicas().stream()
             .map(worker -> recipient(worker).failure())
@@ -227,12 +227,30 @@ final class Delivery {
                 ? " could not be stored on two replicas"
                 : " has no reachable replica that is up to date")
             + (failures.isEmpty() ? "" : " (" + failures.getFirst().getMessage() + ")"),
-        tile.replicas().isEmpty()
-            ? "Nothing was loaded. Start the workers, then load again."
-            : "Nothing was loaded. Check "
-                + String.join(", ", tile.replicas())
-                + ", then load again.",
+        "Nothing was loaded. " + remedy(tile) + (reached ? "" : lastResort(tile, latest)),
         null);
+  }
+
+  private static String remedy(Tile tile) {
+    return tile.replicas().isEmpty()
+        ? "Start the workers, then load again."
+        : "Check " + String.join(", ", tile.replicas()) + ", then load again.";
+  }
+
+  /** Names the tables that keep the tile from being given to other workers. */
+  private static String lastResort(Tile tile, Snapshot latest) {
+    List<String> tables =
+        latest.tables().stream()
+            .filter(
+                table ->
+                    table.parts().stream()
+                        .anyMatch(part -> part.footprint().intersects(tile.cell())))
+            .map(table -> '"' + table.name() + '"')
+            .toList();
+    return tables.isEmpty()
+        ? ""
+        : " If their disks are gone for good, DROP or TRUNCATE %s, and commit that first."
+            .formatted(String.join(", ", tables));
   }
 
   private boolean isCurrent(String worker, Tile tile) {

@@ -2,6 +2,7 @@ package org.geoquilt.cluster.load;
 
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -71,6 +72,23 @@ class DamageTest {
     assertThat(analyst.run(QUERY)).isEqualTo(answer);
     cluster.start("worker-2");
     assertThat(analyst.copy("places", "1,POINT(1 1)\n")).isEqualTo(1);
+  }
+
+  @Test
+  void lostTablesAreNamedAndGivenUpOnlyByTheAdministrator() throws SQLException {
+    analyst.run("CREATE TABLE notes (id bigint)");
+    String[] workers = {"worker-1", "worker-2", "worker-3"};
+    Stream.of(workers).forEach(cluster::kill);
+    Stream.of(workers).forEach(cluster::wipe);
+    cluster.start(workers);
+
+    assertThat(analyst.failure(QUERY)).isEqualTo("58000");
+    assertThatThrownBy(() -> analyst.run("INSERT INTO notes VALUES (1)"))
+        .hasMessageContaining("DROP or TRUNCATE \"places\", and");
+
+    analyst.run("TRUNCATE places");
+    analyst.run("INSERT INTO notes VALUES (1)");
+    assertThat(analyst.run("SELECT count(*) FROM places")).containsExactly("0");
   }
 
   @Test
