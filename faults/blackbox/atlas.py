@@ -5,10 +5,7 @@ statements of that mix are read from `system.queries`, and answered once more on
 and without the rows that arrive late. Under faults, analysts send them again while those rows come and go.
 """
 
-import os
-import subprocess
-
-from .cluster import ROOT
+from .commands import geoquilt, output
 from .wire import Connection
 
 ANALYSTS = 40
@@ -18,11 +15,10 @@ LATE_TABLES = ("sightings", "burns")
 
 def prepare(clients):
     gateway = clients.gateways[0]
-    host, port = gateway.split(":")
-    environment = {**os.environ, "PGHOST": host, "PGPORT": port, **clients.login.environment()}
-    for command in (["load"], ["check"], ["mix", "--seconds", "15", "--load-every", "0"]):
-        _geoquilt("bench", *command, env=environment)
-    clients.world.late = {table: _geoquilt("generate", table, "--part", "100", "--parts", "100") for table in LATE_TABLES}
+    for command in (["load"], ["check"], ["mix", "--seconds", 15, "--load-every", 0]):
+        output(geoquilt("bench", *command, gateways=[gateway], login=clients.login))
+    for table in LATE_TABLES:
+        clients.world.late[table] = output(geoquilt("generate", table, "--part", 100, "--parts", 100))
     with Connection(gateway, clients.login) as connection:
         sent = connection.run("SELECT sql FROM system.queries WHERE application_name = 'atlas' AND sql LIKE '%JOIN%'")
     clients.atlas = {f"atlas {k}": sql for k, (sql,) in enumerate(sent[:STATEMENTS])}
@@ -31,10 +27,3 @@ def prepare(clients):
         clients.insist(clients.load(gateway, clients.new_load({}, late=late)))
         answers[late] = {name: clients.insist(clients.query(gateway, name))[0] for name in clients.atlas}
     clients.history.add("atlas", statements=clients.atlas, answers=answers)
-
-
-def _geoquilt(*arguments, env=None):
-    done = subprocess.run([ROOT / "geoquilt", *arguments], env=env, stdout=subprocess.PIPE, text=True)
-    if done.returncode:
-        raise RuntimeError(f"{arguments} failed before any fault:\n{done.stdout}")
-    return done.stdout

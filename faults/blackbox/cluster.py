@@ -5,11 +5,10 @@ import os
 import shutil
 import signal
 import subprocess
-from pathlib import Path
 
+from .commands import ROOT, geoquilt, output
 from .wire import Login
 
-ROOT = Path(__file__).resolve().parents[2]
 NETWORK = ROOT / "faults/network"
 COORDINATORS = ["coordinator-1", "coordinator-2", "coordinator-3"]
 GATEWAYS = COORDINATORS + ["gateway-1"]
@@ -23,7 +22,7 @@ class Cluster:
     Any other gives each node a loopback address, and can neither cut a link nor fill a disk.
     """
 
-    def __init__(self, directory, workers, private, port):
+    def __init__(self, directory, workers, private, port, tls):
         self.directory = directory
         self.private = private
         self.port = port
@@ -31,12 +30,14 @@ class Cluster:
         self.processes = {}
         for part in ("disks", "copies", "newest", "logs", "clocks"):
             (directory / part).mkdir(parents=True)
-        self.login = Login("geoquilt", os.urandom(16).hex())
-        (directory / "password").write_text(self.login.password)
+        self.certificates = directory / "certificates" if tls else None
         for node in GATEWAYS:
             self._attach(node)
         for _ in range(workers):
             self.add_worker()
+        authority = self.certificates / self.hosts[GATEWAYS[0]] / "ca.crt" if tls else ""
+        self.login = Login("geoquilt", os.urandom(16).hex(), str(authority))
+        (directory / "password").write_text(self.login.password)
 
     def __enter__(self):
         for node in self.hosts:
@@ -118,6 +119,8 @@ class Cluster:
         if self.private:
             subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={DISK_SIZE}", node, self.disk(node)], check=True)
         self.hosts[node] = self.network("attach", node) if self.private else f"127.0.0.{len(self.hosts) + 1}"
+        if self.certificates:
+            output(geoquilt("certificates", "--dir", self.certificates, self.hosts[node]))
         return node
 
     def _peer_address(self, node):
@@ -125,7 +128,8 @@ class Cluster:
 
     def _arguments(self, node):
         role, number = node.split("-")
-        arguments = [role, "--dir", self.disk(node), "--memory", "768m", "--threads", "2", "--insecure"]
+        arguments = [role, "--dir", self.disk(node), "--memory", "768m", "--threads", "2"]
+        arguments += ["--certificates", self.certificates / self.hosts[node]] if self.certificates else ["--insecure"]
         arguments += ["--coordinators", ",".join(map(self._peer_address, COORDINATORS))]
         if node in GATEWAYS:
             arguments += ["--port", self.gateway(node).split(":")[1]]

@@ -10,12 +10,13 @@ import time
 
 from . import faults
 from .cluster import COORDINATORS, GATEWAYS
+from .commands import geoquilt
 from .director import Director
+from .queries import TABLE_NAMES
 from .world import COLUMNS, FIRST_LOAD, LANDMARK, TABLES
 
 MOST_WORKERS = 8
 REMEMBERED_SECONDS = 10  # How far behind a node's memory of the catalog's version may be.
-POSTGIS_VIEWS = ("geometry_columns", "geography_columns", "spatial_ref_sys")
 
 
 class Episodes(Director):
@@ -38,6 +39,29 @@ class Episodes(Director):
         kind = self._pick(faults.DAMAGE)
         self.just_damaged = self.damaged[self.draw.random() < 0.3]
         self._one_fault(kind, self.just_damaged)
+
+    def rolling_restart(self):
+        """The controller and four more go in turn, as docs/operations.md says. Nothing on another gateway may fail."""
+        begin, leader = self.history.now(), self._leader()
+        nodes = [leader, *self.draw.sample([node for node in self.cluster.hosts if node != leader], 4)]
+        self._settle()
+        away = [self._restart(node) for node in self.draw.sample(nodes, len(nodes))]
+        self.history.add("rolled", begin=begin, away=[outage for outage in away if outage])
+
+    def _restart(self, node):
+        """Returns the node's gateway and the times between which it was away, if it has one."""
+        begin = self.history.now()
+        with self._fault(faults.terminate, node):
+            self._await(f"the end of {node}", lambda: not self.cluster.running(node))
+        self._settle()
+        if node not in GATEWAYS:
+            return None
+        self._await(f"the return of {node}", lambda: self._ask_tiles(node))
+        return self.cluster.gateway(node), begin, self.history.now()
+
+    def _settle(self):
+        cluster = {"gateways": self.clients.gateways, "login": self.clients.login}
+        self._await("settling", lambda: geoquilt("settle", "--timeout", 60, **cluster).returncode == 0)
 
     def storm(self):
         """Faults overlap on any nodes. Nothing need be served, but nothing may be wrong."""
@@ -148,9 +172,8 @@ class Episodes(Director):
         # A former replica that has not cleaned up yet may still have the rows.
         if self.clients.query(self.clients.gateways[-1], "census")["error"]:
             self._probe_outage(set(replicas))
-        listing = "SELECT table_name FROM information_schema.tables WHERE table_schema = 'public'"
-        tables = [name for name, in self._await("the tables", lambda: self._ask(listing)) if name not in POSTGIS_VIEWS]
-        statements = [f"DROP TABLE IF EXISTS {table}" for table in tables]
+        tables = self._await("the tables' names", lambda: self._ask(TABLE_NAMES))
+        statements = [f"DROP TABLE IF EXISTS {table}" for (table,) in tables]
         for sql in statements + [f"CREATE TABLE IF NOT EXISTS {table} {COLUMNS}" for table in TABLES]:
             self._await(sql, lambda: self._ask(sql) is not None)
         load = self.clients.new_load(FIRST_LOAD, replaces="truncate")
@@ -188,5 +211,5 @@ class Episodes(Director):
 
 ALL = """worker_stops storm disk_is_lost tile_is_lost leader_fails storm disk_is_damaged node_fails storm
 all_crash storm worker_joins lagging_coordinator storm coordinator_was_full log_is_damaged storm coordinator_is_gone
-log_is_damaged catalog_goes_back tile_is_gone""".split()
+log_is_damaged catalog_goes_back rolling_restart tile_is_gone""".split()
 LAST = "tile_is_gone"

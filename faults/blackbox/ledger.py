@@ -6,7 +6,7 @@ And the claims: of two clients that insert one primary key at the same moment, e
 import collections
 import math
 
-from .wire import DUPLICATE, UNDECIDED
+from .wire import DUPLICATE, SHUTDOWN, UNDECIDED
 
 ROWS_OF_AN_ENTRY = 3
 
@@ -17,7 +17,8 @@ def ledger_violations(events):
 
 
 def _reads(events):
-    refused = {entry["entry"] for entry in events["entry"] if entry["error"] and entry["error"][0] not in UNDECIDED}
+    doubtful = set(UNDECIDED) - {SHUTDOWN}  # A gateway that stops in good order has not run what it did not answer.
+    refused = {entry["entry"] for entry in events["entry"] if entry["error"] and entry["error"][0] not in doubtful}
     known = {entry["entry"]: entry["end"] for entry in events["entry"] if not entry["error"]}  # entry -> since when
     for read in sorted((read for read in events["ledger"] if not read["error"]), key=lambda read: read["begin"]):
         rows = dict(read["result"])

@@ -60,3 +60,8 @@ LEDGER = (
     "SELECT entry, count(*) FROM ledger GROUP BY entry UNION ALL SELECT 0,"
     " (SELECT count(*) - count(DISTINCT id) FROM ledger) + (SELECT count(*) - count(DISTINCT key) FROM claims)"
 )
+
+TABLE_NAMES = (
+    "SELECT table_name FROM information_schema.tables WHERE table_schema = 'public'"
+    " AND table_name NOT IN ('geometry_columns', 'geography_columns', 'spatial_ref_sys')"
+)

@@ -14,7 +14,7 @@ import re
 from .ledger import ledger_violations
 from .reference import Reference
 from .rights import DENIALS, rights_violations
-from .wire import CONFLICT, DISK_FULL, DUPLICATE, IN_DOUBT, INTERNAL, LOST, SHUTDOWN, UNAVAILABLE, UNDECIDED
+from .wire import CONFLICT, DISK_FULL, DUPLICATE, HUNG_UP, IN_DOUBT, INTERNAL, LOST, SHUTDOWN, UNAVAILABLE, UNDECIDED
 from .world import Load, World
 
 LOADS_REMEMBERED = 20000
@@ -49,6 +49,7 @@ class Verdict:
         self._check_errors()
         self._check_outages()
         self._check_progress()
+        self._check_restarts()
         self.violations += [*ledger_violations(self.events), *rights_violations(self.events)]
 
     def _violated(self, promise, **evidence):
@@ -152,9 +153,19 @@ class Verdict:
     def _check_progress(self):
         for event in self.events["stuck"]:
             self._violated("the cluster goes on without one node, and heals", event=event)
+        for event in self.events["backup"]:
+            if event["saved"] and not event["answered"]:
+                self._violated("a backup can be restored", event=event)
         for calm, query in itertools.product(self.events["calm"], [q for q in self.events["query"] if q["error"]]):
             if calm["begin"] < query["begin"] and query["end"] < calm["end"]:
                 self._violated("a query outlives any one worker", event=query)
+
+    def _check_restarts(self):
+        kinds = ("query", "ledger", "load", "share", "entry", "claim")
+        failed = [event for kind in kinds for event in self.events[kind] if event["error"] and not _own_doing(event)]
+        for roll, event in itertools.product(self.events["rolled"], failed):
+            if roll["begin"] < event["begin"] and event["end"] < roll["end"] and not _was_away(roll, event):
+                self._violated("in a rolling restart, nothing on another gateway fails", event=event)
 
     def counts(self):
         def tally(values):
@@ -182,6 +193,7 @@ class Verdict:
             "claims of a key": outcomes("claim"),
             "changes of users": outcomes("grant"),
             "tries of a right": outcomes("probe"),
+            "backups": tally("restored" if event["answered"] else "failed" for event in self.events["backup"]),
             "load attempts": outcomes("load"),
             "committed, with an attempt in doubt": sum(
                 any(attempt["error"] and attempt["error"][0] in UNDECIDED for attempt in self.attempts[number])
@@ -196,6 +208,16 @@ class Verdict:
             "nodes that exited by themselves": len(self.events["exited"]),
             "violations": tally(violation["promise"] for violation in self.violations),
         }
+
+
+def _own_doing(event):
+    code, message = event["error"]
+    return message.startswith(HUNG_UP) or code in (CONFLICT, DUPLICATE) or code.startswith("22")
+
+
+def _was_away(roll, event):
+    times = [(begin, end) for gateway, begin, end in roll["away"] if gateway == event["gateway"]]
+    return any(event["begin"] < end and begin < event["end"] for begin, end in times)
 
 
 def _first_match(query, snapshots, places):

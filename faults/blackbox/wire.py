@@ -6,12 +6,15 @@ import hashlib
 import hmac
 import secrets
 import socket
+import ssl
 import struct
 from typing import NamedTuple
 
 PATIENCE_SECONDS = 180
+TLS_REQUEST = 80877103
 LOST = "lost"
 SILENT = "silent"
+HUNG_UP = "the client hung up"
 UNAVAILABLE, IN_DOUBT, CONFLICT, DISK_FULL, SHUTDOWN = "58000", "08007", "40001", "53100", "57P01"
 DUPLICATE, INTERNAL = "23505", "XX000"
 UNDECIDED = (LOST, SILENT, IN_DOUBT, SHUTDOWN)  # A write that ends so may have happened, or may yet.
@@ -29,9 +32,11 @@ class Failure(Exception):
 class Login(NamedTuple):
     user: str
     password: str
+    authority: str = ""  # The file of its certificate, if the cluster speaks TLS.
 
     def environment(self):
-        return {"PGUSER": self.user, "PGPASSWORD": self.password, "PGDATABASE": "geoquilt"}
+        tls = {"PGSSLMODE": "verify-full", "PGSSLROOTCERT": self.authority} if self.authority else {}
+        return {"PGUSER": self.user, "PGPASSWORD": self.password, "PGDATABASE": "geoquilt", **tls}
 
 
 class Connection:
@@ -58,7 +63,7 @@ class Connection:
             return self._answer(copy, finish)
         except TimeoutError as error:
             if self.impatient:
-                raise Failure(LOST, "the client hung up before the answer") from error
+                raise Failure(LOST, f"{HUNG_UP} before the answer") from error
             raise Failure(SILENT, f"nothing for {PATIENCE_SECONDS} s") from error
         except OSError as error:
             raise Failure(LOST, str(error)) from error
@@ -76,6 +81,11 @@ class Connection:
         self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         for option, value in ((socket.TCP_KEEPIDLE, 2), (socket.TCP_KEEPINTVL, 2), (socket.TCP_KEEPCNT, 120)):
             self.socket.setsockopt(socket.IPPROTO_TCP, option, value)
+        if self.login.authority:
+            self._send(b"", struct.pack("!I", TLS_REQUEST))
+            if self.socket.recv(1) != b"S":
+                raise ConnectionResetError("the gateway did not begin TLS")
+            self.socket = _tls(self.login.authority).wrap_socket(self.socket, server_hostname=host)
         self.incoming = self.socket.makefile("rb")
         self._send(b"", struct.pack("!I", 3 << 16) + f"user\0{self.login.user}\0database\0geoquilt\0\0".encode())
         self._answer(None, True)
@@ -92,7 +102,7 @@ class Connection:
             elif kind == b"G":
                 self._send(b"d", copy.encode())
                 if not finish:
-                    raise ConnectionAbortedError("the client hung up in the middle of its COPY")
+                    raise ConnectionAbortedError(f"{HUNG_UP} in the middle of its COPY")
                 self._send(b"c", b"")
             elif kind == b"E":
                 fields = {field[:1]: field[1:] for field in body.decode().split("\0")}
@@ -126,6 +136,11 @@ class _Scram:
         key, last = _client_key(self.password, given["s"], int(given["i"])), "c=biws,r=" + given["r"]
         signature = hmac.digest(hashlib.sha256(key).digest(), f"{self.first},{challenge},{last}".encode(), "sha256")
         return f"{last},p=".encode() + base64.b64encode(bytes(a ^ b for a, b in zip(key, signature)))
+
+
+@functools.cache
+def _tls(authority):
+    return ssl.create_default_context(cafile=authority)
 
 
 @functools.cache

@@ -21,13 +21,16 @@ MOST_ROWS = {"nests": 1500, "fields": 120, "fires": 12, "parks": 3}
 class Workload:
     """Runs while it is entered. The seed fixes each client's choices, but not how they interleave."""
 
-    def __init__(self, clients):
+    def __init__(self, clients, archive):
         self.clients = clients
+        self.archive = archive
         self.stopped = threading.Event()
         self.failure = None
         self.warden = Warden(clients, random.Random(f"{clients.world.seed} warden"))
         roles = [self._analyst] * ANALYSTS + [self._writer] * WRITERS + [self._replacer, self._mover, self._lister]
         roles += [self._slow_analyst, self._bulk_writer, self._clerk, self._auditor, self._rivals, self._warden]
+        if archive:
+            roles.append(self._archivist)
         if clients.atlas:
             roles += [self._late_writer] + [self._atlas_analyst] * atlas.ANALYSTS
         self.threads = [threading.Thread(target=self._play, args=role, daemon=True) for role in enumerate(roles)]
@@ -85,6 +88,10 @@ class Workload:
 
     def _warden(self, _):
         self.warden.run(self.stopped)
+
+    def _archivist(self, draw):
+        while not self.stopped.wait(draw.uniform(10, 50)):
+            self.archive.back_up_and_restore(self._gateway(draw))
 
     def _auditor(self, draw):
         while not self.stopped.wait(draw.uniform(2, 10)):
