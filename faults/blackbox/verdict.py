@@ -101,8 +101,8 @@ class Verdict:
             while known and known[0][0] < query["begin"]:
                 oldest = max(oldest, known.pop(0)[1])
             if query["kind"] == "ask":
-                if self.place.get(query["number"], math.inf) <= oldest:
-                    self._violated("a committed load's label says so", event=query)
+                if self.place.get(query["number"], math.inf) <= oldest or query["result"] not in ([], [["running"]]):
+                    self._violated("a label tells what became of its load", event=query)
                 continue
             newest = bisect.bisect(sent, query["end"])
             place = _first_match(query, snapshots, range(oldest, newest + 1))
@@ -166,48 +166,6 @@ class Verdict:
         for roll, event in itertools.product(self.events["rolled"], failed):
             if roll["begin"] < event["begin"] and event["end"] < roll["end"] and not _was_away(roll, event):
                 self._violated("in a rolling restart, nothing on another gateway fails", event=event)
-
-    def counts(self):
-        def tally(values):
-            return dict(collections.Counter(values).most_common())
-
-        def outcomes(kind):
-            return tally(event["error"][0] if event["error"] else "ok" for event in self.events[kind])
-
-        calls = [event for event in self.events["administer"] if event["sql"].startswith("CALL")]
-        return {
-            "seed": self.world.seed,
-            "seconds": round(self.horizon),
-            "faults": len(self.events["fault"]),
-            "by kind": tally(event["name"] for event in self.events["fault"]),
-            "by role": tally(event["node"].split("-")[0] for event in self.events["fault"]),
-            "episodes": tally(event["name"] for event in self.events["episode"]),
-            "answers checked": len(self.answers),
-            "of them Atlas's": sum(query["names"][0].startswith("atlas") for query in self.answers),
-            "queries": outcomes("query"),
-            "loads committed": len(self.order),
-            "of them from many writers": sum(self.loads[number].writers > 0 for number in self.order),
-            "shares": outcomes("share"),
-            "reservations": outcomes("reservation"),
-            "entries without a label": outcomes("entry"),
-            "claims of a key": outcomes("claim"),
-            "changes of users": outcomes("grant"),
-            "tries of a right": outcomes("probe"),
-            "backups": tally("restored" if event["answered"] else "failed" for event in self.events["backup"]),
-            "load attempts": outcomes("load"),
-            "committed, with an attempt in doubt": sum(
-                any(attempt["error"] and attempt["error"][0] in UNDECIDED for attempt in self.attempts[number])
-                for number in self.order
-            ),
-            "moves done": tally(call["sql"][12:].split("(")[0] for call in calls if not call["error"]),
-            "tiles seen to move": sum(event["moved"] for event in self.events["layout"]),
-            "tiles seen to split or merge": sum(event["new"] for event in self.events["layout"]),
-            "outages by replicas alive": tally(event["alive"] for event in self.events["outage"]),
-            "longest stall without one node": round(max((e["seconds"] for e in self.events["progress"]), default=0)),
-            "longest healing": round(max((event["seconds"] for event in self.events["healed"]), default=0)),
-            "nodes that exited by themselves": len(self.events["exited"]),
-            "violations": tally(violation["promise"] for violation in self.violations),
-        }
 
 
 def _own_doing(event):

@@ -1,0 +1,50 @@
+"""What a run did, in figures."""
+
+import collections
+
+from .wire import UNDECIDED
+
+
+def counts(verdict):
+    events = verdict.events
+
+    def tally(values):
+        return dict(collections.Counter(values).most_common())
+
+    def outcomes(kind):
+        return tally(event["error"][0] if event["error"] else "ok" for event in events[kind])
+
+    calls = [event for event in events["administer"] if event["sql"].startswith("CALL")]
+    return {
+        "seed": verdict.world.seed,
+        "seconds": round(verdict.horizon),
+        "faults": len(events["fault"]),
+        "by kind": tally(event["name"] for event in events["fault"]),
+        "by role": tally(event["node"].split("-")[0] for event in events["fault"]),
+        "episodes": tally(event["name"] for event in events["episode"]),
+        "answers checked": len(verdict.answers),
+        "of them Atlas's": sum(query["names"][0].startswith("atlas") for query in verdict.answers),
+        "queries": outcomes("query"),
+        "loads committed": len(verdict.order),
+        "of them from many writers": sum(verdict.loads[number].writers > 0 for number in verdict.order),
+        "shares": outcomes("share"),
+        "reservations": outcomes("reservation"),
+        "entries without a label": outcomes("entry"),
+        "claims of a key": outcomes("claim"),
+        "changes of users": outcomes("grant"),
+        "tries of a right": outcomes("probe"),
+        "backups": tally("restored" if event["answered"] else "failed" for event in events["backup"]),
+        "load attempts": outcomes("load"),
+        "committed, with an attempt in doubt": sum(
+            any(attempt["error"] and attempt["error"][0] in UNDECIDED for attempt in verdict.attempts[number])
+            for number in verdict.order
+        ),
+        "moves done": tally(call["sql"][12:].split("(")[0] for call in calls if not call["error"]),
+        "tiles seen to move": sum(event["moved"] for event in events["layout"]),
+        "tiles seen to split or merge": sum(event["new"] for event in events["layout"]),
+        "outages by replicas alive": tally(event["alive"] for event in events["outage"]),
+        "longest stall without one node": round(max((e["seconds"] for e in events["progress"]), default=0)),
+        "longest healing": round(max((event["seconds"] for event in events["healed"]), default=0)),
+        "nodes that exited by themselves": len(events["exited"]),
+        "violations": tally(violation["promise"] for violation in verdict.violations),
+    }
