@@ -38,6 +38,9 @@ public final class SegmentService implements AutoCloseable {
   private static final int RECEIVING_THREADS = 16;
   private static final int REWRITING_THREADS = 2;
 
+  /** A throttled move keeps one waiting for long, and a repair must not queue behind that. */
+  private static final int EXPORTING_THREADS = 8;
+
   /** Blocks of 64 KiB: 16 MiB a second, or about 0.2% of a core. */
   private static final double SCRUBBED_BLOCKS_PER_SECOND = 256;
 
@@ -46,7 +49,7 @@ public final class SegmentService implements AutoCloseable {
   private final Store store;
   private final RpcClient peers;
   private final ExecutorService receivers = threads("receive-", RECEIVING_THREADS);
-  private final ExecutorService exporters = threads("export-", REWRITING_THREADS);
+  private final ExecutorService exporters = threads("export-", EXPORTING_THREADS);
   private final ExecutorService rewriters = threads("rewrite-", REWRITING_THREADS);
   private final Thread scrubber = Thread.ofVirtual().name("scrub").unstarted(this::scrub);
 
