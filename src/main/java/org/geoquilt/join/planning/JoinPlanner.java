@@ -19,7 +19,7 @@ public final class JoinPlanner {
   /** A plan with the same rows and columns. */
   public static Plan plan(Plan logical, Snapshot snapshot) {
     JoinPlanner planner = new JoinPlanner(snapshot);
-    Plan filtered = new EqualShapes(planner.estimates).rewrite(FilterPushdown.apply(logical));
+    Plan filtered = new ImpliedConditions(planner.estimates).rewrite(FilterPushdown.apply(logical));
     Plan oneSided = new OuterJoins(planner.estimates).rewrite(filtered);
     Plan ordered = planner.order(ColumnPruning.apply(oneSided));
     return EagerAggregation.rewrite(ordered, planner.estimates);

@@ -1,4 +1,5 @@
 package org.geoquilt.join.planning;
+import java.util.Collections;
 
 import static org.geoquilt.join.planning.Plans.extract;
 import static org.geoquilt.join.planning.Plans.readsOnly;
@@ -155,22 +156,24 @@ final class JoinTree {
     BitSet both = union(branch.ids(), far.ids());
     List<Expr> residual = extract(conditions, other -> readsOnly(other, both));
     BitSet payload = stillRead(residual, far.ids());
-    List<Expr> outputs = columns(payload);
     Partner partner;
     if (condition.searchesStored(relation)
         && !Costs.favourBroadcast(branch.anchor, condition, relation)) {
-      partner = far.asPartner(outputs);
+      partner = far.asPartner(columns(payload));
       cost += Costs.ofSearch(branch.anchor, condition, relation);
     } else {
-      List<Expr> sent = new ArrayList<>(outputs);
-      Operand operand = append(condition, relation.ids(), sent);
-      Plan rows = far.project(sent);
-      partner =
-          new Partner.Computed(
-              rows, operand, Plans.columns(rows.types().subList(0, outputs.size()), 0));
+      partner = computed(far, condition, payload);
       cost += Costs.ofBroadcast(relation.rows());
     }
     link(branch, JoinKind.INNER, condition, partner, payload, residual);
+  }
+
+  private Partner computed(Branch far, SpatialCondition condition, BitSet payload) {
+    List<Expr> sent = new ArrayList<>(columns(payload));
+    Operand operand = append(condition, far.ids(), sent);
+    Plan rows = far.project(sent);
+    return new Partner.Computed(
+        rows, operand, Plans.columns(rows.types().subList(0, payload.cardinality()), 0));
   }
 
   private void follow(Branch branch, SpatialCondition condition, Attachment attachment) {
@@ -266,21 +269,52 @@ final class JoinTree {
           attachment.conditions());
       return;
     }
-    Relation relation =
-        relations.stream()
-            .min(
-                Comparator.comparing((Relation next) -> !isConnected(trunk, next, true))
-                    .thenComparing(next -> !isConnected(trunk, next, false))
-                    .thenComparingDouble(Relation::rows))
-            .orElseThrow();
-    cost +=
-        Costs.ofBroadcast(relation.rows())
-            * (isConnected(trunk, relation, true) ? 1 : trunk.anchor.rows());
-    Branch far = grow(relation, trunk.ids(), 0);
+    joinBranch(trunk, growFar(trunk));
+  }
+
+  /** The far end of a bridge from the trunk, or else the relation that does the least harm. */
+  private Branch growFar(Branch trunk) {
+    BitSet here = trunk.ids();
+    BitSet free = new BitSet();
+    relations.forEach(relation -> free.or(relation.ids()));
+    List<Relation> next =
+        Bridge.among(conditions)
+            .filter(bridge -> bridge.leads(here, free))
+            .map(bridge -> relations.stream().filter(each -> each.ids().intersects(bridge.far())).sorted(Comparator.comparingDouble(each -> -each.rows())).toList())
+            .min(Comparator.<List<Relation>>comparingInt(List::size).thenComparingDouble(far -> far.getFirst().rows()))
+            .orElseGet(() -> List.of(leastHarmful(here)));
+    Branch far = grow(next.getFirst(), here, 0);
+    for (Relation relation : next) {
+      if (relations.contains(relation)) {
+        joinBranch(far, grow(relation, union(here, far.ids()), 0));
+      }
+    }
+    return far;
+  }
+
+  private Relation leastHarmful(BitSet here) {
+    return Collections.min(
+        relations,
+        Comparator.comparing((Relation next) -> Bridge.among(conditions).noneMatch(bridge -> bridge.wantsTogether(here, next.ids())))
+            .thenComparing(next -> !isConnected(here, next))
+            .thenComparingDouble(Relation::rows));
+  }
+
+  /** By a spatial condition if there is one, and otherwise by whatever there is. */
+  private void joinBranch(Branch trunk, Branch far) {
     BitSet both = union(trunk.ids(), far.ids());
     List<Expr> on = extract(conditions, condition -> readsOnly(condition, both));
-    far.narrow(stillRead(on, far.ids()), graph.types);
-    join(trunk, JoinKind.INNER, far.plan(), far.ids(), on);
+    Optional<SpatialCondition> spatial = between(on, trunk.ids(), far.ids()).findFirst();
+    boolean bridged = Bridge.among(on).anyMatch(bridge -> bridge.leads(trunk.ids(), far.ids()));
+    cost += Costs.ofBroadcast(far.anchor.rows()) * (bridged ? 1 : trunk.anchor.rows());
+    if (spatial.isPresent()) {
+      List<Expr> residual = on.stream().filter(other -> !other.equals(spatial.get().condition())).toList();
+      BitSet payload = stillRead(residual, far.ids());
+      link(trunk, JoinKind.INNER, spatial.get(), computed(far, spatial.get(), payload), payload, residual);
+    } else {
+      far.narrow(stillRead(on, far.ids()), graph.types);
+      join(trunk, JoinKind.INNER, far.plan(), far.ids(), on);
+    }
   }
 
   private void join(Branch trunk, JoinKind kind, Plan right, BitSet rightIds, List<Expr> on) {
@@ -289,10 +323,9 @@ final class JoinTree {
         new Join(kind, trunk.plan(), right, trunk.bind(Expr.and(on), rightIds)), kind, rightIds);
   }
 
-  private boolean isConnected(Branch trunk, Relation relation, boolean byEquality) {
-    BitSet both = union(trunk.ids(), relation.ids());
+  private boolean isConnected(BitSet here, Relation relation) {
+    BitSet both = union(here, relation.ids());
     return conditions.stream()
-        .filter(condition -> !byEquality || Estimates.isEquality(condition))
         .anyMatch(condition -> readsOnly(condition, both) && !readsOnly(condition, relation.ids()));
   }
 

@@ -18,7 +18,7 @@ import org.geoquilt.plan.SpatialPredicate.Reach;
  */
 record SpatialCondition(
     Expr condition, Expr probe, Expr partner, Expr distance, SpatialPredicate predicate) {
-  private static final Set<String> IMPLY_CONTACT =
+  static final Set<String> IMPLY_CONTACT =
       Set.of(
           "st_intersects",
           "st_contains",

@@ -1,4 +1,6 @@
 package org.geoquilt.join.planning;
+import java.util.stream.IntStream;
+import java.util.Comparator;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -13,11 +15,8 @@ import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Scan;
 
-/**
- * Gives ST_Equals something to join by. Equal shapes touch, unless both are empty; so when one side
- * has no empty geometry the join is spatial, and otherwise it is by the corners of their boxes.
- */
-record EqualShapes(Estimates estimates) {
+/** Gives a join whose condition cannot be searched by a weaker one that can. */
+record ImpliedConditions(Estimates estimates) {
   Plan rewrite(Plan plan) {
     Plan rewritten = plan.mapInputs(this::rewrite);
     if (!(rewritten instanceof Join join)) {
@@ -27,14 +26,56 @@ record EqualShapes(Estimates estimates) {
     for (Expr condition : join.condition().conjuncts()) {
       if (condition instanceof Expr.Call(String function, List<Expr> shapes, _)
           && function.equals("st_equals")) {
-        conditions.addAll(implied(join, shapes));
+        conditions.addAll(ofEquals(join, shapes));
+      } else if (SpatialCondition.of(condition).isEmpty()) {
+        conditions.addAll(searchable(condition));
       }
       conditions.add(condition);
     }
     return new Join(join.kind(), join.left(), join.right(), Expr.and(conditions));
   }
 
-  private List<Expr> implied(Join join, List<Expr> shapes) {
+  /** Calls of ST_Intersects or {@code &&} that hold whenever the condition does. */
+  private static List<Expr> searchable(Expr condition) {
+    if (!(condition instanceof Expr.Call(String function, List<Expr> arguments, _))) {
+      return List.of();
+    }
+    return switch (function) {
+      case "and" -> arguments.stream().flatMap(term -> searchable(term).stream()).toList();
+      case "or" ->
+          arguments.stream()
+              .map(ImpliedConditions::searchable)
+              .reduce((some, others) -> some.stream().filter(others::contains).toList())
+              .orElseThrow();
+      case "&&", "~", "@", "~=" -> onPlane("&&", arguments);
+      case "st_relate" -> demandsContact(arguments) ? onPlane("st_intersects", arguments) : List.of();
+      default ->
+          SpatialCondition.IMPLY_CONTACT.contains(function) ? onPlane("st_intersects", arguments) : List.of();
+    };
+  }
+
+  /** With its shapes in one order, however they were written. */
+  private static List<Expr> onPlane(String function, List<Expr> arguments) {
+    List<Expr> shapes =
+        arguments.stream()
+            .filter(shape -> shape.type() == Type.GEOMETRY && !Functions.isVolatile(shape))
+            .sorted(Comparator.comparingInt(shape -> shape.inputs().length()))
+            .toList();
+    return shapes.size() == 2 ? List.of(Functions.call(function, shapes)) : List.of();
+  }
+
+  /** Whether a DE-9IM pattern wants an interior or a boundary to meet another. */
+  private static boolean demandsContact(List<Expr> arguments) {
+    return arguments.getLast() instanceof Expr.Constant(String pattern, _)
+        && pattern.length() == 9
+        && IntStream.of(0, 1, 3, 4).anyMatch(cell -> "Tt012".indexOf(pattern.charAt(cell)) >= 0);
+  }
+
+  /**
+   * Equal shapes touch, unless both are empty. So when one side has no empty geometry the join is
+   * spatial, and otherwise it is by the corners of their boxes.
+   */
+  private List<Expr> ofEquals(Join join, List<Expr> shapes) {
     if (shapes.stream()
         .anyMatch(
             shape -> shape instanceof Expr.Input input && isNeverEmpty(join, input.index()))) {
