@@ -11,7 +11,10 @@ public final class GeocentricBox {
   private static final List<Direction> AXES =
       List.of(new Direction(1, 0, 0), new Direction(0, 1, 0), new Direction(0, 0, 1));
 
-  private final double[] lows = {2, 2, 2};
+  /** More than rounding both sides of a box outwards adds. */
+ private static final double FLOAT_SLACK = 0x1p-21;
+
+ private final double[] lows = {2, 2, 2};
   private final double[] highs = {-2, -2, -2};
 
   public GeocentricBox(Geometry geometry) {
@@ -30,6 +33,18 @@ public final class GeocentricBox {
   public boolean intersects(GeocentricBox other) {
     return IntStream.range(0, AXES.size())
         .allMatch(axis -> extent(axis).intersects(other.extent(axis)));
+  }
+
+  /**
+   * Metres such that two shapes whose boxes intersect are no farther apart than theirs added up.
+   * Seen from the centre of the earth, no place in the box is farther from the shape than this.
+   */
+  public double reach() {
+    double squared = 0;
+    for (int axis = 0; axis < AXES.size(); axis++) {
+      squared += Math.pow(highs[axis] - lows[axis] + FLOAT_SLACK, 2);
+    }
+    return Geodesy.GREATEST_RADIUS * (squared < 1 ? Math.asin(Math.sqrt(squared)) : Math.PI);
   }
 
   /**

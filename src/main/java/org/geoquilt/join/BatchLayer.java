@@ -1,4 +1,6 @@
 package org.geoquilt.join;
+import org.geoquilt.geometry.Geodesy;
+import org.geoquilt.geometry.GeodesicShape;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -27,10 +29,11 @@ final class BatchLayer implements Layer {
   private final Vector geometry;
   private final Vector distance;
   private final boolean byFragments;
-  private final boolean geodesic;
+  private final Widening widening;
   private final Box[] boxes;
   private final Box[] reaches;
   private final Shape[] shapes;
+ private final GeodesicShape[] onSphere;
 
   /** The rows with so many vertices that their box says little. */
   private final BitSet large = new BitSet();
@@ -51,10 +54,11 @@ final class BatchLayer implements Layer {
     this.geometry = stored == null ? geometry.flat() : stored;
     this.distance = distance;
     this.byFragments = byFragments && stored != null && widening.reach() == Reach.CONTACT;
-    geodesic = widening.reach() == Reach.GEODESIC;
+    this.widening = widening;
     boxes = new Box[geometry.size()];
     reaches = new Box[boxes.length];
     shapes = new Shape[boxes.length];
+ onSphere = new GeodesicShape[widening.needsGeometry() ? boxes.length : 0];
     for (int row = 0; row < boxes.length; row++) {
       boxes[row] = distance != null && distance.isNull(row) ? Box.EMPTY : measure(row);
       double by = distance == null || distance.isNull(row) ? 0 : (Double) distance.get(row);
@@ -165,17 +169,28 @@ final class BatchLayer implements Layer {
 
   @Override
   public boolean mayReach(int row, Box box) {
-    Shape shape = large.get(row) ? shape(row) : null;
-    if (shape == null) {
+    if (widening.reach() == Reach.CONTACT && !large.get(row)) {
       return true;
     }
     Box own = boxes[row];
     Box reach = reaches[row];
     double byX = Math.max(own.minX() - reach.minX(), reach.maxX() - own.maxX());
     double byY = Math.max(own.minY() - reach.minY(), reach.maxY() - own.maxY());
-    // Around the antimeridian or a pole, a reach is wider than these margins say.
-    return (geodesic && (reach.minX() <= -180 || reach.maxX() >= 180))
-        || shape.mayTouch(box.widen(byX, byY));
+    if (widening.isLoose(reach, byX)) {
+      onSphere[row] = onSphere[row] == null ? Geodesy.prepare(decoded(row), Geodesy.SPHERE) : onSphere[row];
+      return widening.mayReach(onSphere[row], distance(row), box);
+    } else if (widening.reach() == Reach.PLANAR && isBeyond(own, box, Math.max(byX, byY))) {
+      return false;
+    }
+    Shape shape = large.get(row) ? shape(row) : null;
+    return shape == null || shape.mayTouch(box.widen(byX, byY));
+  }
+
+  /** Rounds off the corners of a reach. */
+  private static boolean isBeyond(Box own, Box other, double distance) {
+    double across = Math.max(0, Math.max(own.minX() - other.maxX(), other.minX() - own.maxX()));
+    double up = Math.max(0, Math.max(own.minY() - other.maxY(), other.minY() - own.maxY()));
+    return across * across + up * up > distance * distance;
   }
 
   @Override
@@ -204,7 +219,7 @@ final class BatchLayer implements Layer {
 
   @Override
   public double distance(int row) {
-    return distance == null ? Double.NaN : (Double) distance.get(row);
+    return distance == null ? 0 : (Double) distance.get(row);
   }
 
   @Override

@@ -1,4 +1,6 @@
 package org.geoquilt.join;
+import org.geoquilt.data.DoubleVector;
+import java.util.Arrays;
 
 import com.google.common.collect.AbstractIterator;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -53,8 +55,7 @@ final class Candidates {
       list = !probeShape.meets(rowShape) ? null : sameSrid && test.isContact() ? certain : doubtful;
     } else if (probeShape != null) {
       Layer layer = partner.layer();
-      double distance =
-          Double.isNaN(layer.distance(row)) ? probeLayer.distance(probe) : layer.distance(row);
+      double distance = probeLayer.distance(probe) + layer.distance(row);
       Nearness nearness = new Nearness(distance, probeLayer.reach(probe).union(layer.reach(row)));
       if (sameSrid && nearness.isUsable()) {
         list =
@@ -151,11 +152,20 @@ final class Candidates {
     };
   }
 
+  /** Each side may give a distance, which is never NULL for a candidate. */
+  private static Vector sum(Vector some, Vector others) {
+    if (some == null || others == null) {
+      return some == null ? others : some;
+    }
+    double[] sums = new double[some.size()];
+    Arrays.setAll(sums, pair -> (Double) some.get(pair) + (Double) others.get(pair));
+    return new DoubleVector(sums, null);
+  }
+
   private Found drain() {
     if (doubtful.size() > 0) {
       Found unsure = doubtful.drain(partner);
-      Vector distance = probes.distance.apply(unsure.probes());
-      distance = distance != null ? distance : partner.layer().distance(unsure.rows());
+      Vector distance = sum(probes.distance.apply(unsure.probes()), partner.layer().distance(unsure.rows()));
       for (int pair :
           test.select(
               probes.geometry.apply(unsure.probes()),

@@ -28,6 +28,6 @@ interface Layer {
   /** Null unless this side supplies the predicate's distance. */
   Vector distance(int[] rows);
 
-  /** That distance for one row; NaN unless this side supplies it. */
+  /** That distance for one row; 0 unless this side supplies it. If both do, they add up. */
   double distance(int row);
 }

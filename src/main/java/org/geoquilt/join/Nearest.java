@@ -1,4 +1,6 @@
 package org.geoquilt.join;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.stream.IntStream;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,7 +32,14 @@ final class Nearest implements BatchSource {
   /** The first radius, as a share of the one that would do if the partner were spread evenly. */
   private static final double FIRST_SHARE = 1.0 / 8;
 
-  private static final double GROWTH = 3;
+  /** By then the radius has passed the one that would do for an even spread. */
+  private static final int NEAR_ROUNDS = 3;
+
+  private static final int PILOTED = 16;
+
+  /** Of all the shortlists that are kept at once, unless one alone has more. */
+  private static final long MOST_ENTRIES = 1 << 16;
+
   private static final double METRES_PER_DEGREE = 111_000;
   private static final double HALF_WAY_ROUND = 21e6;
 
@@ -39,9 +48,11 @@ final class Nearest implements BatchSource {
   private final BatchSource input;
   private final OpenLink link;
   private final Projection keys;
-  private final Evaluator condition;
+  private final Evaluator distance;
+ private final Evaluator condition;
   private final Reservation memory;
   private final int width;
+ private BatchSource slices = BatchSource.of(List.of());
 
   Nearest(NearestSearch plan, JoinTask task) {
     this.plan = plan;
@@ -49,37 +60,122 @@ final class Nearest implements BatchSource {
     input = task.opener.apply(plan.input());
     link = new OpenLink(plan.link(), task);
     keys = new Projection(plan.keys());
-    condition = Evaluator.compile(plan.condition());
+    distance = Evaluator.compile(plan.keys().getFirst());
+ condition = Evaluator.compile(plan.condition());
     memory = task.context.memory().reserve("a nearest-neighbour join");
     width = plan.input().types().size();
   }
 
   @Override
   public Batch next() {
-    Batch batch = input.next();
-    if (batch == null) {
-      return null;
+    Batch batch = slices.next();
+    while (batch == null) {
+      Batch whole = input.next();
+      if (whole == null) {
+        return null;
+      }
+      int rows = Math.clamp(MOST_ENTRIES / Math.max(1, plan.count()), 1, Integer.MAX_VALUE);
+      slices = BatchSource.inSlices(whole.size(), rows, whole::slice);
+      batch = slices.next();
     }
     memory.close();
-    Shortlists best = new Shortlists(plan, batch.size(), memory);
-    int[] pending = Rows.range(0, batch.size());
-    Box extent = link.partner().extent;
-    double farthest = farthest(batch, extent);
-    double radius = Math.max(firstRadius(extent), farthest * 1e-9);
-    for (boolean last = extent.isEmpty(); !last && pending.length > 0; radius *= GROWTH) {
-      last = radius >= farthest;
-      try (BatchSource found =
-          link.follow(BatchSource.of(List.of(probes(batch, pending, radius))))) {
-        for (Batch pairs = found.next(); pairs != null; pairs = found.next()) {
-          offer(pairs, best);
-        }
+    return output(batch, new Search(batch).run());
+  }
+
+  /** The search for one batch. */
+  private final class Search {
+    private final Batch batch;
+    private final Shortlists best;
+    private final Radii radii;
+
+    /** The rows that have too few partners at any radius. */
+    private final IntArrayList wanting = new IntArrayList();
+
+    Search(Batch batch) {
+      this.batch = batch;
+      best = new Shortlists(plan, batch.size(), memory);
+      Box extent = link.partner().extent;
+      double farthest = farthest(batch, extent);
+      radii = new Radii(batch.size(), Math.max(firstRadius(extent), farthest * 1e-9), farthest);
+    }
+
+    Shortlists run() {
+      int[] all = Rows.range(0, batch.size());
+      if (link.partner().extent.isEmpty()) {
+        wanting.addElements(0, all);
+      } else {
+        searchFar(widen(all, NEAR_ROUNDS));
       }
-      pending = best.clearUnlessFull(pending);
+      if (!wanting.isEmpty()) {
+        compareWithAll(probes(wanting.toIntArray()), best);
+      }
+      return best;
     }
-    if (pending.length > 0) {
-      compareWithAll(probes(batch, pending, 0), best);
+
+    /** Returns the rows that must look farther still. */
+    private int[] widen(int[] rows, int rounds) {
+      int[] pending = rows;
+      for (int round = 0; round < rounds && pending.length > 0; round++) {
+        try (BatchSource found = link.follow(BatchSource.of(List.of(probes(pending))))) {
+          for (Batch pairs = found.next(); pairs != null; pairs = found.next()) {
+            offer(pairs, best);
+          }
+        }
+        IntArrayList farther = new IntArrayList();
+        for (int row : best.clearUnlessFull(pending)) {
+          (radii.grow(row) ? farther : wanting).add(row);
+        }
+        pending = farther.toIntArray();
+      }
+      return pending;
     }
-    return output(batch, best);
+
+    /**
+     * From afar, a radius that grows blindly takes in most of the partner at once. Rows come in
+     * curve order, so a few go first, and the partners of each show those after it how far to look.
+     */
+    private void searchFar(int[] rows) {
+      int[] pilots = IntStream.range(0, rows.length).filter(at -> at % PILOTED == 0).map(at -> rows[at]).toArray();
+      if (pilots.length > 1) {
+        searchFar(pilots);
+        int[] followers = IntStream.range(0, rows.length).filter(at -> at % PILOTED != 0).toArray();
+        for (int at : followers) {
+          learn(rows[at], pilots[at / PILOTED], pilots[Math.min(at / PILOTED + 1, pilots.length - 1)]);
+        }
+        widen(Rows.take(rows, followers), Integer.MAX_VALUE);
+      } else {
+        widen(rows, Integer.MAX_VALUE);
+      }
+    }
+
+    private void learn(int row, int pilot, int otherPilot) {
+      radii.learn(
+          row,
+          Math.min(best.lastDistance(pilot), best.lastDistance(otherPilot)),
+          Math.min(toPartnersOf(pilot, row), toPartnersOf(otherPilot, row)));
+    }
+
+    /** How far a row is from the farthest of another's partners; infinite if that is unknown. */
+    private double toPartnersOf(int other, int row) {
+      List<Object[]> partners = best.of(other);
+      Vector distances = distance.evaluate(beside(probes(new int[] {row}), 0, Batch.ofRows(plan.link().partner().types(), partners)));
+      return IntStream.range(0, partners.size())
+          .mapToDouble(at -> distances.get(at) instanceof Double known ? known : Double.POSITIVE_INFINITY)
+          .max()
+          .orElse(Double.POSITIVE_INFINITY);
+    }
+
+    private Batch probes(int[] rows) {
+      Vector positions = new LongVector(Arrays.stream(rows).asLongStream().toArray());
+      return batch.take(rows).beside(new Batch(rows.length, List.of(positions, radii.of(rows))));
+    }
+  }
+
+  /** One probe with each of the partners. */
+  private static Batch beside(Batch probes, int probe, Batch partners) {
+    int[] repeated = new int[partners.size()];
+    Arrays.fill(repeated, probe);
+    return probes.take(repeated).beside(partners);
   }
 
   private boolean isGeodesic() {
@@ -111,12 +207,6 @@ final class Nearest implements BatchSource {
     return box.isEmpty() ? 0 : Math.hypot(box.maxX() - box.minX(), box.maxY() - box.minY());
   }
 
-  private static Batch probes(Batch batch, int[] rows, double radius) {
-    Vector positions = new LongVector(Arrays.stream(rows).asLongStream().toArray());
-    Vector radii = Vector.constant(Type.DOUBLE, radius, rows.length);
-    return batch.take(rows).beside(new Batch(rows.length, List.of(positions, radii)));
-  }
-
   private void offer(Batch pairs, Shortlists best) {
     List<Vector> partners =
         pairs.columns().subList(width + NearestSearch.ADDED_COLUMNS.size(), pairs.columns().size());
@@ -133,9 +223,7 @@ final class Nearest implements BatchSource {
       for (Batch partners = all.next(); partners != null; partners = all.next()) {
         for (int probe = 0; probe < probes.size(); probe++) {
           task.context.checkpoint();
-          int[] repeated = new int[partners.size()];
-          Arrays.fill(repeated, probe);
-          Batch pairs = probes.take(repeated).beside(partners);
+          Batch pairs = beside(probes, probe, partners);
           offer(pairs.take(condition.select(pairs)), best);
         }
       }

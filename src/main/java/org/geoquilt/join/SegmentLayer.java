@@ -136,7 +136,7 @@ final class SegmentLayer implements Layer {
 
   @Override
   public double distance(int row) {
-    return Double.NaN;
+    return 0;
   }
 
   @Override

@@ -1,4 +1,7 @@
 package org.geoquilt.join;
+import java.util.IdentityHashMap;
+import org.locationtech.jts.geom.Geometry;
+
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,6 +26,7 @@ final class Shortlists {
   private final long count;
   private final Comparator<Entry> order;
   private final Reservation memory;
+ private final IdentityHashMap<Geometry, Integer> holders = new IdentityHashMap<>();
 
   /** The worst of each is at its head. */
   private final List<PriorityQueue<Entry>> lists = new ArrayList<>();
@@ -50,18 +54,36 @@ final class Shortlists {
 
   /** Offers each pair to the list of its row. */
   void offer(long[] rows, Batch keys, List<Vector> partners) {
-    long bytesEach =
-        ENTRY_BYTES
-            + HeapSize.of(new Batch(rows.length, partners).flat()) / Math.max(1, rows.length);
     for (int pair = 0; pair < rows.length; pair++) {
       PriorityQueue<Entry> list = lists.get((int) rows[pair]);
-      list.add(new Entry(values(keys.columns(), pair), values(partners, pair)));
+      Object[] key = values(keys.columns(), pair);
+      if (list.size() < count || order.compare(new Entry(key, null), list.element()) < 0) {
+        Entry entry = new Entry(key, values(partners, pair));
+        list.add(entry);
+        account(entry, 1);
+      }
       if (list.size() > count) {
-        list.remove();
-      } else {
-        memory.add(bytesEach);
+        account(list.remove(), -1);
       }
     }
+  }
+
+  /** A shape is counted once, however many lists hold it. */
+  private void account(Entry entry, int change) {
+    long bytes = ENTRY_BYTES;
+    for (Object value : entry.partner) {
+      boolean shared = value instanceof Geometry shape && otherHolders(shape, change) > 0;
+      bytes += shared ? 0 : HeapSize.ofValue(value);
+    }
+    memory.add(change * bytes);
+  }
+
+  private int otherHolders(Geometry shape, int change) {
+    int now = holders.merge(shape, change, Integer::sum);
+    if (now == 0) {
+      holders.remove(shape);
+    }
+    return now - Math.max(0, change);
   }
 
   private static Object[] values(List<Vector> columns, int row) {
@@ -73,8 +95,17 @@ final class Shortlists {
   /** Returns those of the rows whose lists are short, and empties those lists. */
   int[] clearUnlessFull(int[] rows) {
     int[] wanting = Arrays.stream(rows).filter(row -> lists.get(row).size() < count).toArray();
-    Arrays.stream(wanting).forEach(row -> lists.get(row).clear());
+    for (int row : wanting) {
+      lists.get(row).forEach(entry -> account(entry, -1));
+      lists.get(row).clear();
+    }
     return wanting;
+  }
+
+  /** How far a row's last partner is; infinite if it has none. */
+  double lastDistance(int row) {
+    Entry last = lists.get(row).peek();
+    return last != null && last.keys[0] instanceof Double distance ? distance : Double.POSITIVE_INFINITY;
   }
 
   /** A row's partners, the nearest first. */

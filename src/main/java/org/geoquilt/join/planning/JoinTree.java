@@ -225,7 +225,7 @@ final class JoinTree {
       return new Operand(
           geometry, condition.distance() instanceof Expr.Constant ? condition.distance() : null);
     }
-    columns.add(condition.distance());
+    columns.add(condition.distanceFrom(partner));
     return new Operand(geometry, new Expr.Input(columns.size() - 1, condition.distance().type()));
   }
 
@@ -241,7 +241,7 @@ final class JoinTree {
     Operand probe =
         new Operand(
             branch.bind(condition.probe()),
-            partnerWidens ? null : branch.bind(condition.distance()));
+            branch.bind(partnerWidens ? condition.distanceFrom(branch.ids()) : condition.distance()));
     Link link =
         new Link(
             kind,

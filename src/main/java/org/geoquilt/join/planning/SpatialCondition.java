@@ -51,7 +51,8 @@ record SpatialCondition(
             spatial ->
                 spatial.distance == null
                     || Plans.readsOnly(spatial.distance, probes)
-                    || Plans.readsOnly(spatial.distance, partners));
+                    || Plans.readsOnly(spatial.distance, partners)
+ || (spatial.distanceFrom(probes) != null && spatial.distanceFrom(partners) != null));
   }
 
   private static boolean isOver(Expr expression, BitSet columns) {
@@ -145,6 +146,16 @@ record SpatialCondition(
             && arguments.getFirst().type() == Type.GEOMETRY
         ? arguments.getFirst()
         : shape;
+  }
+
+  /** The distance, or one of two terms that add up to it, that these columns give; else null. */
+  Expr distanceFrom(BitSet columns) {
+    if (distance == null || isOver(distance, columns)) {
+      return distance;
+    }
+    return distance instanceof Expr.Call(String function, List<Expr> terms, _) && function.equals("+") && terms.size() == 2
+        ? terms.stream().filter(term -> term.type() == Type.DOUBLE && isOver(term, columns)).findFirst().orElse(null)
+        : null;
   }
 
   boolean hasDistanceFrom(BitSet columns) {
