@@ -93,7 +93,7 @@ final class Author {
     }
     int onTheRight = random.nextInt(4) > 0 ? 1 : random.nextInt(1, size);
     Source left = joinTree(size - onTheRight);
-    if (onTheRight == 1 && random.nextInt(8) == 0) {
+    if (onTheRight == 1 && random.nextInt(6) == 0) {
       return nearest(left, Source.of(newAlias()));
     }
     return join(left, joinTree(onTheRight));

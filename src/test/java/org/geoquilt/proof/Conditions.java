@@ -1,4 +1,6 @@
 package org.geoquilt.proof;
+import java.util.stream.Stream;
+import java.util.Objects;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -28,7 +30,8 @@ final class Conditions {
   List<Term<Boolean>> between(List<Alias> left, List<Alias> right) {
     List<Term<Boolean>> terms = new ArrayList<>();
     Alias near = random.nextBoolean() ? left.getLast() : pick(left);
-    Term<Boolean> link = link(near, pick(right));
+    boolean spanning = left.size() + right.size() > 2 && random.nextInt(15) == 0 && Stream.concat(left.stream(), right.stream()).allMatch(alias -> alias.table().hasGeometry());
+    Term<Boolean> link = spanning ? spatial(eitherShape(left), eitherShape(right), List.of(near, pick(right))) : link(near, pick(right));
     terms.add(random.nextInt(25) == 0 ? Term.either(link, link(pick(left), pick(right))) : link);
     if (random.nextInt(left.size() > 1 ? 5 : 12) == 0) {
       terms.add(link(pick(left), pick(right)));
@@ -43,6 +46,15 @@ final class Conditions {
     return terms;
   }
 
+  /** An operand that reads two tables, if there are two. */
+  private Term<Geometry> eitherShape(List<Alias> aliases) {
+    Term<Geometry> first = aliases.getFirst().geom();
+    Term<Geometry> last = aliases.getLast().geom();
+    return new Term<>(
+        "coalesce(%s, %s)".formatted(first.sql(), last.sql()),
+        tuple -> first.of(tuple) != null ? first.of(tuple) : last.of(tuple));
+  }
+
   Term<Boolean> equality(Alias first, Alias second) {
     return first.n().with(random.nextBoolean() ? second.n() : second.id(), "%s = %s", Long::equals);
   }
@@ -51,7 +63,7 @@ final class Conditions {
     if (!first.table().hasGeometry() || !second.table().hasGeometry() || random.nextInt(40) == 0) {
       return equality(first, second);
     }
-    boolean geodesic = terrain.isGlobe && first.table().hasNoAreas() && second.table().hasNoAreas();
+    boolean geodesic = terrain.isGlobe && first.table().suitsGeography() && second.table().suitsGeography();
     boolean twoLines = !first.table().hasOnlyPoints() && !second.table().hasOnlyPoints();
     return geodesic && !(twoLines && dialect == Dialect.POSTGIS) && random.nextInt(5) > 0
         ? withinMetres(first, second)
@@ -59,8 +71,10 @@ final class Conditions {
   }
 
   private Term<Boolean> withinMetres(Alias first, Alias second) {
-    Term<Double> limit =
-        steps(List.of(first, second)).map("%s * 450000 + 900", steps -> steps * 450_000 + 900.0);
+    if (first.table().isOffTheLattice() != second.table().isOffTheLattice() && random.nextInt(3) == 0) {
+      return first.geom().with(second.geom(), "ST_Intersects(%s::geography, %s::geography)", (a, b) -> Objects.equals(predicates.metresOnSphere(a, b), 0.0));
+    }
+    Term<Double> limit = steps(List.of(first, second)).map("%s * 450000 + 900", steps -> steps * 450_000 + 900.0);
     String call = "ST_DWithin(%s::geography, %s::geography";
     if (first.table().hasOnlyPoints() && second.table().hasOnlyPoints()) {
       return within(call, predicates::metres, first.geom(), second.geom(), limit);
@@ -99,6 +113,8 @@ final class Conditions {
             : probe.table().hasGeometry() && partner.table().hasGeometry();
     if (!possible) {
       return null;
+    } else if (partner.table().isOffTheLattice() && probe.table().suitsGeography()) {
+      return partner.geom().with(probe.geom(), "%s::geography <-> %s::geography", predicates::metresOnSphere);
     }
     return random.nextBoolean()
         ? probe.geom().with(partner.geom(), "%s <-> %s", predicates::distance)
@@ -122,11 +138,19 @@ final class Conditions {
       return within("ST_DWithin(%s, %s", predicates::distance, first, second, limit);
     }
     String name = choice < 13 ? "Intersects" : pick(Predicates.TOPOLOGICAL);
+    Term<Boolean> relation = relation(name, first, second);
+    return choice == 19 ? Term.either(relation, relation(pick(Predicates.TOPOLOGICAL), second, first)) : relation;
+  }
+
+  private Term<Boolean> relation(String name, Term<Geometry> first, Term<Geometry> second) {
     return first.with(second, "ST_" + name + "(%s, %s)", (a, b) -> predicates.holds(name, a, b));
   }
 
-  /** A small number: a constant, or a column of either side. */
+  /** A small number: a constant, a column of either side, or the sum of one from each. */
   private Term<Long> steps(List<Alias> aliases) {
+    if (random.nextInt(8) == 0) {
+      return aliases.getFirst().n().with(aliases.getLast().n().map("(%s + 1)", n -> n + 1), "(%s + %s)", Long::sum);
+    }
     long constant = random.nextInt(dialect == Dialect.POSTGIS ? 1 : 0, 6);
     return random.nextBoolean()
         ? new Term<>(Long.toString(constant), _ -> constant)

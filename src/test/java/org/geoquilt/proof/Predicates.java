@@ -149,7 +149,7 @@ final class Predicates {
     return measure("globe", first, second, () -> leastGeodesic(first, second));
   }
 
-  /** Between points and lines. Null if either is empty. */
+  /** Null if either is empty. */
   Double metresOnSphere(Geometry first, Geometry second) {
     return measure("sphere", first, second, () -> Sphere.metres(first, second));
   }

@@ -1,11 +1,17 @@
 package org.geoquilt.proof;
+import org.locationtech.jts.algorithm.locate.SimplePointInAreaLocator;
+import org.locationtech.jts.geom.util.PolygonExtracter;
+import org.locationtech.jts.geom.CoordinateFilter;
+import org.locationtech.jts.geom.Polygonal;
+import org.locationtech.jts.geom.Polygon;
+import java.util.Arrays;
 
 import java.util.ArrayList;
 import java.util.List;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
 
-/** Distances between points and lines whose edges are great-circle arcs, by trying every pair. */
+/** Distances between shapes whose edges are great-circle arcs, by trying every pair. */
 final class Sphere {
   /** The mean radius of WGS 84, which PostGIS uses when told not to use the spheroid. */
   private static final double RADIUS = 6_371_008.7714;
@@ -20,6 +26,10 @@ final class Sphere {
       double across = Math.cos(latitude);
       return new Ray(
           across * Math.cos(longitude), across * Math.sin(longitude), Math.sin(latitude));
+    }
+
+    Ray plus(Ray other) {
+      return new Ray(x + other.x, y + other.y, z + other.z);
     }
 
     double dot(Ray other) {
@@ -66,6 +76,9 @@ final class Sphere {
   private Sphere() {}
 
   static double metres(Geometry first, Geometry second) {
+    if (holdsVertex(first, second) || holdsVertex(second, first)) {
+      return 0;
+    }
     List<Arc> others = arcs(second);
     double chord = 2;
     for (Arc arc : arcs(first)) {
@@ -80,10 +93,36 @@ final class Sphere {
     return 2 * Math.asin(chord / 2) * RADIUS;
   }
 
+  /** Each polygon must be far smaller than a hemisphere. */
+  private static boolean holdsVertex(Geometry areas, Geometry other) {
+    for (Object part : PolygonExtracter.getPolygons(areas)) {
+      Polygon polygon = (Polygon) part;
+      Ray centre = Arrays.stream(polygon.getCoordinates()).map(Ray::of).reduce(Ray::plus).orElseThrow();
+      Geometry flat = polygon.copy();
+      flat.apply((CoordinateFilter) vertex -> vertex.setCoordinate(onTangentPlane(Ray.of(vertex), centre)));
+      flat.geometryChanged();
+      for (Coordinate vertex : other.getCoordinates()) {
+        if (Ray.of(vertex).dot(centre) > NEGLIGIBLE
+            && SimplePointInAreaLocator.isContained(onTangentPlane(Ray.of(vertex), centre), flat)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** The gnomonic projection, in which every great circle is a straight line. */
+  private static Coordinate onTangentPlane(Ray place, Ray centre) {
+    Ray across = centre.cross(new Ray(0.3, 0.5, 0.7));
+    Ray up = centre.cross(across);
+    return new Coordinate(place.dot(across) / place.dot(centre), place.dot(up) / place.dot(centre));
+  }
+
   private static List<Arc> arcs(Geometry geometry) {
     List<Arc> arcs = new ArrayList<>();
-    for (int part = 0; part < geometry.getNumGeometries(); part++) {
-      Coordinate[] vertices = geometry.getGeometryN(part).getCoordinates();
+    Geometry paths = geometry instanceof Polygonal ? geometry.getBoundary() : geometry;
+    for (int part = 0; part < paths.getNumGeometries(); part++) {
+      Coordinate[] vertices = paths.getGeometryN(part).getCoordinates();
       for (int end = 0; end < vertices.length; end++) {
         arcs.add(new Arc(Ray.of(vertices[Math.max(0, end - 1)]), Ray.of(vertices[end])));
       }

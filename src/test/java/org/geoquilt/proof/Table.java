@@ -12,8 +12,7 @@ final class Table {
   enum Kind {
     POINTS,
     MULTIPOINTS,
-    LINES,
-    SHAPES,
+    STRAYS, LINES, PATCHES, SHAPES,
     MIXED,
     GIANTS,
     NO_GEOMETRY
@@ -44,11 +43,16 @@ final class Table {
   }
 
   boolean hasOnlyPoints() {
-    return kind == Kind.POINTS || kind == Kind.MULTIPOINTS;
+    return kind == Kind.POINTS || kind == Kind.MULTIPOINTS || kind == Kind.STRAYS;
   }
 
-  boolean hasNoAreas() {
-    return hasOnlyPoints() || kind == Kind.LINES;
+  /** Whether the reference knows what its shapes mean on the globe. */
+  boolean suitsGeography() {
+    return hasOnlyPoints() || kind == Kind.LINES || kind == Kind.PATCHES;
+  }
+
+  boolean isOffTheLattice() {
+    return kind == Kind.STRAYS || kind == Kind.PATCHES;
   }
 
   String definition() {
@@ -60,7 +64,7 @@ final class Table {
   String grow(List<Table> others) {
     int count =
         switch (kind) {
-          case POINTS -> random.nextInt(8) == 0 ? random.nextInt(1200) : random.nextInt(10, 70);
+          case POINTS, STRAYS -> random.nextInt(8) == 0 ? random.nextInt(1200) : random.nextInt(10, 70);
           case NO_GEOMETRY -> random.nextInt(2, 10);
           default -> random.nextInt(3, 22);
         };
@@ -83,14 +87,16 @@ final class Table {
       return random.nextBoolean() ? null : terrain.empty();
     }
     List<Row> lent = others.get(random.nextInt(others.size())).rows;
-    if (!hasNoAreas() && !lent.isEmpty() && random.nextInt(8) == 0) {
+    if (!suitsGeography() && !lent.isEmpty() && random.nextInt(8) == 0) {
       Geometry borrowed = lent.get(random.nextInt(lent.size())).geom();
       return borrowed == null || random.nextBoolean() ? borrowed : borrowed.reverse();
     }
     return switch (kind) {
       case POINTS -> terrain.point();
       case MULTIPOINTS -> random.nextBoolean() ? terrain.point() : terrain.points();
-      case LINES -> terrain.line();
+      case STRAYS -> terrain.stray();
+ case LINES -> terrain.line();
+ case PATCHES -> terrain.patch();
       case SHAPES -> terrain.shape();
       case MIXED -> terrain.any();
       case GIANTS -> random.nextInt(3) == 0 ? terrain.giant() : terrain.shape();

@@ -1,4 +1,8 @@
 package org.geoquilt.proof;
+import net.sf.geographiclib.GeodesicData;
+import net.sf.geographiclib.Geodesic;
+import org.locationtech.jts.geom.LinearRing;
+import org.locationtech.jts.geom.Polygon;
 
 import java.util.random.RandomGenerator;
 import org.geoquilt.geometry.AwkwardShapes;
@@ -58,6 +62,44 @@ final class Terrain {
   /** Points on the globe, and perhaps several in one geometry. */
   Geometry points() {
     return FACTORY.createMultiPoint(new Point[] {(Point) point(), (Point) point()});
+  }
+
+  /** A point of the globe that is off the lattice, so that no two distances to such points tie. */
+  Geometry stray() {
+    return FACTORY.createPoint(away(point().getCoordinate(), random.nextDouble(360), random.nextDouble(10)));
+  }
+
+  /** Polygons of the globe, each far smaller than a hemisphere; some hold a pole or wrap. */
+  Geometry patch() {
+    while (true) {
+      Geometry patch = random.nextInt(6) == 0 ? FACTORY.createMultiPolygon(new Polygon[] {cap(), cap()}) : cap();
+      if (patch.isValid()) {
+        return patch;
+      }
+    }
+  }
+
+  private Polygon cap() {
+    Coordinate centre = stray().getCoordinate();
+    double degrees = random.nextBoolean() ? random.nextDouble(0.1, 4) : random.nextDouble(4, 40);
+    int vertices = random.nextInt(25) == 0 ? GIANT_VERTICES : random.nextInt(3, 9);
+    LinearRing[] holes = vertices > 4 && random.nextBoolean() ? new LinearRing[] {ring(centre, degrees / 3, 4)} : null;
+    return FACTORY.createPolygon(ring(centre, degrees, vertices), holes);
+  }
+
+  private LinearRing ring(Coordinate centre, double degrees, int vertices) {
+    CoordinateList ring = new CoordinateList();
+    double turn = random.nextDouble();
+    for (int vertex = 0; vertex < vertices; vertex++) {
+      ring.add(away(centre, 360 * (vertex + turn) / vertices, degrees * (1 - random.nextDouble() / vertices)), true);
+    }
+    ring.closeRing();
+    return FACTORY.createLinearRing(ring.toCoordinateArray());
+  }
+
+  private static Coordinate away(Coordinate from, double azimuth, double degrees) {
+    GeodesicData end = Geodesic.WGS84.ArcDirect(from.y, from.x, azimuth, degrees);
+    return new Coordinate(end.lon2, end.lat2);
   }
 
   Geometry empty() {

@@ -46,6 +46,9 @@ final class Trial {
     kinds.add(terrain.isGlobe ? Kind.MULTIPOINTS : conditions.pick(KINDS));
     kinds.add(terrain.isGlobe ? Kind.LINES : conditions.pick(KINDS));
     kinds.add(random.nextBoolean() ? Kind.NO_GEOMETRY : Kind.MIXED);
+    if (terrain.isGlobe && dialect == Dialect.REFERENCE) {
+      kinds.addAll(List.of(Kind.STRAYS, Kind.PATCHES, Kind.PATCHES));
+    }
     kinds.forEach(kind -> tables.add(new Table("t" + tables.size(), kind, random, terrain)));
   }
 

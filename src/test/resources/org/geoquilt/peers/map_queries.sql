@@ -36,12 +36,16 @@ SELECT a.id FROM $world a WHERE $exists (SELECT 1 FROM $world b WHERE ST_Interse
 SELECT a.id, b.id FROM $world a JOIN $world b ON ST_DWithin(a.geom, b.geom, 1.5) ORDER BY 1, 2
 SELECT a.id, b.id FROM stops a JOIN stops b ON ST_DWithin(a.geom, b.geom, a.id % 7 * 100) ORDER BY 1, 2
 SELECT b.name, count(*) FROM stops s JOIN boroughs b ON ST_DWithin(s.geom, b.geom, 500) WHERE s.id % 10 = 0 GROUP BY 1 ORDER BY 1
+SELECT a.id, b.id FROM stops a JOIN stops b ON ST_DWithin(a.geom, b.geom, (a.id % 7 + b.id % 3) * 70.5) ORDER BY 1, 2
+SELECT a.id, b.id FROM countries a JOIN countries b ON ST_Relate(a.geom, b.geom, 'F***1****') ORDER BY 1, 2
+SELECT c.id, r.id FROM countries c JOIN routes r ON ST_Contains(c.geom, r.geom) OR ST_Crosses(r.geom, c.geom) ORDER BY 1, 2
 
 -- In metres, across the antimeridian and around the South Pole
 $metres := 50000 ;; 700000
 SELECT a.id, b.id FROM towns a JOIN $world b ON ST_DWithin(a.geog, b.geom::geography, $metres) ORDER BY 1, 2
 SELECT a.id, b.id FROM countries a JOIN $world b ON ST_DWithin(a.geom::geography, b.geom::geography, 200000) ORDER BY 1, 2
 SELECT t.id, r.id FROM towns t JOIN routes r ON t.geog && r.geom::geography ORDER BY 1, 2
+SELECT r.id, c.id FROM routes r JOIN coasts c ON r.geom::geography && c.geom::geography ORDER BY 1, 2
 SELECT r.id, c.id FROM routes r JOIN countries c ON ST_Intersects(r.geom::geography, c.geom::geography) ORDER BY 1, 2
 ~0.01 SELECT t.id, c.id, ST_Distance(t.geog, c.geom::geography) FROM towns t, countries c WHERE t.id % 5 = 0 ORDER BY 1, 2
 SELECT a.name, b.name, round(ST_Distance(a.geog, b.geog)::numeric / 1000, 1) FROM towns a JOIN towns b ON a.id < b.id AND ST_DWithin(a.geog, b.geog, 400000) ORDER BY 1, 2
