@@ -71,7 +71,9 @@ final class ShapeRelations {
   }
 
   private static void defineOnGeography(Library library) {
-    library.define("geocentric_reach", GEOGRAPHY).returns(DOUBLE, row -> new GeocentricBox(row.shape(0)).reach());
+    library
+        .define("geocentric_reach", GEOGRAPHY)
+        .returns(DOUBLE, row -> new GeocentricBox(row.shape(0)).reach());
     library
         .define("&&", GEOGRAPHY, GEOGRAPHY)
         .returns(

@@ -12,9 +12,9 @@ public final class GeocentricBox {
       List.of(new Direction(1, 0, 0), new Direction(0, 1, 0), new Direction(0, 0, 1));
 
   /** More than rounding both sides of a box outwards adds. */
- private static final double FLOAT_SLACK = 0x1p-21;
+  private static final double FLOAT_SLACK = 0x1p-21;
 
- private final double[] lows = {2, 2, 2};
+  private final double[] lows = {2, 2, 2};
   private final double[] highs = {-2, -2, -2};
 
   public GeocentricBox(Geometry geometry) {

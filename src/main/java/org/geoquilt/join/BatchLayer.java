@@ -1,6 +1,4 @@
 package org.geoquilt.join;
-import org.geoquilt.geometry.Geodesy;
-import org.geoquilt.geometry.GeodesicShape;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -15,6 +13,8 @@ import org.geoquilt.data.Vector;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.BoxTree;
 import org.geoquilt.geometry.Form;
+import org.geoquilt.geometry.GeodesicShape;
+import org.geoquilt.geometry.Geodesy;
 import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.Presence;
 import org.geoquilt.geometry.Shape;
@@ -33,7 +33,7 @@ final class BatchLayer implements Layer {
   private final Box[] boxes;
   private final Box[] reaches;
   private final Shape[] shapes;
- private final GeodesicShape[] onSphere;
+  private final GeodesicShape[] onSphere;
 
   /** The rows with so many vertices that their box says little. */
   private final BitSet large = new BitSet();
@@ -58,7 +58,7 @@ final class BatchLayer implements Layer {
     boxes = new Box[geometry.size()];
     reaches = new Box[boxes.length];
     shapes = new Shape[boxes.length];
- onSphere = new GeodesicShape[widening.needsGeometry() ? boxes.length : 0];
+    onSphere = new GeodesicShape[widening.needsGeometry() ? boxes.length : 0];
     for (int row = 0; row < boxes.length; row++) {
       boxes[row] = distance != null && distance.isNull(row) ? Box.EMPTY : measure(row);
       double by = distance == null || distance.isNull(row) ? 0 : (Double) distance.get(row);
@@ -177,7 +177,8 @@ final class BatchLayer implements Layer {
     double byX = Math.max(own.minX() - reach.minX(), reach.maxX() - own.maxX());
     double byY = Math.max(own.minY() - reach.minY(), reach.maxY() - own.maxY());
     if (widening.isLoose(reach, byX)) {
-      onSphere[row] = onSphere[row] == null ? Geodesy.prepare(decoded(row), Geodesy.SPHERE) : onSphere[row];
+      onSphere[row] =
+          onSphere[row] == null ? Geodesy.prepare(decoded(row), Geodesy.SPHERE) : onSphere[row];
       return widening.mayReach(onSphere[row], distance(row), box);
     } else if (widening.reach() == Reach.PLANAR && isBeyond(own, box, Math.max(byX, byY))) {
       return false;

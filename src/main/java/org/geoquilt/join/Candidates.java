@@ -1,15 +1,15 @@
 package org.geoquilt.join;
-import org.geoquilt.data.DoubleVector;
-import java.util.Arrays;
 
 import com.google.common.collect.AbstractIterator;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.ObjIntConsumer;
 import org.geoquilt.data.Batch;
+import org.geoquilt.data.DoubleVector;
 import org.geoquilt.data.Vector;
 import org.geoquilt.geometry.Nearness;
 import org.geoquilt.geometry.PointTree;
@@ -165,7 +165,8 @@ final class Candidates {
   private Found drain() {
     if (doubtful.size() > 0) {
       Found unsure = doubtful.drain(partner);
-      Vector distance = sum(probes.distance.apply(unsure.probes()), partner.layer().distance(unsure.rows()));
+      Vector distance =
+          sum(probes.distance.apply(unsure.probes()), partner.layer().distance(unsure.rows()));
       for (int pair :
           test.select(
               probes.geometry.apply(unsure.probes()),

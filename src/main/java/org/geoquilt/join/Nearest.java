@@ -1,10 +1,10 @@
 package org.geoquilt.join;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.stream.IntStream;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.geoquilt.data.Batch;
 import org.geoquilt.data.BatchSource;
 import org.geoquilt.data.LongVector;
@@ -49,10 +49,10 @@ final class Nearest implements BatchSource {
   private final OpenLink link;
   private final Projection keys;
   private final Evaluator distance;
- private final Evaluator condition;
+  private final Evaluator condition;
   private final Reservation memory;
   private final int width;
- private BatchSource slices = BatchSource.of(List.of());
+  private BatchSource slices = BatchSource.of(List.of());
 
   Nearest(NearestSearch plan, JoinTask task) {
     this.plan = plan;
@@ -61,7 +61,7 @@ final class Nearest implements BatchSource {
     link = new OpenLink(plan.link(), task);
     keys = new Projection(plan.keys());
     distance = Evaluator.compile(plan.keys().getFirst());
- condition = Evaluator.compile(plan.condition());
+    condition = Evaluator.compile(plan.condition());
     memory = task.context.memory().reserve("a nearest-neighbour join");
     width = plan.input().types().size();
   }
@@ -135,12 +135,19 @@ final class Nearest implements BatchSource {
      * curve order, so a few go first, and the partners of each show those after it how far to look.
      */
     private void searchFar(int[] rows) {
-      int[] pilots = IntStream.range(0, rows.length).filter(at -> at % PILOTED == 0).map(at -> rows[at]).toArray();
+      int[] pilots =
+          IntStream.range(0, rows.length)
+              .filter(at -> at % PILOTED == 0)
+              .map(at -> rows[at])
+              .toArray();
       if (pilots.length > 1) {
         searchFar(pilots);
         int[] followers = IntStream.range(0, rows.length).filter(at -> at % PILOTED != 0).toArray();
         for (int at : followers) {
-          learn(rows[at], pilots[at / PILOTED], pilots[Math.min(at / PILOTED + 1, pilots.length - 1)]);
+          learn(
+              rows[at],
+              pilots[at / PILOTED],
+              pilots[Math.min(at / PILOTED + 1, pilots.length - 1)]);
         }
         widen(Rows.take(rows, followers), Integer.MAX_VALUE);
       } else {
@@ -158,9 +165,15 @@ final class Nearest implements BatchSource {
     /** How far a row is from the farthest of another's partners; infinite if that is unknown. */
     private double toPartnersOf(int other, int row) {
       List<Object[]> partners = best.of(other);
-      Vector distances = distance.evaluate(beside(probes(new int[] {row}), 0, Batch.ofRows(plan.link().partner().types(), partners)));
+      Vector distances =
+          distance.evaluate(
+              beside(
+                  probes(new int[] {row}),
+                  0,
+                  Batch.ofRows(plan.link().partner().types(), partners)));
       return IntStream.range(0, partners.size())
-          .mapToDouble(at -> distances.get(at) instanceof Double known ? known : Double.POSITIVE_INFINITY)
+          .mapToDouble(
+              at -> distances.get(at) instanceof Double known ? known : Double.POSITIVE_INFINITY)
           .max()
           .orElse(Double.POSITIVE_INFINITY);
     }

@@ -4,7 +4,9 @@ import java.util.Arrays;
 import org.geoquilt.data.DoubleVector;
 import org.geoquilt.data.Vector;
 
-/** How far each row of a batch looks for its nearest partners. They change its cost, not its answer. */
+/**
+ * How far each row of a batch looks for its nearest partners. They change its cost, not its answer.
+ */
 final class Radii {
   private static final double GROWTH = 3;
 

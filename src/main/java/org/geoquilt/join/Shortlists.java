@@ -1,11 +1,9 @@
 package org.geoquilt.join;
-import java.util.IdentityHashMap;
-import org.locationtech.jts.geom.Geometry;
-
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.PriorityQueue;
 import org.geoquilt.data.Batch;
@@ -16,6 +14,7 @@ import org.geoquilt.data.Vector;
 import org.geoquilt.operator.memory.Reservation;
 import org.geoquilt.plan.NearestSearch;
 import org.geoquilt.plan.SortKey;
+import org.locationtech.jts.geom.Geometry;
 
 /** For each row of a batch, the nearest partners seen so far. */
 final class Shortlists {
@@ -26,7 +25,7 @@ final class Shortlists {
   private final long count;
   private final Comparator<Entry> order;
   private final Reservation memory;
- private final IdentityHashMap<Geometry, Integer> holders = new IdentityHashMap<>();
+  private final IdentityHashMap<Geometry, Integer> holders = new IdentityHashMap<>();
 
   /** The worst of each is at its head. */
   private final List<PriorityQueue<Entry>> lists = new ArrayList<>();
@@ -105,7 +104,9 @@ final class Shortlists {
   /** How far a row's last partner is; infinite if it has none. */
   double lastDistance(int row) {
     Entry last = lists.get(row).peek();
-    return last != null && last.keys[0] instanceof Double distance ? distance : Double.POSITIVE_INFINITY;
+    return last != null && last.keys[0] instanceof Double distance
+        ? distance
+        : Double.POSITIVE_INFINITY;
   }
 
   /** A row's partners, the nearest first. */

@@ -1,7 +1,7 @@
 package org.geoquilt.join;
-import org.geoquilt.geometry.GeodesicShape;
 
 import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.GeodesicShape;
 import org.geoquilt.geometry.Geodesy;
 import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.plan.SpatialPredicate.Reach;
@@ -25,9 +25,9 @@ record Widening(Reach reach, GeometrySummary partners) {
   private static final double SPHERE_ERROR = 1.01;
 
   /** Within this, the few needless pairs cost less than a test on the sphere for each box. */
- private static final double LOOSE_DEGREES = 0.1;
+  private static final double LOOSE_DEGREES = 0.1;
 
- private static final Box GLOBE = new Box(-180, -90, 180, 90);
+  private static final Box GLOBE = new Box(-180, -90, 180, 90);
 
   /** Whether stored boxes say where their shapes are: on the spheroid, stray coordinates wrap. */
   static boolean isFaithful(Reach reach, Box extent) {
@@ -58,10 +58,13 @@ record Widening(Reach reach, GeometrySummary partners) {
    * shape's box, or wraps around the antimeridian or a pole.
    */
   boolean isLoose(Box around, double margin) {
-    return reach == Reach.GEODESIC && (margin > LOOSE_DEGREES || around.minX() <= -180 || around.maxX() >= 180);
+    return reach == Reach.GEODESIC
+        && (margin > LOOSE_DEGREES || around.minX() <= -180 || around.maxX() >= 180);
   }
 
-  /** Whether a partner in the box may be within the distance of a shape on {@link Geodesy#SPHERE}. */
+  /**
+   * Whether a partner in the box may be within the distance of a shape on {@link Geodesy#SPHERE}.
+   */
   boolean mayReach(GeodesicShape shape, double metres, Box box) {
     double nearestEquator = Math.max(0, Math.max(box.minY(), -box.maxY()));
     double across = (box.maxX() - box.minX()) * Math.cos(Math.toRadians(nearestEquator));
@@ -70,7 +73,8 @@ record Widening(Reach reach, GeometrySummary partners) {
       return true;
     }
     double limit = Math.max(0, metres) + Math.toRadians(radius) * Geodesy.SPHERE.EquatorialRadius();
-    return shape.isWithin((box.minX() + box.maxX()) / 2, (box.minY() + box.maxY()) / 2, limit * SPHERE_ERROR + 1);
+    return shape.isWithin(
+        (box.minX() + box.maxX()) / 2, (box.minY() + box.maxY()) / 2, limit * SPHERE_ERROR + 1);
   }
 
   private static Box widen(Box box, double by, double relativeError) {

@@ -1,12 +1,12 @@
 package org.geoquilt.proof;
-import java.util.stream.Stream;
-import java.util.Objects;
 
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.locationtech.jts.geom.Geometry;
 
 /** Random conditions on the tables of a query. */
@@ -30,8 +30,15 @@ final class Conditions {
   List<Term<Boolean>> between(List<Alias> left, List<Alias> right) {
     List<Term<Boolean>> terms = new ArrayList<>();
     Alias near = random.nextBoolean() ? left.getLast() : pick(left);
-    boolean spanning = left.size() + right.size() > 2 && random.nextInt(15) == 0 && Stream.concat(left.stream(), right.stream()).allMatch(alias -> alias.table().hasGeometry());
-    Term<Boolean> link = spanning ? spatial(eitherShape(left), eitherShape(right), List.of(near, pick(right))) : link(near, pick(right));
+    boolean spanning =
+        left.size() + right.size() > 2
+            && random.nextInt(15) == 0
+            && Stream.concat(left.stream(), right.stream())
+                .allMatch(alias -> alias.table().hasGeometry());
+    Term<Boolean> link =
+        spanning
+            ? spatial(eitherShape(left), eitherShape(right), List.of(near, pick(right)))
+            : link(near, pick(right));
     terms.add(random.nextInt(25) == 0 ? Term.either(link, link(pick(left), pick(right))) : link);
     if (random.nextInt(left.size() > 1 ? 5 : 12) == 0) {
       terms.add(link(pick(left), pick(right)));
@@ -63,7 +70,8 @@ final class Conditions {
     if (!first.table().hasGeometry() || !second.table().hasGeometry() || random.nextInt(40) == 0) {
       return equality(first, second);
     }
-    boolean geodesic = terrain.isGlobe && first.table().suitsGeography() && second.table().suitsGeography();
+    boolean geodesic =
+        terrain.isGlobe && first.table().suitsGeography() && second.table().suitsGeography();
     boolean twoLines = !first.table().hasOnlyPoints() && !second.table().hasOnlyPoints();
     return geodesic && !(twoLines && dialect == Dialect.POSTGIS) && random.nextInt(5) > 0
         ? withinMetres(first, second)
@@ -71,10 +79,17 @@ final class Conditions {
   }
 
   private Term<Boolean> withinMetres(Alias first, Alias second) {
-    if (first.table().isOffTheLattice() != second.table().isOffTheLattice() && random.nextInt(3) == 0) {
-      return first.geom().with(second.geom(), "ST_Intersects(%s::geography, %s::geography)", (a, b) -> Objects.equals(predicates.metresOnSphere(a, b), 0.0));
+    if (first.table().isOffTheLattice() != second.table().isOffTheLattice()
+        && random.nextInt(3) == 0) {
+      return first
+          .geom()
+          .with(
+              second.geom(),
+              "ST_Intersects(%s::geography, %s::geography)",
+              (a, b) -> Objects.equals(predicates.metresOnSphere(a, b), 0.0));
     }
-    Term<Double> limit = steps(List.of(first, second)).map("%s * 450000 + 900", steps -> steps * 450_000 + 900.0);
+    Term<Double> limit =
+        steps(List.of(first, second)).map("%s * 450000 + 900", steps -> steps * 450_000 + 900.0);
     String call = "ST_DWithin(%s::geography, %s::geography";
     if (first.table().hasOnlyPoints() && second.table().hasOnlyPoints()) {
       return within(call, predicates::metres, first.geom(), second.geom(), limit);
@@ -114,7 +129,9 @@ final class Conditions {
     if (!possible) {
       return null;
     } else if (partner.table().isOffTheLattice() && probe.table().suitsGeography()) {
-      return partner.geom().with(probe.geom(), "%s::geography <-> %s::geography", predicates::metresOnSphere);
+      return partner
+          .geom()
+          .with(probe.geom(), "%s::geography <-> %s::geography", predicates::metresOnSphere);
     }
     return random.nextBoolean()
         ? probe.geom().with(partner.geom(), "%s <-> %s", predicates::distance)
@@ -139,7 +156,9 @@ final class Conditions {
     }
     String name = choice < 13 ? "Intersects" : pick(Predicates.TOPOLOGICAL);
     Term<Boolean> relation = relation(name, first, second);
-    return choice == 19 ? Term.either(relation, relation(pick(Predicates.TOPOLOGICAL), second, first)) : relation;
+    return choice == 19
+        ? Term.either(relation, relation(pick(Predicates.TOPOLOGICAL), second, first))
+        : relation;
   }
 
   private Term<Boolean> relation(String name, Term<Geometry> first, Term<Geometry> second) {
@@ -149,7 +168,10 @@ final class Conditions {
   /** A small number: a constant, a column of either side, or the sum of one from each. */
   private Term<Long> steps(List<Alias> aliases) {
     if (random.nextInt(8) == 0) {
-      return aliases.getFirst().n().with(aliases.getLast().n().map("(%s + 1)", n -> n + 1), "(%s + %s)", Long::sum);
+      return aliases
+          .getFirst()
+          .n()
+          .with(aliases.getLast().n().map("(%s + 1)", n -> n + 1), "(%s + %s)", Long::sum);
     }
     long constant = random.nextInt(dialect == Dialect.POSTGIS ? 1 : 0, 6);
     return random.nextBoolean()

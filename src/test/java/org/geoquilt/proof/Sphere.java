@@ -1,15 +1,15 @@
 package org.geoquilt.proof;
-import org.locationtech.jts.algorithm.locate.SimplePointInAreaLocator;
-import org.locationtech.jts.geom.util.PolygonExtracter;
-import org.locationtech.jts.geom.CoordinateFilter;
-import org.locationtech.jts.geom.Polygonal;
-import org.locationtech.jts.geom.Polygon;
-import java.util.Arrays;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.locationtech.jts.algorithm.locate.SimplePointInAreaLocator;
 import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.CoordinateFilter;
 import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.Polygon;
+import org.locationtech.jts.geom.Polygonal;
+import org.locationtech.jts.geom.util.PolygonExtracter;
 
 /** Distances between shapes whose edges are great-circle arcs, by trying every pair. */
 final class Sphere {
@@ -97,9 +97,12 @@ final class Sphere {
   private static boolean holdsVertex(Geometry areas, Geometry other) {
     for (Object part : PolygonExtracter.getPolygons(areas)) {
       Polygon polygon = (Polygon) part;
-      Ray centre = Arrays.stream(polygon.getCoordinates()).map(Ray::of).reduce(Ray::plus).orElseThrow();
+      Ray centre =
+          Arrays.stream(polygon.getCoordinates()).map(Ray::of).reduce(Ray::plus).orElseThrow();
       Geometry flat = polygon.copy();
-      flat.apply((CoordinateFilter) vertex -> vertex.setCoordinate(onTangentPlane(Ray.of(vertex), centre)));
+      flat.apply(
+          (CoordinateFilter)
+              vertex -> vertex.setCoordinate(onTangentPlane(Ray.of(vertex), centre)));
       flat.geometryChanged();
       for (Coordinate vertex : other.getCoordinates()) {
         if (Ray.of(vertex).dot(centre) > NEGLIGIBLE

@@ -12,7 +12,10 @@ final class Table {
   enum Kind {
     POINTS,
     MULTIPOINTS,
-    STRAYS, LINES, PATCHES, SHAPES,
+    STRAYS,
+    LINES,
+    PATCHES,
+    SHAPES,
     MIXED,
     GIANTS,
     NO_GEOMETRY
@@ -64,7 +67,8 @@ final class Table {
   String grow(List<Table> others) {
     int count =
         switch (kind) {
-          case POINTS, STRAYS -> random.nextInt(8) == 0 ? random.nextInt(1200) : random.nextInt(10, 70);
+          case POINTS, STRAYS ->
+              random.nextInt(8) == 0 ? random.nextInt(1200) : random.nextInt(10, 70);
           case NO_GEOMETRY -> random.nextInt(2, 10);
           default -> random.nextInt(3, 22);
         };
@@ -95,8 +99,8 @@ final class Table {
       case POINTS -> terrain.point();
       case MULTIPOINTS -> random.nextBoolean() ? terrain.point() : terrain.points();
       case STRAYS -> terrain.stray();
- case LINES -> terrain.line();
- case PATCHES -> terrain.patch();
+      case LINES -> terrain.line();
+      case PATCHES -> terrain.patch();
       case SHAPES -> terrain.shape();
       case MIXED -> terrain.any();
       case GIANTS -> random.nextInt(3) == 0 ? terrain.giant() : terrain.shape();

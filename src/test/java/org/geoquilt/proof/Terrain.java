@@ -1,17 +1,17 @@
 package org.geoquilt.proof;
-import net.sf.geographiclib.GeodesicData;
-import net.sf.geographiclib.Geodesic;
-import org.locationtech.jts.geom.LinearRing;
-import org.locationtech.jts.geom.Polygon;
 
 import java.util.random.RandomGenerator;
+import net.sf.geographiclib.Geodesic;
+import net.sf.geographiclib.GeodesicData;
 import org.geoquilt.geometry.AwkwardShapes;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.CoordinateList;
 import org.locationtech.jts.geom.CoordinateSequence;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryFactory;
+import org.locationtech.jts.geom.LinearRing;
 import org.locationtech.jts.geom.Point;
+import org.locationtech.jts.geom.Polygon;
 import org.locationtech.jts.geom.util.GeometryTransformer;
 
 /** Where one trial's shapes lie: on a small lattice of the plane, or all over the globe. */
@@ -66,13 +66,15 @@ final class Terrain {
 
   /** A point of the globe that is off the lattice, so that no two distances to such points tie. */
   Geometry stray() {
-    return FACTORY.createPoint(away(point().getCoordinate(), random.nextDouble(360), random.nextDouble(10)));
+    return FACTORY.createPoint(
+        away(point().getCoordinate(), random.nextDouble(360), random.nextDouble(10)));
   }
 
   /** Polygons of the globe, each far smaller than a hemisphere; some hold a pole or wrap. */
   Geometry patch() {
     while (true) {
-      Geometry patch = random.nextInt(6) == 0 ? FACTORY.createMultiPolygon(new Polygon[] {cap(), cap()}) : cap();
+      Geometry patch =
+          random.nextInt(6) == 0 ? FACTORY.createMultiPolygon(new Polygon[] {cap(), cap()}) : cap();
       if (patch.isValid()) {
         return patch;
       }
@@ -83,7 +85,10 @@ final class Terrain {
     Coordinate centre = stray().getCoordinate();
     double degrees = random.nextBoolean() ? random.nextDouble(0.1, 4) : random.nextDouble(4, 40);
     int vertices = random.nextInt(25) == 0 ? GIANT_VERTICES : random.nextInt(3, 9);
-    LinearRing[] holes = vertices > 4 && random.nextBoolean() ? new LinearRing[] {ring(centre, degrees / 3, 4)} : null;
+    LinearRing[] holes =
+        vertices > 4 && random.nextBoolean()
+            ? new LinearRing[] {ring(centre, degrees / 3, 4)}
+            : null;
     return FACTORY.createPolygon(ring(centre, degrees, vertices), holes);
   }
 
@@ -91,7 +96,12 @@ final class Terrain {
     CoordinateList ring = new CoordinateList();
     double turn = random.nextDouble();
     for (int vertex = 0; vertex < vertices; vertex++) {
-      ring.add(away(centre, 360 * (vertex + turn) / vertices, degrees * (1 - random.nextDouble() / vertices)), true);
+      ring.add(
+          away(
+              centre,
+              360 * (vertex + turn) / vertices,
+              degrees * (1 - random.nextDouble() / vertices)),
+          true);
     }
     ring.closeRing();
     return FACTORY.createLinearRing(ring.toCoordinateArray());

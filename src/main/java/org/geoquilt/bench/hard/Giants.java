@@ -2,6 +2,8 @@ package org.geoquilt.bench.hard;
 
 import java.io.IOException;
 import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -18,6 +20,7 @@ import org.locationtech.jts.io.WKBWriter;
 /** An island with a ragged coast, among points and parcels, and then a second one across it. */
 public final class Giants {
   private static final int REPLICAS = 3;
+  private static final int HEX_DIGITS_PER_BYTE = 2;
   private static final double RADIUS = 20;
   private static final int VERTICES_PER_POINT = 2;
   private static final int VERTICES_PER_PARCEL = 50;
@@ -26,7 +29,9 @@ public final class Giants {
    * Costs are multiples of the island's size as WKB.
    *
    * @param tiles that the island touches when it is joined
-   * @param stored for each replica; the files are what was sent, too
+   * @param stored for each replica
+   * @param sent for each replica: all that crossed this machine's loopback interface while the
+   *     island was loaded and placed, but for the client's own text
    * @param intersects exchanged in all, by its joins with the points and with the parcels
    * @param contains exchanged in all, the first time that a predicate needs the whole island
    */
@@ -34,6 +39,7 @@ public final class Giants {
       long size,
       long tiles,
       double stored,
+      double sent,
       double intersects,
       double contains,
       double containsAgain,
@@ -61,8 +67,10 @@ public final class Giants {
     Figures figures = new Giants(client, vertices).measure();
     out.printf("%d bytes across %d tiles; in multiples of that:%n", figures.size, figures.tiles);
     out.printf("%8.3f  stored for each replica%n", figures.stored);
+    out.printf(
+        "%8.3f  sent for each replica, if the cluster is alone on this machine%n", figures.sent);
     out.printf("%8.3f  exchanged by ST_Intersects with points and parcels%n", figures.intersects);
-    out.printf("%8.3f  the two together, for each replica%n", figures.perReplica());
+    out.printf("%8.3f  stored and exchanged, for each replica%n", figures.perReplica());
     out.printf("%8.3f  fetched by the first ST_Contains with parcels%n", figures.contains);
     out.printf("%8.3f  by the second%n", figures.containsAgain);
     out.printf("%8.3f  exchanged by ST_Intersects with another giant%n", figures.giantWithGiant);
@@ -71,8 +79,10 @@ public final class Giants {
   Figures measure() throws SQLException, IOException {
     try (Fixture fixture = new Fixture(client)) {
       long before = storedBytes();
+      double sentBefore = loopbackBytes();
       fixture.load("giant_islands", List.of(island));
       client.execute("CALL system.rebalance()");
+      double sent = ((loopbackBytes() - sentBefore) / size - HEX_DIGITS_PER_BYTE) / REPLICAS;
       double stored = (double) (storedBytes() - before) / REPLICAS / size;
       List<Geometry> points = scattered(vertices / VERTICES_PER_POINT, 0);
       List<Geometry> parcels = scattered(vertices / VERTICES_PER_PARCEL, 0.2);
@@ -92,7 +102,7 @@ public final class Giants {
       List<Geometry> rivals = List.of(island(RADIUS / 2));
       fixture.load("giant_rivals", rivals);
       double giants = join("ST_Intersects", "giant_rivals", rivals, prepared::intersects);
-      return new Figures(size, tiles, stored, intersects, contains, again, giants);
+      return new Figures(size, tiles, stored, sent, intersects, contains, again, giants);
     }
   }
 
@@ -105,6 +115,12 @@ public final class Giants {
             .formatted(table, function);
     Cost cost = Cost.of(client, sql, ids.length, IntStream.of(ids).asLongStream().sum());
     return (double) cost.exchangedBytes() / size;
+  }
+
+  /** NaN where the kernel does not say. */
+  private static double loopbackBytes() throws IOException {
+    Path counter = Path.of("/sys/class/net/lo/statistics/tx_bytes");
+    return Files.exists(counter) ? Double.parseDouble(Files.readString(counter)) : Double.NaN;
   }
 
   private long storedBytes() throws SQLException {

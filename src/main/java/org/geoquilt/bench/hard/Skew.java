@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.StringJoiner;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.bench.client.Client;
@@ -20,6 +21,7 @@ import org.locationtech.jts.geom.Coordinate;
 public final class Skew implements AutoCloseable {
   static final int LOADS = 4;
 
+  private static final int FIRST_JOINS = 6;
   private static final int SPOTS_PER_LOAD = 5;
   private static final double HOT_AREA = 0.001;
   private static final double IN_HOT_SPOTS = 0.4;
@@ -64,10 +66,21 @@ public final class Skew implements AutoCloseable {
     try (Skew skew = new Skew(client, points)) {
       for (int load = 1; load <= LOADS; load++) {
         skew.load();
+        out.println("load " + load + ", at once  " + skew.firstJoins());
         skew.measure(runs);
-        out.println("load " + load + "  " + skew.measure(runs));
+        out.println("load " + load + ", warm     " + skew.measure(runs));
       }
     }
+  }
+
+  /** These also compile code and build indexes. */
+  private String firstJoins() throws SQLException {
+    int workers = workerCpu().length;
+    StringJoiner shares = new StringJoiner(" ");
+    for (int run = 0; run < FIRST_JOINS; run++) {
+      shares.add("%.2f".formatted(workers * busiestShare(join())));
+    }
+    return shares.toString();
   }
 
   /** The sum shows what the layout does; single runs add whatever else the machine was doing. */

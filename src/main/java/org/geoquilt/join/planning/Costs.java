@@ -1,6 +1,6 @@
 package org.geoquilt.join.planning;
-import org.geoquilt.geometry.Box;
 
+import org.geoquilt.geometry.Box;
 import org.geoquilt.plan.SpatialPredicate.Reach;
 
 /** Guesses at the rows that a way of joining makes leave their worker. */
@@ -31,7 +31,9 @@ final class Costs {
       // All the partners of a giant would have to come to its home.
       boolean giants = probes.geometry() != null && probes.geometry().giants() > 0;
       double gathered = giants ? partner.rows() * Math.min(1, probes.cover()) : 0;
-      return gathered + strayPairs(probes, condition, partner) + (probes.isPoints() ? POINT * probes.storedRows() : probes.rows());
+      return gathered
+          + strayPairs(probes, condition, partner)
+          + (probes.isPoints() ? POINT * probes.storedRows() : probes.rows());
     } else if (probes.isPoints() && probes.isTiledBy(condition.probe())) {
       return partner.isPoints() ? probes.rows() : 0;
     }
@@ -43,19 +45,25 @@ final class Costs {
    * rows of a broadcast are each widened by their own.
    */
   private static double strayPairs(Relation probes, SpatialCondition condition, Relation partner) {
-    if (condition.reach() != Reach.GEODESIC || partner.geometry() == null || partner.geometry().bulge() == 0) {
+    if (condition.reach() != Reach.GEODESIC
+        || partner.geometry() == null
+        || partner.geometry().bulge() == 0) {
       return 0;
     }
     Box extent = partner.geometry().extent();
     double side = 2 * partner.geometry().bulge();
-    double share = Math.min(1, side / (extent.maxX() - extent.minX())) * Math.min(1, side / (extent.maxY() - extent.minY()));
+    double share =
+        Math.min(1, side / (extent.maxX() - extent.minX()))
+            * Math.min(1, side / (extent.maxY() - extent.minY()));
     return share * Math.max(1, probes.rows()) * partner.rows();
   }
 
   /** A search by distance sends probes away, so a small partner had better come to them. */
   static boolean favourBroadcast(Relation probes, SpatialCondition condition, Relation partner) {
-    boolean strays = strayPairs(probes, condition, partner) > STRAYS_BORNE * ofBroadcast(partner.rows());
-    return condition.reach() != Reach.CONTACT && partner.rows() <= (strays ? MOST_ROWS_OF_NEED : MOST_ROWS_BY_CHOICE)
+    boolean strays =
+        strayPairs(probes, condition, partner) > STRAYS_BORNE * ofBroadcast(partner.rows());
+    return condition.reach() != Reach.CONTACT
+        && partner.rows() <= (strays ? MOST_ROWS_OF_NEED : MOST_ROWS_BY_CHOICE)
         && ofBroadcast(partner.rows()) < ofSearch(probes, condition, partner);
   }
 }

@@ -1,9 +1,9 @@
 package org.geoquilt.join.planning;
-import java.util.stream.IntStream;
-import java.util.Comparator;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.Column;
 import org.geoquilt.data.Type;
@@ -18,9 +18,9 @@ import org.geoquilt.plan.Scan;
 /** Gives a join whose condition cannot be searched by a weaker one that can. */
 record ImpliedConditions(Estimates estimates) {
   /** More than a sum of reals is rounded by. */
- private static final Expr ROUNDING = new Expr.Constant(1.0001, Type.DOUBLE);
+  private static final Expr ROUNDING = new Expr.Constant(1.0001, Type.DOUBLE);
 
- Plan rewrite(Plan plan) {
+  Plan rewrite(Plan plan) {
     Plan rewritten = plan.mapInputs(this::rewrite);
     if (!(rewritten instanceof Join join)) {
       return rewritten;
@@ -52,11 +52,17 @@ record ImpliedConditions(Estimates estimates) {
               .map(ImpliedConditions::searchable)
               .reduce((some, others) -> some.stream().filter(others::contains).toList())
               .orElseThrow();
-      case "&&" -> arguments.getFirst().type() == Type.GEOGRAPHY ? ofGeocentricBoxes(arguments) : onPlane("&&", arguments);
- case "~", "@", "~=" -> onPlane("&&", arguments);
-      case "st_relate" -> demandsContact(arguments) ? onPlane("st_intersects", arguments) : List.of();
+      case "&&" ->
+          arguments.getFirst().type() == Type.GEOGRAPHY
+              ? ofGeocentricBoxes(arguments)
+              : onPlane("&&", arguments);
+      case "~", "@", "~=" -> onPlane("&&", arguments);
+      case "st_relate" ->
+          demandsContact(arguments) ? onPlane("st_intersects", arguments) : List.of();
       default ->
-          SpatialCondition.IMPLY_CONTACT.contains(function) ? onPlane("st_intersects", arguments) : List.of();
+          SpatialCondition.IMPLY_CONTACT.contains(function)
+              ? onPlane("st_intersects", arguments)
+              : List.of();
     };
   }
 
@@ -71,46 +77,57 @@ record ImpliedConditions(Estimates estimates) {
   }
 
   /**
-   * For a distance like {@code (a.radius + b.radius) * 2}, a little more as a sum of one double from
-   * each side of the join.
+   * For a distance like {@code (a.radius + b.radius) * 2}, a little more as a sum of one double
+   * from each side of the join.
    */
   private static List<Expr> withDistanceInTwo(Expr.Call within, int width) {
     List<Expr> arguments = new ArrayList<>(within.arguments());
     List<Expr> terms = terms(arguments.get(2));
     boolean oneEach =
         terms.size() == 2
-            && terms.stream().noneMatch(term -> term.inputs().isEmpty() || Functions.isVolatile(term))
+            && terms.stream()
+                .noneMatch(term -> term.inputs().isEmpty() || Functions.isVolatile(term))
             && terms.stream().anyMatch(term -> term.inputs().length() <= width)
             && terms.stream().anyMatch(term -> term.inputs().nextSetBit(0) >= width);
     if (!oneEach || ((Expr.Call) arguments.get(2)).function().equals("+")) {
       return List.of();
     }
-    List<Expr> generous = terms.stream().map(term -> Functions.call("*", Functions.call("abs", term), ROUNDING)).toList();
+    List<Expr> generous =
+        terms.stream()
+            .map(term -> Functions.call("*", Functions.call("abs", term), ROUNDING))
+            .toList();
     arguments.set(2, Functions.call("+", generous));
     return List.of(Functions.call(within.function(), arguments));
   }
 
   /** Doubles that add up to a number, but for rounding. */
   private static List<Expr> terms(Expr number) {
-    if (number instanceof Expr.Call(String function, List<Expr> operands, Type type) ) {
+    if (number instanceof Expr.Call(String function, List<Expr> operands, Type type)) {
       if (function.equals("+")) {
         return operands.stream().map(term -> Functions.cast(term, Type.DOUBLE)).toList();
       } else if (function.equals("cast") && (type == Type.DOUBLE || type == Type.NUMERIC)) {
         return terms(operands.getFirst());
-      } else if (function.equals("*") && operands.stream().anyMatch(Expr.Constant.class::isInstance)) {
+      } else if (function.equals("*")
+          && operands.stream().anyMatch(Expr.Constant.class::isInstance)) {
         int constant = operands.getFirst() instanceof Expr.Constant ? 0 : 1;
         Expr factor = Functions.cast(operands.get(constant), Type.DOUBLE);
-        return terms(operands.get(1 - constant)).stream().map(term -> Functions.call("*", term, factor)).toList();
+        return terms(operands.get(1 - constant)).stream()
+            .map(term -> Functions.call("*", term, factor))
+            .toList();
       }
     }
     return List.of(Functions.cast(number, Type.DOUBLE));
   }
 
   private static List<Expr> ofGeocentricBoxes(List<Expr> shapes) {
-    List<Expr> reaches = shapes.stream().map(shape -> Functions.call("geocentric_reach", shape)).toList();
-    return shapes.stream().anyMatch(shape -> shape.inputs().isEmpty() || Functions.isVolatile(shape))
+    List<Expr> reaches =
+        shapes.stream().map(shape -> Functions.call("geocentric_reach", shape)).toList();
+    return shapes.stream()
+            .anyMatch(shape -> shape.inputs().isEmpty() || Functions.isVolatile(shape))
         ? List.of()
-        : List.of(Functions.call("st_dwithin", shapes.getFirst(), shapes.getLast(), Functions.call("+", reaches)));
+        : List.of(
+            Functions.call(
+                "st_dwithin", shapes.getFirst(), shapes.getLast(), Functions.call("+", reaches)));
   }
 
   /** Whether a DE-9IM pattern wants an interior or a boundary to meet another. */

@@ -1,5 +1,4 @@
 package org.geoquilt.join.planning;
-import java.util.Collections;
 
 import static org.geoquilt.join.planning.Plans.extract;
 import static org.geoquilt.join.planning.Plans.readsOnly;
@@ -7,6 +6,7 @@ import static org.geoquilt.join.planning.SpatialCondition.between;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -241,7 +241,8 @@ final class JoinTree {
     Operand probe =
         new Operand(
             branch.bind(condition.probe()),
-            branch.bind(partnerWidens ? condition.distanceFrom(branch.ids()) : condition.distance()));
+            branch.bind(
+                partnerWidens ? condition.distanceFrom(branch.ids()) : condition.distance()));
     Link link =
         new Link(
             kind,
@@ -280,8 +281,15 @@ final class JoinTree {
     List<Relation> next =
         Bridge.among(conditions)
             .filter(bridge -> bridge.leads(here, free))
-            .map(bridge -> relations.stream().filter(each -> each.ids().intersects(bridge.far())).sorted(Comparator.comparingDouble(each -> -each.rows())).toList())
-            .min(Comparator.<List<Relation>>comparingInt(List::size).thenComparingDouble(far -> far.getFirst().rows()))
+            .map(
+                bridge ->
+                    relations.stream()
+                        .filter(each -> each.ids().intersects(bridge.far()))
+                        .sorted(Comparator.comparingDouble(each -> -each.rows()))
+                        .toList())
+            .min(
+                Comparator.<List<Relation>>comparingInt(List::size)
+                    .thenComparingDouble(far -> far.getFirst().rows()))
             .orElseGet(() -> List.of(leastHarmful(here)));
     Branch far = grow(next.getFirst(), here, 0);
     for (Relation relation : next) {
@@ -295,7 +303,10 @@ final class JoinTree {
   private Relation leastHarmful(BitSet here) {
     return Collections.min(
         relations,
-        Comparator.comparing((Relation next) -> Bridge.among(conditions).noneMatch(bridge -> bridge.wantsTogether(here, next.ids())))
+        Comparator.comparing(
+                (Relation next) ->
+                    Bridge.among(conditions)
+                        .noneMatch(bridge -> bridge.wantsTogether(here, next.ids())))
             .thenComparing(next -> !isConnected(here, next))
             .thenComparingDouble(Relation::rows));
   }
@@ -308,9 +319,16 @@ final class JoinTree {
     boolean bridged = Bridge.among(on).anyMatch(bridge -> bridge.leads(trunk.ids(), far.ids()));
     cost += Costs.ofBroadcast(far.anchor.rows()) * (bridged ? 1 : trunk.anchor.rows());
     if (spatial.isPresent()) {
-      List<Expr> residual = on.stream().filter(other -> !other.equals(spatial.get().condition())).toList();
+      List<Expr> residual =
+          on.stream().filter(other -> !other.equals(spatial.get().condition())).toList();
       BitSet payload = stillRead(residual, far.ids());
-      link(trunk, JoinKind.INNER, spatial.get(), computed(far, spatial.get(), payload), payload, residual);
+      link(
+          trunk,
+          JoinKind.INNER,
+          spatial.get(),
+          computed(far, spatial.get(), payload),
+          payload,
+          residual);
     } else {
       far.narrow(stillRead(on, far.ids()), graph.types);
       join(trunk, JoinKind.INNER, far.plan(), far.ids(), on);

@@ -52,7 +52,8 @@ record SpatialCondition(
                 spatial.distance == null
                     || Plans.readsOnly(spatial.distance, probes)
                     || Plans.readsOnly(spatial.distance, partners)
- || (spatial.distanceFrom(probes) != null && spatial.distanceFrom(partners) != null));
+                    || (spatial.distanceFrom(probes) != null
+                        && spatial.distanceFrom(partners) != null));
   }
 
   private static boolean isOver(Expr expression, BitSet columns) {
@@ -153,8 +154,13 @@ record SpatialCondition(
     if (distance == null || isOver(distance, columns)) {
       return distance;
     }
-    return distance instanceof Expr.Call(String function, List<Expr> terms, _) && function.equals("+") && terms.size() == 2
-        ? terms.stream().filter(term -> term.type() == Type.DOUBLE && isOver(term, columns)).findFirst().orElse(null)
+    return distance instanceof Expr.Call(String function, List<Expr> terms, _)
+            && function.equals("+")
+            && terms.size() == 2
+        ? terms.stream()
+            .filter(term -> term.type() == Type.DOUBLE && isOver(term, columns))
+            .findFirst()
+            .orElse(null)
         : null;
   }
 

@@ -15,6 +15,8 @@ import org.geoquilt.session.Analyst;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a client sees of tasks: their plans, their cost, their errors and their end. */
 class QueriesOnClusterTest {
@@ -55,6 +57,36 @@ class QueriesOnClusterTest {
       String columns = "state, cpu_ms > 0, workers > 0, exchanged_bytes BETWEEN 1 AND 100000";
       assertThat(other.run(listed(columns, sql))).containsExactly("finished|t|t|t");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ST_Contains(a.geom, b.geom) OR ST_Touches(b.geom, a.geom)",
+        "ST_Relate(a.geom, b.geom, 'T********')",
+        "a.geom ~ b.geom",
+        "a.geom::geography && b.geom::geography",
+        "ST_DWithin(a.geom, b.geom, (a.id + b.id) * 0.5)"
+      })
+  void aConditionThatImpliesNearnessIsSearchedByPlace(String condition) throws SQLException {
+    assertThat(analyst.run("EXPLAIN SELECT count(*) FROM spots a JOIN spots b ON " + condition))
+        .anyMatch(line -> line.contains("join by place"));
+  }
+
+  @Test
+  void operandsThatSpanSeveralTablesAreJoinedWhole() throws SQLException {
+    String keys = "(SELECT id * 10 + k AS key FROM spots, generate_series(1, 3) k)";
+    assertThat(analyst.run("SELECT count(*) FROM %s a JOIN %s b USING (key)".formatted(keys, keys)))
+        .containsExactly("300000");
+    String pieces =
+        "(SELECT ST_Intersection(z.geom, s.geom) g FROM zones z JOIN spots s ON ST_Intersects(z.geom, s.geom))";
+    assertThat(
+            analyst.run(
+                "EXPLAIN SELECT count(*) FROM %s a JOIN %s b ON ST_Intersects(a.g, b.g)"
+                    .formatted(pieces, pieces)))
+        .filteredOn(line -> line.contains(" join "))
+        .hasSize(3)
+        .allMatch(line -> line.contains("by place"));
   }
 
   @Test
