@@ -1,5 +1,6 @@
 package org.geoquilt.node;
 
+import org.geoquilt.cluster.rehearsal.Rehearsal;
 import org.geoquilt.catalog.Member;
 import org.geoquilt.catalog.Pin;
 import org.geoquilt.cluster.control.Survey;
@@ -23,16 +24,17 @@ public final class Worker {
     renewPromises(node, store);
     node.own(new SegmentService(store, node.server(), node.client()));
     Survey.serve(node.server(), store);
-    new TaskService(
+    TaskService tasks = new TaskService(
             node.name(),
             store,
             node.client(),
             new CatalogDirectory(node.catalog()),
             MemoryBudget.ofNode(node.path("spill")),
-            Runtime.getRuntime().availableProcessors())
-        .serveOn(node.server());
-    node.finishesBy(node.server()::finish);
+Runtime.getRuntime().availableProcessors());
+ tasks.serveOn(node.server());
+ node.finishesBy(node.server()::finish);
     membership.join(Member.Role.WORKER, store.incarnation());
+ Rehearsal.schedule(store, tasks, node.path("rehearsal"));
   }
 
   /** A store forgets its promises when it stops, but none was for a version still to come. */

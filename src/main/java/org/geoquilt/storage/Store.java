@@ -34,6 +34,9 @@ public final class Store implements AutoCloseable {
   /** Discards that were decided before this catalog version are ignored. */
   private long promisedVersion = Long.MIN_VALUE;
 
+  private long awaitedBytes;
+  private Runnable awaiting;
+
   private Store(SegmentDirectory directory) {
     this.directory = directory;
     directory.recover().forEach(holdings::add);
@@ -47,6 +50,20 @@ public final class Store implements AutoCloseable {
   /** Drawn anew at each start, since nothing tells a disk from an old copy of itself. */
   public long incarnation() {
     return incarnation;
+  }
+
+  /** Calls one listener, once, as soon as the segments are this large. It must not wait. */
+  public synchronized void onceItHolds(long bytes, Runnable listener) {
+    awaitedBytes = bytes;
+    awaiting = listener;
+    tellIfLarge();
+  }
+
+  private synchronized void tellIfLarge() {
+    if (awaiting != null && holdings.all().stream().mapToLong(StoredSegment::bytes).sum() >= awaitedBytes) {
+      awaiting.run();
+      awaiting = null;
+    }
   }
 
   public Lease lease() {
@@ -106,6 +123,7 @@ public final class Store implements AutoCloseable {
         }
       }
       holdings.add(added);
+ tellIfLarge();
     }
     replaced.forEach(Store::retire);
     directory.deleteQuarantined(added.segment().part());

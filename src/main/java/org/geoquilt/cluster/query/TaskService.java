@@ -1,5 +1,14 @@
 package org.geoquilt.cluster.query;
 
+import java.time.Duration;
+import java.util.HashMap;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.data.RecordCodec;
+import org.geoquilt.data.Batch;
+import org.geoquilt.cluster.rpc.OutgoingCall;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,11 +25,18 @@ public final class TaskService {
   /** One query's budget on this worker, and how many of its tasks are here. */
   private record Tenant(MemoryBudget memory, int tasks) {}
 
+  /** The rows that a task reads, and the queue that it waits in and is accounted to. */
+  private record Stage(Store store, Scheduler scheduler) {}
+
+  /** In place of a query's id. */
+  private static final long REHEARSAL = -1;
+
   private final Dispatcher dispatcher;
   private final Store store;
   private final MemoryBudget memory;
   private final Scheduler scheduler;
   private final Map<Long, Tenant> tenants = new ConcurrentHashMap<>();
+ private volatile Stage rehearsal;
 
   /** A service for the worker of this name, which runs as many tasks at once as it has cores. */
   public TaskService(
@@ -42,10 +58,38 @@ public final class TaskService {
         WorkerStatus.ASK, _ -> new WorkerStatus(scheduler.pressure(), scheduler.cpuNanos()));
   }
 
-  private void queue(Task task, IncomingCall<Task, Reply> call) {
-    Scheduler.Turn turn = scheduler.newTurn(task.queryAgeNanos(), task.narrow());
+    /** What the tasks of queries have used so far. */
+  public Duration cpu() {
+    return Duration.ofNanos(scheduler.cpuNanos());
+  }
+
+  /**
+   * Sends this worker a task over other rows than its own, by the way that all tasks come, and
+   * discards its output. It must need no other worker. For one thread.
+   */
+  public void rehearse(Store rows, Snapshot snapshot, Plan plan, KeyRanges ranges) {
+    if (rehearsal == null || !rehearsal.store.equals(rows)) {
+      rehearsal = new Stage(rows, new Scheduler(1));
+    }
+    Map<Long, byte[]> tables = new HashMap<>();
+    snapshot.tables().forEach(each -> tables.put(each.id(), RecordCodec.of(Table.class).encode(each)));
+    byte[] encoded = RecordCodec.of(Plan.class).encode(plan);
+    Task task = new Task(REHEARSAL, 0, false, 0, snapshot.version(), tables, encoded, ranges);
+    try (OutgoingCall<Task, Reply> call = dispatcher.rpc().open(dispatcher.node(), Task.RUN, task)) {
+      for (Reply reply = call.next(); reply != null; reply = call.next()) {
+        reply.batches().forEach(RecordCodec.of(Batch.class)::decode);
+        if (reply.ending() != null && !(reply.ending().outcome() instanceof Reply.Complete)) {
+          throw new IllegalStateException(reply.ending().outcome().toString());
+        }
+      }
+    }
+  }
+
+private void queue(Task task, IncomingCall<Task, Reply> call) {
+ Stage stage = task.query() == REHEARSAL ? rehearsal : new Stage(store, scheduler);
+    Scheduler.Turn turn = stage.scheduler.newTurn(task.queryAgeNanos(), task.narrow());
     WorkerScope scope =
-        new WorkerScope(dispatcher, task, call::send, turn, store.lease(), moveIn(task.query()));
+        new WorkerScope(dispatcher, task, call::send, turn, stage.store.lease(), moveIn(task.query()));
     if (!turn.submit(() -> run(task, turn, scope, call), task.depth() > 0 || task.narrow())) {
       scope.close();
       finish(task, scope, call, List.of(), new Reply.Unable("it has too many tasks"));

@@ -1,0 +1,97 @@
+package org.geoquilt.cluster.rehearsal;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.cluster.query.TaskService;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.storage.Store;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs joins of made-up tables, once, on a worker that has been given rows and has nothing to do.
+ * On one core, compiling takes longer than a join of ten million points, and the first analysts
+ * after a load or a restart would otherwise wait for it.
+ */
+public final class Rehearsal {
+  /** With less than this, even slow code answers quickly. */
+  private static final long LEAST_STORED_BYTES = 8 << 20;
+
+  private static final long LEAST_HEAP_BYTES = 384 << 20;
+
+  /** Real tasks that have run for this long have had the same effect. */
+  private static final Duration PRACTICE_ENOUGH = Duration.ofSeconds(10);
+
+  private static final Duration PAUSE = Duration.ofSeconds(1);
+  private static final int MAPS = 2;
+  private static final int ROUNDS_A_MAP = 12;
+  private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
+
+  private final TaskService tasks;
+  private final SplittableRandom random = new SplittableRandom(1);
+  private Duration realWork = Duration.ZERO;
+
+  private Rehearsal(TaskService tasks) {
+    this.tasks = tasks;
+  }
+
+  /** Returns at once. The directory is its own, and is gone afterwards. */
+  public static void schedule(Store real, TaskService tasks, Path directory) {
+    if (Runtime.getRuntime().maxMemory() >= LEAST_HEAP_BYTES) {
+      Thread.Builder thread = Thread.ofPlatform().daemon().name("rehearsal");
+      real.onceItHolds(
+          LEAST_STORED_BYTES, () -> thread.start(() -> new Rehearsal(tasks).run(directory)));
+    }
+  }
+
+  private void run(Path directory) {
+    try {
+      try {
+        for (int map = 0; map < MAPS && awaitIdleness(); map++) {
+          delete(directory);
+          playOnNewMap(directory);
+        }
+      } finally {
+        delete(directory);
+      }
+      LOG.info("warmed up");
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      LOG.info("stopped warming up: {}", e.toString());
+    }
+  }
+
+  private void playOnNewMap(Path directory) throws InterruptedException {
+    try (Store store = Store.open(directory)) {
+      Snapshot map = new PracticeMap(store, directory, random).create();
+      for (int round = 0; round < ROUNDS_A_MAP; round++) {
+        for (Plan task : new PracticeQueries(map, random).tasks()) {
+          if (!awaitIdleness()) {
+            return;
+          }
+          tasks.rehearse(store, map, task, PracticeMap.someKeys(random));
+        }
+      }
+    }
+  }
+
+  /** Waits until no real task has run for a moment; false once so many have that this can end. */
+  private boolean awaitIdleness() throws InterruptedException {
+    while (!tasks.cpu().equals(realWork) && realWork.compareTo(PRACTICE_ENOUGH) < 0) {
+      realWork = tasks.cpu();
+      Thread.sleep(PAUSE);
+    }
+    return realWork.compareTo(PRACTICE_ENOUGH) < 0;
+  }
+
+  private static void delete(Path directory) throws IOException {
+    if (Files.exists(directory)) {
+      MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+}
