@@ -1,5 +1,6 @@
 package org.geoquilt.geometry;
 
+import java.util.BitSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -11,7 +12,7 @@ import java.util.function.Predicate;
  * held as floats, rounded outwards: a search may find a little too much, never too little.
  */
 public final class BoxTree {
-  static final int FANOUT = 4;
+  public static final int FANOUT = 4;
 
   private static final float FAR = Float.POSITIVE_INFINITY;
 
@@ -134,6 +135,33 @@ public final class BoxTree {
       }
     }
     return false;
+  }
+
+  /** Of the groups of {@link #FANOUT} consecutive leaves, those that meet any of the boxes. */
+  public BitSet groupsMeeting(List<Box> boxes) {
+    BitSet groups = new BitSet();
+    boxes.forEach(box -> markGroups(rootLevel(), 0, 1, box, groups));
+    return groups;
+  }
+
+  @SuppressWarnings("ShortCircuitBoolean") // One branch that is hard to predict, instead of four.
+  private void markGroups(int level, int from, int to, Box box, BitSet groups) {
+    float[] boxes = levels[level];
+    for (int node = from; node < to; node++) {
+      float minX = boxes[4 * node];
+      float minY = boxes[4 * node + 1];
+      float maxX = boxes[4 * node + 2];
+      float maxY = boxes[4 * node + 3];
+      if (minX <= box.maxX() & minY <= box.maxY() & maxX >= box.minX() & maxY >= box.minY()) {
+        if (level <= 1) {
+          groups.set(node);
+        } else if (minX >= box.minX() & minY >= box.minY() & maxX <= box.maxX() & maxY <= box.maxY()) {
+          groups.set(node << 2 * (level - 1), (node + 1) << 2 * (level - 1));
+        } else {
+          markGroups(level - 1, node * FANOUT, childrenEnd(level, node), box, groups);
+        }
+      }
+    }
   }
 
   /** Receives the leaves [from, to). */

@@ -22,13 +22,17 @@ public final class PointTree {
   /** So few edges are not worth narrowing, unless a whole run might then need no test. */
   private static final int FEW_EDGES = 12;
 
+  /** Under a node this low, testing each point against few edges is quicker than any walk. */
+  private static final int PLAIN_LEVEL = 1;
+
   private final double[] x;
   private final double[] y;
   private final BoxTree tree;
 
   // The walk in progress. Each level of it keeps its edges further up the stack.
   private int[] stack = new int[256];
-  private Outline outline;
+  private final IntArrayList candidates = new IntArrayList();
+ private Outline outline;
   private Where where;
   private IntArrayList found;
 
@@ -139,12 +143,35 @@ public final class PointTree {
       }
       boolean enclosed =
           minX >= box.minX() & maxX <= box.maxX() & minY >= box.minY() & maxY <= box.maxY();
-      if (enclosed || to - from > FEW_EDGES || to == from) {
+      if (level <= PLAIN_LEVEL && to - from <= FEW_EDGES && cornerX == Double.NEGATIVE_INFINITY && outline.isArea) {
+        testPlainly(first(level, node), end(level, node), from, to, cornerY, inside);
+      } else if (enclosed || to - from > FEW_EDGES || to == from) {
         narrow(level, node, from, to, cornerX, cornerY, inside);
       } else {
         descend(level, node, from, to, cornerX, cornerY, inside);
       }
     }
+  }
+
+  /** Tests some points against all the edges of an area, with few branches on the data. */
+  private void testPlainly(int first, int end, int from, int to, double cornerY, boolean inside) {
+    candidates.clear();
+    addIn(outline.box, first, end, candidates);
+    int count = found.size();
+    found.size(count + candidates.size());
+    int[] added = found.elements();
+    int wantsInside = where == Where.BOUNDARY ? 0 : 1;
+    for (int i = 0; i < candidates.size(); i++) {
+      int point = candidates.getInt(i);
+      int crossings = Edges.roughCrossings(outline.xy, stack, from, to, x[point], y[point]);
+      added[count] = point;
+      if (crossings >= 0) {
+        count += crossings & wantsInside;
+      } else if (isWanted(x[point], y[point], from, to, Double.NEGATIVE_INFINITY, cornerY, inside)) {
+        count++;
+      }
+    }
+    found.size(count);
   }
 
   private void narrow(
@@ -197,12 +224,7 @@ public final class PointTree {
       double cornerY,
       boolean cornerInside) {
     double[] xy = outline.xy;
-    if (cornerX == Double.NEGATIVE_INFINITY && outline.isArea) {
-      int crossings = Edges.roughCrossings(xy, stack, from, to, pointX, pointY);
-      if (crossings >= 0) {
-        return (crossings & 1) == 1 && where != Where.BOUNDARY;
-      }
-    }
+    
     boolean inside = cornerInside;
     for (int i = from; i < to; i++) {
       if (Edges.holds(xy, stack[i], pointX, pointY)) {
@@ -213,13 +235,14 @@ public final class PointTree {
     return inside && outline.isArea && where != Where.BOUNDARY;
   }
 
-  private void addIn(Box box, int from, int to, IntArrayList points) {
+  @SuppressWarnings("ShortCircuitBoolean") // No branch on the data.
+ private void addIn(Box box, int from, int to, IntArrayList points) {
     int count = points.size();
     points.size(count + to - from);
     int[] added = points.elements();
     for (int point = from; point < to; point++) {
       added[count] = point;
-      count += box.contains(x[point], y[point]) ? 1 : 0;
+      count += box.minX() <= x[point] & x[point] <= box.maxX() & box.minY() <= y[point] & y[point] <= box.maxY() ? 1 : 0;
     }
     points.size(count);
   }

@@ -68,18 +68,31 @@ final class Contacts {
    */
   void addPairs(int[] rows, int from, int to, int firstRow, SegmentLayer layer, PairList pairs) {
     // Looking through the lists first pays when there are fewer of them than probes.
-    int[] only = starts.length <= to - from ? onlyLiveShapes(layer) : null;
-    if (only != null) {
-      addSingles(rows, from, to, firstRow, only, pairs);
+    if (lists() > to - from) {
+      addEach(rows, from, to, firstRow, layer, pairs);
       return;
     }
+    int[] liveStarts = new int[starts.length];
+    int[] live = new int[shapes.length + 1];
+    int longest = keepLive(layer, liveStarts, live);
+    if (longest == 1) {
+      addSingles(rows, from, to, firstRow, singles(liveStarts, live), pairs);
+    } else if (longest > 1) {
+      addLists(rows, from, to, firstRow, liveStarts, live, pairs);
+    }
+  }
+
+  private void addEach(int[] rows, int from, int to, int firstRow, SegmentLayer layer, PairList pairs) {
     for (int probe = from; probe < to; probe++) {
       int list = listOf(rows[probe] - firstRow);
+      pairs.reserve(starts[list + 1] - starts[list]);
+      int size = pairs.size;
       for (int i = starts[list]; i < starts[list + 1]; i++) {
-        if (layer.isLive(shapes[i])) {
-          pairs.add(probe, shapes[i]);
-        }
+        pairs.probes[size] = probe;
+        pairs.rows[size] = shapes[i];
+        size += layer.liveBit(shapes[i]);
       }
+      pairs.size = size;
     }
   }
 
@@ -89,21 +102,42 @@ final class Contacts {
         : wideLists != null ? wideLists[probe] : 0;
   }
 
-  /** The one live shape of each list, or -1; null if a list has several. */
-  private int[] onlyLiveShapes(SegmentLayer layer) {
+  /** Copies the lists without their dead shapes, and returns the length of the longest. */
+  private int keepLive(SegmentLayer layer, int[] liveStarts, int[] live) {
+    int count = 0;
+    int longest = 0;
+    for (int list = 0; list < lists(); list++) {
+      for (int i = starts[list]; i < starts[list + 1]; i++) {
+        live[count] = shapes[i];
+        count += layer.liveBit(shapes[i]);
+      }
+      liveStarts[list + 1] = count;
+      longest = Math.max(longest, count - liveStarts[list]);
+    }
+    return longest;
+  }
+
+  /** The one shape of each list, or -1. */
+  private static int[] singles(int[] starts, int[] shapes) {
     int[] only = new int[starts.length - 1];
     for (int list = 0; list < only.length; list++) {
-      only[list] = -1;
-      for (int i = starts[list]; i < starts[list + 1]; i++) {
-        if (layer.isLive(shapes[i])) {
-          if (only[list] >= 0) {
-            return null;
-          }
-          only[list] = shapes[i];
-        }
-      }
+      only[list] = starts[list] == starts[list + 1] ? -1 : shapes[starts[list]];
     }
     return only;
+  }
+
+  private void addLists(int[] rows, int from, int to, int firstRow, int[] liveStarts, int[] live, PairList pairs) {
+    for (int probe = from; probe < to; probe++) {
+      int list = listOf(rows[probe] - firstRow);
+      int first = liveStarts[list];
+      int count = liveStarts[list + 1] - first;
+      pairs.reserve(count);
+      for (int i = 0; i < count; i++) {
+        pairs.probes[pairs.size + i] = probe;
+        pairs.rows[pairs.size + i] = live[first + i];
+      }
+      pairs.size += count;
+    }
   }
 
   /** The hot loop of most joins, with no branch on the data. */

@@ -63,11 +63,7 @@ final class FoldedTotal {
     Arrays.fill(byClass, 0, filled.topInt() + 1, neutral());
     if (kind == Kind.MIN || kind == Kind.MAX) {
       keepExtremes(classOfRow, count);
-    } else if (filled.size() == 1) {
-      byClass[filled.topInt()] = sum(count);
-    } else {
-      addUp(classOfRow, count);
-    }
+    } else if (classes.stretchEnds().isEmpty()) { addUp(classOfRow, count); } else { addUp(classOfRow, classes.stretchEnds()); }
     if (isNull != null) {
       addNulls(isNull, classOfRow, count, filled);
     }
@@ -96,12 +92,14 @@ final class FoldedTotal {
     };
   }
 
-  private long sum(int count) {
-    long sum = 0;
-    for (int i = 0; i < count; i++) {
-      sum += values[i];
+  private void addUp(int[] classOfRow, IntArrayList stretchEnds) {
+    for (int i = 0, from = 0; i < stretchEnds.size(); from = stretchEnds.getInt(i++)) {
+      long sum = 0;
+      for (int row = from, end = stretchEnds.getInt(i); row < end; row++) {
+        sum += values[row];
+      }
+      byClass[classOfRow[from]] += sum;
     }
-    return sum;
   }
 
   private void addUp(int[] classOfRow, int count) {

@@ -21,7 +21,10 @@ final class Folding extends AbstractIterator<Batch> {
   /** Fewer points of a block than this are quicker to join than to fold. */
   private static final int LEAST_ROWS = 16;
 
-  private final PieceScan piece;
+  /** Finding a stretch costs about as much as adding up this many rows one by one. */
+ private static final int LEAST_MEAN_STRETCH = 16;
+
+ private final PieceScan piece;
   private final TaskContext context;
   private final Spans spans;
 
@@ -42,8 +45,9 @@ final class Folding extends AbstractIterator<Batch> {
    * @param sizes by class
    * @param members one row of each class that has any
    * @param filled the classes that have rows
+   * @param stretchEnds where each stretch of rows with one class ends; empty if they are short
    */
-  record Classes(int[] sizes, int[] members, IntArrayList filled) {}
+  record Classes(int[] sizes, int[] members, IntArrayList filled, IntArrayList stretchEnds) {}
 
   Folding(Fold plan, PieceScan piece, Spans spans, List<OpenLink> links, TaskContext context) {
     this.piece = piece;
@@ -52,7 +56,7 @@ final class Folding extends AbstractIterator<Batch> {
     int most = Math.min(BLOCK_ROWS, piece.segment.rows());
     rows = new int[most];
     classOfRow = new int[most];
-    classes = new Classes(new int[most], new int[most], new IntArrayList());
+    classes = new Classes(new int[most], new int[most], new IntArrayList(), new IntArrayList());
     totals =
         plan.totals().stream()
             .map(total -> new FoldedTotal(total, plan.scan(), piece.segment, most))
@@ -130,14 +134,33 @@ final class Folding extends AbstractIterator<Batch> {
     return classCount;
   }
 
+  /** Compares the classes with themselves one place on, which the JVM does many at a time. */
+  private boolean findStretches(int count, int classCount) {
+    IntArrayList ends = classes.stretchEnds;
+    ends.clear();
+    int most = count / LEAST_MEAN_STRETCH;
+    // A class is seldom in fewer than four stretches.
+    for (int from = 0; ends.size() < most && classCount <= 1 + most / 4; from = ends.topInt()) {
+      int same = Arrays.mismatch(classOfRow, from, count - 1, classOfRow, from + 1, count);
+      ends.add(same < 0 ? count : from + same + 1);
+      if (same < 0) {
+        return true;
+      }
+    }
+    ends.clear();
+    return false;
+  }
+
   private void gather(int count, int classCount) {
     int[] sizes = classes.sizes;
     int[] members = classes.members;
-    if (classCount == 1) {
-      sizes[0] = count;
-      members[0] = rows[0];
+    Arrays.fill(sizes, 0, classCount, 0);
+    if (findStretches(count, classCount)) {
+      for (int i = 0, from = 0; from < count; from = classes.stretchEnds.getInt(i++)) {
+        sizes[classOfRow[from]] += classes.stretchEnds.getInt(i) - from;
+        members[classOfRow[from]] = rows[from];
+      }
     } else {
-      Arrays.fill(sizes, 0, classCount, 0);
       for (int i = 0; i < count; i++) {
         sizes[classOfRow[i]]++;
         members[classOfRow[i]] = rows[i];

@@ -98,7 +98,7 @@ final class OpenPartner implements AutoCloseable {
    * Boxes outside which no point of the ranges has a partner. This resolves all the rows near the
    * ranges at once, from the far end of the join inwards, before any point is read.
    */
-  BoxTree cover(KeyRanges ranges) {
+  List<Box> cover(KeyRanges ranges) {
     List<Box> boxes = new ArrayList<>();
     for (PartnerLayer partner : layers) {
       Layer layer = partner.layer();
@@ -114,7 +114,7 @@ final class OpenPartner implements AutoCloseable {
         }
       }
     }
-    return BoxTree.over(boxes.toArray(Box[]::new));
+    return boxes;
   }
 
   @Override

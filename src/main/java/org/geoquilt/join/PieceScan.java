@@ -1,5 +1,6 @@
 package org.geoquilt.join;
 
+import org.geoquilt.geometry.BoxTree;
 import com.google.common.collect.AbstractIterator;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -23,8 +24,8 @@ import org.geoquilt.storage.TableView.Piece;
 
 /** A scan applied to one piece of its table: which rows pass, and their columns. */
 final class PieceScan {
-  /** Skipping fewer runs than this saves less than the test costs. */
-  private static final int LEAST_RUNS_TO_SKIP = 4;
+  /** Skipping fewer rows than this saves less than the test costs. */
+ private static final int GROUP_ROWS = BoxTree.FANOUT * Segment.RUN_ROWS;
 
   /** A batch ends once its shapes or its texts are this large, since all may be decoded at once. */
   private static final long MOST_BYTES = 1 << 20;
@@ -144,31 +145,43 @@ final class PieceScan {
     return rest == null || rows.length == 0 ? rows : Rows.take(rows, rest.select(batch(rows)));
   }
 
-  /**
-   * The rows whose home is in the ranges.
-   *
-   * @param wanted false of a box in which no row is of use; null to skip nothing
-   */
+  /** The rows whose home is in the ranges, less most of those that miss any of the covers. */
+  Spans atHome(KeyRanges homes, List<List<Box>> covers) {
+    BitSet groups = null;
+    for (List<Box> cover : covers) {
+      BitSet meeting = SegmentIndex.of(segment).runs.groupsMeeting(cover);
+      if (groups != null) {
+        meeting.and(groups);
+      }
+      groups = meeting;
+    }
+    return spans(homes, groups);
+  }
+
+  /** The rows whose home is in the ranges, less most of those in boxes that fail the test. */
   Spans atHome(KeyRanges homes, Predicate<Box> wanted) {
+    BitSet groups = new BitSet();
+    int runs = Math.ceilDiv(segment.rows(), Segment.RUN_ROWS);
+    SegmentIndex.of(segment).runs.search(0, runs, BoxTree.FANOUT, wanted, (run, _) -> groups.set(run / BoxTree.FANOUT));
+    return spans(homes, groups);
+  }
+
+  /** Within the groups whose bits are set, or all if that is null. */
+  private Spans spans(KeyRanges homes, BitSet groups) {
     KeyRanges mine = homes.intersection(ranges);
     Spans spans = new Spans();
     for (int range = 0; range < mine.size(); range++) {
       int from = segment.firstRowFrom(mine.firstKey(range));
       int to = segment.firstRowFrom(mine.endKey(range));
-      if (wanted == null) {
+      if (groups == null) {
         spans.add(from, to);
-      } else {
-        SegmentIndex.of(segment)
-            .runs
-            .search(
-                from / Segment.RUN_ROWS,
-                Math.ceilDiv(to, Segment.RUN_ROWS),
-                LEAST_RUNS_TO_SKIP,
-                wanted,
-                (first, end) ->
-                    spans.add(
-                        Math.max(from, first * Segment.RUN_ROWS),
-                        (int) Math.min(to, (long) end * Segment.RUN_ROWS)));
+        continue;
+      }
+      int group = groups.nextSetBit(from / GROUP_ROWS);
+      while (group >= 0 && group <= (to - 1) / GROUP_ROWS) {
+        int end = groups.nextClearBit(group);
+        spans.add(Math.max(from, group * GROUP_ROWS), (int) Math.min(to, (long) end * GROUP_ROWS));
+        group = groups.nextSetBit(end);
       }
     }
     return spans;

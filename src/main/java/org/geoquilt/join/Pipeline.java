@@ -74,10 +74,10 @@ final class Pipeline implements BatchSource {
 
   private Iterator<Batch> homeRows(Scan scan, List<PieceScan> pieces) {
     KeyRanges ranges = task.context.ranges();
-    Predicate<Box> wanted = pieces.isEmpty() ? null : wanted(scan, pieces);
+    List<List<Box>> covers = pieces.isEmpty() ? List.of() : covers(scan, pieces);
     return Iterators.concat(
         Iterators.transform(
-            pieces.iterator(), piece -> batches(piece, piece.atHome(ranges, wanted))));
+            pieces.iterator(), piece -> batches(piece, piece.atHome(ranges, covers))));
   }
 
   private Iterator<Batch> batches(PieceScan piece, Spans spans) {
@@ -87,11 +87,11 @@ final class Pipeline implements BatchSource {
         : Iterators.transform(piece.passing(spans), rows -> piece.batch(rows, context.ranges()));
   }
 
-  /** False of a box in which no row can get through the links; null if none of them can tell. */
-  private Predicate<Box> wanted(Scan scan, List<PieceScan> pieces) {
+  /** For each link that can tell, boxes outside which no row gets through it. */
+ private List<List<Box>> covers(Scan scan, List<PieceScan> pieces) {
     int tiled = scan.columns().indexOf(pieces.getFirst().segment.tiledColumn());
     boolean points = pieces.stream().allMatch(piece -> piece.segment.onlyPoints());
-    Predicate<Box> wanted = null;
+    List<List<Box>> covers = new ArrayList<>();
     for (OpenLink link : links) {
       boolean computed = link.plan.partner() instanceof Partner.Computed;
       if (link.plan.needsPartner()
@@ -100,11 +100,10 @@ final class Pipeline implements BatchSource {
           && (points
               ? !isDense(link.plan.partner())
               : computed && link.plan.predicate().reach() != Reach.GEODESIC)) {
-        BoxTree cover = link.partner().cover(points ? task.context.ranges() : KeyRanges.ALL);
-        wanted = wanted == null ? cover::touches : wanted.and(cover::touches);
+        covers.add(link.partner().cover(points ? task.context.ranges() : KeyRanges.ALL));
       }
     }
-    return wanted;
+    return covers;
   }
 
   private static boolean isDense(Partner partner) {

@@ -36,7 +36,11 @@ final class SegmentLayer implements Layer {
   }
 
   boolean isLive(int row) {
-    return allLive || (block(row)[runInBlock(row)] & 1 << row % Segment.RUN_ROWS) != 0;
+    return liveBit(row) == 1; }
+
+  /** 1 or 0, for loops that must not branch on it. */
+  int liveBit(int row) {
+    return allLive ? 1 : block(row)[runInBlock(row)] >>> row & 1;
   }
 
   /** Leaves a row out of all later searches. */
@@ -46,7 +50,7 @@ final class SegmentLayer implements Layer {
   }
 
   private static int runInBlock(int row) {
-    return row % FILTERED_TOGETHER / Segment.RUN_ROWS;
+    return (row & FILTERED_TOGETHER - 1) / Segment.RUN_ROWS;
   }
 
   private int[] block(int row) {
