@@ -1,7 +1,7 @@
 package org.geoquilt.geometry;
 
-import java.util.BitSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
@@ -137,30 +137,52 @@ public final class BoxTree {
     return false;
   }
 
-  /** Of the groups of {@link #FANOUT} consecutive leaves, those that meet any of the boxes. */
-  public BitSet groupsMeeting(List<Box> boxes) {
-    BitSet groups = new BitSet();
-    boxes.forEach(box -> markGroups(rootLevel(), 0, 1, box, groups));
-    return groups;
+  /**
+   * Of the groups of {@link #FANOUT} consecutive leaves whose bits are set, clears those that meet
+   * a leaf of the other tree. It walks both trees at once, opening the larger node of each pair.
+   */
+  public void clearGroupsMeeting(BoxTree other, BitSet groups) {
+    new PairWalk(other, groups).visit(rootLevel(), 0, other.rootLevel(), 0);
   }
 
-  @SuppressWarnings("ShortCircuitBoolean") // One branch that is hard to predict, instead of four.
-  private void markGroups(int level, int from, int to, Box box, BitSet groups) {
-    float[] boxes = levels[level];
-    for (int node = from; node < to; node++) {
-      float minX = boxes[4 * node];
-      float minY = boxes[4 * node + 1];
-      float maxX = boxes[4 * node + 2];
-      float maxY = boxes[4 * node + 3];
-      if (minX <= box.maxX() & minY <= box.maxY() & maxX >= box.minX() & maxY >= box.minY()) {
-        if (level <= 1) {
-          groups.set(node);
-        } else if (minX >= box.minX() & minY >= box.minY() & maxX <= box.maxX() & maxY <= box.maxY()) {
-          groups.set(node << 2 * (level - 1), (node + 1) << 2 * (level - 1));
-        } else {
-          markGroups(level - 1, node * FANOUT, childrenEnd(level, node), box, groups);
+  private final class PairWalk {
+    private final BoxTree other;
+    private final BitSet groups;
+
+    PairWalk(BoxTree other, BitSet groups) {
+      this.other = other;
+      this.groups = groups;
+    }
+
+    void visit(int level, int node, int otherLevel, int otherNode) {
+      Box mine = box(level, node);
+      Box theirs = other.box(otherLevel, otherNode);
+      if (!mine.intersects(theirs)) {
+        return;
+      }
+      int shift = 2 * Math.max(0, level - 1);
+      if (level <= 1) {
+        if (groups.get(node) && other.any(otherLevel, otherNode, otherNode + 1, mine, _ -> true)) {
+          groups.clear(node);
+        }
+      } else if (otherLevel == 0 && theirs.contains(mine)) {
+        groups.clear(node << shift, (node + 1) << shift);
+      } else if (otherLevel > 0 && margin(theirs) > margin(mine)) {
+        for (int child = otherNode * FANOUT;
+            child < other.childrenEnd(otherLevel, otherNode);
+            child++) {
+          visit(level, node, otherLevel - 1, child);
+        }
+      } else if (Integer.compareUnsigned(groups.nextSetBit(node << shift), (node + 1) << shift)
+          < 0) {
+        for (int child = node * FANOUT; child < childrenEnd(level, node); child++) {
+          visit(level - 1, child, otherLevel, otherNode);
         }
       }
+    }
+
+    private static double margin(Box box) {
+      return box.maxX() - box.minX() + box.maxY() - box.minY();
     }
   }
 

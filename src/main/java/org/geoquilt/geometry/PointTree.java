@@ -32,7 +32,7 @@ public final class PointTree {
   // The walk in progress. Each level of it keeps its edges further up the stack.
   private int[] stack = new int[256];
   private final IntArrayList candidates = new IntArrayList();
- private Outline outline;
+  private Outline outline;
   private Where where;
   private IntArrayList found;
 
@@ -143,7 +143,10 @@ public final class PointTree {
       }
       boolean enclosed =
           minX >= box.minX() & maxX <= box.maxX() & minY >= box.minY() & maxY <= box.maxY();
-      if (level <= PLAIN_LEVEL && to - from <= FEW_EDGES && cornerX == Double.NEGATIVE_INFINITY && outline.isArea) {
+      if (level <= PLAIN_LEVEL
+          && to - from <= FEW_EDGES
+          && cornerX == Double.NEGATIVE_INFINITY
+          && outline.isArea) {
         testPlainly(first(level, node), end(level, node), from, to, cornerY, inside);
       } else if (enclosed || to - from > FEW_EDGES || to == from) {
         narrow(level, node, from, to, cornerX, cornerY, inside);
@@ -167,7 +170,8 @@ public final class PointTree {
       added[count] = point;
       if (crossings >= 0) {
         count += crossings & wantsInside;
-      } else if (isWanted(x[point], y[point], from, to, Double.NEGATIVE_INFINITY, cornerY, inside)) {
+      } else if (isWanted(
+          x[point], y[point], from, to, Double.NEGATIVE_INFINITY, cornerY, inside)) {
         count++;
       }
     }
@@ -224,7 +228,7 @@ public final class PointTree {
       double cornerY,
       boolean cornerInside) {
     double[] xy = outline.xy;
-    
+
     boolean inside = cornerInside;
     for (int i = from; i < to; i++) {
       if (Edges.holds(xy, stack[i], pointX, pointY)) {
@@ -236,13 +240,19 @@ public final class PointTree {
   }
 
   @SuppressWarnings("ShortCircuitBoolean") // No branch on the data.
- private void addIn(Box box, int from, int to, IntArrayList points) {
+  private void addIn(Box box, int from, int to, IntArrayList points) {
     int count = points.size();
     points.size(count + to - from);
     int[] added = points.elements();
     for (int point = from; point < to; point++) {
       added[count] = point;
-      count += box.minX() <= x[point] & x[point] <= box.maxX() & box.minY() <= y[point] & y[point] <= box.maxY() ? 1 : 0;
+      count +=
+          box.minX() <= x[point]
+                  & x[point] <= box.maxX()
+                  & box.minY() <= y[point]
+                  & y[point] <= box.maxY()
+              ? 1
+              : 0;
     }
     points.size(count);
   }

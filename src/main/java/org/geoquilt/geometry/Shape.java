@@ -52,6 +52,11 @@ public final class Shape {
     return !outlines.isEmpty() && outlines.getFirst().isArea;
   }
 
+  /** The boxes of its outlines. */
+  public BoxTree boxes() {
+    return tree == null ? BoxTree.over(new Box[] {bounds()}) : tree;
+  }
+
   Box bounds() {
     return tree == null ? outlines.getFirst().box : tree.bounds();
   }

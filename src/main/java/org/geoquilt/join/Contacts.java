@@ -82,7 +82,8 @@ final class Contacts {
     }
   }
 
-  private void addEach(int[] rows, int from, int to, int firstRow, SegmentLayer layer, PairList pairs) {
+  private void addEach(
+      int[] rows, int from, int to, int firstRow, SegmentLayer layer, PairList pairs) {
     for (int probe = from; probe < to; probe++) {
       int list = listOf(rows[probe] - firstRow);
       pairs.reserve(starts[list + 1] - starts[list]);
@@ -126,7 +127,8 @@ final class Contacts {
     return only;
   }
 
-  private void addLists(int[] rows, int from, int to, int firstRow, int[] liveStarts, int[] live, PairList pairs) {
+  private void addLists(
+      int[] rows, int from, int to, int firstRow, int[] liveStarts, int[] live, PairList pairs) {
     for (int probe = from; probe < to; probe++) {
       int list = listOf(rows[probe] - firstRow);
       int first = liveStarts[list];

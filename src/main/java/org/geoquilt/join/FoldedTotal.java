@@ -63,7 +63,11 @@ final class FoldedTotal {
     Arrays.fill(byClass, 0, filled.topInt() + 1, neutral());
     if (kind == Kind.MIN || kind == Kind.MAX) {
       keepExtremes(classOfRow, count);
-    } else if (classes.stretchEnds().isEmpty()) { addUp(classOfRow, count); } else { addUp(classOfRow, classes.stretchEnds()); }
+    } else if (classes.stretchEnds().isEmpty()) {
+      addUp(classOfRow, count);
+    } else {
+      addUp(classOfRow, classes.stretchEnds());
+    }
     if (isNull != null) {
       addNulls(isNull, classOfRow, count, filled);
     }

@@ -22,9 +22,9 @@ final class Folding extends AbstractIterator<Batch> {
   private static final int LEAST_ROWS = 16;
 
   /** Finding a stretch costs about as much as adding up this many rows one by one. */
- private static final int LEAST_MEAN_STRETCH = 16;
+  private static final int LEAST_MEAN_STRETCH = 16;
 
- private final PieceScan piece;
+  private final PieceScan piece;
   private final TaskContext context;
   private final Spans spans;
 

@@ -98,7 +98,8 @@ final class OpenPartner implements AutoCloseable {
    * Boxes outside which no point of the ranges has a partner. This resolves all the rows near the
    * ranges at once, from the far end of the join inwards, before any point is read.
    */
-  List<Box> cover(KeyRanges ranges) {
+  List<BoxTree> cover(KeyRanges ranges) {
+    List<BoxTree> cover = new ArrayList<>();
     List<Box> boxes = new ArrayList<>();
     for (PartnerLayer partner : layers) {
       Layer layer = partner.layer();
@@ -108,13 +109,14 @@ final class OpenPartner implements AutoCloseable {
               : layer.search(ranges::intersects);
       for (int row : partner.resolve(near)) {
         if (layer.form(row) == Form.GIANT) {
-          layer.shape(row).outlines().forEach(outline -> boxes.add(outline.box()));
+          cover.add(layer.shape(row).boxes());
         } else {
           boxes.add(layer.reach(row));
         }
       }
     }
-    return boxes;
+    cover.add(BoxTree.over(boxes.toArray(Box[]::new)));
+    return cover;
   }
 
   @Override

@@ -1,6 +1,5 @@
 package org.geoquilt.join;
 
-import org.geoquilt.geometry.BoxTree;
 import com.google.common.collect.AbstractIterator;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import org.geoquilt.data.Vector;
 import org.geoquilt.expression.Evaluator;
 import org.geoquilt.expression.Expr;
 import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.BoxTree;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.plan.Scan;
@@ -25,7 +25,7 @@ import org.geoquilt.storage.TableView.Piece;
 /** A scan applied to one piece of its table: which rows pass, and their columns. */
 final class PieceScan {
   /** Skipping fewer rows than this saves less than the test costs. */
- private static final int GROUP_ROWS = BoxTree.FANOUT * Segment.RUN_ROWS;
+  private static final int GROUP_ROWS = BoxTree.FANOUT * Segment.RUN_ROWS;
 
   /** A batch ends once its shapes or its texts are this large, since all may be decoded at once. */
   private static final long MOST_BYTES = 1 << 20;
@@ -146,43 +146,36 @@ final class PieceScan {
   }
 
   /** The rows whose home is in the ranges, less most of those that miss any of the covers. */
-  Spans atHome(KeyRanges homes, List<List<Box>> covers) {
-    BitSet groups = null;
-    for (List<Box> cover : covers) {
-      BitSet meeting = SegmentIndex.of(segment).runs.groupsMeeting(cover);
-      if (groups != null) {
-        meeting.and(groups);
-      }
-      groups = meeting;
+  Spans atHome(KeyRanges homes, List<List<BoxTree>> covers) {
+    Spans spans = atHome(homes);
+    if (covers.isEmpty()) {
+      return spans;
     }
-    return spans(homes, groups);
+    BitSet groups = spans.groups(GROUP_ROWS);
+    for (List<BoxTree> cover : covers) {
+      BitSet missing = (BitSet) groups.clone();
+      cover.forEach(boxes -> SegmentIndex.of(segment).runs.clearGroupsMeeting(boxes, missing));
+      groups.andNot(missing);
+    }
+    return spans.within(groups, GROUP_ROWS);
   }
 
   /** The rows whose home is in the ranges, less most of those in boxes that fail the test. */
   Spans atHome(KeyRanges homes, Predicate<Box> wanted) {
     BitSet groups = new BitSet();
     int runs = Math.ceilDiv(segment.rows(), Segment.RUN_ROWS);
-    SegmentIndex.of(segment).runs.search(0, runs, BoxTree.FANOUT, wanted, (run, _) -> groups.set(run / BoxTree.FANOUT));
-    return spans(homes, groups);
+    SegmentIndex.of(segment)
+        .runs
+        .search(0, runs, BoxTree.FANOUT, wanted, (run, _) -> groups.set(run / BoxTree.FANOUT));
+    return atHome(homes).within(groups, GROUP_ROWS);
   }
 
-  /** Within the groups whose bits are set, or all if that is null. */
-  private Spans spans(KeyRanges homes, BitSet groups) {
+  private Spans atHome(KeyRanges homes) {
     KeyRanges mine = homes.intersection(ranges);
     Spans spans = new Spans();
     for (int range = 0; range < mine.size(); range++) {
-      int from = segment.firstRowFrom(mine.firstKey(range));
-      int to = segment.firstRowFrom(mine.endKey(range));
-      if (groups == null) {
-        spans.add(from, to);
-        continue;
-      }
-      int group = groups.nextSetBit(from / GROUP_ROWS);
-      while (group >= 0 && group <= (to - 1) / GROUP_ROWS) {
-        int end = groups.nextClearBit(group);
-        spans.add(Math.max(from, group * GROUP_ROWS), (int) Math.min(to, (long) end * GROUP_ROWS));
-        group = groups.nextSetBit(end);
-      }
+      spans.add(
+          segment.firstRowFrom(mine.firstKey(range)), segment.firstRowFrom(mine.endKey(range)));
     }
     return spans;
   }

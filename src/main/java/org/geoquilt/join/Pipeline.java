@@ -9,11 +9,9 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.geoquilt.data.Batch;
 import org.geoquilt.data.BatchSource;
 import org.geoquilt.expression.Expr;
-import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.BoxTree;
 import org.geoquilt.geometry.Form;
 import org.geoquilt.geometry.KeyRanges;
@@ -74,7 +72,7 @@ final class Pipeline implements BatchSource {
 
   private Iterator<Batch> homeRows(Scan scan, List<PieceScan> pieces) {
     KeyRanges ranges = task.context.ranges();
-    List<List<Box>> covers = pieces.isEmpty() ? List.of() : covers(scan, pieces);
+    List<List<BoxTree>> covers = pieces.isEmpty() ? List.of() : covers(scan, pieces);
     return Iterators.concat(
         Iterators.transform(
             pieces.iterator(), piece -> batches(piece, piece.atHome(ranges, covers))));
@@ -88,10 +86,10 @@ final class Pipeline implements BatchSource {
   }
 
   /** For each link that can tell, boxes outside which no row gets through it. */
- private List<List<Box>> covers(Scan scan, List<PieceScan> pieces) {
+  private List<List<BoxTree>> covers(Scan scan, List<PieceScan> pieces) {
     int tiled = scan.columns().indexOf(pieces.getFirst().segment.tiledColumn());
     boolean points = pieces.stream().allMatch(piece -> piece.segment.onlyPoints());
-    List<List<Box>> covers = new ArrayList<>();
+    List<List<BoxTree>> covers = new ArrayList<>();
     for (OpenLink link : links) {
       boolean computed = link.plan.partner() instanceof Partner.Computed;
       if (link.plan.needsPartner()

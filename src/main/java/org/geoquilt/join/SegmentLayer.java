@@ -36,7 +36,8 @@ final class SegmentLayer implements Layer {
   }
 
   boolean isLive(int row) {
-    return liveBit(row) == 1; }
+    return liveBit(row) == 1;
+  }
 
   /** 1 or 0, for loops that must not branch on it. */
   int liveBit(int row) {

@@ -1,6 +1,7 @@
 package org.geoquilt.join;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.BitSet;
 
 /** Ascending stretches of a segment's rows that are yet to be read. */
 final class Spans {
@@ -17,6 +18,31 @@ final class Spans {
       bounds.add(from);
       bounds.add(to);
     }
+  }
+
+  /** A bit for each group of so many consecutive rows that has any of these. */
+  BitSet groups(int groupRows) {
+    BitSet groups = new BitSet();
+    for (int i = position; i < bounds.size(); i += 2) {
+      groups.set(bounds.getInt(i) / groupRows, Math.ceilDiv(bounds.getInt(i + 1), groupRows));
+    }
+    return groups;
+  }
+
+  /** Those of these rows that are in the groups. */
+  Spans within(BitSet groups, int groupRows) {
+    Spans kept = new Spans();
+    for (int i = position; i < bounds.size(); i += 2) {
+      int from = bounds.getInt(i);
+      int to = bounds.getInt(i + 1);
+      int group = groups.nextSetBit(from / groupRows);
+      while (group >= 0 && group <= (to - 1) / groupRows) {
+        int end = groups.nextClearBit(group);
+        kept.add(Math.max(from, group * groupRows), (int) Math.min(to, (long) end * groupRows));
+        group = groups.nextSetBit(end);
+      }
+    }
+    return kept;
   }
 
   boolean isEmpty() {

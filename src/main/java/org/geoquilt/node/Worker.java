@@ -1,12 +1,12 @@
 package org.geoquilt.node;
 
-import org.geoquilt.cluster.rehearsal.Rehearsal;
 import org.geoquilt.catalog.Member;
 import org.geoquilt.catalog.Pin;
 import org.geoquilt.cluster.control.Survey;
 import org.geoquilt.cluster.load.SegmentService;
 import org.geoquilt.cluster.query.CatalogDirectory;
 import org.geoquilt.cluster.query.TaskService;
+import org.geoquilt.cluster.rehearsal.Rehearsal;
 import org.geoquilt.expression.Functions;
 import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.storage.Store;
@@ -24,17 +24,18 @@ public final class Worker {
     renewPromises(node, store);
     node.own(new SegmentService(store, node.server(), node.client()));
     Survey.serve(node.server(), store);
-    TaskService tasks = new TaskService(
+    TaskService tasks =
+        new TaskService(
             node.name(),
             store,
             node.client(),
             new CatalogDirectory(node.catalog()),
             MemoryBudget.ofNode(node.path("spill")),
-Runtime.getRuntime().availableProcessors());
- tasks.serveOn(node.server());
- node.finishesBy(node.server()::finish);
+            Runtime.getRuntime().availableProcessors());
+    tasks.serveOn(node.server());
+    node.finishesBy(node.server()::finish);
     membership.join(Member.Role.WORKER, store.incarnation());
- Rehearsal.schedule(store, tasks, node.path("rehearsal"));
+    Rehearsal.schedule(store, tasks, node.path("rehearsal"));
   }
 
   /** A store forgets its promises when it stops, but none was for a version still to come. */

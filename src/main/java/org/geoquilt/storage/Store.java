@@ -60,7 +60,8 @@ public final class Store implements AutoCloseable {
   }
 
   private synchronized void tellIfLarge() {
-    if (awaiting != null && holdings.all().stream().mapToLong(StoredSegment::bytes).sum() >= awaitedBytes) {
+    if (awaiting != null
+        && holdings.all().stream().mapToLong(StoredSegment::bytes).sum() >= awaitedBytes) {
       awaiting.run();
       awaiting = null;
     }
@@ -123,7 +124,7 @@ public final class Store implements AutoCloseable {
         }
       }
       holdings.add(added);
- tellIfLarge();
+      tellIfLarge();
     }
     replaced.forEach(Store::retire);
     directory.deleteQuarantined(added.segment().part());

@@ -2,22 +2,22 @@ package org.geoquilt.cluster.query;
 
 import java.time.Duration;
 import java.util.HashMap;
-import org.geoquilt.catalog.Snapshot;
-import org.geoquilt.catalog.Table;
-import org.geoquilt.plan.Plan;
-import org.geoquilt.geometry.KeyRanges;
-import org.geoquilt.data.RecordCodec;
-import org.geoquilt.data.Batch;
-import org.geoquilt.cluster.rpc.OutgoingCall;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.rpc.IncomingCall;
+import org.geoquilt.cluster.rpc.OutgoingCall;
 import org.geoquilt.cluster.rpc.RpcClient;
 import org.geoquilt.cluster.rpc.RpcServer;
+import org.geoquilt.data.Batch;
+import org.geoquilt.data.RecordCodec;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
+import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.operator.memory.MemoryBudget;
+import org.geoquilt.plan.Plan;
 import org.geoquilt.storage.Store;
 
 /** A worker's service that runs tasks on the segments in its store. */
@@ -36,7 +36,7 @@ public final class TaskService {
   private final MemoryBudget memory;
   private final Scheduler scheduler;
   private final Map<Long, Tenant> tenants = new ConcurrentHashMap<>();
- private volatile Stage rehearsal;
+  private volatile Stage rehearsal;
 
   /** A service for the worker of this name, which runs as many tasks at once as it has cores. */
   public TaskService(
@@ -58,7 +58,7 @@ public final class TaskService {
         WorkerStatus.ASK, _ -> new WorkerStatus(scheduler.pressure(), scheduler.cpuNanos()));
   }
 
-    /** What the tasks of queries have used so far. */
+  /** What the tasks of queries have used so far. */
   public Duration cpu() {
     return Duration.ofNanos(scheduler.cpuNanos());
   }
@@ -72,10 +72,13 @@ public final class TaskService {
       rehearsal = new Stage(rows, new Scheduler(1));
     }
     Map<Long, byte[]> tables = new HashMap<>();
-    snapshot.tables().forEach(each -> tables.put(each.id(), RecordCodec.of(Table.class).encode(each)));
+    snapshot
+        .tables()
+        .forEach(each -> tables.put(each.id(), RecordCodec.of(Table.class).encode(each)));
     byte[] encoded = RecordCodec.of(Plan.class).encode(plan);
     Task task = new Task(REHEARSAL, 0, false, 0, snapshot.version(), tables, encoded, ranges);
-    try (OutgoingCall<Task, Reply> call = dispatcher.rpc().open(dispatcher.node(), Task.RUN, task)) {
+    try (OutgoingCall<Task, Reply> call =
+        dispatcher.rpc().open(dispatcher.node(), Task.RUN, task)) {
       for (Reply reply = call.next(); reply != null; reply = call.next()) {
         reply.batches().forEach(RecordCodec.of(Batch.class)::decode);
         if (reply.ending() != null && !(reply.ending().outcome() instanceof Reply.Complete)) {
@@ -85,11 +88,12 @@ public final class TaskService {
     }
   }
 
-private void queue(Task task, IncomingCall<Task, Reply> call) {
- Stage stage = task.query() == REHEARSAL ? rehearsal : new Stage(store, scheduler);
+  private void queue(Task task, IncomingCall<Task, Reply> call) {
+    Stage stage = task.query() == REHEARSAL ? rehearsal : new Stage(store, scheduler);
     Scheduler.Turn turn = stage.scheduler.newTurn(task.queryAgeNanos(), task.narrow());
     WorkerScope scope =
-        new WorkerScope(dispatcher, task, call::send, turn, stage.store.lease(), moveIn(task.query()));
+        new WorkerScope(
+            dispatcher, task, call::send, turn, stage.store.lease(), moveIn(task.query()));
     if (!turn.submit(() -> run(task, turn, scope, call), task.depth() > 0 || task.narrow())) {
       scope.close();
       finish(task, scope, call, List.of(), new Reply.Unable("it has too many tasks"));

@@ -92,7 +92,9 @@ final class PracticeMap {
           long number = (long) Math.pow(VALUES, random.nextDouble());
           String name = "name " + random.nextInt(5);
           batch.add(
-              new Object[] {(long) row, number, random.nextLong(VALUES), name, geometry.apply(row)});
+              new Object[] {
+                (long) row, number, random.nextLong(VALUES), name, geometry.apply(row)
+              });
         }
         spool.append(Batch.ofRows(TYPES, batch));
       }

@@ -78,7 +78,8 @@ record PracticeQueries(Snapshot map, RandomGenerator random) {
   }
 
   private static Plan all(long table) {
-    return new Scan(table, "t" + table, IntStream.range(0, WIDTH).boxed().toList(), TYPES, Expr.TRUE);
+    return new Scan(
+        table, "t" + table, IntStream.range(0, WIDTH).boxed().toList(), TYPES, Expr.TRUE);
   }
 
   private Plan some(long table) {
