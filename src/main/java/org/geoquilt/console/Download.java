@@ -6,7 +6,6 @@ import java.util.List;
 import org.geoquilt.data.Batch;
 import org.geoquilt.data.BatchSource;
 import org.geoquilt.session.Result;
-import org.geoquilt.session.export.CsvOutput;
 import org.geoquilt.session.export.GeoJsonOutput;
 import org.geoquilt.session.export.RowWriter;
 
@@ -26,7 +25,7 @@ final class Download {
       OutputStream out = request.stream("application/octet-stream");
       RowWriter file =
           format.equals("csv")
-              ? new CsvOutput(rows.columns(), out)
+              ? new SpreadsheetOutput(rows.columns(), out)
               : new GeoJsonOutput(rows.columns(), out);
       for (; batch != null; batch = visit.next(rows)) {
         Batch flat = batch.flat();

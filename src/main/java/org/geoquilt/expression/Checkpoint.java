@@ -3,8 +3,8 @@ package org.geoquilt.expression;
 import java.util.function.Supplier;
 
 /**
- * Lets a query give way, or stop, in the middle of an expression. Evaluators and the libraries
- * under them know nothing of the query, so the checkpoint goes with the thread.
+ * Lets a query give way, or stop, in the middle of planning or of an expression. Evaluators and the
+ * libraries under them know nothing of the query, so the checkpoint goes with the thread.
  */
 public final class Checkpoint {
   private static final ScopedValue<Runnable> CURRENT = ScopedValue.newInstance();
@@ -17,7 +17,7 @@ public final class Checkpoint {
   }
 
   /** It may wait for a core, so the caller must hold no lock. It throws if the query is to stop. */
-  static void pass() {
+  public static void pass() {
     CURRENT.orElse(() -> {}).run();
   }
 }

@@ -161,6 +161,7 @@ public final class Functions {
     if (!call.arguments().stream().allMatch(Expr.Constant.class::isInstance) || isVolatile(call)) {
       return call;
     }
+    Checkpoint.pass();
     try {
       Vector value = Evaluator.compile(call).evaluate(new Batch(1, List.of()));
       return new Expr.Constant(value.get(0), call.type());

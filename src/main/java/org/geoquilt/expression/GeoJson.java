@@ -35,9 +35,7 @@ final class GeoJson {
   }
 
   static Geometry read(String text) {
-    if (text.split("GeometryCollection", -1).length > Shapes.MAX_NESTING) {
-      throw Arguments.invalid("GeoJSON has more than " + Shapes.MAX_NESTING + " collections");
-    }
+    requireShallow(text);
     try {
       Geometry shape = new GeoJsonReader().read(text);
       return Shapes.rebuild(shape, shape.getSRID(), vertices -> vertices);
@@ -47,6 +45,25 @@ final class GeoJson {
           "invalid GeoJSON representation",
           e.getMessage(),
           e);
+    }
+  }
+
+  /** The parser recurses. Each collection is an object and an array; coordinates add a few. */
+  private static void requireShallow(String text) {
+    int depth = 0;
+    boolean quoted = false;
+    for (int at = 0; at < text.length(); at++) {
+      char next = text.charAt(at);
+      if (quoted && next == '\\') {
+        at++;
+      } else if (next == '"') {
+        quoted = !quoted;
+      } else if (!quoted && (next == ']' || next == '}')) {
+        depth--;
+      } else if (!quoted && (next == '[' || next == '{') && ++depth > 2 * Shapes.MAX_NESTING) {
+        throw Arguments.invalid(
+            "GeoJSON is nested more than " + 2 * Shapes.MAX_NESTING + " levels deep");
+      }
     }
   }
 

@@ -75,11 +75,18 @@ final class PatternFunctions {
         new Latest<>(key -> regex(key.getFirst(), key.getLast()));
     return row ->
         use.apply(
-            row, patterns.of(List.of(row.text(1), row.text(flagsAt, ""))).matcher(row.text(0)));
+            row,
+            patterns
+                .of(List.of(row.text(1), row.text(flagsAt, "")))
+                .matcher(WatchedText.of(row.text(0))));
+  }
+
+  private static Predicate<String> wholly(Pattern pattern) {
+    return text -> pattern.matcher(WatchedText.of(text)).matches();
   }
 
   private static Predicate<String> finder(Pattern pattern) {
-    return text -> pattern.matcher(text).find();
+    return text -> pattern.matcher(WatchedText.of(text)).find();
   }
 
   private static Predicate<String> ignoringCase(Predicate<String> test) {
@@ -91,7 +98,7 @@ final class PatternFunctions {
     int to = Math.max(from, pattern.length() - (pattern.endsWith("%") ? 1 : 0));
     String middle = pattern.substring(from, to);
     if (middle.chars().anyMatch(c -> c == '%' || c == '_' || c == '\\')) {
-      return Pattern.compile(likeToRegex(pattern), Pattern.DOTALL)::matches;
+      return wholly(Pattern.compile(likeToRegex(pattern), Pattern.DOTALL));
     }
     if (from > 0) {
       return to < pattern.length() ? text -> text.contains(middle) : text -> text.endsWith(middle);

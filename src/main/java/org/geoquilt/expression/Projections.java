@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.regex.Pattern;
 import org.geoquilt.data.Shapes;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.Type;
@@ -34,6 +35,12 @@ final class Projections {
 
   /** It needs grids that Proj4J lacks, and would silently come out tens of metres off. */
   private static final String GRID_DATUM = "+datum=NAD27";
+
+  /** Those parameters that are numbers or names of what is built in. */
+  private static final Pattern HARMLESS =
+      Pattern.compile(
+          "\\+(nadgrids=@null|(proj|ellps|datum|towgs84|pm|axis|units|to_meter|zone|south|no_defs|no_uoff|wktext|type"
+              + "|lat_(0|1|2|ts)|lon_0|lonc|alpha|gamma|azi|[xyk]_0|[abfhkR]|R_A|rf|es)(=[\\w.,+'\"-]+)?)");
 
   /** Proj4J finds a definition by reading through its whole file. */
   private static final LoadingCache<Integer, Optional<String>> DEFINITIONS =
@@ -85,13 +92,23 @@ final class Projections {
       String plain =
           target.matches("(?i)epsg:\\d{1,6}")
               ? definition(Integer.parseInt(target.substring("epsg:".length())))
-              : target;
+              : withoutFiles(target);
       return project(shape, definition(shape.getSRID()), plain, 0);
     }
     int srid = (int) row.integer(1);
     return srid == shape.getSRID()
         ? shape
         : project(shape, definition(shape.getSRID()), definition(srid), srid);
+  }
+
+  /** Proj4J opens any path that is given as a grid. */
+  private static String withoutFiles(String definition) {
+    for (String parameter : definition.strip().split("\\s+", -1)) {
+      if (!HARMLESS.matcher(parameter).matches()) {
+        throw SqlException.unsupported("the projection parameter \"" + parameter + "\"");
+      }
+    }
+    return definition;
   }
 
   private Geometry project(Geometry shape, String from, String to, int srid) {

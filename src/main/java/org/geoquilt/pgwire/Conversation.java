@@ -27,6 +27,8 @@ final class Conversation implements Client, AutoCloseable {
   /** Of a long literal: as text, as a token, in the syntax tree, and as a value. */
   private static final long COPIES = 5;
 
+  private static final int SMALL_MESSAGE_BYTES = 16 << 10;
+
   private final Inbox inbox;
   private final DataInputStream input;
   private final Outbox outbox;
@@ -79,10 +81,12 @@ final class Conversation implements Client, AutoCloseable {
         input.skipNBytes(Message.readLength(input, Integer.MAX_VALUE));
         continue;
       }
-      Message message = Message.read(input, Message.MAX_BYTES);
+      int length = Message.readLength(input, Message.MAX_BYTES);
       if (type == 'S' || !skipping) {
         leaveIdleness();
-        answer(type, message);
+        answer(type, length);
+      } else {
+        input.skipNBytes(length);
       }
     }
   }
@@ -106,10 +110,11 @@ final class Conversation implements Client, AutoCloseable {
     idle = false;
   }
 
-  private void answer(int type, Message message) throws IOException {
+  private void answer(int type, int length) throws IOException {
     boolean endsCycle = type == 'Q' || type == 'S' || type == 'F';
     skipping = false;
     try (Headroom headroom = new Headroom()) {
+      Message message = receive(length);
       beginWork();
       headroom.expect(COPIES * message.size());
       dispatch(type, message);
@@ -126,12 +131,26 @@ final class Conversation implements Client, AutoCloseable {
       outbox.flush();
     } finally {
       session.endWork();
+      session.allowance().release(this);
     }
     if (endsCycle) {
       ready();
     } else {
       outbox.flushIfFull();
     }
+  }
+
+  /** A small one is always taken, so that a user who has run out can still free something. */
+  private Message receive(int length) throws IOException {
+    try {
+      if (length > SMALL_MESSAGE_BYTES) {
+        session.allowance().keep(this, length);
+      }
+    } catch (SqlException refused) {
+      input.skipNBytes(length);
+      throw refused;
+    }
+    return Message.readBody(input, length);
   }
 
   private void dispatch(int type, Message message) throws IOException {

@@ -49,7 +49,7 @@ final class CopyInput extends InputStream {
       remaining = Message.readLength(input, Integer.MAX_VALUE);
       return;
     }
-    Message message = Message.read(input, Message.MAX_BYTES);
+    Message message = Message.read(input, Startup.MAX_BYTES);
     switch (type) {
       case 'c' -> done = true;
       case 'f' ->

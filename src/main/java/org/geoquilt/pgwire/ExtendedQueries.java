@@ -9,6 +9,7 @@ import java.util.Map;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 import org.geoquilt.pgwire.Outbox.Signal;
+import org.geoquilt.session.Allowance;
 import org.geoquilt.session.Command;
 import org.geoquilt.session.Session;
 
@@ -41,14 +42,21 @@ final class ExtendedQueries {
     for (int count = message.unsignedShort(); count > 0; count--) {
       oids.add(message.integer());
     }
-    statements.put(name, new PreparedCommand(session, commands.getFirst(), oids));
+    PreparedCommand statement = new PreparedCommand(session, commands.getFirst(), oids);
+    session
+        .allowance()
+        .keep(
+            statement, Math.max(message.size(), Allowance.sizeOf(commands.getFirst().statement())));
+    statements.put(name, statement);
     outbox.send(Signal.PARSE_COMPLETE);
   }
 
   void bind(Message message) {
     String name = message.string();
     requireFree(portals, name, "portal", SqlState.DUPLICATE_CURSOR);
-    portals.put(name, statement(message.string()).bind(message));
+    Portal portal = statement(message.string()).bind(message);
+    session.allowance().keep(portal, message.size());
+    portals.put(name, portal);
     outbox.send(Signal.BIND_COMPLETE);
   }
 
@@ -77,9 +85,9 @@ final class ExtendedQueries {
 
   void close(Message message) {
     if (message.character() == 'S') {
-      statements.remove(message.string());
+      forget(statements, message.string());
     } else {
-      closePortal(message.string());
+      forget(portals, message.string());
     }
     outbox.send(Signal.CLOSE_COMPLETE);
   }
@@ -87,30 +95,34 @@ final class ExtendedQueries {
   /** DEALLOCATE: forgets one prepared statement, or all of them if the name is null. */
   void deallocate(String name) {
     if (name == null) {
-      statements.clear();
-    } else if (statements.remove(name) == null) {
+      forgetAll(statements);
+    } else if (!forget(statements, name)) {
       throw noStatement(name);
     }
   }
 
   /** Portals do not outlive their transaction. */
   void closePortals() {
-    portals.values().forEach(Portal::close);
-    portals.clear();
+    forgetAll(portals);
   }
 
-  private void closePortal(String name) {
-    Portal portal = portals.remove(name);
-    if (portal != null) {
+  private void forgetAll(Map<String, ?> named) {
+    List.copyOf(named.keySet()).forEach(name -> forget(named, name));
+  }
+
+  /** Whether there was one of that name. */
+  private boolean forget(Map<String, ?> named, String name) {
+    Object forgotten = named.remove(name);
+    session.allowance().release(forgotten);
+    if (forgotten instanceof Portal portal) {
       portal.close();
     }
+    return forgotten != null;
   }
 
   private void requireFree(Map<String, ?> named, String name, String kind, SqlState taken) {
     if (name.isEmpty()) {
-      if (named.remove(name) instanceof Portal replaced) {
-        replaced.close();
-      }
+      forget(named, name);
     } else if (named.containsKey(name)) {
       throw new SqlException(taken, kind + " \"" + name + "\" already exists");
     } else if (named.size() >= MAX_NAMES) {

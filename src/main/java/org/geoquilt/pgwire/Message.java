@@ -34,7 +34,10 @@ final class Message {
    * body for which there is no room is skipped, and fails when it is read.
    */
   static Message read(DataInputStream input, int maxBytes) throws IOException {
-    int length = readLength(input, maxBytes);
+    return readBody(input, readLength(input, maxBytes));
+  }
+
+  static Message readBody(DataInputStream input, int length) throws IOException {
     byte[] body = {};
     do {
       int done = body.length;

@@ -29,6 +29,12 @@ final class Cursors {
 
   private final Map<String, Declared> open = new HashMap<>();
 
+  private final Allowance allowance;
+
+  Cursors(Allowance allowance) {
+    this.allowance = allowance;
+  }
+
   Result declare(Statement.Declare declare, Scope scope) {
     if (open.containsKey(declare.cursor())) {
       throw new SqlException(
@@ -45,7 +51,17 @@ final class Cursors {
     Life life = declare.withHold() ? Life.HELD_IF_COMMITTED : Life.TRANSACTION;
     Cursor cursor = new Cursor(scope.start(query.plan()));
     open.put(declare.cursor(), new Declared(cursor, query.columns(), declare.binary(), life));
+    keep(declare, cursor);
     return new Result.Done("DECLARE CURSOR");
+  }
+
+  private void keep(Statement.Declare declare, Cursor cursor) {
+    try {
+      allowance.keep(cursor, Allowance.sizeOf(declare));
+    } catch (SqlException refused) {
+      close(declare.cursor());
+      throw refused;
+    }
   }
 
   Result fetch(Statement.Fetch fetch) {
@@ -69,7 +85,7 @@ final class Cursors {
   void close(String name) {
     for (String each : name == null ? List.copyOf(open.keySet()) : List.of(name)) {
       named(each).cursor().close();
-      open.remove(each);
+      allowance.release(open.remove(each).cursor());
     }
   }
 

@@ -8,6 +8,7 @@ import org.geoquilt.data.Column;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 import org.geoquilt.data.Type;
+import org.geoquilt.expression.Checkpoint;
 import org.geoquilt.expression.Expr;
 import org.geoquilt.security.Role;
 import org.geoquilt.sql.Description;
@@ -29,7 +30,8 @@ public final class Session implements AutoCloseable {
   private final Settings settings;
   private final Procedures procedures;
   private final Interruption interruption = new Interruption();
-  private final Cursors cursors = new Cursors();
+  private final Allowance allowance;
+  private final Cursors cursors;
   private TransactionStatus status = TransactionStatus.IDLE;
   private Transaction transaction;
 
@@ -38,6 +40,8 @@ public final class Session implements AutoCloseable {
     this.services = services;
     this.client = client;
     this.access = access;
+    this.allowance = new Allowance(access.name());
+    this.cursors = new Cursors(allowance);
     this.settings = new Settings(startup, access.name(), access.holds(Role.ADMINISTRATOR));
     this.procedures = new Procedures(services, settings, interruption::check);
     this.stopListening = services.catalog().users().listen(this::reviewAccess);
@@ -50,6 +54,10 @@ public final class Session implements AutoCloseable {
     } catch (SqlException lost) {
       interruption.cancel(lost);
     }
+  }
+
+  public Allowance allowance() {
+    return allowance;
   }
 
   public TransactionStatus status() {
@@ -99,6 +107,10 @@ public final class Session implements AutoCloseable {
 
   /** The parameters and rows of a command; declared types that are UNKNOWN are inferred. */
   public Description describe(Command command, List<Type> declared) {
+    return Checkpoint.during(interruption::check, () -> description(command, declared));
+  }
+
+  private Description description(Command command, List<Type> declared) {
     try (Scope scope = scope(command, List.of())) {
       return switch (command.statement()) {
         case Statement.Insert insert ->
@@ -129,7 +141,9 @@ public final class Session implements AutoCloseable {
   public Result execute(Command command, List<Expr.Constant> parameters) {
     interruption.check();
     try (Scope scope = scope(command, parameters)) {
-      return command.statement() == null ? new Result.Done("") : run(command.statement(), scope);
+      return command.statement() == null
+          ? new Result.Done("")
+          : Checkpoint.during(interruption::check, () -> run(command.statement(), scope));
     }
   }
 
@@ -271,8 +285,10 @@ public final class Session implements AutoCloseable {
 
   @Override
   public void close() {
-    stopListening.run();
-    cursors.close(null);
-    abort();
+    try (allowance) {
+      stopListening.run();
+      cursors.close(null);
+      abort();
+    }
   }
 }

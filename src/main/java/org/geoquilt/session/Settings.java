@@ -5,13 +5,15 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 import org.geoquilt.session.catalog.View;
 
 /** A session's parameters. As in PostgreSQL, a transaction that aborts takes its changes back. */
 final class Settings {
-  private static final int MAX_SETTINGS = 1000;
+  /** Of all names and values together. */
+  private static final int MAX_CHARACTERS = 16_384;
 
   private final Map<String, String> initial = new HashMap<>();
   private final Map<String, String> local = new HashMap<>();
@@ -61,9 +63,11 @@ final class Settings {
   void set(String name, String value, boolean isLocal) {
     Setting setting = Setting.named(name);
     String key = Setting.key(name);
-    if (current.size() + local.size() >= MAX_SETTINGS && !current.containsKey(key)) {
+    if ((value != null || !current.containsKey(key))
+        && characters() + key.length() + String.valueOf(value).length() > MAX_CHARACTERS) {
       throw new SqlException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED, "more than " + MAX_SETTINGS + " parameters are set");
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a session's parameters can have " + MAX_CHARACTERS + " characters in all");
     }
     String accepted = value == null ? initial.getOrDefault(key, "") : setting.accept(value);
     if (isLocal || Setting.isMode(key)) {
@@ -72,6 +76,13 @@ final class Settings {
       local.remove(key);
       current = with(current, key, accepted);
     }
+  }
+
+  private long characters() {
+    return Stream.of(current, local)
+        .flatMap(values -> values.entrySet().stream())
+        .mapToLong(each -> each.getKey().length() + each.getValue().length())
+        .sum();
   }
 
   void resetAll() {

@@ -336,4 +336,11 @@ class ConsoleTest {
     run("ALTER USER rita PASSWORD 'another'");
     assertThat(call(rita, "tables", null).statusCode()).isEqualTo(401);
   }
+
+  @Test
+  void aDownloadHoldsNoFormula() {
+    String sql = "SELECT '=cmd|x' AS \"@a\", ' +1+1' AS b, '-1.5' AS c, -2 AS d";
+    assertThat(text("download?format=csv&" + id(), sql))
+        .isEqualTo("'@a,b,c,d\n'=cmd|x,' +1+1,-1.5,-2\n");
+  }
 }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.geoquilt.data.Batch;
+import org.geoquilt.expression.Checkpoint;
 import org.geoquilt.expression.Expr;
 import org.geoquilt.join.planning.JoinGraph.Attachment;
 import org.geoquilt.plan.Join;
@@ -115,6 +116,7 @@ final class JoinTree {
   }
 
   private Stream<Step> stepsTo(Relation relation, Branch branch, BitSet outer) {
+    Checkpoint.pass();
     if (between(conditions, outer, relation.ids()).findAny().isPresent()) {
       return Stream.empty();
     }

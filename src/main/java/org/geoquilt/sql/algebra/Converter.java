@@ -34,6 +34,7 @@ import org.apache.calcite.util.ImmutableBitSet;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 import org.geoquilt.data.Type;
+import org.geoquilt.expression.Checkpoint;
 import org.geoquilt.expression.Expr;
 import org.geoquilt.expression.Functions;
 import org.geoquilt.sql.syntax.LateralJoin;
@@ -74,6 +75,7 @@ final class Converter extends SqlToRelConverter {
 
   @Override
   protected RexNode convertExtendedExpression(SqlNode node, Blackboard query) {
+    Checkpoint.pass();
     if (node instanceof SqlIdentifier column) {
       return outerColumn(column, query);
     }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.data.Type;
+import org.geoquilt.expression.Checkpoint;
 import org.geoquilt.expression.Expr;
 import org.geoquilt.plan.AggregateCall;
 import org.geoquilt.plan.Filter;
@@ -100,6 +101,7 @@ public final class Plans {
 
   /** The expressions in all the operators of a plan that this package may be given. */
   public static Stream<Expr> expressions(Plan plan) {
+    Checkpoint.pass();
     Stream<Expr> own =
         switch (plan) {
           case Filter filter -> Stream.of(filter.condition());
