@@ -11,13 +11,15 @@ import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 import org.geoquilt.security.Certificates;
 import org.geoquilt.security.Role;
+import org.geoquilt.security.Secrets;
 import org.geoquilt.session.Access;
 import org.geoquilt.session.Failures;
+import org.geoquilt.session.OwnThread;
 import org.geoquilt.session.Services;
 import org.geoquilt.session.SystemTables;
 import org.geoquilt.sql.VirtualTable;
 
-/** Serves the page and its requests, each on a virtual thread. */
+/** Serves the page and its requests. */
 public final class Console implements AutoCloseable {
 
   private record Overview(List<Layer> tables, List<Example> examples) {}
@@ -80,19 +82,30 @@ public final class Console implements AutoCloseable {
     if (request.path().equals("/api/login")) {
       request.answer(logins.logIn(request.authorization()));
     } else {
-      serve(request, new Access(services.catalog(), logins.identify(request.authorization())));
+      admit(request, new Access(services.catalog(), logins.identify(request.authorization())));
     }
   }
 
-  private void serve(Request request, Access access) throws IOException {
+  /** Each request is a visit, so that a user can have only so many, however slowly they go. */
+  private void admit(Request request, Access access) throws IOException {
+    if (request.path().equals("/api/cancel")) {
+      request.answer(visits.cancel(access, request.parameter("id")));
+      return;
+    }
+    try (Visit visit = visits.open(access, request.find("id").orElseGet(Secrets::random))) {
+      OwnThread.run("console", () -> serve(request, access, visit));
+    }
+  }
+
+  private void serve(Request request, Access access, Visit visit) throws IOException {
     switch (request.method() + " " + request.path()) {
       case "GET /api/tables" -> request.answer(overview(access));
       case "GET /api/system" -> request.answer(systemTable(request, access));
-      case "GET /api/tile" -> tile(request, access);
-      case "POST /api/run" -> run(request, access);
-      case "POST /api/plan" -> plan(request, access);
-      case "POST /api/download" -> download(request, access);
-      case "POST /api/cancel" -> request.answer(visits.cancel(access, request.parameter("id")));
+      case "GET /api/tile" -> tile(request, access, visit);
+      case "POST /api/run" -> run(request, visit);
+      case "POST /api/plan" -> request.answer(visit.plan(request.text()));
+      case "POST /api/download" -> Download.send(visit, request);
+
       default -> Assets.serve(request);
     }
   }
@@ -120,7 +133,7 @@ public final class Console implements AutoCloseable {
     return new Listing(cells.headings(), cells.of(table.rows().get()));
   }
 
-  private void tile(Request request, Access access) throws IOException {
+  private void tile(Request request, Access access, Visit visit) throws IOException {
     access.require(Optional.of(Role.READER));
     String name = request.parameter("table");
     MapTile tile = new MapTile(request.number("z"), request.number("x"), request.number("y"));
@@ -128,28 +141,12 @@ public final class Console implements AutoCloseable {
     try (Pin pin = access.pin()) {
       layer = Layer.of(pin.snapshot().table(name).orElseThrow(() -> noTable(name)));
     }
-    try (Visit visit = visits.open(access, request.parameter("id"))) {
-      request.answer(VectorTile.MEDIA_TYPE, new Drawing(visit, layer, tile).draw());
-    }
+    request.answer(VectorTile.MEDIA_TYPE, new Drawing(visit, layer, tile).draw());
   }
 
-  private void run(Request request, Access access) throws IOException {
+  private static void run(Request request, Visit visit) throws IOException {
     String sql = request.text();
-    try (Visit visit = visits.open(access, request.parameter("id"))) {
-      new Run(visit, request.stream("application/x-ndjson")).execute(sql);
-    }
-  }
-
-  private void plan(Request request, Access access) throws IOException {
-    try (Visit visit = visits.open(access, request.parameter("id"))) {
-      request.answer(visit.plan(request.text()));
-    }
-  }
-
-  private void download(Request request, Access access) throws IOException {
-    try (Visit visit = visits.open(access, request.parameter("id"))) {
-      Download.send(visit, request);
-    }
+    new Run(visit, request.stream("application/x-ndjson")).execute(sql);
   }
 
   private static SqlException noTable(String name) {

@@ -12,6 +12,7 @@ import java.net.HttpURLConnection;
 import java.net.URLDecoder;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.Optional;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 
@@ -40,12 +41,15 @@ record Request(HttpExchange exchange) {
   }
 
   String parameter(String name) {
+    return find(name).orElseThrow(() -> invalid("the parameter " + name + " is missing"));
+  }
+
+  Optional<String> find(String name) {
     String query = Objects.toString(exchange.getRequestURI().getRawQuery(), "");
     return Arrays.stream(query.split("&"))
         .filter(pair -> pair.startsWith(name + "="))
         .map(pair -> URLDecoder.decode(pair.substring(name.length() + 1), UTF_8))
-        .findFirst()
-        .orElseThrow(() -> invalid("the parameter " + name + " is missing"));
+        .findFirst();
   }
 
   int number(String name) {

@@ -17,6 +17,7 @@ import org.geoquilt.data.SqlState;
 import org.geoquilt.security.Certificates;
 import org.geoquilt.security.Lobby;
 import org.geoquilt.session.Access;
+import org.geoquilt.session.OwnThread;
 import org.geoquilt.session.Services;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -145,7 +146,7 @@ final class Caller implements AutoCloseable {
       CancelKey key = sessions.add(access, conversation);
       try {
         outbox.welcome(key);
-        conversation.run();
+        OwnThread.run("pgwire", conversation::run);
       } finally {
         sessions.remove(key);
       }

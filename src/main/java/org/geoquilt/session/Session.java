@@ -83,15 +83,10 @@ public final class Session implements AutoCloseable {
     interruption.end();
   }
 
-  /**
-   * Called after each batch. It throws if the work was cancelled, and lets other clients run:
-   * virtual threads are not preempted, and a fast client's load or export never blocks.
-   */
-  @SuppressWarnings("ThreadPriorityCheck")
+  /** Called after each batch. It throws if the work was cancelled, or is no longer allowed. */
   public void checkpoint() {
     interruption.check();
     access.check();
-    Thread.yield();
   }
 
   /** Cancels the work in progress, if there is any. */

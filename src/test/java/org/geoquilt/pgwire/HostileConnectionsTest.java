@@ -178,4 +178,22 @@ class HostileConnectionsTest {
     assertThatThrownBy(() -> idle.connection().unwrap(PGConnection.class).getNotifications(0))
         .hasFieldOrPropertyWithValue("SQLState", "57P05");
   }
+
+  /** They compute at the gateway, and there are more of them than processors. */
+  @Test
+  void statementsThatNeverEndShareTheGateway() throws SQLException {
+    String endless = "SELECT count(*) FROM generate_series(1, 1000000000000)";
+    int copies = Runtime.getRuntime().availableProcessors() + 1;
+    for (int copy = 0; copy < copies; copy++) {
+      Analyst eve = eve("");
+      Thread.startVirtualThread(() -> eve.failure(endless));
+    }
+    TestCluster.await(
+        () ->
+            bystander.sees(
+                "SELECT count(*) FROM system.queries WHERE state = 'running' AND sql = '"
+                    + endless
+                    + "'",
+                String.valueOf(copies)));
+  }
 }
