@@ -1,11 +1,15 @@
 package org.geoquilt.catalog;
 
+import static java.util.stream.Collectors.toCollection;
+
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.geoquilt.catalog.ledger.Step;
 
 /** The records of recent loads. */
@@ -43,7 +47,10 @@ final class Loads {
         .or(() -> entries.value(Entries.path(Entries.LOADS, version), LoadRecord.class));
   }
 
-  /** Running loads are read first, so that one that commits meanwhile is not missed. */
+  /**
+   * A label is listed once, however many attempts are open. Running loads are read first, so that
+   * one that commits meanwhile is not missed.
+   */
   List<LoadRecord> all() {
     Map<Long, LoadRecord> running = new LinkedHashMap<>();
     for (long id : entries.numbers(Entries.WRITES)) {
@@ -61,7 +68,10 @@ final class Loads {
       byVersion.put(load.version(), load);
     }
     known = byVersion;
-    loads.addAll(running.values());
+    Set<String> labels = loads.stream().map(LoadRecord::label).collect(toCollection(HashSet::new));
+    running.values().stream()
+        .filter(load -> load.label() == null || labels.add(load.label()))
+        .forEach(loads::add);
     return loads;
   }
 

@@ -54,10 +54,12 @@ class CatalogTest {
   @Test
   void aLabelIsLoadedOnce() {
     Lease slow = writer.openLoad("a/b");
+    writer.openLoad("a/b");
     assertThat(other.loads())
         .extracting(LoadRecord::state)
         .containsExactly(LoadRecord.State.RUNNING);
     LoadRecord first = load(other, "a/b");
+    assertThat(other.loads()).containsExactly(first);
 
     assertThat(commit(writer, slow, "a/b")).isEqualTo(first);
     slow.close();
