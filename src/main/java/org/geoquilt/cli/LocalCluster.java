@@ -173,8 +173,21 @@ final class LocalCluster {
       if (!running.containsKey(node)) {
         startup.awaitAllBut(shape.ensemble().size() + 2 * machine.processors());
         boolean coordinator = shape.coordinators().contains(node);
+        List<String> arguments = arguments(shape, node, request);
+        if (coordinator || shape.workerPorts().size() < Crowd.LEAST_WORKERS) {
+          startup.add(node, processes.start(node, coordinator ? gateway : worker, arguments));
+        } else {
+          new Crowd(processes, startup, worker).start(node, arguments, request.only == null);
+        }
+      } else if (status.isPresent()) {
+        startup.add(node, running.get(node));
+      }
+    }
+  }
+
+  private List<String> arguments(ClusterShape shape, String node, Request request) throws IOException {
         List<String> arguments = new ArrayList<>(shape.arguments(node));
-        if (coordinator) {
+        if (shape.coordinators().contains(node)) {
           arguments.addAll(List.of("--password-file", keys().passwordFile().toString()));
         }
         keys()
@@ -184,11 +197,7 @@ final class LocalCluster {
         if (request.forceRecover) {
           arguments.add("--force-recover");
         }
-        startup.add(node, processes.start(node, coordinator ? gateway : worker, arguments));
-      } else if (status.isPresent()) {
-        startup.add(node, running.get(node));
-      }
-    }
+return arguments;
   }
 
   /** Once there is data, new workers get their share in the background, and nobody waits. */

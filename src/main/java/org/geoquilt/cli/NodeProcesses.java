@@ -46,6 +46,10 @@ record NodeProcesses(Path directory) {
     return directory.resolve(node).resolve("log");
   }
 
+  static String java() {
+    return Path.of(System.getProperty("java.home"), "bin", "java").toString();
+  }
+
   /** Starts a JVM that outlives this one and its terminal. */
   ProcessHandle start(String node, List<String> jvmOptions, List<String> arguments)
       throws IOException {
@@ -55,7 +59,7 @@ record NodeProcesses(Path directory) {
     }
     List<String> command = new ArrayList<>();
     command.add(Files.isExecutable(Path.of("/usr/bin/setsid")) ? "/usr/bin/setsid" : "nohup");
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(java());
     command.add(MARK + home);
     command.addAll(jvmOptions);
     command.add(Main.class.getName());
