@@ -110,6 +110,12 @@ final class BenchCommand implements Callable<Integer> {
     return new Solo(target.server(), System.out).check(data.scale).isEmpty() ? 0 : 1;
   }
 
+  @Command(description = "Print a digest of each answer, which no mix, fault or move may change.")
+  void answers(@Mixin ServerOption target, @Mixin AtlasOptions data)
+      throws IOException, SQLException {
+    new Solo(target.server(), System.out).digest(data.atlas());
+  }
+
   @Command(description = "Time each query alone.")
   void solo(
       @Mixin ServerOption target,

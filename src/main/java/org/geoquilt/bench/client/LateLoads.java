@@ -44,6 +44,11 @@ record LateLoads(Atlas atlas) {
             });
   }
 
+  /** A query that sees none of these loads. */
+  String beforeAny(String sql) {
+    return asOf(sql, 2 * PARTS);
+  }
+
   private long idLimit(AtlasTable table, int made) {
     int parts = table == AtlasTable.SIGHTINGS ? (made + 1) / 2 : made / 2;
     return atlas.ids(table) * parts / PARTS;

@@ -1,9 +1,12 @@
 package org.geoquilt.bench.client;
 
+import com.google.common.hash.Hashing;
 import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import org.geoquilt.bench.atlas.Atlas;
 import org.geoquilt.bench.atlas.AtlasQuery;
 import org.geoquilt.bench.atlas.Parameters;
 
@@ -36,6 +39,21 @@ public record Solo(Server server, PrintStream out) {
       return client.answer(query.sql(Parameters.CHECKED)).equals(expected) ? "ok" : "WRONG";
     } catch (SQLException e) {
       return "FAILED " + e.getMessage();
+    }
+  }
+
+  /** Prints a digest of each whole answer, over the rows that were there before any mix. */
+  public void digest(Atlas atlas) throws SQLException {
+    LateLoads loads = new LateLoads(atlas);
+    try (Client client = server.connect(0)) {
+      for (AtlasQuery query : AtlasQuery.values()) {
+        String answer = client.answer(loads.beforeAny(query.sql(Parameters.CHECKED)));
+        out.printf(
+            "%-16s %8d rows  %s%n",
+            query.label(),
+            answer.lines().count(),
+            Hashing.murmur3_128().hashString(answer, StandardCharsets.UTF_8));
+      }
     }
   }
 
