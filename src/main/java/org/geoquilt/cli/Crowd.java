@@ -20,7 +20,8 @@ record Crowd(NodeProcesses processes, Startup startup, List<String> usualOptions
   private static final long DUMP_LIMIT_SECONDS = 120;
 
   /** Starts a worker. If the archive is still to be made and it may wait, it waits for both. */
-  void start(String node, List<String> arguments, boolean mayWait) throws IOException, InterruptedException {
+  void start(String node, List<String> arguments, boolean mayWait)
+      throws IOException, InterruptedException {
     boolean archived = Files.exists(archive());
     List<String> options = new ArrayList<>(usualOptions);
     options.add("-XX:TieredStopAtLevel=1");
@@ -61,7 +62,10 @@ record Crowd(NodeProcesses processes, Startup startup, List<String> usualOptions
 
   /** An archive is good for one build on one JDK. */
   private Path archive() {
-    return processes.directory().resolve("classes-%08x.jsa".formatted(Objects.hash(classPath(), Runtime.version().toString())));
+    return processes
+        .directory()
+        .resolve(
+            "classes-%08x.jsa".formatted(Objects.hash(classPath(), Runtime.version().toString())));
   }
 
   private static String classPath() {

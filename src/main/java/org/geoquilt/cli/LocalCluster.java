@@ -185,19 +185,19 @@ final class LocalCluster {
     }
   }
 
-  private List<String> arguments(ClusterShape shape, String node, Request request) throws IOException {
-        List<String> arguments = new ArrayList<>(shape.arguments(node));
-        if (shape.coordinators().contains(node)) {
-          arguments.addAll(List.of("--password-file", keys().passwordFile().toString()));
-        }
-        keys()
-            .certificates()
-            .ifPresent(
-                own -> arguments.addAll(List.of("--certificates", own.directory().toString())));
-        if (request.forceRecover) {
-          arguments.add("--force-recover");
-        }
-return arguments;
+  private List<String> arguments(ClusterShape shape, String node, Request request)
+      throws IOException {
+    List<String> arguments = new ArrayList<>(shape.arguments(node));
+    if (shape.coordinators().contains(node)) {
+      arguments.addAll(List.of("--password-file", keys().passwordFile().toString()));
+    }
+    keys()
+        .certificates()
+        .ifPresent(own -> arguments.addAll(List.of("--certificates", own.directory().toString())));
+    if (request.forceRecover) {
+      arguments.add("--force-recover");
+    }
+    return arguments;
   }
 
   /** Once there is data, new workers get their share in the background, and nobody waits. */

@@ -6,6 +6,7 @@ import java.util.Map;
 import org.geoquilt.bench.atlas.Row;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.index.strtree.STRtree;
 import org.locationtech.jts.operation.relateng.RelateNG;
 import org.locationtech.jts.operation.relateng.RelatePredicate;
 
@@ -29,6 +30,10 @@ final class Window {
   private final Envelope box;
   private final long burnIds;
   private final List<Area> parcels;
+
+  /** A window in a city has thousands of parcels and millions of sightings. */
+  private final STRtree parcelBoxes = new STRtree();
+
   private final List<Area> burns;
   private final List<Area> reserves;
   private final List<Area> reservesHere;
@@ -41,6 +46,7 @@ final class Window {
     this.burnIds = burnIds;
     Envelope reach = box.copy();
     this.parcels = touching(parcels, reach);
+    this.parcels.forEach(parcel -> parcelBoxes.insert(parcel.row.roughBounds(), parcel));
     this.burns = touching(burns, reach);
     this.reserves = touching(reserves, reach);
     reservesHere =
@@ -66,8 +72,8 @@ final class Window {
     if (!box.contains(point.getCoordinate())) {
       return;
     }
-    for (Area parcel : parcels) {
-      if (parcel.meets(point)) {
+    for (Object near : parcelBoxes.query(point.getEnvelopeInternal())) {
+      if (near instanceof Area parcel && parcel.meets(point)) {
         sightingsIn.merge(parcel.row.id(), 1L, Long::sum);
         reservesHere.stream()
             .filter(reserve -> reserve.meets(point))
