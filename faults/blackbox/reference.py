@@ -51,7 +51,8 @@ class Reference:
 
     @functools.cached_property
     def distances_to_fires(self):
-        return numpy.array([[nest.distance(fire) for fire in self.shapes["fires"]] for nest in self.shapes["nests"][:FEW]])
+        fires = self.shapes["fires"]
+        return numpy.array([[nest.distance(fire) for fire in fires] for nest in self.shapes["nests"][:FEW]])
 
     def snapshots(self, loads):
         """Yields the empty snapshot, then the one after each load."""

@@ -180,6 +180,7 @@ class Workload:
                 self._administer(draw, f"CALL system.undrain('{draining[0]}')")
                 self._administer(draw, "CALL system.rebalance()")
             elif len(up) > 4:
+                self._administer(draw, f"CALL system.throttle({draw.choice([1, 32])})")
                 self._administer(draw, f"CALL system.drain('{draw.choice(up)}')")
 
     def _lister(self, draw):
