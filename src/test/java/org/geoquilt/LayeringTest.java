@@ -28,6 +28,7 @@ class LayeringTest {
           "session",
           "pgwire",
           "console",
+          "monitoring",
           "node",
           "files",
           "bench",

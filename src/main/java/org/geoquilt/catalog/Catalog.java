@@ -109,6 +109,11 @@ public final class Catalog implements AutoCloseable {
     return versions.refreshLayout();
   }
 
+  /** Whether this node has a session with the catalog just now. It never waits. */
+  public boolean isConnected() {
+    return entries.ledger().session() != 0;
+  }
+
   public Members members() {
     return members;
   }
@@ -287,7 +292,7 @@ public final class Catalog implements AutoCloseable {
 
   /** Tells the catalog about pins and leases that have ended. With none, it sends nothing. */
   public void maintain() {
-    if (entries.ledger().session() != 0) {
+    if (isConnected()) {
       pins.maintain();
       leases.maintain();
     }

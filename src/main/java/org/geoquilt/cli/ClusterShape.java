@@ -33,6 +33,7 @@ record ClusterShape(int port, Ensemble ensemble, List<Integer> workerPorts) {
   /** From a gateway's port to its console's, unless there are more gateways than this. */
   static final int CONSOLE_OFFSET = 5;
 
+  private static final String SECOND_LOOPBACK = "127.0.0.2";
   private static final int MAX_COORDINATORS = 9;
 
   private static final int LAST_PORT = 65_535;
@@ -107,7 +108,16 @@ record ClusterShape(int port, Ensemble ensemble, List<Integer> workerPorts) {
                 .formatted(coordinator + 1, port + coordinator, consolePort() + coordinator)
             : "worker --name %s --bind %s:%d"
                 .formatted(node, LOOPBACK, workerPorts.get(workers().indexOf(node)));
-    return List.of((own + " --coordinators " + ensemble).split(" "));
+    return List.of(
+        (own + " --monitor " + monitor(node) + " --coordinators " + ensemble).split(" "));
+  }
+
+  /** The node's own port, on another address: a thousand workers then need no more ports. */
+  HostAndPort monitor(String node) {
+    int coordinator = coordinators().indexOf(node);
+    return HostAndPort.fromParts(
+        SECOND_LOOPBACK,
+        coordinator >= 0 ? port + coordinator : workerPorts.get(workers().indexOf(node)));
   }
 
   /** Those that lead libpq to the gateways. */

@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.sql.SQLException;
 import org.geoquilt.catalog.ledger.Ensemble;
 import org.geoquilt.data.SqlException;
+import org.geoquilt.monitoring.Monitor;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -15,7 +16,8 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "geoquilt",
     description = "A distributed engine for exact multi-way spatial joins.",
-    footer = "%n`./geoquilt test [--peers]` runs the tests.",
+    footer =
+        "%n`./geoquilt test [--peers]` runs the tests, and `./geoquilt release` makes the release archive.",
     scope = ScopeType.INHERIT,
     showDefaultValues = true,
     sortOptions = false,
@@ -46,11 +48,16 @@ public final class Main {
       description = "Show this help.")
   boolean help;
 
+  @CommandLine.Option(names = "--version", versionHelp = true, description = "Show the release.")
+  boolean version;
+
   private Main() {}
 
   public static void main(String[] arguments) {
+    CommandLine commands = new CommandLine(new Main());
+    commands.getCommandSpec().version(Monitor.RELEASE);
     System.exit(
-        new CommandLine(new Main())
+        commands
             .registerConverter(HostAndPort.class, HostAndPort::fromString)
             .registerConverter(Ensemble.class, Ensemble::parse)
             .registerConverter(Size.class, Size::parse)

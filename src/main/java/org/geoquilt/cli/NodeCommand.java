@@ -70,6 +70,12 @@ abstract class NodeCommand implements Callable<Integer> {
   boolean insecure;
 
   @Option(
+      names = "--monitor",
+      paramLabel = "HOST:PORT",
+      description = "Where to serve /health, /ready and /metrics, to anybody, over plain HTTP.")
+  HostAndPort monitor;
+
+  @Option(
       names = "--grace",
       paramLabel = "SECONDS",
       description = "How long the work in progress may go on after SIGTERM.")
@@ -97,6 +103,9 @@ abstract class NodeCommand implements Callable<Integer> {
     }
     Node node = new Node(options());
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node)));
+    if (monitor != null) {
+      node.serveMonitor(new InetSocketAddress(monitor.getHost(), monitor.getPort()));
+    }
     start(node);
     return node.awaitStop().isPresent() ? 1 : 0;
   }

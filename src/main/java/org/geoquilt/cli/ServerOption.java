@@ -12,8 +12,7 @@ final class ServerOption {
    * The cluster in {@code --dir}; else the server in the PG variables; else the default cluster.
    */
   Server server() throws IOException {
-    boolean named = System.getenv("PGHOST") != null || System.getenv("PGPORT") != null;
-    if (named && target.directory.equals(new ClusterOption().directory)) {
+    if (isByVariables()) {
       return Server.of(System.getenv());
     }
     LocalCluster cluster = target.cluster();
@@ -27,5 +26,10 @@ final class ServerOption {
                             + target.directory
                             + "; run `./geoquilt demo`, or set PGHOST"));
     return Server.of(cluster.keys().variables(shape));
+  }
+
+  boolean isByVariables() {
+    boolean named = System.getenv("PGHOST") != null || System.getenv("PGPORT") != null;
+    return named && target.directory.equals(new ClusterOption().directory);
   }
 }

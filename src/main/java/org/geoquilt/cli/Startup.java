@@ -49,7 +49,7 @@ final class Startup {
       Duration quiet = Duration.ofNanos(System.nanoTime() - lastProgress);
       String node = starting.keySet().iterator().next();
       Optional<NodeStatus> status = status(node);
-      String doing = node + " is " + status.map(NodeStatus::text).orElse("starting");
+      String doing = node + " is " + status.map(NodeStatus::text).orElse(NodeStatus.STARTING);
       if (quiet.compareTo(STALL_LIMIT) > 0) {
         throw new IllegalStateException(doing + "; see " + processes.log(node));
       } else if (quiet.compareTo(QUIET_LIMIT) > 0 && !doing.equals(said)) {

@@ -1,34 +1,67 @@
 package org.geoquilt.cli;
 
 import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import org.geoquilt.bench.client.Server;
 import org.geoquilt.catalog.Catalog;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.data.SqlException;
+import org.geoquilt.files.Answers;
 import org.geoquilt.node.NodeStatus;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
 @Command(
     name = "status",
-    description = "Show the nodes of a cluster on this machine. Exits with 1 unless all serve.")
+    description = {
+      "Show the nodes of the cluster in --dir, or of the one that the PG variables name.",
+      "Exits with 1 unless all serve."
+    })
 final class StatusCommand implements Callable<Integer> {
   private static final Duration PATIENCE = Duration.ofSeconds(5);
-  private static final String ROW = "%-15s %-8s %-9s %s%n";
+  private static final String ROW = "%-15s %-8s %-9s %-16s %s%n";
 
-  @Mixin ClusterOption target;
+  private static final String MEMBERS =
+      """
+      SELECT name, state, CASE WHEN leader THEN 'the controller' ELSE '' END
+      FROM system.coordinators UNION ALL
+      SELECT name, state, tiles || ' tiles on ' || host FROM system.workers
+      """;
+
+  @Mixin ServerOption options;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, SQLException {
+    return (options.isByVariables() ? showMembers(options.server()) : showProcesses(options.target))
+        ? 0
+        : 1;
+  }
+
+  /** What a gateway knows, and whether the cluster has settled. */
+  private static boolean showMembers(Server server) throws SQLException {
+    try (Connection connection = server.open("geoquilt status")) {
+      Answers.rows(connection, MEMBERS)
+          .forEach(row -> System.out.printf("%-15s %-9s %s%n", row.toArray()));
+    }
+    List<String> troubles = new Settling(server).troubles();
+    System.out.println(
+        troubles.isEmpty() ? "All replicas are up to date." : String.join("\n", troubles));
+    return troubles.isEmpty();
+  }
+
+  private static boolean showProcesses(ClusterOption target) throws IOException {
     LocalCluster cluster = target.cluster();
     ClusterShape shape = cluster.existingShape();
     Map<String, ProcessHandle> running = cluster.processes().running();
     Map<String, String> states = running.isEmpty() ? Map.of() : askCatalog(cluster, shape);
     boolean healthy = true;
-    System.out.printf(ROW, "node", "pid", "catalog", "process");
+    System.out.printf(ROW, "node", "pid", "catalog", "monitor", "process");
     for (String node : shape.nodes()) {
       ProcessHandle process = running.get(node);
       String state = states.getOrDefault(node, "-");
@@ -36,16 +69,17 @@ final class StatusCommand implements Callable<Integer> {
           process == null
               ? null
               : NodeStatus.read(target.directory.resolve(node), process.pid())
-                  .orElse(new NodeStatus(process.pid(), "starting"));
+                  .orElse(new NodeStatus(process.pid(), NodeStatus.STARTING));
       System.out.printf(
           ROW,
           node,
           status == null ? "-" : status.pid(),
           state,
+          shape.monitor(node),
           status == null ? "not running" : status.text());
       healthy &= status != null && status.isServing() && state.matches("up|draining");
     }
-    return healthy ? 0 : 1;
+    return healthy;
   }
 
   /** Prints what the catalog holds, and returns each member's state. */

@@ -67,7 +67,7 @@ public final class Console implements AutoCloseable {
       try {
         route(request);
       } catch (RuntimeException | StackOverflowError | OutOfMemoryError failure) {
-        request.fail(Failures.explain(failure));
+        request.fail(Failures.explain(failure, services.activity()));
       }
     }
     exchange.close();

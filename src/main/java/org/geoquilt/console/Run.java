@@ -48,7 +48,7 @@ final class Run {
       }
       outcome = new Event.Done(tag, truncated, visit.finish());
     } catch (RuntimeException | StackOverflowError | OutOfMemoryError failure) {
-      outcome = Event.Failure.of(Failures.explain(failure));
+      outcome = Event.Failure.of(Failures.explain(failure, visit.activity()));
     } finally {
       ended.countDown();
       Uninterruptibles.joinUninterruptibly(pulse);

@@ -9,6 +9,7 @@ import org.geoquilt.data.BatchSource;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.Vector;
 import org.geoquilt.session.Access;
+import org.geoquilt.session.Activity;
 import org.geoquilt.session.Client;
 import org.geoquilt.session.Command;
 import org.geoquilt.session.Notice;
@@ -27,10 +28,12 @@ final class Visit implements Client, AutoCloseable {
       Map.of("database", "geoquilt", "application_name", "console");
 
   private final Session session;
+  private final Activity activity;
   private final Runnable whenClosed;
   private final List<String> notices = new ArrayList<>();
 
   Visit(Services services, Access access, Runnable whenClosed) {
+    this.activity = services.activity();
     this.session = new Session(services, access, STARTUP, this);
     this.whenClosed = whenClosed;
     session.beginWork();
@@ -121,5 +124,9 @@ final class Visit implements Client, AutoCloseable {
       whenClosed.run();
       session.endWork();
     }
+  }
+
+  Activity activity() {
+    return activity;
   }
 }

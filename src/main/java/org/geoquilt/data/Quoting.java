@@ -1,7 +1,9 @@
 package org.geoquilt.data;
 
-/** Writes any text into SQL so that it is read back as it was. */
+/** Puts any text into SQL, or into a log, so that it cannot be taken for what surrounds it. */
 public final class Quoting {
+  private static final int LOGGED_CHARACTERS = 500;
+
   private Quoting() {}
 
   public static String name(String name) {
@@ -10,5 +12,12 @@ public final class Quoting {
 
   public static String literal(String text) {
     return '\'' + text.replace("'", "''") + '\'';
+  }
+
+  /** Its beginning, on one line. */
+  public static String forLog(String text) {
+    String shown =
+        text.length() > LOGGED_CHARACTERS ? text.substring(0, LOGGED_CHARACTERS) + "..." : text;
+    return literal(shown.replaceAll("[\\s\\p{Cc}]+", " "));
   }
 }

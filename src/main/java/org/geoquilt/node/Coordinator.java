@@ -12,7 +12,9 @@ import org.geoquilt.catalog.ledger.ZooKeeperLedger;
 import org.geoquilt.cluster.control.ControlSettings;
 import org.geoquilt.cluster.control.Controller;
 import org.geoquilt.cluster.load.RemoteReplicas;
+import org.geoquilt.monitoring.ClusterMetrics;
 import org.geoquilt.security.Verifier;
+import org.geoquilt.session.Services;
 
 /** A gateway that also keeps a copy of the catalog, and stands for election as the controller. */
 public final class Coordinator {
@@ -70,15 +72,18 @@ public final class Coordinator {
           }
         });
     Membership membership = new Membership(node, OptionalLong.empty());
-    Gateway.serve(node, options.clients, options.console);
-    node.own(
-        Controller.start(
-            node.name(),
-            node.catalog(),
-            node.server(),
-            node.client(),
-            new RemoteReplicas(node.client()),
-            new ControlSettings(node.catalog()::minTiles, options.patience)));
+    Services services = Gateway.serve(node, options.clients, options.console);
+    Controller controller =
+        node.own(
+            Controller.start(
+                node.name(),
+                node.catalog(),
+                node.server(),
+                node.client(),
+                new RemoteReplicas(node.client()),
+                new ControlSettings(node.catalog()::minTiles, options.patience)));
+    new ClusterMetrics(node.catalog(), services.control(), controller::isLeading)
+        .addTo(node.metrics());
     options.ensemble.ifPresent(ensemble -> awaitVote(node, ensemble.server(options.number)));
     membership.join(Member.Role.COORDINATOR, ThreadLocalRandom.current().nextLong());
   }

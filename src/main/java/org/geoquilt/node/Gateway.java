@@ -15,6 +15,7 @@ import org.geoquilt.cluster.load.RemoteReplicas;
 import org.geoquilt.cluster.query.CatalogDirectory;
 import org.geoquilt.cluster.query.QueryDriver;
 import org.geoquilt.console.Console;
+import org.geoquilt.monitoring.GatewayMetrics;
 import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.pgwire.Server;
 import org.geoquilt.security.Certificates;
@@ -44,7 +45,7 @@ public final class Gateway {
   }
 
   /** Starts a gateway's services on a node that has connected. */
-  static void serve(Node node, InetSocketAddress clients, Optional<InetSocketAddress> console) {
+  static Services serve(Node node, InetSocketAddress clients, Optional<InetSocketAddress> console) {
     Thread.ofPlatform().daemon().name("warm-up").start(Planner::warmUp);
     Catalog catalog = node.catalog();
     node.persevere(
@@ -63,14 +64,24 @@ public final class Gateway {
     ControlClient control =
         new ControlClient(catalog, node.client(), new RemoteReplicas(node.client()));
     Loader loader = new Loader(catalog, node.client(), control, node.path("scratch"));
-    Services services = new Services(catalog, driver, loader, control);
+    GatewayMetrics metrics = new GatewayMetrics(node.metrics());
+    driver.reportTo(metrics::queryEnded);
+    Services services = new Services(catalog, driver, loader, control, metrics);
     Optional<Certificates.Front> front = node.options().certificates().map(Certificates::front);
+    serveClients(node, clients, front, services);
+    console.ifPresent(address -> serveConsole(node, address, front, services));
+    return services;
+  }
+
+  private static void serveClients(
+      Node node, InetSocketAddress clients, Optional<Certificates.Front> front, Services services) {
     try {
-      node.finishesBy(node.own(Server.start(clients, front, services))::finish);
+      Server server = node.own(Server.start(clients, front, services));
+      node.finishesBy(server::finish);
+      node.metrics().gauge("clients", "Connections that have logged in.", server::clients);
     } catch (IOException failure) {
       throw new UncheckedIOException("cannot listen for clients on " + clients, failure);
     }
-    console.ifPresent(address -> serveConsole(node, address, front, services));
   }
 
   /** A gateway is of use without its console, so a port that is taken does not stop it. */

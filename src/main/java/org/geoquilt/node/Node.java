@@ -1,6 +1,8 @@
 package org.geoquilt.node;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Deque;
@@ -14,10 +16,13 @@ import org.geoquilt.catalog.Catalog;
 import org.geoquilt.catalog.Member;
 import org.geoquilt.catalog.ledger.Ledger;
 import org.geoquilt.catalog.ledger.ZooKeeperLedger;
+import org.geoquilt.cluster.rpc.PageServer;
 import org.geoquilt.cluster.rpc.RpcClient;
 import org.geoquilt.cluster.rpc.RpcServer;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
+import org.geoquilt.monitoring.Metrics;
+import org.geoquilt.monitoring.Monitor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,13 +41,15 @@ public final class Node implements AutoCloseable {
   private final CountDownLatch closed = new CountDownLatch(1);
   private final CompletableFuture<String> failure = new CompletableFuture<>();
   private volatile Consumer<Duration> finish = _ -> {};
-  private Catalog catalog;
+  private final Monitor monitor;
+  private volatile Catalog catalog;
   private RpcClient client;
 
   /** Locks the directory and takes the port, but serves nothing yet. */
   public Node(NodeOptions options) {
     this.options = options;
     directory = own(new NodeDirectory(options.directory()));
+    monitor = new Monitor(options.directory(), this::hindrance);
     try {
       server = new RpcServer(options.name(), options.bind(), options.certificates());
     } catch (RuntimeException e) {
@@ -76,6 +83,28 @@ public final class Node implements AutoCloseable {
   /** Null until the node has connected. */
   public RpcClient client() {
     return client;
+  }
+
+  Metrics metrics() {
+    return monitor.metrics();
+  }
+
+  /** A node is of use without its monitor, so a port that is taken does not stop it. */
+  public void serveMonitor(InetSocketAddress address) {
+    try {
+      own(new PageServer(address, monitor::page));
+    } catch (IOException e) {
+      LOG.warn("No monitor: {} ({})", e.getMessage(), e.getCause().getMessage());
+    }
+  }
+
+  /** Why it should be sent no work just now, if it should not. */
+  private Optional<String> hindrance() {
+    String status = closed.getCount() == 0 ? NodeStatus.STOPPING : directory.status();
+    if (!status.equals(NodeStatus.SERVING)) {
+      return Optional.of(status);
+    }
+    return catalog.isConnected() ? Optional.empty() : Optional.of("cut off from the catalog");
   }
 
   NodeDirectory directory() {
@@ -117,7 +146,7 @@ public final class Node implements AutoCloseable {
           prepare.accept(catalog);
           return catalog.lineage().isPresent();
         });
-    directory.report("starting");
+    directory.report(NodeStatus.STARTING);
   }
 
   /** Tries until it succeeds or the node stops. A starting node has nothing better to do. */

@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.Optional;
 import org.geoquilt.catalog.Lineage;
 import org.geoquilt.data.RecordCodec;
@@ -32,7 +33,7 @@ final class NodeDirectory implements AutoCloseable {
 
   private final Path path;
   private final FileChannel lock;
-  private String status;
+  private volatile String status;
 
   NodeDirectory(Path path) {
     this.path = path;
@@ -52,6 +53,10 @@ final class NodeDirectory implements AutoCloseable {
 
   Path resolve(String name) {
     return path.resolve(name);
+  }
+
+  String status() {
+    return Objects.requireNonNullElse(status, NodeStatus.STARTING);
   }
 
   synchronized void report(String text) {

@@ -9,6 +9,7 @@ import java.util.Optional;
 /** What a node is doing, in a file of its directory: its process id, then one line for people. */
 public record NodeStatus(long pid, String text) {
   static final String FILE = "status";
+  public static final String STARTING = "starting";
   static final String SERVING = "serving";
   static final String STOPPING = "stopping";
   static final String WAITING = "waiting for ";

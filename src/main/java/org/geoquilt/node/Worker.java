@@ -8,6 +8,7 @@ import org.geoquilt.cluster.query.CatalogDirectory;
 import org.geoquilt.cluster.query.TaskService;
 import org.geoquilt.cluster.rehearsal.Rehearsal;
 import org.geoquilt.expression.Functions;
+import org.geoquilt.monitoring.Metrics;
 import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.storage.Store;
 
@@ -33,6 +34,7 @@ public final class Worker {
             MemoryBudget.ofNode(node.path("spill")),
             Runtime.getRuntime().availableProcessors());
     tasks.serveOn(node.server());
+    measure(node.metrics(), store, tasks);
     node.finishesBy(node.server()::finish);
     membership.join(Member.Role.WORKER, store.incarnation());
     Rehearsal.schedule(store, tasks, node.path("rehearsal"));
@@ -47,5 +49,13 @@ public final class Worker {
             return true;
           }
         });
+  }
+
+  private static void measure(Metrics metrics, Store store, TaskService tasks) {
+    metrics.counter("task_cpu_seconds_total", "The work that tasks have done.", tasks::cpuSeconds);
+    metrics.gauge("tasks_per_core", "Running or waiting.", tasks::queue);
+    metrics.gauge("segment_bytes", "The size of the worker's segments.", store::bytes);
+    metrics.counter(
+        "unreadable_segments_total", "Found damaged, or of an unknown version.", store::unreadable);
   }
 }

@@ -13,6 +13,7 @@ import org.geoquilt.data.Headroom;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 import org.geoquilt.session.Access;
+import org.geoquilt.session.Activity;
 import org.geoquilt.session.Client;
 import org.geoquilt.session.Command;
 import org.geoquilt.session.Failures;
@@ -33,6 +34,7 @@ final class Conversation implements Client, AutoCloseable {
   private final DataInputStream input;
   private final Outbox outbox;
   private final Session session;
+  private final Activity activity;
   private final ExtendedQueries extended;
 
   /** After an error in the extended protocol, everything up to the next Sync is dropped. */
@@ -50,6 +52,7 @@ final class Conversation implements Client, AutoCloseable {
       InputStream socket,
       Outbox outbox) {
     this.outbox = outbox;
+    this.activity = services.activity();
     this.session = new Session(services, access, parameters, this);
     this.inbox = new Inbox(socket, session::disconnect);
     this.input = new DataInputStream(inbox);
@@ -121,7 +124,7 @@ final class Conversation implements Client, AutoCloseable {
     } catch (UncheckedIOException broken) {
       throw broken.getCause();
     } catch (RuntimeException | StackOverflowError | OutOfMemoryError failure) {
-      SqlException error = Failures.explain(failure);
+      SqlException error = Failures.explain(failure, activity);
       if (error.state() == SqlState.INVALID_AUTHORIZATION) {
         throw error;
       }

@@ -11,8 +11,14 @@ public final class Failures {
 
   private Failures() {}
 
-  /** Logs the failure too, if it is not the statement's fault. */
-  public static SqlException explain(Throwable failure) {
+  /** Counts the failure too, and logs it if it is not the statement's fault. */
+  public static SqlException explain(Throwable failure, Activity activity) {
+    SqlException error = explain(failure);
+    activity.failed(error.state());
+    return error;
+  }
+
+  private static SqlException explain(Throwable failure) {
     if (failure instanceof SqlException error) {
       return error;
     }

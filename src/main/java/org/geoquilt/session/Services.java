@@ -6,4 +6,5 @@ import org.geoquilt.cluster.load.Loader;
 import org.geoquilt.cluster.query.QueryDriver;
 
 /** The parts of a gateway that all its sessions share. */
-public record Services(Catalog catalog, QueryDriver driver, Loader loader, ControlClient control) {}
+public record Services(
+    Catalog catalog, QueryDriver driver, Loader loader, ControlClient control, Activity activity) {}

@@ -7,15 +7,19 @@ import java.util.function.ToLongFunction;
 import org.geoquilt.catalog.Pin;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.load.Load;
+import org.geoquilt.data.Quoting;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 import org.geoquilt.security.Role;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One transaction's hold on the cluster: nothing while it only reads, and from its first write a
  * pinned snapshot and a load. Under REPEATABLE READ the snapshot is pinned at its first read.
  */
 final class Transaction implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Transaction.class);
   private static final int SPARE_SNAPSHOTS = 10;
 
   private final Services services;
@@ -139,7 +143,24 @@ final class Transaction implements AutoCloseable {
     }
     access.require(Optional.of(Role.LOADER));
     access.confirm();
-    return Optional.of(load.commit(label, keys));
+    return Optional.of(commitLoad(label, keys));
+  }
+
+  private Load.Outcome commitLoad(String label, Load.KeySearch keys) {
+    String name = "load " + load.id() + (label == null ? "" : " " + Quoting.forLog(label));
+    try {
+      Load.Outcome outcome = load.commit(label, keys);
+      if (outcome.repeated()) {
+        LOG.info("{} was not repeated: it is version {}", name, outcome.version());
+      } else {
+        LOG.info("{} is version {}, with {} rows", name, outcome.version(), outcome.rows());
+        services.activity().loaded(outcome.rows());
+      }
+      return outcome;
+    } catch (SqlException e) {
+      LOG.warn("{} failed with {}: {}", name, e.state().code(), Quoting.forLog(e.getMessage()));
+      throw e;
+    }
   }
 
   private Snapshot pinned() {

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.geoquilt.data.SqlException;
 import org.slf4j.Logger;
@@ -30,6 +31,7 @@ final class SegmentDirectory {
   private static final String CORRUPT = ".corrupt";
 
   private final Path directory;
+  private final AtomicLong unreadable = new AtomicLong();
 
   SegmentDirectory(Path directory) {
     this.directory = directory.toAbsolutePath();
@@ -66,8 +68,10 @@ final class SegmentDirectory {
     } catch (SqlException e) {
       switch (e.state()) {
         case DATA_CORRUPTED -> quarantine(file);
-        case FEATURE_NOT_SUPPORTED ->
-            LOG.error("{}. It is left as it is, and its rows are missing here", e.getMessage());
+        case FEATURE_NOT_SUPPORTED -> {
+          unreadable.incrementAndGet();
+          LOG.error("{}. It is left as it is, and its rows are missing here", e.getMessage());
+        }
         default -> throw e;
       }
       return Optional.empty();
@@ -111,7 +115,12 @@ final class SegmentDirectory {
     }
   }
 
+  long unreadable() {
+    return unreadable.get();
+  }
+
   void quarantine(Path file) {
+    unreadable.incrementAndGet();
     String part = file.getFileName().toString().split("-", 2)[0];
     Path aside = directory.resolve(part + CORRUPT);
     LOG.warn(

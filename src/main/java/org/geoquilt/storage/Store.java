@@ -100,6 +100,15 @@ public final class Store implements AutoCloseable {
     return holdings.all().stream().mapToLong(stored -> stored.segment().part()).max();
   }
 
+  public synchronized long bytes() {
+    return holdings.all().stream().mapToLong(StoredSegment::bytes).sum();
+  }
+
+  /** How many segments were found damaged, or of an unknown version, since it was opened. */
+  public long unreadable() {
+    return directory.unreadable();
+  }
+
   /** What is here of one part. */
   public Inventory inventoryOf(long part) {
     try (Lease lease = lease()) {

@@ -105,6 +105,10 @@ public final class Controller implements AutoCloseable {
     return controller;
   }
 
+  public boolean isLeading() {
+    return leading;
+  }
+
   private void repeat(String threadName, Chore chore) {
     Runnable loop =
         () -> {

@@ -157,6 +157,7 @@ final class Dispatch implements BatchSource {
 
   private void retry(Attempt attempt, KeyRanges failedKeys, String reason) {
     attempt.close();
+    scope.noteRetry(attempt.worker, reason);
     routing.exclude(attempt.worker, failedKeys, reason);
     resend(attempt.ranges);
   }

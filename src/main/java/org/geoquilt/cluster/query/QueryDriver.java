@@ -11,6 +11,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.geoquilt.cluster.rpc.Nothing;
 import org.geoquilt.cluster.rpc.RpcClient;
@@ -34,6 +35,7 @@ public final class QueryDriver {
   private final Dispatcher dispatcher;
   private final MemoryBudget memory;
   private final QueryLog log = new QueryLog();
+  private volatile Consumer<QueryStatus> whenEnded = log::ended;
   private final AtomicLong lastId =
       new AtomicLong(ThreadLocalRandom.current().nextLong(1, 9_000_000) * ID_BLOCK);
 
@@ -48,11 +50,16 @@ public final class QueryDriver {
     server.serve(QueryLog.READ, _ -> log.read());
   }
 
+  /** Tells the observer, too, of each query that ends. */
+  public void reportTo(Consumer<QueryStatus> observer) {
+    whenEnded = whenEnded.andThen(observer);
+  }
+
   /** Plans the joins, divides the work between the workers and this gateway, and runs it lazily. */
   public Query start(QueryRequest request) {
     long id = lastId.incrementAndGet();
     GatewayScope scope = new GatewayScope(dispatcher, id, request.snapshot(), memory.forQuery());
-    Query query = new RunningQuery(id, request, plan(request), scope, log::ended);
+    Query query = new RunningQuery(id, request, plan(request), scope, whenEnded);
     log.started(id, query);
     return query;
   }

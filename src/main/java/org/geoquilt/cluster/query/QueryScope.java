@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.query;
 
+import com.google.common.util.concurrent.RateLimiter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,12 +30,17 @@ import org.geoquilt.plan.Plan;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.ReplicaChoice.Division;
 import org.geoquilt.tiling.ReplicaChoice.Terms;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What a gateway's query and a worker's task have in common: both run a plan, and may send parts of
  * it to workers. It belongs to the thread that runs the plan, but any thread may cancel it.
  */
 abstract class QueryScope implements TaskContext, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(QueryScope.class);
+  private static final RateLimiter RETRIES_LOGGED = RateLimiter.create(5);
+
   /** Only a plan that delegates in a circle gets this deep. */
   private static final int MAX_DEPTH = 32;
 
@@ -193,6 +199,17 @@ abstract class QueryScope implements TaskContext, AutoCloseable {
         .filter(table -> work.tables().containsKey(table.id()))
         .map(Table::name)
         .collect(Collectors.joining("\", \"", "\"", "\""));
+  }
+
+  /** Logs a few a second, since one dead worker fails a task of nearly every query. */
+  void noteRetry(String worker, String reason) {
+    if (RETRIES_LOGGED.tryAcquire()) {
+      LOG.info("query {} does without {}: {}", origin.query, worker, reason);
+    }
+  }
+
+  long queryId() {
+    return origin.query;
   }
 
   /** Waits without a core, then throws if the query was cancelled meanwhile. */

@@ -1,6 +1,7 @@
 package org.geoquilt.cluster.query;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -8,14 +9,21 @@ import java.util.function.Consumer;
 import org.geoquilt.cluster.query.QueryStatus.State;
 import org.geoquilt.data.Batch;
 import org.geoquilt.data.BatchSource;
+import org.geoquilt.data.Quoting;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 import org.geoquilt.expression.Checkpoint;
 import org.geoquilt.plan.Plan;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One query at its gateway, from its start until it has ended in one way or another. */
 final class RunningQuery implements Query {
+  private static final Logger LOG = LoggerFactory.getLogger(RunningQuery.class);
   private static final double NANOS_PER_MILLI = 1e6;
+
+  /** A query that takes this long is logged, as is one that fails. */
+  private static final double SLOW_MILLIS = 10_000;
 
   /** The log keeps many statements, and an INSERT may be of any length. */
   private static final int MAX_SQL_CHARACTERS = 8192;
@@ -92,10 +100,27 @@ final class RunningQuery implements Query {
     scope.cancel(error);
     finalStatus = statusAs(state);
     whenEnded.accept(finalStatus);
+    log(finalStatus, error);
     try (scope) {
       if (rows != null) {
         rows.close();
       }
+    }
+  }
+
+  private void log(QueryStatus status, SqlException error) {
+    boolean failed = status.state() == State.FAILED;
+    if (failed || status.elapsedMillis() >= SLOW_MILLIS) {
+      LOG.info(
+          "query {} of {} {} after {} ms and {} retries: {}",
+          id,
+          request.user(),
+          failed
+              ? "failed with " + error.state().code() + " " + Quoting.forLog(error.getMessage())
+              : status.state().name().toLowerCase(Locale.ROOT),
+          Math.round(status.elapsedMillis()),
+          status.retries(),
+          Quoting.forLog(status.sql()));
     }
   }
 

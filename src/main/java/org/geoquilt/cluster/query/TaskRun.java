@@ -99,7 +99,7 @@ final class TaskRun {
               "out of memory on " + scope.node(),
               "Narrow the query, or give the worker more memory.");
       default -> {
-        LOG.error("a task failed", failure);
+        LOG.error("a task of query {} failed", scope.queryId(), failure);
         yield new Reply.Failed(
             SqlState.INTERNAL_ERROR,
             "a task failed on " + scope.node() + ": " + failure,

@@ -52,6 +52,16 @@ public final class TaskService {
     this.dispatcher = new Dispatcher(name, rpc, directory, scheduler::pressure);
   }
 
+  /** Of all tasks since the worker started. */
+  public double cpuSeconds() {
+    return scheduler.cpuNanos() / 1e9;
+  }
+
+  /** The tasks that are running or waiting, for each core. */
+  public double queue() {
+    return scheduler.pressure().queue();
+  }
+
   public void serveOn(RpcServer server) {
     server.serveDetached(Task.RUN, this::queue);
     server.serve(

@@ -1,0 +1,66 @@
+package org.geoquilt.monitoring;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
+import com.google.common.base.Suppliers;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.geoquilt.catalog.Catalog;
+import org.geoquilt.catalog.Member;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.cluster.control.ControlClient;
+import org.geoquilt.data.SqlException;
+
+/** The whole cluster's members and tiles. Only the controller reports them, so they count once. */
+public record ClusterMetrics(Catalog catalog, ControlClient control, BooleanSupplier leading) {
+  /** Every worker is asked, so not at the pace of whoever fetches the page. */
+  private static final Duration FRESH = Duration.ofSeconds(10);
+
+  public void addTo(Metrics metrics) {
+    metrics.gauge("controller", "1 on the controller.", () -> leading.getAsBoolean() ? 1 : 0);
+    metrics.gauges(
+        "nodes",
+        "Nodes that have ever joined. A drained worker that has stopped is retired.",
+        List.of("role", "state"),
+        ifLeading(this::nodes));
+    metrics.gauges(
+        "tiles",
+        "Tiles, by how many of their replicas are reachable and up to date.",
+        List.of("healthy_replicas"),
+        ifLeading(Suppliers.memoizeWithExpiration(this::tiles, FRESH)));
+  }
+
+  private Supplier<Map<List<String>, Long>> ifLeading(Supplier<Map<List<String>, Long>> counts) {
+    return () -> {
+      try {
+        return leading.getAsBoolean() && catalog.isConnected() ? counts.get() : Map.of();
+      } catch (SqlException _) {
+        // Unknown, which is not zero.
+        return Map.of();
+      }
+    };
+  }
+
+  private Map<List<String>, Long> nodes() {
+    return catalog.members().all().stream().collect(groupingBy(ClusterMetrics::labels, counting()));
+  }
+
+  private static List<String> labels(Member member) {
+    return List.of(
+        member.role().name().toLowerCase(Locale.ROOT),
+        member.draining() && !member.up() ? "retired" : member.state());
+  }
+
+  private Map<List<String>, Long> tiles() {
+    Snapshot latest = catalog.latest();
+    return Arrays.stream(control.census().healthyReplicas(latest.layout(), latest.parts()))
+        .mapToObj(healthy -> List.of(Integer.toString(healthy)))
+        .collect(groupingBy(labels -> labels, counting()));
+  }
+}

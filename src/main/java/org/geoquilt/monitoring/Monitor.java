@@ -1,0 +1,59 @@
+package org.geoquilt.monitoring;
+
+import java.io.File;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.geoquilt.cluster.rpc.PageServer.Page;
+
+/** The pages of every kind of node, and the metrics that all of them have. */
+public final class Monitor {
+  /** From the jar's manifest. */
+  public static final String RELEASE =
+      Objects.requireNonNullElse(
+          Monitor.class.getPackage().getImplementationVersion(), "unreleased");
+
+  private final Metrics metrics = new Metrics();
+  private final Supplier<Optional<String>> hindrance;
+
+  /** The supplier says why the node should be sent no work just now, and never waits. */
+  public Monitor(Path directory, Supplier<Optional<String>> hindrance) {
+    this.hindrance = hindrance;
+    File disk = directory.toFile();
+    Runtime runtime = Runtime.getRuntime();
+    metrics.gauges("release", "Always 1.", List.of("version"), () -> Map.of(List.of(RELEASE), 1L));
+    metrics.gauge("ready", "1 while /ready says so.", () -> hindrance.get().isEmpty() ? 1 : 0);
+    metrics.gauge("disk_free_bytes", "Left for the node's directory.", disk::getUsableSpace);
+    metrics.gauge("disk_size_bytes", "Of the disk with the node's directory.", disk::getTotalSpace);
+    metrics.gauge(
+        "heap_used_bytes", "Garbage included.", () -> runtime.totalMemory() - runtime.freeMemory());
+    metrics.gauge("heap_limit_bytes", "From --memory.", runtime::maxMemory);
+    metrics.counter("gc_seconds_total", "Spent collecting garbage.", Monitor::collectionSeconds);
+  }
+
+  private static double collectionSeconds() {
+    return ManagementFactory.getGarbageCollectorMXBeans().stream()
+            .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+            .sum()
+        / 1e3;
+  }
+
+  public Metrics metrics() {
+    return metrics;
+  }
+
+  public Page page(String path) {
+    return switch (path) {
+      case "/health" -> Page.line(200, "alive");
+      case "/ready" ->
+          hindrance.get().map(why -> Page.line(503, why)).orElse(Page.line(200, "ready"));
+      case "/metrics" -> metrics.page();
+      default -> Page.line(404, "there are /health, /ready and /metrics");
+    };
+  }
+}
