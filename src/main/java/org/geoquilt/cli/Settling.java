@@ -11,6 +11,7 @@ import org.geoquilt.files.Answers;
 /** Whether a cluster can spare any one node: nothing that matters is down, or still catching up. */
 record Settling(Server server) {
   static final long USUAL_SECONDS = 600;
+  private static final Duration QUIET_LIMIT = Duration.ofSeconds(15);
   private static final Duration POLL = Duration.ofMillis(250);
 
   /** Each row is a reason to wait. A worker that is down with no tiles has been replaced. */
@@ -41,9 +42,14 @@ record Settling(Server server) {
   /** Throws, with the reasons, if it has not settled in time. */
   void await(Duration limit) throws InterruptedException {
     long start = System.nanoTime();
+    long told = start;
     for (List<String> troubles = troubles(); !troubles.isEmpty(); troubles = troubles()) {
       if (System.nanoTime() - start > limit.toNanos()) {
         throw new IllegalStateException("no node can be spared: " + String.join("; ", troubles));
+      }
+      if (System.nanoTime() - told > QUIET_LIMIT.toNanos()) {
+        told = System.nanoTime();
+        System.err.println("Waiting: " + String.join("; ", troubles));
       }
       Thread.sleep(POLL);
     }

@@ -80,7 +80,7 @@ public final class PageServer implements AutoCloseable {
     Future<?> limit =
         channel
             .eventLoop()
-            .schedule(() -> channel.close(), CONNECTION_LIMIT.toSeconds(), TimeUnit.SECONDS);
+            .schedule((Runnable) channel::close, CONNECTION_LIMIT.toSeconds(), TimeUnit.SECONDS);
     var _ =
         channel
             .closeFuture()
