@@ -45,7 +45,15 @@ final class Exchange {
         .findFirst()
         .ifPresent(
             error -> {
-              throw new AssertionError(error.group().replace('\0', ' '));
+              throw finding(error.group().replace('\0', ' '));
             });
+  }
+
+  /** Jazzer tells findings apart by their stack traces, and the real one is on another thread. */
+  private static AssertionError finding(String error) {
+    AssertionError finding = new AssertionError(error);
+    String kind = error.replaceAll("[-\\d.]+|\".*\"", "");
+    finding.setStackTrace(new StackTraceElement[] {new StackTraceElement(kind, "", null, 0)});
+    return finding;
   }
 }

@@ -15,6 +15,7 @@ public interface Target extends AutoCloseable {
         Map.entry("login", LoginTarget::new),
         Map.entry("protocol", ProtocolTarget::new),
         Map.entry("sql", SqlTarget::new),
+        Map.entry("literals", LiteralTarget::new),
         Map.entry("wkb", () -> new ValueTarget(List.of(Type.GEOMETRY, Type.GEOGRAPHY), true)),
         Map.entry("wkt", () -> new ValueTarget(List.of(Type.GEOMETRY, Type.GEOGRAPHY), false)),
         Map.entry("binary", () -> new ValueTarget(ValueTarget.OTHER_TYPES, true)),
