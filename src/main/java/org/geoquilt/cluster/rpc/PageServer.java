@@ -80,7 +80,12 @@ public final class PageServer implements AutoCloseable {
     Future<?> limit =
         channel
             .eventLoop()
-            .schedule((Runnable) channel::close, CONNECTION_LIMIT.toSeconds(), TimeUnit.SECONDS);
+            .schedule(
+                () -> {
+                  var _ = channel.close();
+                },
+                CONNECTION_LIMIT.toSeconds(),
+                TimeUnit.SECONDS);
     var _ =
         channel
             .closeFuture()
