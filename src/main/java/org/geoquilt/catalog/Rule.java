@@ -10,4 +10,24 @@ public sealed interface Rule {
       columns = List.copyOf(columns);
     }
   }
+
+  /** No row makes this SQL condition false. */
+  record Check(String name, String condition) implements Rule {}
+
+  /** The SQL for a column's value where none is given. */
+  record Default(String column, String value) implements Rule {}
+
+  /** The SQL that computes a column from the row's others. */
+  record Generated(String column, String value) implements Rule {}
+
+  /**
+   * The rows are those of a query. A materialised view stores them, and any other has none.
+   *
+   * @param uses the names of the tables and views that the query reads
+   */
+  record View(String query, List<String> uses, boolean materialised) implements Rule {
+    public View {
+      uses = List.copyOf(uses);
+    }
+  }
 }

@@ -1,6 +1,7 @@
 package org.geoquilt.catalog;
 
 import java.util.List;
+import java.util.Optional;
 import org.geoquilt.data.Column;
 import org.geoquilt.geometry.GeometrySummary;
 
@@ -18,6 +19,9 @@ public record Table(
     List<Part> parts,
     long deletions,
     long keyWrites) {
+  /** How the name of a session's temporary table starts. */
+  public static final String TEMPORARY = "pg_temp_";
+
   public Table {
     columns = List.copyOf(columns);
     rules = List.copyOf(rules);
@@ -35,6 +39,42 @@ public record Table(
 
   public Table withRules(List<Rule> others) {
     return new Table(id, name, columns, others, parts, deletions, keyWrites);
+  }
+
+  /** These rows, under another's name, columns and rules. */
+  public Table definedAs(Table other) {
+    return new Table(id, other.name, other.columns, other.rules, parts, deletions, keyWrites);
+  }
+
+  public Table named(String other) {
+    return new Table(id, other, columns, rules, parts, deletions, keyWrites);
+  }
+
+  public boolean isDefinedAs(Table other) {
+    return name.equals(other.name) && columns.equals(other.columns) && rules.equals(other.rules);
+  }
+
+  /** Whether no row was added or deleted since that earlier state of it. */
+  public boolean hasRowsOf(Table earlier) {
+    return rows() == earlier.rows() && deletions == earlier.deletions;
+  }
+
+  /** The columns that COPY means when it names none: those that are not generated. */
+  public List<String> copiedColumns() {
+    List<String> generated =
+        rules(Rule.Generated.class).stream().map(Rule.Generated::column).toList();
+    return columns.stream()
+        .map(Column::name)
+        .filter(column -> !generated.contains(column))
+        .toList();
+  }
+
+  public boolean storesRows() {
+    return view().map(Rule.View::materialised).orElse(true);
+  }
+
+  public Optional<Rule.View> view() {
+    return rules(Rule.View.class).stream().findAny();
   }
 
   /** After so many more commits of each kind. */

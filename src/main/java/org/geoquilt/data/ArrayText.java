@@ -75,7 +75,7 @@ final class ArrayText {
   }
 
   private static char delimiter(Type element) {
-    return element == Type.GEOMETRY ? ':' : ',';
+    return element.isSpatial() ? ':' : ',';
   }
 
   private static SqlException malformed(String literal) {

@@ -8,7 +8,9 @@ import java.math.RoundingMode;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.UUID;
 import org.locationtech.jts.geom.Geometry;
 
 /** Values in the binary format of PostgreSQL's protocol and COPY. No value here is NULL. */
@@ -16,6 +18,7 @@ public final class BinaryForm {
   /** PostgreSQL counts from 2000-01-01. */
   private static final long EPOCH_DAYS = 10_957;
 
+  private static final String JSONB_VERSION = "\1";
   private static final short NEGATIVE = 0x4000;
   private static final BigInteger GROUP = BigInteger.valueOf(10_000);
 
@@ -42,6 +45,9 @@ public final class BinaryForm {
       case INTEGER -> (long) in.getInt();
       case OID -> Integer.toUnsignedLong(in.getInt());
       case BIGINT -> in.getLong();
+      case TIME -> Math.floorMod(in.getLong(), Times.MICROS_PER_DAY + 1);
+      case UUID -> new UUID(in.getLong(), in.getLong()).toString();
+      case RECORD -> throw SqlException.unsupported("a record as input");
       case REAL -> (double) in.getFloat();
       case DOUBLE -> in.getDouble();
       case NUMERIC -> readNumeric(in);
@@ -51,19 +57,12 @@ public final class BinaryForm {
       case BYTEA -> take(in, in.remaining());
       case GEOMETRY -> Ewkb.read(in);
       case GEOGRAPHY -> Shapes.toGeography(Ewkb.read(in));
-      case TEXT, VARCHAR, NAME, CHAR, JSON, UNKNOWN, BOX2D -> {
+      case TEXT, VARCHAR, BPCHAR, NAME, CHAR, JSON, JSONB, UNKNOWN, BOX2D -> {
+        take(in, type == Type.JSONB ? JSONB_VERSION.length() : 0);
         byte[] text = take(in, in.remaining());
         yield TextForm.parse(type, text, 0, text.length);
       }
-      case SMALLINT_ARRAY,
-          INTEGER_ARRAY,
-          BIGINT_ARRAY,
-          DOUBLE_ARRAY,
-          NUMERIC_ARRAY,
-          TEXT_ARRAY,
-          OID_ARRAY,
-          GEOMETRY_ARRAY ->
-          readArray(type, in);
+      default -> readArray(type, in);
     };
   }
 
@@ -72,7 +71,10 @@ public final class BinaryForm {
       case BOOLEAN -> bigEndian((Long) value, 1);
       case SMALLINT -> bigEndian((Long) value, Short.BYTES);
       case INTEGER, OID -> bigEndian((Long) value, Integer.BYTES);
-      case BIGINT -> bigEndian((Long) value, Long.BYTES);
+      case UUID -> HexFormat.of().parseHex(((String) value).replace("-", ""));
+      case JSONB -> (JSONB_VERSION + value).getBytes(UTF_8);
+      case RECORD -> throw SqlException.unsupported("a record in the binary format");
+      case BIGINT, TIME -> bigEndian((Long) value, Long.BYTES);
       case REAL -> bigEndian(Float.floatToIntBits(((Double) value).floatValue()), Float.BYTES);
       case DOUBLE -> bigEndian(Double.doubleToLongBits((Double) value), Double.BYTES);
       case NUMERIC -> writeNumeric((BigDecimal) value);
@@ -82,17 +84,9 @@ public final class BinaryForm {
       case INTERVAL -> writeInterval((Interval) value);
       case BYTEA -> (byte[]) value;
       case GEOMETRY, GEOGRAPHY -> Ewkb.write((Geometry) value);
-      case TEXT, VARCHAR, NAME, CHAR, JSON, UNKNOWN, BOX2D ->
+      case TEXT, VARCHAR, BPCHAR, NAME, CHAR, JSON, UNKNOWN, BOX2D ->
           TextForm.print(type, value).getBytes(UTF_8);
-      case SMALLINT_ARRAY,
-          INTEGER_ARRAY,
-          BIGINT_ARRAY,
-          DOUBLE_ARRAY,
-          NUMERIC_ARRAY,
-          TEXT_ARRAY,
-          OID_ARRAY,
-          GEOMETRY_ARRAY ->
-          writeArray(type.element(), (List<?>) value);
+      default -> writeArray(type.element(), (List<?>) value);
     };
   }
 

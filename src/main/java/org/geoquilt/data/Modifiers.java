@@ -33,9 +33,11 @@ public sealed interface Modifiers {
     int second = words.size() > 1 ? number(words.get(1), -1000, 999_999) : 0;
     return switch (type) {
       case VARCHAR -> new Length(number(words.getFirst(), 1, 10_485_760));
+      case BPCHAR -> new Padded(new Length(number(words.getFirst(), 1, 10_485_760)));
       case NUMERIC ->
           new Precision(number(words.getFirst(), 1, 1000), number("" + second, -1000, 1000));
-      case TIMESTAMP, TIMESTAMPTZ -> new Fraction(Math.min(6, number(words.getFirst(), 0, 1000)));
+      case TIME, TIMESTAMP, TIMESTAMPTZ ->
+          new Fraction(Math.min(6, number(words.getFirst(), 0, 1000)));
       case GEOMETRY -> Shape.parse(words.getFirst(), Math.max(second, 0));
       case GEOGRAPHY -> Shape.parse(words.getFirst(), second > 0 ? second : Shapes.WGS_84);
       default ->
@@ -94,6 +96,20 @@ public sealed interface Modifiers {
     @Override
     public int packed() {
       return characters + 4;
+    }
+  }
+
+  /** {@code char(characters)}. */
+  record Padded(Length length) implements Modifiers {
+    @Override
+    public Object fit(Object value) {
+      String text = (String) length.fit(value);
+      return text + " ".repeat(length.characters() - text.codePointCount(0, text.length()));
+    }
+
+    @Override
+    public int packed() {
+      return length.packed();
     }
   }
 

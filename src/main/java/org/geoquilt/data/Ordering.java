@@ -21,6 +21,8 @@ public final class Ordering {
       case String text -> compareText(text, (String) right);
       case BigDecimal number -> number.compareTo((BigDecimal) right);
       case Interval interval -> interval.spanMicros().compareTo(((Interval) right).spanMicros());
+      case List<?> _ when type == Type.RECORD ->
+          Composite.of(left).compareWith(Composite.of(right));
       case List<?> elements -> compareArrays(type.element(), elements, (List<?>) right);
       default ->
           Arrays.compareUnsigned(BinaryForm.write(type, left), BinaryForm.write(type, right));
@@ -42,6 +44,7 @@ public final class Ordering {
       case Double number -> canonicalBits(number);
       case BigDecimal number -> number.stripTrailingZeros();
       case Interval interval -> interval.spanMicros();
+      case List<?> _ when type == Type.RECORD -> Composite.of(value).key();
       case List<?> elements ->
           elements.stream().map(each -> each == null ? null : key(type.element(), each)).toList();
       default -> ByteBuffer.wrap(BinaryForm.write(type, value));

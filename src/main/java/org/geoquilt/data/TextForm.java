@@ -33,25 +33,21 @@ public final class TextForm {
   /** Parses UTF-8 from {@code from} up to, and without, {@code to}. */
   public static Object parse(Type type, byte[] text, int from, int to) {
     return switch (type) {
-      case BOOLEAN, SMALLINT, INTEGER, BIGINT, OID, DATE, TIMESTAMP, TIMESTAMPTZ ->
+      case BOOLEAN, SMALLINT, INTEGER, BIGINT, OID, DATE, TIME, TIMESTAMP, TIMESTAMPTZ ->
           (Object) parseLong(type, text, from, to);
       case REAL, DOUBLE -> (Object) parseDouble(type, text, from, to);
       case NUMERIC -> NumberText.parseNumeric(text, from, to);
-      case TEXT, VARCHAR, NAME, CHAR, JSON, UNKNOWN -> decode(text, from, to);
+      case TEXT, VARCHAR, BPCHAR, NAME, CHAR, UNKNOWN -> decode(text, from, to);
+      case JSON -> Json.checked(decode(text, from, to));
+      case JSONB -> Json.normalised(decode(text, from, to));
+      case UUID -> parseUuid(text, from, to);
+      case RECORD -> throw SqlException.unsupported("a record as input");
       case INTERVAL -> IntervalText.parse(text, from, to);
       case BYTEA -> parseBytes(text, from, to);
       case GEOMETRY -> WktReader.read(text, from, to);
       case GEOGRAPHY -> Shapes.toGeography(WktReader.read(text, from, to));
       case BOX2D -> parseBox(text, from, to);
-      case SMALLINT_ARRAY,
-          INTEGER_ARRAY,
-          BIGINT_ARRAY,
-          DOUBLE_ARRAY,
-          NUMERIC_ARRAY,
-          TEXT_ARRAY,
-          OID_ARRAY,
-          GEOMETRY_ARRAY ->
-          ArrayText.parse(type.element(), decode(text, from, to));
+      default -> ArrayText.parse(type.element(), decode(text, from, to));
     };
   }
 
@@ -60,6 +56,7 @@ public final class TextForm {
     return switch (type) {
       case BOOLEAN -> parseBoolean(text, from, to);
       case DATE, TIMESTAMP, TIMESTAMPTZ -> TimeText.parse(type, text, from, to);
+      case TIME -> TimeText.parseTime(text, from, to);
       default -> NumberText.parseInteger(type, text, from, to);
     };
   }
@@ -72,8 +69,22 @@ public final class TextForm {
   public static String print(Type type, Object value) {
     return switch (type) {
       case BOOLEAN -> (Long) value != 0 ? "t" : "f";
-      case SMALLINT, INTEGER, BIGINT, OID, TEXT, VARCHAR, NAME, CHAR, JSON, UNKNOWN ->
+      case SMALLINT,
+          INTEGER,
+          BIGINT,
+          OID,
+          TEXT,
+          VARCHAR,
+          BPCHAR,
+          NAME,
+          CHAR,
+          JSON,
+          JSONB,
+          UUID,
+          UNKNOWN ->
           value.toString();
+      case TIME -> TimeText.printTime((Long) value);
+      case RECORD -> Composite.of(value).print();
       case DATE, TIMESTAMP, TIMESTAMPTZ -> TimeText.print(type, (Long) value);
       case REAL, DOUBLE -> NumberText.printFloating(type, (Double) value);
       case NUMERIC -> ((BigDecimal) value).toPlainString();
@@ -81,15 +92,7 @@ public final class TextForm {
       case BYTEA -> "\\x" + HexFormat.of().formatHex((byte[]) value);
       case GEOMETRY, GEOGRAPHY -> UPPER_HEX.formatHex(Ewkb.write((Geometry) value));
       case BOX2D -> printBox((Box) value);
-      case SMALLINT_ARRAY,
-          INTEGER_ARRAY,
-          BIGINT_ARRAY,
-          DOUBLE_ARRAY,
-          NUMERIC_ARRAY,
-          TEXT_ARRAY,
-          OID_ARRAY,
-          GEOMETRY_ARRAY ->
-          ArrayText.print(type.element(), (List<?>) value);
+      default -> ArrayText.print(type.element(), (List<?>) value);
     };
   }
 
@@ -136,6 +139,14 @@ public final class TextForm {
     return out.toByteArray();
   }
 
+  private static String parseUuid(byte[] text, int from, int to) {
+    String digits = decode(text, from, to).toLowerCase(Locale.ROOT).replaceAll("^\\{(.*)}$", "$1");
+    if (!digits.matches("([0-9a-f]{4}-?){7}[0-9a-f]{4}")) {
+      throw invalid(Type.UUID, text, from, to);
+    }
+    return digits.replace("-", "").replaceFirst("(.{8})(.{4})(.{4})(.{4})", "$1-$2-$3-$4-");
+  }
+
   private static Box parseBox(byte[] text, int from, int to) {
     Matcher corners = BOX.matcher(decode(text, from, to));
     if (!corners.matches()) {
@@ -157,7 +168,7 @@ public final class TextForm {
   static SqlException invalid(Type type, byte[] text, int from, int to) {
     SqlState state =
         switch (type) {
-          case DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> SqlState.INVALID_DATETIME_FORMAT;
+          case DATE, TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> SqlState.INVALID_DATETIME_FORMAT;
           default -> SqlState.INVALID_TEXT_REPRESENTATION;
         };
     String name = type == Type.TIMESTAMP ? "timestamp" : type.sqlName();

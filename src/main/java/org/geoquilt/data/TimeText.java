@@ -48,10 +48,34 @@ final class TimeText {
       }
       return parseAny(type, text, from, to);
     } catch (DateTimeException e) {
-      throw new SqlException(
-          SqlState.DATETIME_OVERFLOW,
-          "date/time field value out of range: " + TextForm.quoted(text, from, to));
+      throw outOfRange(text, from, to);
     }
+  }
+
+  /** A time of day, by itself or as part of a timestamp. */
+  static long parseTime(byte[] text, int from, int to) {
+    String whole = new String(text, from, to - from, UTF_8).strip();
+    Matcher fields = TIMESTAMP.matcher(whole.matches("\\d\\d?:.*") ? "2000-01-01 " + whole : whole);
+    if (!fields.matches() || fields.group("hour") == null) {
+      throw TextForm.invalid(Type.TIME, text, from, to);
+    }
+    try {
+      return time(fields);
+    } catch (DateTimeException e) {
+      throw outOfRange(text, from, to);
+    }
+  }
+
+  private static SqlException outOfRange(byte[] text, int from, int to) {
+    return new SqlException(
+        SqlState.DATETIME_OVERFLOW,
+        "date/time field value out of range: " + TextForm.quoted(text, from, to));
+  }
+
+  static String printTime(long micros) {
+    StringBuilder out = new StringBuilder();
+    appendTime(out, micros);
+    return out.toString();
   }
 
   /** The layout that nearly all data has, or else {@code Long.MIN_VALUE}. */

@@ -15,12 +15,16 @@ public enum Type {
   /** A String. */
   TEXT("text", Storage.OBJECT),
   VARCHAR("character varying", Storage.OBJECT),
+  /** A String with its padding, which a cast to another kind of string removes. */
+  BPCHAR("character", Storage.OBJECT),
   /** Days since 1970-01-01. */
   DATE("date", Storage.LONG),
   /** Microseconds since 1970-01-01 00:00. */
   TIMESTAMP("timestamp without time zone", Storage.LONG),
   /** Microseconds since 1970-01-01 00:00 UTC. */
   TIMESTAMPTZ("timestamp with time zone", Storage.LONG),
+  /** Microseconds since midnight. */
+  TIME("time without time zone", Storage.LONG),
   /** An {@link Interval}. */
   INTERVAL("interval", Storage.OBJECT),
   /** A byte array. */
@@ -32,6 +36,12 @@ public enum Type {
   BOX2D("box2d", Storage.OBJECT),
   /** A String. */
   JSON("json", Storage.OBJECT),
+  /** A String in the form that {@link Json#normalised} gives. */
+  JSONB("jsonb", Storage.OBJECT),
+  /** A String in lower case, with hyphens. */
+  UUID("uuid", Storage.OBJECT),
+  /** A List, as {@link Composite} describes. No table stores one. */
+  RECORD("record", Storage.OBJECT),
   /** An unsigned 32-bit number. This and the next two serve PostgreSQL's catalog views. */
   OID("oid", Storage.LONG),
   /** A String. */
@@ -47,6 +57,19 @@ public enum Type {
   TEXT_ARRAY(TEXT),
   OID_ARRAY(OID),
   GEOMETRY_ARRAY(GEOMETRY),
+  BOOLEAN_ARRAY(BOOLEAN),
+  REAL_ARRAY(REAL),
+  DATE_ARRAY(DATE),
+  TIME_ARRAY(TIME),
+  TIMESTAMP_ARRAY(TIMESTAMP),
+  TIMESTAMPTZ_ARRAY(TIMESTAMPTZ),
+  INTERVAL_ARRAY(INTERVAL),
+  JSON_ARRAY(JSON),
+  JSONB_ARRAY(JSONB),
+  UUID_ARRAY(UUID),
+  RECORD_ARRAY(RECORD),
+  GEOGRAPHY_ARRAY(GEOGRAPHY),
+
   /** A String or NULL literal whose type its context has yet to decide. */
   UNKNOWN("unknown", Storage.OBJECT);
 
@@ -129,6 +152,23 @@ public enum Type {
       case GEOMETRY_ARRAY -> 16401;
       case GEOGRAPHY -> 16402;
       case BOX2D -> 16403;
+      case BPCHAR -> 1042;
+      case TIME -> 1083;
+      case RECORD -> 2249;
+      case UUID -> 2950;
+      case JSONB -> 3802;
+      case BOOLEAN_ARRAY -> 1000;
+      case REAL_ARRAY -> 1021;
+      case DATE_ARRAY -> 1182;
+      case TIME_ARRAY -> 1183;
+      case TIMESTAMP_ARRAY -> 1115;
+      case TIMESTAMPTZ_ARRAY -> 1185;
+      case INTERVAL_ARRAY -> 1187;
+      case JSON_ARRAY -> 199;
+      case JSONB_ARRAY -> 3807;
+      case UUID_ARRAY -> 2951;
+      case RECORD_ARRAY -> 2287;
+      case GEOGRAPHY_ARRAY -> 16404;
     };
   }
 
@@ -137,7 +177,7 @@ public enum Type {
   }
 
   public boolean isString() {
-    return this == TEXT || this == VARCHAR || this == NAME || this == CHAR;
+    return this == TEXT || this == VARCHAR || this == BPCHAR || this == NAME || this == CHAR;
   }
 
   public boolean isSpatial() {

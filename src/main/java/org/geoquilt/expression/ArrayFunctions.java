@@ -2,25 +2,36 @@ package org.geoquilt.expression;
 
 import static org.geoquilt.data.Type.BOOLEAN;
 import static org.geoquilt.data.Type.INTEGER;
+import static org.geoquilt.data.Type.INTEGER_ARRAY;
 import static org.geoquilt.data.Type.TEXT;
 
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.geoquilt.data.Headroom;
 import org.geoquilt.data.Ordering;
 import org.geoquilt.data.TextForm;
 import org.geoquilt.data.Type;
 
 /** Functions of arrays, defined once for each array type. */
 final class ArrayFunctions {
+  private static final int BOXED_BYTES = 32;
+
   private ArrayFunctions() {}
 
   static void defineIn(Library library) {
+    library
+        .defineSet("generate_series", INTEGER, INTEGER)
+        .optional(INTEGER)
+        .returns(INTEGER_ARRAY, ArrayFunctions::series);
     for (Type type : Type.values()) {
       if (type.element() != null) {
         define(library, type, type.element());
+        defineEditing(library, type, type.element());
       }
     }
   }
@@ -50,9 +61,59 @@ final class ArrayFunctions {
         .define("|| array_cat", type, type)
         .returnsGivenNulls(type, row -> concatenate(row.array(0), row.array(1)));
     library
-        .define("array_append", type, element)
+        .define("|| array_append", type, element)
         .returnsGivenNulls(
             type, row -> concatenate(row.array(0), Collections.singletonList(row.get(1))));
+  }
+
+  private static void defineEditing(Library library, Type type, Type element) {
+    library
+        .define("|| array_prepend", element, type)
+        .returnsGivenNulls(
+            type, row -> concatenate(Collections.singletonList(row.get(0)), row.array(1)));
+    library.define("slice", type, INTEGER, INTEGER).returns(type, ArrayFunctions::slice);
+    library
+        .define("array_remove", type, element)
+        .returnsGivenNulls(
+            type,
+            row ->
+                row.get(0) == null
+                    ? null
+                    : row.array(0).stream()
+                        .filter(
+                            each ->
+                                row.get(1) == null
+                                    ? each != null
+                                    : !isIn(element, List.of(row.get(1))).test(each))
+                        .toList());
+    library
+        .define("&&", type, type)
+        .returns(BOOLEAN, row -> row.array(1).stream().anyMatch(isIn(element, row.array(0))));
+    library
+        .define("@>", type, type)
+        .returns(BOOLEAN, row -> row.array(1).stream().allMatch(isIn(element, row.array(0))));
+    library
+        .define("<@", type, type)
+        .returns(BOOLEAN, row -> row.array(0).stream().allMatch(isIn(element, row.array(1))));
+  }
+
+  private static Predicate<Object> isIn(Type element, List<?> elements) {
+    return sought -> sought != null && position(element, elements, sought) != null;
+  }
+
+  private static List<?> slice(Arguments row) {
+    int to = Math.clamp(row.integer(2), 0, row.array(0).size());
+    return row.array(0).subList(Math.clamp(row.integer(1) - 1, 0, to), to);
+  }
+
+  private static List<Long> series(Arguments row) {
+    long step = row.integer(2, 1);
+    if (step == 0) {
+      throw Arguments.invalid("step size cannot equal zero");
+    }
+    long count = Math.max(0, Math.floorDiv(row.integer(1) - row.integer(0), step) + 1);
+    Headroom.require(count * BOXED_BYTES);
+    return LongStream.range(0, count).mapToObj(i -> row.integer(0) + i * step).toList();
   }
 
   private static boolean hasDimension(Arguments row) {

@@ -3,6 +3,7 @@ package org.geoquilt.expression;
 import static org.geoquilt.data.Type.BIGINT;
 import static org.geoquilt.data.Type.BOOLEAN;
 import static org.geoquilt.data.Type.BOX2D;
+import static org.geoquilt.data.Type.BPCHAR;
 import static org.geoquilt.data.Type.BYTEA;
 import static org.geoquilt.data.Type.CHAR;
 import static org.geoquilt.data.Type.DATE;
@@ -10,18 +11,22 @@ import static org.geoquilt.data.Type.DOUBLE;
 import static org.geoquilt.data.Type.GEOGRAPHY;
 import static org.geoquilt.data.Type.GEOMETRY;
 import static org.geoquilt.data.Type.INTEGER;
+import static org.geoquilt.data.Type.INTERVAL;
 import static org.geoquilt.data.Type.JSON;
+import static org.geoquilt.data.Type.JSONB;
 import static org.geoquilt.data.Type.NAME;
 import static org.geoquilt.data.Type.NUMERIC;
 import static org.geoquilt.data.Type.OID;
 import static org.geoquilt.data.Type.REAL;
 import static org.geoquilt.data.Type.SMALLINT;
 import static org.geoquilt.data.Type.TEXT;
+import static org.geoquilt.data.Type.TIME;
 import static org.geoquilt.data.Type.TIMESTAMP;
 import static org.geoquilt.data.Type.TIMESTAMPTZ;
 import static org.geoquilt.data.Type.UNKNOWN;
 import static org.geoquilt.data.Type.VARCHAR;
 
+import com.google.common.base.CharMatcher;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
@@ -30,6 +35,8 @@ import java.util.EnumSet;
 import java.util.List;
 import org.geoquilt.data.BinaryForm;
 import org.geoquilt.data.Ewkb;
+import org.geoquilt.data.Interval;
+import org.geoquilt.data.Json;
 import org.geoquilt.data.Modifiers;
 import org.geoquilt.data.Numerics;
 import org.geoquilt.data.Shapes;
@@ -75,18 +82,23 @@ final class Casts {
     }
     if ((from.isString() && to.isString() && to != CHAR)
         || (from.isInteger() && to == OID)
+        || (from == TIME && to == INTERVAL)
         || (to == GEOMETRY && (from == TEXT || from == VARCHAR || from == BYTEA || from == BOX2D))
         || (from == GEOMETRY && (to == GEOGRAPHY || to == BOX2D || to == BYTEA))) {
       return Context.IMPLICIT;
     }
-    if (to.isString() || (from == OID && to.isInteger())) {
+    if (to.isString()
+        || (from == OID && to.isInteger())
+        || (to == TIME && (from == TIMESTAMP || from == TIMESTAMPTZ || from == INTERVAL))
+        || EnumSet.of(from, to).equals(EnumSet.of(JSON, JSONB))) {
       return Context.ASSIGNMENT;
     }
     boolean explicit =
         (from.isString() && to != UNKNOWN)
             || (from == GEOGRAPHY && (to == GEOMETRY || to == BYTEA))
             || (from == BYTEA && to == GEOGRAPHY)
-            || (from == GEOMETRY && to == JSON)
+            || (from == GEOMETRY && (to == JSON || to == JSONB))
+            || (from == JSONB && (NUMBERS.contains(to) || to == BOOLEAN))
             || EnumSet.of(from, to).equals(EnumSet.of(BOOLEAN, INTEGER));
     return explicit ? Context.EXPLICIT : null;
   }
@@ -96,7 +108,7 @@ final class Casts {
     return from == to
         || (from.isInteger() && (to == BIGINT || (to == INTEGER && from == SMALLINT)))
         || (from == REAL && to == DOUBLE)
-        || (from.isString() && (to == TEXT || to == VARCHAR))
+        || (from.isString() && from != BPCHAR && (to == TEXT || to == VARCHAR))
         || (from != DATE && to != DATE && TIMES.contains(from) && TIMES.contains(to))
         || (from == GEOGRAPHY && to == GEOMETRY);
   }
@@ -105,6 +117,12 @@ final class Casts {
   static Object convert(Object value, Type from, Type to) {
     if (changesNothing(from, to)) {
       return value;
+    }
+    if (from == BPCHAR) {
+      return convert(CharMatcher.is(' ').trimTrailingFrom((String) value), TEXT, to);
+    }
+    if (from == JSONB && NUMBERS.contains(to)) {
+      return convert(TextForm.parse(NUMERIC, (String) value), NUMERIC, to);
     }
     if (to.isString()) {
       return shorten(
@@ -116,6 +134,7 @@ final class Casts {
       case Double number -> fromDouble(number, from, to);
       case BigDecimal number -> fromNumeric(number, to);
       case Geometry shape -> fromShape(shape, to);
+      case Interval span -> Math.floorMod(span.micros(), Times.MICROS_PER_DAY);
       case Box box -> ShapeConstructors.ofBox(box, 0);
       case byte[] bytes -> BinaryForm.read(to, bytes, 0, bytes.length);
       case List<?> elements ->
@@ -140,6 +159,8 @@ final class Casts {
       case BOOLEAN -> value == 0 ? 0L : 1L;
       case DATE -> Math.floorDiv(value, Times.MICROS_PER_DAY);
       case TIMESTAMP, TIMESTAMPTZ -> Times.timestamp(value, 0);
+      case TIME -> Math.floorMod(value, Times.MICROS_PER_DAY);
+      case INTERVAL -> new Interval(0, 0, value);
       default -> Numerics.checked(to, value);
     };
   }
@@ -179,6 +200,7 @@ final class Casts {
       case GEOGRAPHY -> Shapes.toGeography(shape);
       case BOX2D -> shape.isEmpty() ? null : Box.of(shape);
       case JSON -> GeoJson.write(shape, WktWriter.DEFAULT_DECIMALS, GeoJson.SHORT_CRS);
+      case JSONB -> Json.normalised((String) fromShape(shape, JSON));
       default -> Ewkb.write(shape);
     };
   }

@@ -69,7 +69,12 @@ final class Comparison extends Evaluator {
 
   private static boolean comparable(Type left, Type right) {
     return left == right
-        ? left != UNKNOWN && left != JSON && left != VARCHAR && left != BOX2D
+        ? left != UNKNOWN
+            && left != JSON
+            && left != VARCHAR
+            && left != Type.BPCHAR
+            && left != Type.JSON_ARRAY
+            && left != BOX2D
         : (left.isInteger() && right.isInteger())
             || (left.storage() == Type.Storage.DOUBLE && right.storage() == Type.Storage.DOUBLE);
   }

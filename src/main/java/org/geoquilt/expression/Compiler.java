@@ -3,6 +3,8 @@ package org.geoquilt.expression;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Function;
+import org.geoquilt.data.Composite;
 import org.geoquilt.data.Modifiers;
 import org.geoquilt.data.Ordering;
 import org.geoquilt.data.Type;
@@ -61,6 +63,7 @@ final class Compiler {
       case "cast" ->
           RowByRow.strict(
               call, arguments, row -> Casts.convert(row.get(0), row.types().getFirst(), type));
+      case "record" -> record(call, arguments);
       case "fit" -> fit(call, arguments);
       default ->
           Library.STANDARD
@@ -75,6 +78,17 @@ final class Compiler {
     Modifiers modifiers =
         Modifiers.of(call.type(), words.stream().map(String.class::cast).toList());
     return RowByRow.strict(call, arguments, row -> modifiers.fit(row.get(0)));
+  }
+
+  private static Evaluator record(Expr.Call call, List<Evaluator> arguments) {
+    List<?> names = (List<?>) ((Expr.Constant) call.arguments().getFirst()).value();
+    List<Type> types = Functions.typesOf(call.arguments()).subList(1, arguments.size());
+    Function<List<?>, Object> boxing =
+        Composite.boxing(names.stream().map(String.class::cast).toList(), types);
+    return RowByRow.total(
+        call,
+        arguments,
+        row -> boxing.apply(Arrays.asList(Arrays.copyOfRange(row.values(), 1, row.size()))));
   }
 
   private static boolean notDistinct(Arguments row) {

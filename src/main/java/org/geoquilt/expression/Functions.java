@@ -29,7 +29,8 @@ public final class Functions {
   }
 
   /** A function, operator or special form, by the name that {@link Expr.Call} describes. */
-  public static Expr call(String name, List<Expr> arguments) {
+  public static Expr call(String name, List<Expr> given) {
+    List<Expr> arguments = Padding.arguments(name, given);
     if (SpecialForms.has(name)) {
       return SpecialForms.build(name, arguments);
     }
@@ -48,6 +49,18 @@ public final class Functions {
   /** Builds the table of functions now, so that no query waits for it. */
   public static void warmUp() {
     call("=", Expr.TRUE, Expr.TRUE);
+  }
+
+  /** The name of the function that gives all the values of a set-returning one, as an array. */
+  public static String allOf(String setFunction) {
+    return setFunction + "[]";
+  }
+
+  /** A row as a value. */
+  public static Expr record(List<String> names, List<Expr> fields) {
+    List<Expr> arguments = new ArrayList<>(fields);
+    arguments.addFirst(new Expr.Constant(names, TEXT_ARRAY));
+    return fold(new Expr.Call("record", arguments, Type.RECORD));
   }
 
   public static boolean exists(String name) {
@@ -85,6 +98,9 @@ public final class Functions {
   /** {@code CAST(expr AS type(modifiers))}, which cuts a string that is too long. */
   public static Expr cast(Expr expr, Type type, List<String> modifiers) {
     Expr converted = cast(expr, type);
+    if (Modifiers.of(type, modifiers) instanceof Modifiers.Padded) {
+      return fit(cast(cast(converted, Type.VARCHAR, modifiers), type), modifiers);
+    }
     if (Modifiers.of(type, modifiers) instanceof Modifiers.Length(int characters)) {
       return cast(call("left", converted, new Expr.Constant((long) characters, INTEGER)), type);
     }

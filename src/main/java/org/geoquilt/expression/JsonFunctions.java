@@ -1,83 +1,161 @@
 package org.geoquilt.expression;
 
-import static org.geoquilt.data.Type.BIGINT;
-import static org.geoquilt.data.Type.BOOLEAN;
-import static org.geoquilt.data.Type.DOUBLE;
+import static org.geoquilt.data.Type.BPCHAR;
 import static org.geoquilt.data.Type.GEOMETRY;
 import static org.geoquilt.data.Type.INTEGER;
 import static org.geoquilt.data.Type.JSON;
-import static org.geoquilt.data.Type.NUMERIC;
-import static org.geoquilt.data.Type.REAL;
-import static org.geoquilt.data.Type.SMALLINT;
+import static org.geoquilt.data.Type.JSONB;
 import static org.geoquilt.data.Type.TEXT;
-import static org.geoquilt.data.Type.TIMESTAMP;
-import static org.geoquilt.data.Type.TIMESTAMPTZ;
 
-import java.util.HexFormat;
+import java.util.Arrays;
 import java.util.List;
-import java.util.StringJoiner;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.geoquilt.data.Composite;
+import org.geoquilt.data.Json;
 import org.geoquilt.data.Type;
+import org.locationtech.jts.geom.Geometry;
 
-/** Functions that build JSON. Nothing takes it apart. */
+/** Functions that build JSON. {@link JsonAccess} takes it apart. */
 final class JsonFunctions {
-  private static final String ESCAPED = "\"\\\b\f\n\r\t";
-  private static final String ESCAPES = "\"\\bfnrt";
-
   private JsonFunctions() {}
 
   static void defineIn(Library library) {
-    library.defineVariadic("json_build_object", JSON, JsonFunctions::object);
-    library.defineVariadic(
+    define(library, "json_build_object", JsonFunctions::object);
+    define(
+        library,
         "json_build_array",
-        JSON,
         row ->
             IntStream.range(0, row.size())
                 .mapToObj(i -> json(row.types().get(i), row.get(i)))
                 .collect(Collectors.joining(", ", "[", "]")));
+    define(
+        library,
+        "to_json",
+        row -> row.get(0) == null ? null : json(row.types().getFirst(), row.get(0)));
+    library.define("row_to_json", Type.RECORD).returns(JSON, row -> json(Type.RECORD, row.get(0)));
+    library
+        .define("st_asgeojson", Type.RECORD)
+        .optional(TEXT, INTEGER)
+        .returns(TEXT, JsonFunctions::feature);
+    for (Type type : Type.values()) {
+      if (type.element() != null) {
+        library.define("array_to_json", type).returns(JSON, row -> json(type, row.get(0)));
+      }
+    }
+    // The aggregates, which the grammar turns into functions of what array_agg collects.
+    define(
+        library,
+        "json_agg",
+        row -> row.get(0) == null ? null : list(row.types().getFirst().element(), row.array(0)));
+    define(library, "json_object_agg", row -> row.get(0) == null ? null : pairs(row.array(0)));
+  }
+
+  /** The function, and its twin for jsonb. */
+  private static void define(Library library, String name, Function<Arguments, String> body) {
+    library.defineVariadic(name, JSON, body::apply);
+    library.defineVariadic(
+        name.replace("json", "jsonb"),
+        JSONB,
+        row -> Optional.ofNullable(body.apply(row)).map(Json::normalised).orElse(null));
   }
 
   private static String object(Arguments row) {
-    StringJoiner members = new StringJoiner(", ", "{", "}");
-    for (int key = 0; key < row.size(); key += 2) {
-      if (key + 1 == row.size() || row.get(key) == null) {
-        throw Arguments.invalid("json_build_object needs keys and values in turn, and no NULL key");
-      }
-      members.add(
-          quote(row.printed(key)) + " : " + json(row.types().get(key + 1), row.get(key + 1)));
+    if (row.size() % 2 == 1) {
+      throw Arguments.invalid("argument list must have even number of elements");
     }
-    return members.toString();
+    return IntStream.range(0, row.size() / 2)
+        .mapToObj(pair -> member(row.types(), Arrays.asList(row.values()), 2 * pair))
+        .collect(Collectors.joining(", ", "{", "}"));
+  }
+
+  private static String pairs(List<?> records) {
+    return records.stream()
+        .map(Composite::of)
+        .map(pair -> member(pair.types(), pair.values(), 0))
+        .collect(Collectors.joining(", ", "{ ", " }"));
+  }
+
+  private static String member(List<Type> types, List<?> values, int key) {
+    if (values.get(key) == null) {
+      throw Arguments.invalid("a key must not be null");
+    }
+    String name = json(types.get(key), values.get(key));
+    return (name.startsWith("\"") ? name : Json.quote(name))
+        + " : "
+        + json(types.get(key + 1), values.get(key + 1));
+  }
+
+  private static String list(Type element, List<?> values) {
+    StringBuilder out = new StringBuilder("[");
+    for (Object value : values) {
+      String comma = value != null && element == Type.RECORD ? ", \n " : ", ";
+      out.append(out.length() > 1 ? comma : "").append(json(element, value));
+    }
+    return out.append(']').toString();
+  }
+
+  /** The named column, or else the first spatial one, is the geometry; the rest are properties. */
+  private static String feature(Arguments row) {
+    Composite fields = Composite.of(row.get(0));
+    String name = row.text(1, "");
+    int shape =
+        IntStream.range(0, fields.names().size())
+            .filter(
+                i ->
+                    fields.types().get(i).isSpatial()
+                        && (name.isEmpty() || name.equals(fields.names().get(i))))
+            .findFirst()
+            .orElseThrow(() -> Arguments.invalid("geometry column is missing"));
+    String geometry =
+        fields.values().get(shape) instanceof Geometry value
+            ? GeoJson.write(
+                value,
+                (int) row.integer(2, ShapeFormats.GEOJSON_DECIMALS),
+                GeoJson.SHORT_CRS_UNLESS_WGS_84)
+            : "{\"type\": null}";
+    Stream<Json.Member> properties =
+        IntStream.range(0, fields.names().size())
+            .filter(i -> i != shape)
+            .mapToObj(i -> field(fields, i));
+    return "{\"type\": \"Feature\", \"geometry\": %s, \"properties\": %s}"
+        .formatted(geometry, Json.join(true, properties));
+  }
+
+  private static Json.Member field(Composite fields, int i) {
+    return new Json.Member(
+        fields.names().get(i), json(fields.types().get(i), fields.values().get(i)));
   }
 
   private static String json(Type type, Object value) {
     if (value == null) {
       return "null";
     }
+    if (type == Type.RECORD) {
+      Composite fields = Composite.of(value);
+      return IntStream.range(0, fields.names().size())
+          .mapToObj(i -> field(fields, i))
+          .map(field -> Json.quote(field.key()) + ":" + field.value())
+          .collect(Collectors.joining(",", "{", "}"));
+    }
     if (value instanceof List<?> elements) {
       return elements.stream()
           .map(each -> json(type.element(), each))
           .collect(Collectors.joining(",", "[", "]"));
     }
-    String text = (String) Casts.convert(value, type, type == GEOMETRY ? JSON : TEXT);
+    String text =
+        type == BPCHAR
+            ? (String) value
+            : (String) Casts.convert(value, type, type == GEOMETRY ? JSON : TEXT);
     return switch (type) {
-      case BOOLEAN, SMALLINT, INTEGER, BIGINT, NUMERIC, JSON, GEOMETRY -> text;
-      case REAL, DOUBLE -> Double.isFinite((Double) value) ? text : quote(text);
-      case TIMESTAMP, TIMESTAMPTZ -> quote(text.replaceFirst(" ", "T").replace("+00", "+00:00"));
-      default -> quote(text);
+      case BOOLEAN, SMALLINT, INTEGER, BIGINT, NUMERIC, JSON, JSONB, GEOMETRY -> text;
+      case REAL, DOUBLE -> Double.isFinite((Double) value) ? text : Json.quote(text);
+      case TIMESTAMP, TIMESTAMPTZ ->
+          Json.quote(text.replaceFirst(" ", "T").replace("+00", "+00:00"));
+      default -> Json.quote(text);
     };
-  }
-
-  private static String quote(String text) {
-    StringBuilder out = new StringBuilder("\"");
-    for (int at = 0; at < text.length(); at++) {
-      char next = text.charAt(at);
-      if (ESCAPED.indexOf(next) >= 0) {
-        out.append('\\').append(ESCAPES.charAt(ESCAPED.indexOf(next)));
-      } else {
-        out.append(next < ' ' ? "\\u" + HexFormat.of().toHexDigits(next) : String.valueOf(next));
-      }
-    }
-    return out.append('"').toString();
   }
 }

@@ -32,6 +32,13 @@ final class Library {
     TimeFunctions.defineIn(library);
     ArrayFunctions.defineIn(library);
     JsonFunctions.defineIn(library);
+    JsonAccess.defineIn(library);
+    RecordType.defineIn(library);
+    ShapeSets.defineIn(library);
+    Grids.defineIn(library);
+    ShapeEnclosures.defineIn(library);
+    Linework.defineIn(library);
+    Clusters.defineIn(library);
     ShapeConstructors.defineIn(library);
     ShapeEditing.defineIn(library);
     ShapeFormats.defineIn(library);
@@ -49,6 +56,11 @@ final class Library {
    */
   Definition define(String names, Type... parameters) {
     return new Definition(names, List.of(parameters));
+  }
+
+  /** A set-returning function, as one that returns the array of its values. */
+  Definition defineSet(String name, Type... parameters) {
+    return define(Functions.allOf(name), parameters);
   }
 
   /** A function of any arguments, NULLs included. */
@@ -72,7 +84,7 @@ final class Library {
 
   Overload resolve(String name, List<Type> given) {
     Overload any = variadic.get(name);
-    if (any != null && !given.isEmpty()) {
+    if (any != null && (!given.isEmpty() || name.contains("_build_"))) {
       List<Type> parameters = given.stream().map(type -> type == UNKNOWN ? TEXT : type).toList();
       return new Overload(parameters, any.result(), any.nature(), any.implementation());
     }

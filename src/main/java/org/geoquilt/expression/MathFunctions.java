@@ -8,8 +8,11 @@ import static org.geoquilt.data.Type.SMALLINT;
 
 import com.google.common.math.LongMath;
 import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.DoubleUnaryOperator;
+import java.util.stream.Stream;
 import org.geoquilt.data.Numerics;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
@@ -50,6 +53,11 @@ final class MathFunctions {
     library
         .define("width_bucket", DOUBLE, DOUBLE, DOUBLE, INTEGER)
         .returns(INTEGER, MathFunctions::widthBucket);
+    library.define("gen_random_uuid").returnsAnew(Type.UUID, _ -> UUID.randomUUID().toString());
+    library.defineVariadic(
+        "num_nulls", INTEGER, row -> Stream.of(row.values()).filter(Objects::isNull).count());
+    library.defineVariadic(
+        "num_nonnulls", INTEGER, row -> Stream.of(row.values()).filter(Objects::nonNull).count());
     library.define("random").returnsAnew(DOUBLE, _ -> ThreadLocalRandom.current().nextDouble());
   }
 

@@ -1,12 +1,14 @@
 package org.geoquilt.expression;
 
 import static org.geoquilt.data.Type.BOOLEAN;
+import static org.geoquilt.data.Type.INTEGER;
 import static org.geoquilt.data.Type.TEXT;
 import static org.geoquilt.data.Type.TEXT_ARRAY;
 
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -51,6 +53,18 @@ final class PatternFunctions {
         .optional(TEXT)
         .remembers(
             TEXT_ARRAY, () -> matching(2, (_, match) -> match.find() ? groups(match) : null));
+    library
+        .define("regexp_count", TEXT, TEXT)
+        .remembers(INTEGER, () -> matching(2, (_, match) -> count(match)));
+    library
+        .define("regexp_split_to_array", TEXT, TEXT)
+        .optional(TEXT)
+        .remembers(TEXT_ARRAY, () -> matching(2, PatternFunctions::split));
+    library
+        .defineSet("regexp_split_to_table", TEXT, TEXT)
+        .optional(TEXT)
+        .remembers(TEXT_ARRAY, () -> matching(2, PatternFunctions::split));
+    library.define("similar_to_escape", TEXT).returns(TEXT, row -> similarToRegex(row.text(0)));
     library
         .define("regexp_replace", TEXT, TEXT, TEXT)
         .optional(TEXT)
@@ -191,6 +205,43 @@ final class PatternFunctions {
     return IntStream.rangeClosed(Math.min(1, match.groupCount()), match.groupCount())
         .mapToObj(match::group)
         .toList();
+  }
+
+  private static int count(Matcher match) {
+    int count = 0;
+    while (match.find()) {
+      count++;
+    }
+    return count;
+  }
+
+  /** An empty match separates nothing at either end, or right after another match. */
+  private static List<String> split(Arguments row, Matcher match) {
+    List<String> pieces = new ArrayList<>();
+    int from = 0;
+    while (match.find()) {
+      if (match.end() > from && match.start() < row.text(0).length()) {
+        pieces.add(row.text(0).substring(from, match.start()));
+        from = match.end();
+      }
+    }
+    pieces.add(row.text(0).substring(from));
+    return pieces;
+  }
+
+  private static String similarToRegex(String pattern) {
+    StringBuilder regex = new StringBuilder("^(?:");
+    Matcher token = Pattern.compile("(?s)\\[[^]]*]|\\\\?.").matcher(pattern);
+    while (token.find()) {
+      regex.append(
+          switch (token.group()) {
+            case "%" -> ".*";
+            case "_" -> ".";
+            case ".", "^", "$" -> "\\" + token.group();
+            default -> token.group();
+          });
+    }
+    return regex.append(")$").toString();
   }
 
   private static String replace(Arguments row, Matcher match) {

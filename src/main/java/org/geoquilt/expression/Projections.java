@@ -59,6 +59,9 @@ final class Projections {
       library
           .define("st_transform", GEOMETRY, target)
           .remembers(GEOMETRY, () -> new Projections()::transform);
+      library
+          .define("st_transform", GEOMETRY, TEXT, target)
+          .remembers(GEOMETRY, () -> new Projections()::transform);
     }
   }
 
@@ -85,20 +88,27 @@ final class Projections {
 
   private Geometry transform(Arguments row) {
     Geometry shape = row.shape(0);
-    if (shape.getSRID() == 0) {
+    boolean labelled = row.size() == 2;
+    if (labelled && shape.getSRID() == 0) {
       throw Arguments.invalid("ST_Transform: Input geometry has unknown (0) SRID");
     }
-    if (row.get(1) instanceof String target) {
-      String plain =
-          target.matches("(?i)epsg:\\d{1,6}")
-              ? definition(Integer.parseInt(target.substring("epsg:".length())))
-              : withoutFiles(target);
-      return project(shape, definition(shape.getSRID()), plain, 0);
-    }
-    int srid = (int) row.integer(1);
-    return srid == shape.getSRID()
+    Object target = row.get(row.size() - 1);
+    int srid = target instanceof Long code ? code.intValue() : 0;
+    return labelled && srid == shape.getSRID()
         ? shape
-        : project(shape, definition(shape.getSRID()), definition(srid), srid);
+        : project(
+            shape,
+            system(labelled ? (Object) (long) shape.getSRID() : row.get(1)),
+            system(target),
+            srid);
+  }
+
+  /** The parameters for an SRID, for {@code EPSG:n}, or as they were given. */
+  private static String system(Object name) {
+    String text = name.toString();
+    return text.matches("(?i)(epsg:)?-?\\d{1,9}")
+        ? definition(Integer.parseInt(text.replaceFirst(".*:", "")))
+        : withoutFiles(text);
   }
 
   /** Proj4J opens any path that is given as a grid. */

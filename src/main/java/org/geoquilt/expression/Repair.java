@@ -9,7 +9,6 @@ import org.locationtech.jts.geom.MultiPolygon;
 import org.locationtech.jts.geom.Polygonal;
 import org.locationtech.jts.geom.util.GeometryFixer;
 import org.locationtech.jts.operation.overlayng.OverlayNG;
-import org.locationtech.jts.operation.polygonize.Polygonizer;
 
 /**
  * {@code ST_MakeValid} by PostGIS's default method, which keeps all of a polygon's linework: areas
@@ -55,8 +54,6 @@ final class Repair {
 
   /** All that lies inside the outermost rings. */
   private static Geometry enclosedBy(Geometry edges) {
-    Polygonizer faces = new Polygonizer();
-    faces.add(edges);
-    return Overlays.union(faces.getGeometry());
+    return Overlays.union(Linework.polygonize(List.of(edges)));
   }
 }

@@ -16,6 +16,7 @@ import static org.geoquilt.data.Type.OID;
 import static org.geoquilt.data.Type.REAL;
 import static org.geoquilt.data.Type.SMALLINT;
 import static org.geoquilt.data.Type.TEXT;
+import static org.geoquilt.data.Type.TIME;
 import static org.geoquilt.data.Type.TIMESTAMP;
 import static org.geoquilt.data.Type.TIMESTAMPTZ;
 import static org.geoquilt.data.Type.UNKNOWN;
@@ -67,11 +68,7 @@ final class Resolution {
     }
     remaining = best(remaining, given, (argument, parameter) -> argument == parameter);
     remaining = best(remaining, given, Resolution::isSameOrPreferred);
-    for (int position = 0; position < given.size(); position++) {
-      if (given.get(position) == UNKNOWN) {
-        remaining = guessUnknown(remaining, position);
-      }
-    }
+    remaining = guessUnknowns(remaining, given);
     if (remaining.size() > 1) {
       remaining = remaining.stream().filter(each -> accepts(each, alike)).toList();
     }
@@ -128,14 +125,26 @@ final class Resolution {
   }
 
   /**
-   * A literal is a string if it can be, else of the only category on offer; preferred types win.
+   * A literal is a string if it can be, else of the only category on offer; preferred types win. If
+   * that fails for one literal, nothing is guessed for any.
    */
-  private static List<List<Type>> guessUnknown(List<List<Type>> candidates, int position) {
-    List<List<Type>> kept = narrow(candidates, position, type -> category(type) == Category.STRING);
-    if (kept.stream().map(each -> category(each.get(position))).distinct().count() > 1) {
-      return candidates;
+  private static List<List<Type>> guessUnknowns(List<List<Type>> candidates, List<Type> given) {
+    List<List<Type>> kept = candidates;
+    for (int i = 0; i < given.size(); i++) {
+      int position = i;
+      if (given.get(position) == UNKNOWN) {
+        Predicate<Type> isString = type -> category(type) == Category.STRING;
+        if (narrow(candidates, position, isString).stream()
+                .map(each -> category(each.get(position)))
+                .distinct()
+                .count()
+            > 1) {
+          return candidates;
+        }
+        kept = narrow(narrow(kept, position, isString), position, PREFERRED::contains);
+      }
     }
-    return narrow(kept, position, PREFERRED::contains);
+    return kept;
   }
 
   private static List<List<Type>> narrow(
@@ -157,8 +166,8 @@ final class Resolution {
   private static Category category(Type type) {
     return switch (type) {
       case SMALLINT, INTEGER, BIGINT, NUMERIC, REAL, DOUBLE, OID -> Category.NUMBER;
-      case TEXT, VARCHAR, NAME, CHAR -> Category.STRING;
-      case DATE, TIMESTAMP, TIMESTAMPTZ -> Category.TIME;
+      case TEXT, VARCHAR, BPCHAR, NAME, CHAR -> Category.STRING;
+      case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> Category.TIME;
       case GEOMETRY, GEOGRAPHY, BOX2D -> Category.SHAPE;
       case BOOLEAN -> Category.TRUTH;
       case INTERVAL -> Category.SPAN;

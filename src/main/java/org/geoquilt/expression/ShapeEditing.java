@@ -1,6 +1,8 @@
 package org.geoquilt.expression;
 
+import static org.geoquilt.data.Type.BOOLEAN;
 import static org.geoquilt.data.Type.DOUBLE;
+import static org.geoquilt.data.Type.GEOGRAPHY;
 import static org.geoquilt.data.Type.GEOMETRY;
 
 import java.util.ArrayList;
@@ -8,11 +10,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import net.sf.geographiclib.GeodesicData;
 import org.geoquilt.data.Dimensions;
 import org.geoquilt.data.Headroom;
 import org.geoquilt.data.HeapSize;
 import org.geoquilt.data.ShapeKind;
 import org.geoquilt.data.Shapes;
+import org.geoquilt.geometry.Geodesy;
 import org.locationtech.jts.algorithm.Orientation;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.CoordinateSequence;
@@ -36,6 +40,17 @@ final class ShapeEditing {
     define(library, "st_normalize", ShapeEditing::normalize);
     define(library, "st_forcerhr st_forcepolygoncw", shape -> clockwise(shape));
     define(library, "st_forcepolygonccw", shape -> reverse(clockwise(shape)));
+    library
+        .define("st_ispolygoncw", GEOMETRY)
+        .returns(BOOLEAN, row -> row.shape(0).equalsExact(clockwise(row.shape(0))));
+    library
+        .define("st_ispolygonccw", GEOMETRY)
+        .returns(
+            BOOLEAN, row -> reverse(row.shape(0)).equalsExact(clockwise(reverse(row.shape(0)))));
+    define(
+        library,
+        "st_forcecollection",
+        shape -> ShapeKind.GEOMETRYCOLLECTION.collect(shape.getFactory(), Shapes.parts(shape)));
     define(library, "st_flipcoordinates", shape -> affine(shape, 0, 1, 1, 0, 0, 0));
     define(
         library,
@@ -53,6 +68,20 @@ final class ShapeEditing {
         .define("st_rotate", GEOMETRY, DOUBLE)
         .returns(GEOMETRY, row -> rotate(row.shape(0), row.real(1)));
     library
+        .define("st_rotate", GEOMETRY, DOUBLE, DOUBLE, DOUBLE)
+        .returns(GEOMETRY, row -> rotate(row, new Coordinate(row.real(2), row.real(3))));
+    library
+        .define("st_rotate", GEOMETRY, DOUBLE, GEOMETRY)
+        .returns(
+            GEOMETRY,
+            row ->
+                row.shape(2).isEmpty()
+                    ? null
+                    : rotate(row, ShapeAccessors.point(row.shape(2)).getCoordinate()));
+    library
+        .define("st_segmentize", GEOGRAPHY, DOUBLE)
+        .returns(GEOGRAPHY, row -> segmentize(row.shape(0), row.real(1), true));
+    library
         .define("st_affine", GEOMETRY, DOUBLE, DOUBLE, DOUBLE, DOUBLE, DOUBLE, DOUBLE)
         .returns(
             GEOMETRY,
@@ -60,7 +89,7 @@ final class ShapeEditing {
                 affine(row.shape(0), IntStream.rangeClosed(1, 6).mapToDouble(row::real).toArray()));
     library
         .define("st_segmentize", GEOMETRY, DOUBLE)
-        .returns(GEOMETRY, row -> segmentize(row.shape(0), row.real(1)));
+        .returns(GEOMETRY, row -> segmentize(row.shape(0), row.real(1), false));
   }
 
   private static void define(Library library, String names, UnaryOperator<Geometry> function) {
@@ -138,8 +167,9 @@ final class ShapeEditing {
         .mark(ShapeKind.of(collection).collect(collection.getFactory(), parts));
   }
 
-  private static Geometry segmentize(Geometry shape, double longest) {
-    if (!(longest > 0 && shape.getLength() / longest <= MAX_VERTICES)) {
+  private static Geometry segmentize(Geometry shape, double longest, boolean onSphere) {
+    double length = onSphere ? Geodesy.length(shape, Geodesy.SPHERE) : shape.getLength();
+    if (!(longest > 0 && length / longest <= MAX_VERTICES)) {
       throw Arguments.invalid(
           "ST_Segmentize: the length must be positive, and give at most a million segments");
     }
@@ -148,7 +178,12 @@ final class ShapeEditing {
     return Shapes.rebuild(
         shape,
         shape.getSRID(),
-        path -> ShapeConstructors.vertices(cut(path.toCoordinateArray(), longest), dimensions));
+        path ->
+            ShapeConstructors.vertices(
+                onSphere
+                    ? halve(path.toCoordinateArray(), longest)
+                    : cut(path.toCoordinateArray(), longest),
+                dimensions));
   }
 
   /** Each edge in equal pieces. */
@@ -169,6 +204,35 @@ final class ShapeEditing {
       vertices.add(to);
     }
     return vertices;
+  }
+
+  /** Each great-circle arc in equal pieces, whose number is a power of two. */
+  private static List<Coordinate> halve(Coordinate[] path, double longestMetres) {
+    List<Coordinate> vertices = new ArrayList<>();
+    for (Coordinate to : path) {
+      Coordinate from = vertices.isEmpty() ? to : vertices.getLast();
+      GeodesicData arc = Geodesy.SPHERE.Inverse(from.y, from.x, to.y, to.x);
+      int pieces = 1;
+      while (arc.s12 / pieces > longestMetres) {
+        pieces *= 2;
+      }
+      for (int piece = 1; piece < pieces; piece++) {
+        GeodesicData at = Geodesy.SPHERE.Direct(from.y, from.x, arc.azi1, arc.s12 * piece / pieces);
+        vertices.add(
+            new CoordinateXYZM(
+                at.lon2,
+                at.lat2,
+                from.getZ() + (to.getZ() - from.getZ()) * piece / pieces,
+                from.getM() + (to.getM() - from.getM()) * piece / pieces));
+      }
+      vertices.add(to);
+    }
+    return vertices;
+  }
+
+  private static Geometry rotate(Arguments row, Coordinate centre) {
+    Geometry turned = rotate(affine(row.shape(0), 1, 0, 0, 1, -centre.x, -centre.y), row.real(1));
+    return affine(turned, 1, 0, 0, 1, centre.x, centre.y);
   }
 
   private static Geometry rotate(Geometry shape, double angle) {

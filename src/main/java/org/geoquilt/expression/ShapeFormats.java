@@ -5,6 +5,7 @@ import static org.geoquilt.data.Type.GEOGRAPHY;
 import static org.geoquilt.data.Type.GEOMETRY;
 import static org.geoquilt.data.Type.INTEGER;
 import static org.geoquilt.data.Type.JSON;
+import static org.geoquilt.data.Type.JSONB;
 import static org.geoquilt.data.Type.TEXT;
 
 import java.nio.ByteOrder;
@@ -23,7 +24,7 @@ import org.locationtech.jts.geom.Point;
 
 /** Shapes to and from text, well-known binary, GeoJSON and geohashes. */
 final class ShapeFormats {
-  private static final int GEOJSON_DECIMALS = 9;
+  static final int GEOJSON_DECIMALS = 9;
   private static final String GEOHASH_DIGITS = "0123456789bcdefghjkmnpqrstuvwxyz";
   private static final int GEOHASH_LENGTH = 20;
 
@@ -90,21 +91,39 @@ final class ShapeFormats {
     library
         .define("st_geogfromwkb", BYTEA)
         .returns(GEOGRAPHY, row -> Shapes.toGeography(read(row)));
+    library
+        .define("st_asgeojson", TEXT)
+        .returns(TEXT, row -> GeoJson.write(read(row), GEOJSON_DECIMALS, 0));
     library.define("st_geomfromgeojson", TEXT).returns(GEOMETRY, row -> GeoJson.read(row.text(0)));
+    library.define("st_geomfromgeojson", JSONB).returns(GEOMETRY, row -> GeoJson.read(row.text(0)));
     library.define("st_geomfromgeojson", JSON).returns(GEOMETRY, row -> GeoJson.read(row.text(0)));
     Map.of(
-            "st_pointfromtext", ShapeKind.POINT,
-            "st_linefromtext", ShapeKind.LINESTRING,
-            "st_polygonfromtext st_polyfromtext", ShapeKind.POLYGON,
-            "st_mpointfromtext", ShapeKind.MULTIPOINT,
-            "st_mlinefromtext", ShapeKind.MULTILINESTRING,
-            "st_mpolyfromtext", ShapeKind.MULTIPOLYGON)
+            "point",
+            ShapeKind.POINT,
+            "line linestring",
+            ShapeKind.LINESTRING,
+            "poly polygon",
+            ShapeKind.POLYGON,
+            "mpoint multipoint",
+            ShapeKind.MULTIPOINT,
+            "mline multiline multilinestring",
+            ShapeKind.MULTILINESTRING,
+            "mpoly multipoly multipolygon",
+            ShapeKind.MULTIPOLYGON,
+            "geomcoll",
+            ShapeKind.GEOMETRYCOLLECTION)
         .forEach(
-            (names, kind) ->
-                library
-                    .define(names, TEXT)
-                    .optional(INTEGER)
-                    .returns(GEOMETRY, row -> ifOfKind(read(row), kind)));
+            (words, kind) -> {
+              RowByRow.Body body = row -> ifOfKind(read(row), kind);
+              library
+                  .define(words.replaceAll("\\w+", "st_$0fromtext"), TEXT)
+                  .optional(INTEGER)
+                  .returns(GEOMETRY, body);
+              library
+                  .define(words.replaceAll("\\w+", "st_$0fromwkb"), BYTEA)
+                  .optional(INTEGER)
+                  .returns(GEOMETRY, body);
+            });
   }
 
   private static Geometry read(Arguments row) {

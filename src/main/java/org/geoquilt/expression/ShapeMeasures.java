@@ -4,7 +4,10 @@ import static org.geoquilt.data.Type.BOOLEAN;
 import static org.geoquilt.data.Type.DOUBLE;
 import static org.geoquilt.data.Type.GEOGRAPHY;
 import static org.geoquilt.data.Type.GEOMETRY;
+import static org.geoquilt.data.Type.TEXT;
 
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import net.sf.geographiclib.Geodesic;
 import net.sf.geographiclib.GeodesicData;
 import org.geoquilt.data.Shapes;
@@ -20,6 +23,9 @@ final class ShapeMeasures {
   /** PostGIS rounds a distance on geography to hundredths of a micrometre. */
   private static final double STEPS_PER_METRE = 1e8;
 
+  private static final Pattern SPHEROID =
+      Pattern.compile("SPHEROID.\"[^\"]*\", *([1-9][0-9.]*), *([1-9][0-9.]+) *.");
+
   private ShapeMeasures() {}
 
   static void defineIn(Library library) {
@@ -33,6 +39,19 @@ final class ShapeMeasures {
     library
         .define("st_distance <->", GEOMETRY, GEOMETRY)
         .remembers(DOUBLE, ShapePair.bodies((pair, _) -> pair.distance()));
+    library
+        .define("<#>", GEOMETRY, GEOMETRY)
+        .returns(
+            DOUBLE,
+            row ->
+                row.shape(0).isEmpty() || row.shape(1).isEmpty()
+                    ? null
+                    : row.shape(0)
+                        .getEnvelopeInternal()
+                        .distance(row.shape(1).getEnvelopeInternal()));
+    library
+        .define("st_lengthspheroid", GEOMETRY, TEXT)
+        .returns(DOUBLE, row -> Geodesy.length(row.shape(0), spheroid(row.text(1))));
     library
         .define("st_azimuth", GEOMETRY, GEOMETRY)
         .remembers(DOUBLE, ShapePair.bodies((_, row) -> azimuth(row, false)));
@@ -77,6 +96,14 @@ final class ShapeMeasures {
   private static double metres(Arguments row, int dimension) {
     return Geodesy.length(
         ShapeConstructors.extract(row.shape(0), dimension), ShapePair.earth(row.truth(1, true)));
+  }
+
+  private static Geodesic spheroid(String text) {
+    Matcher axes = SPHEROID.matcher(text);
+    if (!axes.matches()) {
+      throw Arguments.invalid("a spheroid is written SPHEROID[\"name\",radius,inverse flattening]");
+    }
+    return new Geodesic(Double.parseDouble(axes.group(1)), 1 / Double.parseDouble(axes.group(2)));
   }
 
   private static Double rounded(Double metres) {

@@ -1,6 +1,7 @@
 package org.geoquilt.expression;
 
 import static org.geoquilt.data.Type.BOOLEAN;
+import static org.geoquilt.data.Type.BOX2D;
 import static org.geoquilt.data.Type.DOUBLE;
 import static org.geoquilt.data.Type.GEOGRAPHY;
 import static org.geoquilt.data.Type.GEOMETRY;
@@ -9,9 +10,13 @@ import static org.geoquilt.data.Type.GEOMETRY_ARRAY;
 import java.util.List;
 import java.util.function.BinaryOperator;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import org.geoquilt.data.Dimensions;
+import org.geoquilt.data.Headroom;
 import org.geoquilt.data.ShapeKind;
 import org.geoquilt.data.Shapes;
+import org.geoquilt.data.Type;
+import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.GeodesicCentroid;
 import org.locationtech.jts.algorithm.MinimumDiameter;
 import org.locationtech.jts.geom.Coordinate;
@@ -23,10 +28,14 @@ import org.locationtech.jts.linearref.LengthIndexedLine;
 import org.locationtech.jts.operation.distance.DistanceOp;
 import org.locationtech.jts.operation.linemerge.LineMerger;
 import org.locationtech.jts.operation.overlayng.OverlayNG;
+import org.locationtech.jts.operation.valid.IsValidOp;
+import org.locationtech.jts.operation.valid.TopologyValidationError;
 import org.locationtech.jts.precision.GeometryPrecisionReducer;
 
 /** Functions that compute new shapes: overlays, hulls, and places along a line. */
 final class ShapeProcessing {
+
+  private static final long POINT_BYTES = 150;
 
   private ShapeProcessing() {}
 
@@ -55,6 +64,17 @@ final class ShapeProcessing {
         .define("st_centroid", GEOGRAPHY)
         .optional(BOOLEAN)
         .returns(GEOGRAPHY, ShapeProcessing::geodesicCentroid);
+    library
+        .define("st_clipbybox2d", GEOMETRY, BOX2D)
+        .returns(
+            GEOMETRY,
+            row ->
+                intersection(
+                    row.shape(0),
+                    ShapeConstructors.ofBox((Box) row.get(1), row.shape(0).getSRID())));
+    library
+        .define("st_isvaliddetail", GEOMETRY)
+        .returns(Type.RECORD, row -> validity(row.shape(0)));
     defineOverlays(library);
     Buffers.defineIn(library);
     defineAlongLines(library);
@@ -124,6 +144,9 @@ final class ShapeProcessing {
                     : ShapeConstructors.pointAt(
                         indexed(row).extractPoint(along(row, 1)), row.shape(0)));
     library
+        .define("st_lineinterpolatepoints", GEOMETRY, DOUBLE)
+        .returns(GEOMETRY, ShapeProcessing::pointsAlong);
+    library
         .define("st_linesubstring", GEOMETRY, DOUBLE, DOUBLE)
         .returns(GEOMETRY, ShapeProcessing::substring);
     library
@@ -166,7 +189,7 @@ final class ShapeProcessing {
     return ShapeKind.of(shape) == ShapeKind.GEOMETRYCOLLECTION;
   }
 
-  private static Geometry intersection(Geometry a, Geometry b) {
+  static Geometry intersection(Geometry a, Geometry b) {
     if (a.isEmpty() || b.isEmpty()) {
       return b.isEmpty() ? b : a;
     }
@@ -221,6 +244,32 @@ final class ShapeProcessing {
       throw Arguments.invalid("a fraction of a line must be within [0,1]");
     }
     return row.real(argument) * row.shape(0).getLength();
+  }
+
+  private static Object validity(Geometry shape) {
+    TopologyValidationError error = new IsValidOp(shape).getValidationError();
+    return error == null
+        ? RecordType.VALIDITY.of(1L, null, null)
+        : RecordType.VALIDITY.of(
+            0L,
+            error.getMessage(),
+            Shapes.point(error.getCoordinate().x, error.getCoordinate().y, 0));
+  }
+
+  private static Geometry pointsAlong(Arguments row) {
+    double step = along(row, 1);
+    long count = step == 0 ? 1 : (long) (1 / row.real(1));
+    Headroom.require(Math.min(count, Integer.MAX_VALUE) * POINT_BYTES);
+    LengthIndexedLine line = indexed(row);
+    return row.shape(0).isEmpty()
+        ? row.shape(0).getFactory().createPoint()
+        : row.shape(0)
+            .getFactory()
+            .buildGeometry(
+                LongStream.rangeClosed(1, count)
+                    .mapToObj(
+                        i -> ShapeConstructors.pointAt(line.extractPoint(i * step), row.shape(0)))
+                    .toList());
   }
 
   private static Geometry substring(Arguments row) {

@@ -66,6 +66,10 @@ final class ShapeRelations {
     ofBoxes(library, "&&", Box::intersects);
     ofBoxes(library, "~", Box::contains);
     ofBoxes(library, "@", (a, b) -> b.contains(a));
+    ofBoxes(library, "<<", (a, b) -> a.maxX() < b.minX());
+    ofBoxes(library, ">>", (a, b) -> a.minX() > b.maxX());
+    ofBoxes(library, "<<|", (a, b) -> a.maxY() < b.minY());
+    ofBoxes(library, "|>>", (a, b) -> a.minY() > b.maxY());
     ofBoxes(library, "~=", (a, b) -> a.contains(b) && b.contains(a));
     defineOnGeography(library);
   }

@@ -18,6 +18,7 @@ import org.locationtech.jts.geom.CoordinateSequence;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryCollection;
 import org.locationtech.jts.geom.LineString;
+import org.locationtech.jts.geom.MultiPoint;
 import org.locationtech.jts.geom.Point;
 import org.locationtech.jts.geom.Polygon;
 import org.locationtech.jts.geom.util.LinearComponentExtracter;
@@ -52,9 +53,34 @@ final class Thinning {
         .define("st_simplifypreservetopology", GEOMETRY, DOUBLE)
         .returns(GEOMETRY, row -> simplifyTogether(row.shape(0), row.real(1)));
     library
+        .define("st_removerepeatedpoints", GEOMETRY)
+        .returns(
+            GEOMETRY,
+            row ->
+                row.shape(0) instanceof MultiPoint points
+                    ? ShapeKind.MULTIPOINT.collect(
+                        points.getFactory(), Shapes.parts(points).stream().distinct().toList())
+                    : thin(
+                        row.shape(0),
+                        true,
+                        (path, least) ->
+                            withoutRepeats(path).size() < least ? path : withoutRepeats(path)));
+    library
         .define("st_snaptogrid", GEOMETRY, DOUBLE)
         .optional(DOUBLE)
-        .returns(GEOMETRY, Thinning::snap);
+        .returns(
+            GEOMETRY,
+            row -> snap(row.shape(0), new double[2], row.real(1), row.real(2, row.real(1))));
+    library
+        .define("st_snaptogrid", GEOMETRY, DOUBLE, DOUBLE, DOUBLE, DOUBLE)
+        .returns(
+            GEOMETRY,
+            row ->
+                snap(
+                    row.shape(0),
+                    new double[] {row.real(1), row.real(2)},
+                    row.real(3),
+                    row.real(4)));
   }
 
   /** JTS gets the rings as closed lines, since it would drop the first vertex of a ring. */
@@ -73,9 +99,8 @@ final class Thinning {
         old -> old.size() < 2 ? old : ((LineString) simplified.next()).getCoordinateSequence());
   }
 
-  private static Geometry snap(Arguments row) {
-    Geometry shape = row.shape(0);
-    double[] sizes = {row.real(1), row.real(2, row.real(1))};
+  private static Geometry snap(Geometry shape, double[] origin, double... sizes) {
+    // Adding the origin also turns -0 into 0, or one node of the grid would make two groups.
     Geometry snapped =
         Shapes.move(
             shape,
@@ -83,7 +108,10 @@ final class Thinning {
             at -> {
               for (int axis = 0; axis < sizes.length; axis++) {
                 at[axis] =
-                    sizes[axis] > 0 ? Math.rint(at[axis] / sizes[axis]) * sizes[axis] : at[axis];
+                    sizes[axis] > 0
+                        ? Math.rint((at[axis] - origin[axis]) / sizes[axis]) * sizes[axis]
+                            + origin[axis]
+                        : at[axis];
               }
             });
     Geometry thinned = thin(snapped, false, (path, _) -> withoutRepeats(path));

@@ -2,6 +2,7 @@ package org.geoquilt.expression;
 
 import static org.geoquilt.data.Type.DATE;
 import static org.geoquilt.data.Type.INTERVAL;
+import static org.geoquilt.data.Type.TIME;
 import static org.geoquilt.data.Type.TIMESTAMPTZ;
 
 import java.math.BigDecimal;
@@ -29,6 +30,9 @@ final class TimeFields {
       return ofInterval(field, interval);
     }
     long number = (Long) value;
+    if (type == TIME) {
+      return ofInterval(field, new Interval(0, 0, number));
+    }
     LocalDate date =
         LocalDate.ofEpochDay(type == DATE ? number : Math.floorDiv(number, Times.MICROS_PER_DAY));
     Optional<CalendarUnit> unit = CalendarUnit.named(field);

@@ -7,6 +7,7 @@ import static org.geoquilt.data.Type.INTEGER;
 import static org.geoquilt.data.Type.INTERVAL;
 import static org.geoquilt.data.Type.NUMERIC;
 import static org.geoquilt.data.Type.TEXT;
+import static org.geoquilt.data.Type.TIME;
 import static org.geoquilt.data.Type.TIMESTAMP;
 import static org.geoquilt.data.Type.TIMESTAMPTZ;
 
@@ -53,7 +54,7 @@ final class TimeFunctions {
           .returns(
               TEXT, row -> TimePicture.print(row.integer(0), row.text(1), type == TIMESTAMPTZ));
     }
-    for (Type type : List.of(DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL)) {
+    for (Type type : List.of(DATE, TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL)) {
       library
           .define("extract", TEXT, type)
           .returns(NUMERIC, row -> TimeFields.extract(row.text(0), type, row.get(1)));
@@ -76,11 +77,53 @@ final class TimeFunctions {
     library
         .define("timezone", TEXT, TIMESTAMPTZ)
         .returns(TIMESTAMP, row -> wallClock(row.integer(1), Times.zone(row.text(0))));
+    library
+        .define("date_trunc", TEXT, TIMESTAMPTZ, TEXT)
+        .returns(
+            TIMESTAMPTZ,
+            row -> {
+              ZoneId zone = Times.zone(row.text(2));
+              return Times.instant(
+                  TimeFields.truncate(row.text(0), wallClock(row.integer(1), zone)), zone);
+            });
+    defineTimeOfDay(library);
     defineIntervals(library);
     defineConstructors(library);
   }
 
+  private static void defineTimeOfDay(Library library) {
+    library
+        .define("+", DATE, TIME)
+        .returns(TIMESTAMP, row -> Times.timestamp(row.integer(0), row.integer(1)));
+    library
+        .define("+", TIME, INTERVAL)
+        .returns(
+            TIME,
+            row -> Math.floorMod(row.integer(0) + row.interval(1).micros(), Times.MICROS_PER_DAY));
+    library
+        .define("-", TIME, INTERVAL)
+        .returns(
+            TIME,
+            row -> Math.floorMod(row.integer(0) - row.interval(1).micros(), Times.MICROS_PER_DAY));
+    library
+        .define("-", TIME, TIME)
+        .returns(INTERVAL, row -> new Interval(0, 0, row.integer(0) - row.integer(1)));
+  }
+
   private static void defineIntervals(Library library) {
+    library
+        .define("justify_hours", INTERVAL)
+        .returns(
+            INTERVAL,
+            row -> {
+              Interval span = row.interval(0);
+              return new Interval(span.months(), 0, 0)
+                  .plus(
+                      ofMicros(
+                          Math.addExact(
+                              Math.multiplyExact(span.days(), Times.MICROS_PER_DAY),
+                              span.micros())));
+            });
     library
         .define("+", INTERVAL, INTERVAL)
         .returns(INTERVAL, row -> row.interval(0).plus(row.interval(1)));
@@ -104,6 +147,9 @@ final class TimeFunctions {
     library
         .define("make_timestamp", INTEGER, INTEGER, INTEGER, INTEGER, INTEGER, DOUBLE)
         .returns(TIMESTAMP, TimeFunctions::makeTimestamp);
+    library
+        .define("make_timestamptz", INTEGER, INTEGER, INTEGER, INTEGER, INTEGER, DOUBLE)
+        .returns(TIMESTAMPTZ, TimeFunctions::makeTimestamp);
     library
         .define("make_interval")
         .optional(INTEGER, INTEGER, INTEGER, INTEGER, INTEGER, INTEGER, DOUBLE)

@@ -12,7 +12,6 @@ import org.geoquilt.data.Batch;
 import org.geoquilt.data.BatchSource;
 import org.geoquilt.data.Interval;
 import org.geoquilt.data.Ordering;
-import org.geoquilt.data.Shapes;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 import org.geoquilt.data.Type;
@@ -21,8 +20,6 @@ import org.geoquilt.expression.Evaluator;
 import org.geoquilt.expression.Expr;
 import org.geoquilt.expression.Functions;
 import org.geoquilt.plan.Generate;
-import org.locationtech.jts.geom.Geometry;
-import org.locationtech.jts.geom.GeometryCollection;
 
 /** Runs {@link Generate}. A series of any length is made one batch at a time. */
 final class Generation implements BatchSource {
@@ -75,20 +72,9 @@ final class Generation implements BatchSource {
     }
     return switch (plan.function()) {
       case ELEMENTS -> ((List<?>) arguments.getFirst()).iterator();
-      case PARTS -> parts((Geometry) arguments.getFirst());
+
       case SERIES -> series(arguments.get(0), arguments.get(1), arguments.get(2));
     };
-  }
-
-  private static Iterator<Geometry> parts(Geometry whole) {
-    Stream<Geometry> parts = whole.isEmpty() ? Stream.empty() : simpleParts(whole);
-    return parts.map(part -> Shapes.withSrid(part, whole.getSRID())).iterator();
-  }
-
-  private static Stream<Geometry> simpleParts(Geometry shape) {
-    return shape instanceof GeometryCollection
-        ? Shapes.parts(shape).stream().flatMap(Generation::simpleParts)
-        : Stream.of(shape);
   }
 
   private Iterator<Object> series(Object start, Object stop, Object step) {

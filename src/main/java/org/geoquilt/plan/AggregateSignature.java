@@ -62,6 +62,9 @@ public record AggregateSignature(List<Type> parameters, Type result) {
           case 2 -> binary(name, arguments.getFirst());
           default -> null;
         };
+    if (name.startsWith("st_") && !NAMES.contains(name)) {
+      throw SqlException.unsupported("the function " + name);
+    }
     if (signature == null) {
       String types = arguments.stream().map(Type::sqlName).collect(Collectors.joining(", "));
       throw new SqlException(
@@ -80,7 +83,7 @@ public record AggregateSignature(List<Type> parameters, Type result) {
       case "avg" -> of(type, type == Type.INTERVAL ? type : meanOf(type));
       case "var_pop", "var_samp", "variance", "stddev_pop", "stddev_samp", "stddev" ->
           of(type, meanOf(type));
-      case "min", "max" -> extreme(type.isString() ? Type.TEXT : type);
+      case "min", "max" -> extreme(type.isString() && type != Type.BPCHAR ? Type.TEXT : type);
       case "bool_and", "bool_or", "every" -> only(Type.BOOLEAN, given, Type.BOOLEAN);
       case "st_union", "st_makeline", "st_collect" -> only(Type.GEOMETRY, given, Type.GEOMETRY);
       case "st_extent" -> only(Type.GEOMETRY, given, Type.BOX2D);
@@ -127,7 +130,7 @@ public record AggregateSignature(List<Type> parameters, Type result) {
 
   private static AggregateSignature extreme(Type type) {
     return switch (type) {
-      case BOOLEAN, BYTEA, BOX2D, JSON, GEOMETRY, GEOGRAPHY -> null;
+      case BOOLEAN, BYTEA, BOX2D, JSON, JSONB, UUID, RECORD, GEOMETRY, GEOGRAPHY -> null;
       default -> of(type, type);
     };
   }

@@ -17,9 +17,7 @@ public record Generate(Plan input, Function function, List<Integer> arguments, T
     /** Start, stop and step: three integers, three numerics, or two timestamps and an interval. */
     SERIES,
     /** The elements of an array. */
-    ELEMENTS,
-    /** The points, lines and polygons of a geometry, as ST_Dump gives them. */
-    PARTS
+    ELEMENTS
   }
 
   @Override

@@ -31,6 +31,7 @@ public record Command(Statement statement, String text) {
     return statement instanceof Statement.Query
         || statement instanceof Statement.Explain
         || statement instanceof Statement.Show
+        || (statement instanceof Statement.AlterTable alter && alter.answer() != null)
         || (statement instanceof Statement.Insert insert && !insert.returning().isEmpty())
         || (statement instanceof Statement.Fetch fetch && !fetch.move());
   }

@@ -18,9 +18,8 @@ final class Rights {
         switch (statement) {
           case Statement.Query _, Statement.CopyTo _, Statement.Declare _, Statement.Fetch _ ->
               Role.READER;
-          case Statement.CreateTable _,
-              Statement.CreateTableAs _,
-              Statement.DropTable _,
+          case Statement.Definition _,
+              Statement.Update _,
               Statement.Truncate _,
               Statement.Insert _,
               Statement.Delete _,

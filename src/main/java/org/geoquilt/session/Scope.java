@@ -11,6 +11,7 @@ import org.geoquilt.cluster.query.Query;
 import org.geoquilt.cluster.query.QueryRequest;
 import org.geoquilt.cluster.query.QueryStatus;
 import org.geoquilt.data.Batch;
+import org.geoquilt.data.BatchSource;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 import org.geoquilt.expression.Expr;
@@ -39,6 +40,7 @@ final class Scope implements Environment, AutoCloseable {
   private final Settings settings;
   private final Interruption interruption;
   private final Transaction transaction;
+  private final Temporaries temporaries;
   private final String text;
   private final List<Expr.Constant> parameters;
   private Pin pin;
@@ -49,12 +51,14 @@ final class Scope implements Environment, AutoCloseable {
       Settings settings,
       Interruption interruption,
       Transaction transaction,
+      Temporaries temporaries,
       String text,
       List<Expr.Constant> parameters) {
     this.services = services;
     this.settings = settings;
     this.interruption = interruption;
     this.transaction = transaction;
+    this.temporaries = temporaries;
     this.text = text;
     this.parameters = parameters;
   }
@@ -66,12 +70,25 @@ final class Scope implements Environment, AutoCloseable {
   @Override
   public Snapshot snapshot() {
     if (transaction.hasOwnSnapshot()) {
-      return transaction.definitions();
+      return temporaries.named(transaction.definitions());
     }
     if (pin == null) {
       pin = transaction.access().pin();
     }
-    return pin.snapshot();
+    return temporaries.named(pin.snapshot());
+  }
+
+  Temporaries temporaries() {
+    return temporaries;
+  }
+
+  /** A table, and not a view. */
+  Table writable(String name) {
+    Table table = table(name);
+    if (table.view().isPresent()) {
+      throw SqlException.unsupported("changing the view \"" + name + "\"");
+    }
+    return table;
   }
 
   Table table(String name) {
@@ -134,6 +151,13 @@ final class Scope implements Environment, AutoCloseable {
 
   private static boolean scans(Plan plan) {
     return plan instanceof Scan || plan.inputs().stream().anyMatch(Scope::scans);
+  }
+
+  @Override
+  public BatchSource run(Plan plan) {
+    interruption.check();
+    Query query = services.driver().start(request(plan));
+    return new PinnedQuery(query, null, interruption.listen(query::cancel));
   }
 
   /** The plan's rows. They take over this scope's pin, and so may outlive it. */

@@ -32,6 +32,7 @@ public final class Session implements AutoCloseable {
   private final Interruption interruption = new Interruption();
   private final Allowance allowance;
   private final Cursors cursors;
+  private final Temporaries temporaries = new Temporaries();
   private TransactionStatus status = TransactionStatus.IDLE;
   private Transaction transaction;
 
@@ -117,6 +118,8 @@ public final class Session implements AutoCloseable {
             new Description(
                 Planner.describe(explain.statement(), scope, declared).parameters(),
                 Reads.EXPLAIN_COLUMNS);
+        case Statement.AlterTable alter when alter.answer() != null ->
+            new Description(declared, alter.answer().columns());
         case Statement.Show show -> new Description(declared, Reads.show(show, settings).columns());
         case Statement.Fetch fetch -> new Description(declared, cursorColumns(fetch.cursor()));
         case null, default -> new Description(declared, List.of());
@@ -143,15 +146,15 @@ public final class Session implements AutoCloseable {
   }
 
   private Result run(Statement statement, Scope scope) {
-    Writes writes = new Writes(scope, services.catalog().sequences(), client, this::checkpoint);
+    Writes writes = new Writes(scope, services.catalog().sequences(), this::checkpoint);
     return switch (statement) {
       case Statement.Query query -> Reads.query(query, scope);
       case Statement.CopyTo copy -> Reads.copy(copy, scope);
       case Statement.Explain explain -> Reads.explain(explain, scope, services.driver());
       case Statement.Show show -> Reads.show(show, settings);
-      case Statement.CreateTable create -> writes.create(create);
-      case Statement.CreateTableAs create -> writes.createAs(create);
-      case Statement.DropTable drop -> writes.drop(drop);
+      case Statement.Definition definition ->
+          new SchemaChanges(scope, writes, services.catalog().sequences(), client).run(definition);
+      case Statement.Update update -> writes.update(update);
       case Statement.Truncate truncate -> writes.truncate(truncate);
       case Statement.Insert insert -> writes.insert(insert);
       case Statement.Delete delete -> writes.delete(delete);
@@ -190,7 +193,8 @@ public final class Session implements AutoCloseable {
     if (transaction == null) {
       transaction = new Transaction(services, settings, access);
     }
-    return new Scope(services, settings, interruption, transaction, command.text(), parameters);
+    return new Scope(
+        services, settings, interruption, transaction, temporaries, command.text(), parameters);
   }
 
   private void set(Statement.Set set) {
@@ -205,6 +209,7 @@ public final class Session implements AutoCloseable {
     settings.resetAll();
     cursors.close(null);
     client.deallocate(null);
+    temporaries.dropAll(services);
   }
 
   private void begin(Statement.Begin begin) {
@@ -284,6 +289,7 @@ public final class Session implements AutoCloseable {
       stopListening.run();
       cursors.close(null);
       abort();
+      temporaries.dropAll(services);
     }
   }
 }

@@ -37,7 +37,7 @@ record SessionFunctions(Settings settings, Transaction transaction) {
     Instant now = transaction.started();
     return switch (function) {
       case "now", "current_timestamp", "transaction_timestamp" -> time(now, Type.TIMESTAMPTZ);
-      case "statement_timestamp" -> time(Instant.now(), Type.TIMESTAMPTZ);
+      case "statement_timestamp", "clock_timestamp" -> time(Instant.now(), Type.TIMESTAMPTZ);
       case "localtimestamp" -> time(now, Type.TIMESTAMP);
       case "current_date" ->
           new Constant(LocalDate.ofInstant(now, ZoneOffset.UTC).toEpochDay(), Type.DATE);

@@ -3,75 +3,42 @@ package org.geoquilt.session;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.geoquilt.catalog.Rule;
 import org.geoquilt.catalog.Sequences;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.load.Load;
 import org.geoquilt.data.Batch;
 import org.geoquilt.data.BatchSource;
 import org.geoquilt.data.Column;
-import org.geoquilt.data.SqlException;
-import org.geoquilt.data.SqlState;
 import org.geoquilt.session.copy.ColumnRules;
 import org.geoquilt.session.copy.CopyReader;
 import org.geoquilt.sql.PlannedQuery;
+import org.geoquilt.sql.RowRules;
 import org.geoquilt.sql.Statement;
 
 /**
- * The statements that change tables. Each joins its transaction's load before it looks at anything,
- * so that what it reads and what it writes belong to one snapshot.
+ * The statements that change the rows of tables. Each joins its transaction's load before it looks
+ * at anything, so that what it reads and what it writes belong to one snapshot.
  */
 final class Writes {
   private final Scope scope;
   private final Sequences sequences;
-  private final Client client;
   private final Runnable checkpoint;
 
-  Writes(Scope scope, Sequences sequences, Client client, Runnable checkpoint) {
+  Writes(Scope scope, Sequences sequences, Runnable checkpoint) {
     this.scope = scope;
     this.sequences = sequences;
-    this.client = client;
     this.checkpoint = checkpoint;
   }
 
-  Result create(Statement.CreateTable create) {
-    Load load = scope.transaction().load("CREATE TABLE");
-    if (isFree(create.table(), create.ifNotExists())) {
-      load.create(create.table(), create.columns(), create.rules());
-    }
-    return new Result.Done("CREATE TABLE");
-  }
-
-  Result createAs(Statement.CreateTableAs create) {
-    Load load = scope.transaction().loadOfRows("CREATE TABLE AS");
-    if (!isFree(create.table(), create.ifNotExists())) {
-      return new Result.Done("CREATE TABLE AS");
-    }
-    PlannedQuery query = scope.plan(create);
-    Table table = load.create(create.table(), query.columns());
-    return new Result.Done(
-        create.withData() ? "SELECT " + appendAll(load, table, query, _ -> {}) : "CREATE TABLE AS");
-  }
-
-  Result drop(Statement.DropTable drop) {
-    Load load = scope.transaction().load("DROP TABLE");
-    for (String name : drop.tables().stream().distinct().toList()) {
-      if (drop.ifExists() && scope.snapshot().table(name).isEmpty()) {
-        client.notice(Notice.of("table \"" + name + "\" does not exist, skipping"));
-      } else {
-        load.drop(scope.table(name).id());
-      }
-    }
-    return new Result.Done("DROP TABLE");
-  }
-
   Result truncate(Statement.Truncate truncate) {
-    scope.transaction().truncate(truncate.tables(), name -> scope.table(name).id());
+    scope.transaction().truncate(truncate.tables(), name -> scope.writable(name).id());
     return new Result.Done("TRUNCATE TABLE");
   }
 
   Result insert(Statement.Insert insert) {
     Load load = scope.transaction().loadOfRows("INSERT");
-    Table table = scope.table(insert.table());
+    Table table = scope.writable(insert.table());
     PlannedQuery query = scope.plan(insert);
     if (insert.returning().isEmpty()) {
       return new Result.Done("INSERT 0 " + appendAll(load, table, query, _ -> {}));
@@ -89,30 +56,64 @@ final class Writes {
 
   Result delete(Statement.Delete delete) {
     Load load = scope.transaction().loadOfRows("DELETE");
-    Table table = scope.table(delete.table());
+    Table table = scope.writable(delete.table());
     BatchSource doomed = scope.start(scope.plan(delete).plan());
     return new Result.Done("DELETE " + drain(doomed, rows -> load.delete(table.id(), rows)));
   }
 
+  /** Each row is deleted, and added again with its new values. */
+  Result update(Statement.Update update) {
+    Load load = scope.transaction().loadOfRows("UPDATE");
+    Table table = scope.writable(update.table());
+    List<Integer> all = positions(table);
+    RowRules rules = new RowRules(table, scope);
+    Consumer<Batch> replace =
+        rows -> {
+          load.delete(
+              table.id(),
+              rows.select(IntStream.range(all.size(), rows.columns().size()).boxed().toList()));
+          append(load, table, rules, rows.select(all), all);
+        };
+    return new Result.Done("UPDATE " + drain(scope.start(scope.plan(update).plan()), replace));
+  }
+
   Result copy(Statement.CopyFrom copy) {
     Load load = scope.transaction().loadOfRows("COPY FROM");
-    Table table = scope.table(copy.table());
-    CopyReader reader = new CopyReader(copy, table.columns());
-    Consumer<Batch> append = rows -> append(load, table, rows, reader.omitted());
+    // A restore fills materialised views in this way.
+    boolean materialised =
+        scope.table(copy.table()).view().filter(Rule.View::materialised).isPresent();
+    Table table = materialised ? scope.table(copy.table()) : scope.writable(copy.table());
+    List<String> columns = copy.columns().isEmpty() ? table.copiedColumns() : copy.columns();
+    CopyReader reader =
+        new CopyReader(
+            new Statement.CopyFrom(copy.table(), columns, copy.options()), table.columns());
+    RowRules rules = new RowRules(table, scope);
+    List<Integer> unchecked =
+        table.rules(Rule.Generated.class).isEmpty() ? reader.omitted() : positions(table);
+    Consumer<Batch> append =
+        rows -> append(load, table, rules, rules.complete(rows, reader.omitted()), unchecked);
     return new Result.CopyIn(reader.columnCount(), data -> drain(reader.read(data), append));
   }
 
-  private long appendAll(Load load, Table table, PlannedQuery query, Consumer<Batch> stored) {
-    List<Integer> all = IntStream.range(0, table.columns().size()).boxed().toList();
-    return drain(scope.start(query.plan()), rows -> stored.accept(append(load, table, rows, all)));
+  /** Adds a query's rows, shows them as they are stored, and returns how many there were. */
+  long appendAll(Load load, Table table, PlannedQuery query, Consumer<Batch> stored) {
+    RowRules rules = new RowRules(table, scope);
+    return drain(
+        scope.start(query.plan()),
+        rows -> stored.accept(append(load, table, rules, rows, positions(table))));
+  }
+
+  private static List<Integer> positions(Table table) {
+    return IntStream.range(0, table.columns().size()).boxed().toList();
   }
 
   /** Returns the rows as they are stored. */
-  private Batch append(Load load, Table table, Batch given, List<Integer> uncheckedColumns) {
+  private Batch append(
+      Load load, Table table, RowRules rules, Batch given, List<Integer> uncheckedColumns) {
     if (DuplicateKeys.arePossible(table, given)) {
       load.noteChosenKeys(table.id());
     }
-    Batch rows = Serials.fill(table, given, sequences);
+    Batch rows = rules.finish(Serials.fill(table, given, sequences));
     uncheckedColumns.forEach(column -> check(table, rows, column));
     load.append(table.id(), rows);
     return rows;
@@ -137,17 +138,5 @@ final class Writes {
       }
     }
     return count;
-  }
-
-  private boolean isFree(String name, boolean mayBeTaken) {
-    if (scope.snapshot().table(name).isEmpty()) {
-      return true;
-    }
-    String taken = "relation \"" + name + "\" already exists";
-    if (!mayBeTaken) {
-      throw new SqlException(SqlState.DUPLICATE_TABLE, taken);
-    }
-    client.notice(Notice.of(taken + ", skipping"));
-    return false;
   }
 }

@@ -1,11 +1,11 @@
 package org.geoquilt.sql;
 
 import static java.util.stream.Collectors.joining;
-import static org.geoquilt.sql.DataStatements.quote;
 
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import org.geoquilt.data.Quoting;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 import org.geoquilt.sql.CopyOptions.Format;
@@ -26,29 +26,29 @@ final class CopyStatements {
   static Statement copy(Tokens tokens) {
     tokens.expect("copy");
     if (tokens.at("(")) {
-      return copyTo(tokens.bracketed(() -> DataStatements.query(tokens)), tokens);
+      return copyTo(tokens.bracketed(() -> DataStatements.query(tokens)), null, tokens);
     }
     TableName table = TableName.parse(tokens);
     List<String> columns = tokens.optionalNames();
     if (!tokens.accept("from")) {
-      return copyTo(selection(table, columns), tokens);
+      return copyTo(selection(table, columns), columns.isEmpty() ? table.name() : null, tokens);
     }
     CopyOptions options = clientOptions(tokens);
     tokens.refuse("where");
     return new Statement.CopyFrom(DataStatements.stored(table), columns, options);
   }
 
-  private static Statement copyTo(Statement.Query query, Tokens tokens) {
+  private static Statement copyTo(Statement.Query query, String wholeTable, Tokens tokens) {
     tokens.expect("to");
-    return new Statement.CopyTo(query, clientOptions(tokens));
+    return new Statement.CopyTo(query, wholeTable, clientOptions(tokens));
   }
 
   private static Statement.Query selection(TableName table, List<String> columns) {
     String items =
-        columns.isEmpty() ? "*" : columns.stream().map(DataStatements::quote).collect(joining(","));
-    String schema = table.schema() == null ? "" : quote(table.schema()) + ".";
+        columns.isEmpty() ? "*" : columns.stream().map(Quoting::name).collect(joining(","));
+    String schema = table.schema() == null ? "" : Quoting.name(table.schema()) + ".";
     return new Statement.Query(
-        Lexer.tokens("SELECT " + items + " FROM " + schema + quote(table.name())));
+        Lexer.tokens("SELECT " + items + " FROM " + schema + Quoting.name(table.name())));
   }
 
   private static CopyOptions clientOptions(Tokens tokens) {

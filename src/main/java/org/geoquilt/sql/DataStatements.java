@@ -2,6 +2,8 @@ package org.geoquilt.sql;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
+import org.geoquilt.data.Quoting;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.sql.syntax.ColumnNames;
 import org.geoquilt.sql.syntax.Lexer;
@@ -10,8 +12,9 @@ import org.geoquilt.sql.syntax.QueryGrammar;
 import org.geoquilt.sql.syntax.TableName;
 import org.geoquilt.sql.syntax.Token;
 import org.geoquilt.sql.syntax.Tokens;
+import org.geoquilt.sql.unnesting.Plans;
 
-/** Queries, INSERT and DELETE. */
+/** Queries, INSERT, UPDATE and DELETE. */
 final class DataStatements {
   private DataStatements() {}
 
@@ -20,7 +23,33 @@ final class DataStatements {
     return new Statement.Query(tokens.consumedBy(new QueryGrammar(tokens, new Nodes())::query));
   }
 
-  static Statement insert(Tokens tokens) {
+  static Statement.Query wholeQuery(List<Token> text) {
+    Tokens tokens = new Tokens(text);
+    Statement.Query query = query(tokens);
+    if (!tokens.atEnd()) {
+      throw tokens.unexpected();
+    }
+    return query;
+  }
+
+  /** Consumes a WITH clause if INSERT, UPDATE or DELETE follows it. */
+  static List<Token> leadingWith(Tokens tokens) {
+    int end = 0;
+    while (tokens.at("with") && tokens.peek(end).kind() != Token.Kind.END) {
+      boolean closes = tokens.peek(end).is("(");
+      end = tokens.pastBrackets(end);
+      if (closes && Stream.of("insert", "update", "delete").anyMatch(tokens.peek(end)::is)) {
+        return Stream.generate(tokens::next).limit(end).toList();
+      }
+    }
+    return List.of();
+  }
+
+  static List<Token> expression(Tokens tokens) {
+    return tokens.consumedBy(new QueryGrammar(tokens, new Nodes())::expression);
+  }
+
+  static Statement insert(List<Token> with, Tokens tokens) {
     tokens.expect("insert", "into");
     String table = storedTable(tokens);
     if (tokens.accept("as")) {
@@ -30,11 +59,14 @@ final class DataStatements {
         QueryGrammar.atBracketedQuery(tokens) ? List.of() : tokens.optionalNames();
     Statement.Query rows =
         tokens.accept("default", "values")
-            ? new Statement.Query(Lexer.tokens("VALUES (NULL)"))
+            ? new Statement.Query(Lexer.tokens("VALUES (DEFAULT)"))
             : query(tokens);
     tokens.refuse("on", "conflict");
     return new Statement.Insert(
-        table, columns, rows, tokens.accept("returning") ? returned(tokens) : List.of());
+        table,
+        columns,
+        with.isEmpty() ? rows : wholeQuery(Plans.concat(with, rows.tokens())),
+        tokens.accept("returning") ? returned(tokens) : List.of());
   }
 
   private static List<String> returned(Tokens tokens) {
@@ -47,18 +79,69 @@ final class DataStatements {
   }
 
   /** The query selects each doomed row's id, then its columns. USING becomes EXISTS. */
-  static Statement delete(Tokens tokens) {
+  static Statement delete(List<Token> with, Tokens tokens) {
     tokens.expect("delete", "from");
     String table = storedTable(tokens);
-    String alias = quote(tokens.accept("as") || tokens.atName() ? tokens.name() : table);
+    String alias = Quoting.name(tokens.accept("as") || tokens.atName() ? tokens.name() : table);
+    List<Token> select = selectRows(alias);
+    select.addAll(Lexer.tokens("FROM public." + Quoting.name(table) + " " + alias));
+    boolean using = tokens.accept("using");
+    select.addAll(Lexer.tokens(using ? "WHERE EXISTS (SELECT FROM" : ""));
+    select.addAll(remainder(tokens, using));
+    select.addAll(Lexer.tokens(using ? ")" : ""));
+    return new Statement.Delete(table, wholeQuery(Plans.concat(with, select)));
+  }
+
+  static Statement update(List<Token> with, Tokens tokens) {
+    tokens.expect("update");
+    String table = storedTable(tokens);
+    String alias = Quoting.name(tokens.accept("as") || !tokens.at("set") ? tokens.name() : table);
+    tokens.expect("set");
+    List<Token> select = selectRows(alias);
+    List<String> columns = new ArrayList<>();
+    do {
+      boolean several = tokens.at("(");
+      columns.addAll(several ? tokens.optionalNames() : List.of(tokens.name()));
+      tokens.expect("=");
+      if (several && QueryGrammar.atBracketedQuery(tokens)) {
+        throw SqlException.unsupported("setting several columns from one subquery");
+      }
+      for (List<Token> value :
+          several
+              ? tokens.bracketed(() -> tokens.list(() -> newValue(tokens)))
+              : List.of(newValue(tokens))) {
+        select.addAll(Lexer.tokens(","));
+        select.addAll(value);
+      }
+    } while (tokens.accept(","));
+    boolean joined = tokens.accept("from");
+    select.addAll(
+        Lexer.tokens("FROM public." + Quoting.name(table) + " " + alias + (joined ? "," : "")));
+    select.addAll(remainder(tokens, joined));
+    return new Statement.Update(table, columns, wholeQuery(Plans.concat(with, select)), joined);
+  }
+
+  private static List<Token> newValue(Tokens tokens) {
+    tokens.refuse("default");
+    return expression(tokens);
+  }
+
+  /** The start of a query for each row's id and columns. */
+  private static List<Token> selectRows(String alias) {
     List<Token> select = new ArrayList<>(Lexer.tokens("SELECT " + alias + "."));
     select.add(new Token(Token.Kind.QUOTED_NAME, ColumnNames.ROW_ID));
-    select.addAll(Lexer.tokens(", " + alias + ".* FROM public." + quote(table) + " " + alias));
-    boolean using = tokens.accept("using");
-    if (!using && !tokens.atEnd() && !tokens.atAny("where", "returning")) {
+    select.addAll(Lexer.tokens(", " + alias + ".*"));
+    return select;
+  }
+
+  /**
+   * Other tables, if they have been announced, and WHERE. No later clause of a query may follow.
+   */
+  private static List<Token> remainder(Tokens tokens, boolean joined) {
+    if (!joined && !tokens.atEnd() && !tokens.atAny("where", "returning")) {
       throw tokens.unexpected();
     }
-    select.addAll(Lexer.tokens(using ? "WHERE EXISTS (SELECT FROM" : ""));
+    List<Token> select = new ArrayList<>();
     while (!tokens.atEnd()) {
       tokens.refuse("returning");
       if (tokens.atAny(
@@ -77,13 +160,7 @@ final class DataStatements {
       }
       select.addAll(tokens.consumedBy(tokens::skip));
     }
-    select.addAll(Lexer.tokens(using ? ")" : ""));
-    Tokens rewritten = new Tokens(select);
-    Statement.Query query = query(rewritten);
-    if (!rewritten.atEnd()) {
-      throw rewritten.unexpected();
-    }
-    return new Statement.Delete(table, query);
+    return select;
   }
 
   /** The name of a table that is to be changed. */
@@ -96,9 +173,5 @@ final class DataStatements {
       throw SqlException.unsupported("changing a table outside the schema public");
     }
     return table.name();
-  }
-
-  static String quote(String name) {
-    return '"' + name.replace("\"", "\"\"") + '"';
   }
 }

@@ -3,7 +3,10 @@ package org.geoquilt.sql;
 import java.util.List;
 import java.util.Optional;
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.data.BatchSource;
+import org.geoquilt.data.SqlException;
 import org.geoquilt.expression.Expr;
+import org.geoquilt.plan.Plan;
 
 /** What the names in one statement can mean. */
 public interface Environment {
@@ -23,4 +26,11 @@ public interface Environment {
    * name.
    */
   Optional<Expr> call(String function, List<Expr> arguments);
+
+  /**
+   * Runs a plan at {@link #snapshot}. A recursive query needs the rows of each step for the next.
+   */
+  default BatchSource run(Plan plan) {
+    throw SqlException.unsupported("running a query here");
+  }
 }

@@ -2,13 +2,22 @@ package org.geoquilt.sql;
 
 import java.util.List;
 import java.util.function.Function;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.data.Column;
 import org.geoquilt.data.Headroom;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 import org.geoquilt.data.Type;
 import org.geoquilt.expression.Expr;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.Project;
 import org.geoquilt.sql.syntax.ColumnNames;
+import org.geoquilt.sql.syntax.Lexer;
+import org.geoquilt.sql.syntax.Nodes;
+import org.geoquilt.sql.syntax.QueryGrammar;
+import org.geoquilt.sql.syntax.TableName;
 import org.geoquilt.sql.syntax.Token;
+import org.geoquilt.sql.syntax.Tokens;
 import org.geoquilt.sql.unnesting.Plans;
 
 /** Turns statements into logical plans. Any number of threads may use it. */
@@ -25,7 +34,8 @@ public final class Planner {
 
   /**
    * The rows of a statement. For INSERT they have exactly the table's columns; for DELETE they are
-   * the row id of each doomed row, once, and its tiled geometry if the table has one.
+   * the row id of each doomed row, once, and its tiled geometry if the table has one; for UPDATE,
+   * the table's columns with their new values, and then as for DELETE.
    *
    * @param parameters the values of $1, $2...; one of type UNKNOWN is read like a quoted literal
    */
@@ -45,6 +55,39 @@ public final class Planner {
     PlannedQuery query = run(statement, environment, parameters, false);
     Plans.expressions(query.plan()).forEach(parameters::inferFrom);
     return new Description(parameters.types(), query.columns());
+  }
+
+  /** The rows that a materialised view should hold. */
+  public static PlannedQuery planView(Table view, Environment environment) {
+    StatementBindings bindings =
+        new StatementBindings(environment, new Parameters(List.of()), true, ColumnNames.ROW_ID);
+    return new PlannedQuery(bindings.rowsOfView(view), view.columns());
+  }
+
+  /** The names of the tables and views that a query reads. */
+  public static List<String> tablesOf(Statement.Query query, Environment environment) {
+    Nodes nodes = new Nodes();
+    new QueryGrammar(new Tokens(query.tokens()), nodes).query();
+    return nodes.tables().stream()
+        .map(TableName::name)
+        .filter(name -> environment.snapshot().table(name).isPresent())
+        .distinct()
+        .toList();
+  }
+
+  /** An expression over a row with these columns, and nothing else. */
+  static Expr expression(String sql, List<Column> columns, Environment environment) {
+    StatementBindings bindings =
+        new StatementBindings(environment, new Parameters(List.of()), false, ColumnNames.ROW_ID);
+    List<Column> row =
+        Plans.concat(columns, List.of(new Column(ColumnNames.PLACEHOLDER, Type.BOOLEAN)));
+    Plan source = bindings.bind("row", row, List.of());
+    Statement.Query query = new Statement.Query(Lexer.tokens("SELECT " + sql + " FROM \"row\""));
+    if (new Planning(environment, bindings).untyped(query) instanceof Project project
+        && project.input().equals(source)) {
+      return project.expressions().getFirst();
+    }
+    throw SqlException.unsupported("a subquery or an aggregate in a table's definition");
   }
 
   /** Loads and exercises the planner, so that the first client does not wait for that. */

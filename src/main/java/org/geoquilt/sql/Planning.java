@@ -4,13 +4,15 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiFunction;
 import org.apache.calcite.sql.SqlNode;
+import org.geoquilt.catalog.Rule;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.Column;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 import org.geoquilt.expression.Expr;
-import org.geoquilt.expression.Functions;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.sql.algebra.Algebra;
 import org.geoquilt.sql.syntax.ColumnNames;
@@ -26,34 +28,50 @@ import org.geoquilt.sql.unnesting.Plans;
 record Planning(Environment environment, StatementBindings bindings) {
   PlannedQuery plan(Statement.Plannable statement) {
     return switch (statement) {
-      case Statement.Insert insert -> insert(insert);
-      case Statement.Delete delete -> delete(delete);
+      case Statement.Insert insert -> new ChangePlanning(this).insert(insert);
+      case Statement.Delete delete -> new ChangePlanning(this).delete(delete);
+      case Statement.Update update -> new ChangePlanning(this).update(update);
       case Statement.CreateTableAs create -> renamed(select(create.query()), create.columns());
       case Statement.Query _, Statement.CopyTo _, Statement.Declare _ -> {
         PlannedQuery all = select(statement.query());
         yield keep(
             all,
             Plans.range(0, all.columns().size()).stream()
-                .filter(i -> !all.columns().get(i).name().isEmpty())
+                .filter(i -> isShown(all.columns().get(i), statement))
                 .toList());
       }
     };
   }
 
-  private Algebra algebra(Statement.Query query) {
+  private boolean isShown(Column column, Statement statement) {
+    Optional<Table> copied =
+        statement instanceof Statement.CopyTo copy && copy.wholeTable() != null
+            ? environment.snapshot().table(copy.wholeTable())
+            : Optional.empty();
+    return !column.name().isEmpty()
+        && copied.stream()
+            .flatMap(table -> table.rules(Rule.Generated.class).stream())
+            .noneMatch(rule -> rule.column().equals(column.name()));
+  }
+
+  Algebra algebra(Statement.Query query) {
     Nodes nodes = new Nodes();
-    SqlNode tree = new QueryGrammar(new Tokens(query.tokens()), nodes).query();
-    Map<TableName, List<String>> tables = new HashMap<>();
+    SqlNode tree =
+        new QueryGrammar(new Tokens(Recursion.resolve(query, this).tokens()), nodes).query();
+    Map<TableName, Algebra.Source> tables = new HashMap<>();
     for (TableName table : nodes.tables()) {
       if (bindings.find(table)) {
-        tables.put(table, bindings.columns(table).stream().map(Column::name).toList());
+        tables.put(
+            table,
+            new Algebra.Source(
+                bindings.columns(table).stream().map(Column::name).toList(), bindings.key(table)));
       }
     }
     return Algebra.of(tree, nodes, tables);
   }
 
   /** A hidden column has an empty name. */
-  private PlannedQuery select(Statement.Query query) {
+  PlannedQuery select(Statement.Query query) {
     Algebra algebra = algebra(query);
     Plan plan = new Relations(bindings, List.of()).typed(algebra.root());
     List<Column> columns = new ArrayList<>();
@@ -65,13 +83,30 @@ record Planning(Environment environment, StatementBindings bindings) {
     return new PlannedQuery(plan, columns);
   }
 
-  private static PlannedQuery keep(PlannedQuery query, List<Integer> positions) {
+  /** A literal among its columns may still be of unknown type. */
+  Plan untyped(Statement.Query query) {
+    return new Relations(bindings, List.of()).translate(algebra(query).root());
+  }
+
+  /** A query with each value converted for one of these columns. */
+  Plan converted(
+      Statement.Query query, List<Column> columns, BiFunction<Expr, Column, Expr> conversion) {
+    Algebra algebra = algebra(query);
+    if (algebra.names().size() != columns.size()) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "number of columns does not match number of values");
+    }
+    return new Relations(bindings, List.of())
+        .converted(algebra.root(), (i, value) -> conversion.apply(value, columns.get(i)));
+  }
+
+  static PlannedQuery keep(PlannedQuery query, List<Integer> positions) {
     List<Expr> values = positions.stream().map(Plans.columns(query.plan())::get).toList();
     return new PlannedQuery(
         Plans.project(query.plan(), values), positions.stream().map(query.columns()::get).toList());
   }
 
-  private static PlannedQuery renamed(PlannedQuery query, List<String> names) {
+  static PlannedQuery renamed(PlannedQuery query, List<String> names) {
     if (names.size() > query.columns().size()) {
       throw new SqlException(SqlState.SYNTAX_ERROR, "too many column names were specified");
     }
@@ -82,59 +117,5 @@ record Planning(Environment environment, StatementBindings bindings) {
     }
     SchemaStatements.checkColumns(columns.stream().map(Column::name).toList());
     return new PlannedQuery(query.plan(), columns);
-  }
-
-  private PlannedQuery delete(Statement.Delete delete) {
-    int tiled = Column.tiledAmong(table(delete.table()).columns());
-    return keep(select(delete.query()), tiled < 0 ? List.of(0) : List.of(0, 1 + tiled));
-  }
-
-  private PlannedQuery insert(Statement.Insert insert) {
-    Table table = table(insert.table());
-    Algebra algebra = algebra(insert.query());
-    List<Column> targets = targets(table, insert.columns(), algebra.names().size());
-    Plan rows =
-        new Relations(bindings, List.of())
-            .converted(algebra.root(), (i, value) -> Functions.assign(value, targets.get(i)));
-    List<Expr> given = Plans.columns(rows);
-    List<Expr> values = new ArrayList<>();
-    for (Column column : table.columns()) {
-      int position = targets.indexOf(column);
-      values.add(position < 0 ? new Expr.Constant(null, column.type()) : given.get(position));
-    }
-    return new PlannedQuery(Plans.project(rows, values), table.columns());
-  }
-
-  private static List<Column> targets(Table table, List<String> names, int given) {
-    SchemaStatements.checkColumns(names);
-    List<Column> targets =
-        names.isEmpty()
-            ? table.columns()
-            : names.stream().map(name -> column(table, name)).toList();
-    if (given > targets.size()) {
-      throw new SqlException(
-          SqlState.SYNTAX_ERROR, "INSERT has more expressions than target columns");
-    }
-    if (given < names.size()) {
-      throw new SqlException(
-          SqlState.SYNTAX_ERROR, "INSERT has more target columns than expressions");
-    }
-    return targets.subList(0, given);
-  }
-
-  private static Column column(Table table, String name) {
-    String missing = "column \"" + name + "\" of relation \"" + table.name() + "\" does not exist";
-    return table.columns().stream()
-        .filter(column -> column.name().equals(name))
-        .findFirst()
-        .orElseThrow(() -> new SqlException(SqlState.UNDEFINED_COLUMN, missing));
-  }
-
-  private Table table(String name) {
-    String missing = "relation \"" + name + "\" does not exist";
-    return environment
-        .snapshot()
-        .table(name)
-        .orElseThrow(() -> new SqlException(SqlState.UNDEFINED_TABLE, missing));
   }
 }

@@ -1,25 +1,44 @@
 package org.geoquilt.sql;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import org.geoquilt.data.Column;
+import org.geoquilt.catalog.Table;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 import org.geoquilt.sql.syntax.TableName;
+import org.geoquilt.sql.syntax.Token;
 import org.geoquilt.sql.syntax.Tokens;
 
 /** CREATE, DROP, TRUNCATE and maintenance. A constraint that is not enforced is refused. */
 final class SchemaStatements {
+  /** The options of a sequence, if they are the usual ones. */
+  static final String FROM_ONE =
+      "(?!.*\\b(start|increment|restart|minvalue)( with| by)? (-|[02-9]|1\\d)).*";
+
   private static final int MAX_COLUMNS = 1600;
 
   private SchemaStatements() {}
 
   static Statement create(Tokens tokens) {
     tokens.expect("create");
-    if (tokens.accept("table") || tokens.accept("unlogged", "table")) {
-      return createTable(tokens);
+    boolean orReplace = tokens.accept("or", "replace");
+    boolean temporary = !tokens.accept("unlogged") && tokens.acceptAny("temp", "temporary");
+    if (tokens.atAny("table", "view", "materialized")) {
+      Statement.Definition creation =
+          tokens.accept("table") ? createTable(tokens) : createView(tokens, orReplace);
+      return temporary ? new Statement.Temporary(creation) : creation;
+    }
+    if (tokens.accept("unique", "index")) {
+      return Alterations.uniqueIndex(tokens);
+    }
+    if (tokens.at("sequence")) {
+      return sequence("CREATE SEQUENCE", tokens);
+    }
+    if (tokens.accept("schema", "if", "not", "exists", "public")) {
+      return withoutEffect("CREATE SCHEMA", List.of(), tokens);
     }
     if (tokens.accept("index")) {
       return createIndex(tokens);
@@ -32,13 +51,59 @@ final class SchemaStatements {
       }
       return withoutEffect("CREATE EXTENSION", List.of(), tokens);
     }
-    tokens.accept("or", "replace");
     throw SqlException.unsupported("CREATE " + tokens.label().toUpperCase(Locale.ROOT));
   }
 
-  private static Statement createTable(Tokens tokens) {
+  private static Statement.Definition createView(Tokens tokens, boolean orReplace) {
+    boolean materialised = tokens.accept("materialized");
+    tokens.expect("view");
+    if (createTable(tokens) instanceof Statement.CreateTableAs rows
+        && rows.query().parameterCount() == 0) {
+      return new Statement.CreateView(rows, orReplace, materialised);
+    }
+    throw new SqlException(SqlState.SYNTAX_ERROR, "a view needs AS and a query without parameters");
+  }
+
+  static Statement refresh(Tokens tokens) {
+    tokens.expect("refresh", "materialized", "view");
+    tokens.accept("concurrently");
+    return new Statement.Refresh(DataStatements.storedTable(tokens));
+  }
+
+  /** Dumps make one for each serial column, which here has its own counter. */
+  static Statement sequence(String tag, Tokens tokens) {
+    if (!Token.written(tokens.rest()).matches(FROM_ONE)) {
+      throw SqlException.unsupported("a sequence that does not count from 1 by 1");
+    }
+    return withoutEffect(tag, List.of(), tokens);
+  }
+
+  /** A query, or SELECT INTO, which is CREATE TABLE AS. */
+  static Statement queryOrInto(Tokens tokens) {
+    Tokens ahead = new Tokens(tokens.rest());
+    List<Token> query = new ArrayList<>();
+    while (!ahead.atEnd()
+        && !(ahead.at("into") && !query.getLast().is("as") && !query.getLast().is("."))) {
+      query.addAll(ahead.consumedBy(ahead::skip));
+    }
+    if (!ahead.accept("into")) {
+      return DataStatements.query(tokens);
+    }
+    boolean temporary = ahead.acceptAny("temp", "temporary");
+    ahead.accept("table");
+    String table = DataStatements.storedTable(ahead);
+    query.addAll(ahead.rest());
+    tokens.skipRest();
+    Statement.Definition creation =
+        new Statement.CreateTableAs(
+            table, false, List.of(), DataStatements.wholeQuery(query), true);
+    return temporary ? new Statement.Temporary(creation) : creation;
+  }
+
+  private static Statement.Definition createTable(Tokens tokens) {
     boolean ifNotExists = tokens.accept("if", "not", "exists");
     String table = DataStatements.storedTable(tokens);
+    tokens.refuse("on", "commit");
     if (tokens.at("as") || tokens.peek(tokens.pastBrackets(0)).is("as")) {
       List<String> names = tokens.optionalNames();
       tokens.expect("as");
@@ -46,15 +111,22 @@ final class SchemaStatements {
       boolean withData = tokens.accept("with", "data") || !tokens.accept("with", "no", "data");
       return new Statement.CreateTableAs(table, ifNotExists, names, query, withData);
     }
-    ColumnDefinitions definitions = ColumnDefinitions.parse(tokens, table);
-    List<Column> columns = definitions.columns();
-    checkColumns(columns.stream().map(Column::name).toList());
+    if (tokens.accept("(", "like")) {
+      String model = DataStatements.storedTable(tokens);
+      boolean withRules = tokens.accept("including", "all");
+      if (!tokens.accept(")")) {
+        throw SqlException.unsupported("LIKE with anything but INCLUDING ALL");
+      }
+      return new Statement.CreateTableLike(table, ifNotExists, model, withRules);
+    }
+    Table definition = new TableClauses(tokens).definition(table);
+    tokens.refuse("on", "commit");
     tokens.refuse("partition", "by");
     tokens.refuse("inherits");
     if (tokens.accept("with")) {
       tokens.skip();
     }
-    return new Statement.CreateTable(table, ifNotExists, columns, definitions.rules());
+    return new Statement.CreateTable(table, ifNotExists, definition.columns(), definition.rules());
   }
 
   /** Checks that these can be the columns of one table. */
@@ -88,13 +160,16 @@ final class SchemaStatements {
     if (tokens.accept("index")) {
       return withoutEffect("DROP INDEX", List.of(), tokens);
     }
-    if (!tokens.accept("table")) {
+    if (!tokens.atAny("table", "view") && !tokens.at("materialized", "view")) {
       throw SqlException.unsupported("DROP " + tokens.label().toUpperCase(Locale.ROOT));
     }
+    String kind =
+        ((tokens.accept("materialized") ? "materialized " : "") + tokens.label())
+            .toUpperCase(Locale.ROOT);
     boolean ifExists = tokens.accept("if", "exists");
     List<String> tables = tables(tokens);
-    tokens.acceptAny("cascade", "restrict");
-    return new Statement.DropTable(tables, ifExists);
+    return new Statement.DropTable(
+        kind, tables, ifExists, !tokens.accept("restrict") && tokens.accept("cascade"));
   }
 
   static Statement truncate(Tokens tokens) {
@@ -130,10 +205,8 @@ final class SchemaStatements {
     return withoutEffect(tag, tables, tokens);
   }
 
-  private static Statement withoutEffect(String tag, List<String> tables, Tokens rest) {
-    while (!rest.atEnd()) {
-      rest.skip();
-    }
+  static Statement withoutEffect(String tag, List<String> tables, Tokens rest) {
+    rest.skipRest();
     return new Statement.NoEffect(tag, tables);
   }
 }

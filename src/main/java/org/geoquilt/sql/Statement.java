@@ -1,8 +1,10 @@
 package org.geoquilt.sql;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.geoquilt.catalog.Rule;
 import org.geoquilt.data.Column;
+import org.geoquilt.data.Type;
 import org.geoquilt.security.Role;
 import org.geoquilt.sql.syntax.Token;
 
@@ -13,6 +15,9 @@ public sealed interface Statement {
     /** The query that yields them. */
     Query query();
   }
+
+  /** A statement that creates, changes or drops a table or a view. */
+  sealed interface Definition extends Statement {}
 
   /** SELECT, VALUES, TABLE or WITH. */
   record Query(List<Token> tokens) implements Plannable {
@@ -45,13 +50,25 @@ public sealed interface Statement {
 
   record Delete(String table, Query query) implements Plannable {}
 
+  /**
+   * The query selects each row's id, its columns, and then the new values of these columns.
+   *
+   * @param joined whether it may select a row more than once
+   */
+  record Update(String table, List<String> columns, Query query, boolean joined)
+      implements Plannable {}
+
   /** The columns, if any, rename the query's first ones. */
   record CreateTableAs(
       String table, boolean ifNotExists, List<String> columns, Query query, boolean withData)
-      implements Plannable {}
+      implements Plannable, Definition {}
 
-  /** COPY TO STDOUT. A table is given as the query that selects it. */
-  record CopyTo(Query query, CopyOptions options) implements Plannable {}
+  /**
+   * COPY TO STDOUT. A table is given as the query that selects it.
+   *
+   * @param wholeTable its name if no column was named; otherwise null
+   */
+  record CopyTo(Query query, String wholeTable, CopyOptions options) implements Plannable {}
 
   /** COPY FROM STDIN. No columns means all. */
   record CopyFrom(String table, List<String> columns, CopyOptions options) implements Statement {}
@@ -59,9 +76,35 @@ public sealed interface Statement {
   record Explain(Plannable statement, boolean analyze) implements Statement {}
 
   record CreateTable(String table, boolean ifNotExists, List<Column> columns, List<Rule> rules)
-      implements Statement {}
+      implements Definition {}
 
-  record DropTable(List<String> tables, boolean ifExists) implements Statement {}
+  /** Without {@code withRules}, only the columns are copied. */
+  record CreateTableLike(String table, boolean ifNotExists, String model, boolean withRules)
+      implements Definition {}
+
+  record CreateView(CreateTableAs rows, boolean orReplace, boolean materialised)
+      implements Definition {}
+
+  record Refresh(String view) implements Definition {}
+
+  /** What it creates lasts until the session ends. */
+  record Temporary(Definition creation) implements Definition {}
+
+  /** The answer is null unless it was written as the call of a function. */
+  record AlterTable(
+      String tag, String table, boolean ifExists, List<Consumer<TableDraft>> changes, Answer answer)
+      implements Definition {}
+
+  /** A result of one text value. */
+  record Answer(String heading, String text) {
+    public List<Column> columns() {
+      return List.of(new Column(heading, Type.TEXT));
+    }
+  }
+
+  /** The kind is TABLE, VIEW or MATERIALIZED VIEW. */
+  record DropTable(String kind, List<String> tables, boolean ifExists, boolean cascade)
+      implements Definition {}
 
   record Truncate(List<String> tables) implements Statement {}
 

@@ -7,27 +7,37 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.geoquilt.catalog.Rule;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.Batch;
 import org.geoquilt.data.Column;
 import org.geoquilt.data.SqlException;
+import org.geoquilt.data.SqlState;
 import org.geoquilt.data.Type;
 import org.geoquilt.expression.Expr;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Scan;
+import org.geoquilt.plan.Sizes;
 import org.geoquilt.plan.Values;
+import org.geoquilt.sql.syntax.ColumnNames;
+import org.geoquilt.sql.syntax.Lexer;
 import org.geoquilt.sql.syntax.TableName;
 import org.geoquilt.sql.translation.Bindings;
 import org.geoquilt.sql.unnesting.Plans;
 
 /** Looks up the names of one statement. A table that it names twice has the same rows twice. */
 final class StatementBindings implements Bindings {
+  private static final int MAX_VIEW_DEPTH = 16;
+
   private final Environment environment;
   private final Parameters parameters;
   private final boolean withRows;
   private final String rowId;
   private final Map<TableName, Relation> relations = new HashMap<>();
   private final Map<Integer, Type> usingTypes = new HashMap<>();
+
+  private final Map<TableName, List<String>> keys = new HashMap<>();
+  private int viewDepth;
 
   private record Relation(List<Column> columns, Supplier<Plan> rows) {}
 
@@ -42,14 +52,58 @@ final class StatementBindings implements Bindings {
 
   /** Whether there is such a table. If so, the other methods know it from now on. */
   boolean find(TableName table) {
+    if (relations.containsKey(table)) {
+      return true;
+    }
     boolean bare = table.schema() == null;
     String schema = bare ? TableName.PUBLIC : table.schema();
     Optional<Relation> found = bare ? virtual("pg_catalog", table.name()) : Optional.empty();
     if (found.isEmpty() && schema.equals(TableName.PUBLIC)) {
-      found = environment.snapshot().table(table.name()).map(this::stored);
+      found = environment.snapshot().table(table.name()).map(stored -> stored(table, stored));
     }
     found.or(() -> virtual(schema, table.name())).ifPresent(it -> relations.put(table, it));
     return relations.containsKey(table);
+  }
+
+  /** Makes a name mean these rows from now on, and returns them. */
+  Plan bind(String name, List<Column> columns, List<Batch> rows) {
+    List<Type> types = columns.stream().map(Column::type).toList();
+    Plan plan = new Values(types, Batch.concat(types, rows));
+    relations.put(new TableName(null, name), new Relation(columns, () -> plan));
+    return plan;
+  }
+
+  /** False if the statement is only being described. */
+  boolean withRows() {
+    return withRows;
+  }
+
+  /** The columns of a stored table's primary key; none if there is no such thing. */
+  List<String> key(TableName table) {
+    return keys.getOrDefault(table, List.of());
+  }
+
+  /** Plans a view's query afresh, with no name of this statement in scope. */
+  Plan rowsOfView(Table view) {
+    String query = view.view().orElseThrow().query();
+    if (viewDepth >= MAX_VIEW_DEPTH) {
+      throw new SqlException(
+          SqlState.STATEMENT_TOO_COMPLEX, "views are nested too deeply, or in a circle");
+    }
+    StatementBindings inner =
+        new StatementBindings(environment, parameters, withRows, ColumnNames.ROW_ID);
+    inner.viewDepth = viewDepth + 1;
+    Plan rows =
+        Sizes.checked(
+            new Planning(environment, inner).plan(new Statement.Query(Lexer.tokens(query))).plan());
+    if (!rows.types().equals(view.columns().stream().map(Column::type).toList())) {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH,
+          "the columns of view \"" + view.name() + "\" have changed",
+          "Drop it and create it again.",
+          null);
+    }
+    return rows;
   }
 
   private Optional<Relation> virtual(String schema, String name) {
@@ -63,7 +117,14 @@ final class StatementBindings implements Bindings {
     return new Values(types, withRows ? table.rows().get() : Batch.ofRows(types, List.of()));
   }
 
-  private Relation stored(Table table) {
+  private Relation stored(TableName name, Table table) {
+    if (!table.storesRows()) {
+      Plan rows = rowsOfView(table);
+      return new Relation(table.columns(), () -> rows);
+    }
+    table.rules(Rule.Key.class).stream()
+        .filter(Rule.Key::primary)
+        .forEach(key -> keys.put(name, key.columns()));
     List<Column> columns = new ArrayList<>(table.columns());
     List<Integer> positions = new ArrayList<>(Plans.range(0, columns.size()));
     columns.add(new Column(rowId, Type.BIGINT));

@@ -15,8 +15,6 @@ import org.geoquilt.sql.syntax.Tokens;
 public final class StatementParser {
   private static final Set<String> ONLY_IN_POSTGRESQL =
       Set.of(
-          "alter",
-          "update",
           "merge",
           "do",
           "prepare",
@@ -25,7 +23,6 @@ public final class StatementParser {
           "listen",
           "notify",
           "unlisten",
-          "refresh",
           "load",
           "import",
           "reassign",
@@ -58,15 +55,21 @@ public final class StatementParser {
   }
 
   private static Statement statement(Tokens tokens) {
+    List<Token> with = DataStatements.leadingWith(tokens);
     if (QueryGrammar.atQuery(tokens)) {
-      return DataStatements.query(tokens);
+      return Alterations.atPostgisProcedure(tokens)
+          ? Alterations.postgisProcedure(tokens)
+          : SchemaStatements.queryOrInto(tokens);
     } else if (UserStatements.isAt(tokens)) {
       return UserStatements.parse(tokens);
     }
     String verb = tokens.peek().kind() == Kind.WORD ? tokens.peek().text() : "";
     return switch (verb) {
-      case "insert" -> DataStatements.insert(tokens);
-      case "delete" -> DataStatements.delete(tokens);
+      case "insert" -> DataStatements.insert(with, tokens);
+      case "delete" -> DataStatements.delete(with, tokens);
+      case "update" -> DataStatements.update(with, tokens);
+      case "alter" -> Alterations.alter(tokens);
+      case "refresh" -> SchemaStatements.refresh(tokens);
       case "copy" -> CopyStatements.copy(tokens);
       case "create" -> SchemaStatements.create(tokens);
       case "drop" -> SchemaStatements.drop(tokens);

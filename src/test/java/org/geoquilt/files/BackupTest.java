@@ -37,12 +37,19 @@ class BackupTest {
         FROM generate_series(1, 5000) n;
       CREATE TABLE pg_class AS SELECT 'name'::name AS a, 1::oid AS b, NULL AS c,
         Box2D('POINT(0.1 2)'::geometry) AS d, ARRAY['POINT(1 2)'::geometry] AS e, 'x'::"char" AS f;
+      CREATE TABLE ruled (a char(2) DEFAULT 'x' CHECK (a <> ''), b text GENERATED ALWAYS AS (a || '!') STORED);
+      INSERT INTO ruled DEFAULT VALUES;
+      CREATE VIEW seen (letter) AS SELECT b FROM ruled;
+      CREATE MATERIALIZED VIEW kept AS TABLE seen;
+      INSERT INTO ruled VALUES ('y');
+      ALTER TABLE ruled ADD COLUMN c int;
       CREATE TABLE nothing ();
       CREATE TABLE last (n integer)
       """;
 
   private static final List<String> QUESTIONS =
       List.of(
+          "SELECT *, (TABLE kept) FROM seen ORDER BY 1",
           "SELECT * FROM \"odd \"\"name's\" ORDER BY id",
           "SELECT * FROM points ORDER BY n",
           "SELECT * FROM public.pg_class",
@@ -88,7 +95,7 @@ class BackupTest {
       assertThat(new Analyst(ann).failure("DROP TABLE points")).isEqualTo("42501");
     }
 
-    atTarget.run("DROP TABLE \"odd \"\"name's\", points, public.pg_class, nothing");
+    atTarget.run("DROP TABLE \"odd \"\"name's\", points, public.pg_class, nothing, ruled CASCADE");
     assertThatThrownBy(() -> restore("whole")).hasMessageContaining("\"last\" already exists");
     atTarget.run("DROP TABLE last");
     requireNoTables();

@@ -1,5 +1,7 @@
 package org.geoquilt.peers;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.net.URISyntaxException;
 import java.nio.file.Path;
@@ -10,8 +12,11 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Natural Earth's countries and towns, and New York's boroughs with their shorelines, as Debian's
@@ -54,6 +59,32 @@ class RealMapsAgainstPostgisTest {
     return Corpus.tests("map_queries.sql", cluster.url(1), postgis.url());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"analyst_queries.sql", "analyst_loads.sql"})
+  void psqlPrintsTheSame(String script) throws URISyntaxException {
+    assertThat(printed(cluster.url(1), script))
+        .containsExactlyElementsOf(printed(postgis.url(), script));
+  }
+
+  @Test
+  void aDumpOfPostgisIsRestored(@TempDir Path scratch) {
+    String dump = scratch.resolve("dump.sql").toString();
+    Programs.run(List.of("pg_dump", "-d", uri(postgis.url()), "-t", "nybb*", "-f", dump));
+    psql(cluster.url(1), "-f", dump);
+    String rows = "SELECT *, md5(ST_AsEWKB(wkb_geometry)) FROM nybb ORDER BY 1";
+    assertThat(psql(cluster.url(1), "-c", rows)).isEqualTo(psql(postgis.url(), "-c", rows));
+  }
+
+  /** Each statement, its result or the code of its error, and no notice. */
+  private static List<String> printed(String url, String script) throws URISyntaxException {
+    return Programs.run(
+            List.of(
+                "psql", "-Xe", "-v", "VERBOSITY=sqlstate", "-d", uri(url), "-f", resource(script)))
+        .lines()
+        .filter(line -> !line.contains("NOTICE:"))
+        .toList();
+  }
+
   private static void importLayer(String table, String source) {
     Programs.run(
         List.of(
@@ -70,8 +101,9 @@ class RealMapsAgainstPostgisTest {
             "PRECISION=NO"));
   }
 
-  private static void psql(String url, String option, String value) {
-    Programs.run(List.of("psql", "-Xq", "-v", "ON_ERROR_STOP=1", "-d", uri(url), option, value));
+  private static String psql(String url, String option, String value) {
+    return Programs.run(
+        List.of("psql", "-Xq", "-v", "ON_ERROR_STOP=1", "-d", uri(url), option, value));
   }
 
   private static String uri(String url) {

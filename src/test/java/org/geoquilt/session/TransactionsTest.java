@@ -235,6 +235,43 @@ class TransactionsTest {
   }
 
   @Test
+  void anAlterationAndAConcurrentLoadNeverLoseEachOthersWork() throws SQLException {
+    ann.run("CREATE TABLE altered (n int); INSERT INTO altered VALUES (1)");
+    ann.run("BEGIN; ALTER TABLE altered ADD COLUMN m int");
+    bob.run("INSERT INTO altered VALUES (2)");
+    assertThat(ann.failure("COMMIT")).isEqualTo("40001");
+
+    bob.run("BEGIN; INSERT INTO altered VALUES (2)");
+    ann.run("ALTER TABLE altered ADD UNIQUE (n)");
+    assertThat(bob.failure("COMMIT")).isEqualTo("40001");
+
+    bob.run("BEGIN; INSERT INTO altered VALUES (3)");
+    ann.run("ALTER TABLE altered ADD COLUMN m int DEFAULT 7");
+    assertThat(bob.failure("COMMIT")).isEqualTo("40001");
+    assertThat(bob.run("SELECT * FROM altered ORDER BY 1")).containsExactly("1|7", "2|7");
+  }
+
+  @Test
+  void ofTwoConcurrentUpdatesTheSecondToCommitFails() throws SQLException {
+    ann.run("CREATE TABLE counter (n int); INSERT INTO counter VALUES (0)");
+    ann.run("BEGIN; UPDATE counter SET n = n + 1");
+    bob.run("UPDATE counter SET n = n + 10");
+    assertThat(ann.failure("COMMIT")).isEqualTo("40001");
+    assertThat(ann.run("TABLE counter")).containsExactly("10");
+  }
+
+  @Test
+  void aTemporaryTableIsItsSessionsAloneAndEndsWithIt() throws SQLException {
+    try (Analyst cat = new Analyst(CLUSTER.connect())) {
+      cat.run("CREATE TEMP TABLE scratch AS SELECT 1 AS n");
+      assertThat(cat.run("TABLE scratch")).containsExactly("1");
+      assertThat(bob.failure("TABLE scratch")).isEqualTo("42P01");
+    }
+    TestCluster.await(
+        () -> bob.sees("SELECT count(*) FROM pg_tables WHERE tablename LIKE '%scratch'", "0"));
+  }
+
+  @Test
   void aSettingThatCouldNotBeHonouredIsRefused() {
     assertThat(ann.failure("SET TIME ZONE 'Europe/Oslo'")).isEqualTo("0A000");
     assertThat(ann.failure("SET statement_timeout = 'soon'")).isEqualTo("22023");

@@ -167,7 +167,7 @@ class PlannerTest {
       int from = random.nextInt(donor.size());
       tokens.subList(at, Math.min(tokens.size(), at + random.nextInt(3))).clear();
       tokens.addAll(at, donor.subList(from, Math.min(donor.size(), from + random.nextInt(5))));
-      planOrRefuse(tokens.stream().map(PlannerTest::written).collect(joining(" ")));
+      planOrRefuse(Token.written(tokens));
     }
   }
 
@@ -183,14 +183,6 @@ class PlannerTest {
     } catch (RuntimeException | AssertionError bug) {
       throw new AssertionError(sql, bug);
     }
-  }
-
-  private static String written(Token token) {
-    return switch (token.kind()) {
-      case STRING -> "'" + token.text().replace("'", "''") + "'";
-      case QUOTED_NAME -> DataStatements.quote(token.text());
-      default -> token.text();
-    };
   }
 
   private static Snapshot tablesOfTranscripts() {

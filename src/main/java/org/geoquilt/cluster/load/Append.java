@@ -21,7 +21,9 @@ record Append(String source, String target) {
           SqlState.DATATYPE_MISMATCH,
           "\"%s\" must be another table with the same columns as \"%s\"".formatted(source, target));
     }
-    if (to.columns().stream().anyMatch(Column::serial) || !to.rules().isEmpty()) {
+    if (to.columns().stream().anyMatch(Column::serial)
+        || !to.rules().isEmpty()
+        || from.view().isPresent()) {
       throw SqlException.unsupported(
           "appending to a table that has a serial column or a constraint");
     }

@@ -2,6 +2,7 @@ package org.geoquilt.cluster.load;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -16,26 +17,41 @@ import org.geoquilt.data.SqlState;
  * What a load does to one table, apart from when it is done.
  *
  * @param table as the load's snapshot had it, or as the load created it
+ * @param defined that table, with the name, columns and rules that the load gives it
  * @param added its new parts, tombstones included, since it was last truncated
  */
-record Edit(Table table, Kind kind, List<Part> added) {
+record Edit(Table table, Table defined, Kind kind, List<Part> added) {
   enum Kind {
     CREATE,
     KEEP,
     TRUNCATE,
-    DROP
+    DROP,
+    /** Dropped in favour of a copy, which would lack whatever others have written since. */
+    REPLACE
   }
 
   Edit {
     added = List.copyOf(added);
   }
 
+  Edit(Table table, Kind kind, List<Part> added) {
+    this(table, table, kind, added);
+  }
+
+  boolean removes() {
+    return kind == Kind.DROP || kind == Kind.REPLACE;
+  }
+
+  Edit redefined(Table other) {
+    return new Edit(table, table.definedAs(other), kind, added);
+  }
+
   Edit adding(Part part) {
-    return new Edit(table, kind, Stream.concat(added.stream(), Stream.of(part)).toList());
+    return new Edit(table, defined, kind, Stream.concat(added.stream(), Stream.of(part)).toList());
   }
 
   Edit truncated() {
-    return new Edit(table, kind == Kind.CREATE ? Kind.CREATE : Kind.TRUNCATE, List.of());
+    return new Edit(table, defined, kind == Kind.CREATE ? Kind.CREATE : Kind.TRUNCATE, List.of());
   }
 
   /**
@@ -47,17 +63,21 @@ record Edit(Table table, Kind kind, List<Part> added) {
       return Optional.empty();
     }
     boolean sameRows = current.rows() == table.rows();
-    return Optional.of(sameRows ? new Edit(table.withParts(current.parts()), kind, added) : this);
+    return Optional.of(
+        sameRows ? new Edit(table.withParts(current.parts()), defined, kind, added) : this);
   }
 
   /** The snapshot after the edits, or an error if another load has got in their way. */
   static Snapshot applyAll(Collection<Edit> edits, Snapshot snapshot) {
-    // Creations come last, since one may take the name that a drop frees.
-    for (boolean creating : new boolean[] {false, true}) {
-      for (Edit edit : edits) {
-        if ((edit.kind == Kind.CREATE) == creating) {
-          snapshot = edit.applyTo(snapshot);
-        }
+    for (Edit edit : edits) {
+      snapshot = edit.applyTo(snapshot);
+    }
+    // Names are checked last, since one edit may take the name that another frees.
+    Set<String> names = new HashSet<>();
+    for (Table table : snapshot.tables()) {
+      if (!names.add(table.name())) {
+        throw new SqlException(
+            SqlState.DUPLICATE_TABLE, "relation \"" + table.name() + "\" already exists");
       }
     }
     return snapshot;
@@ -65,14 +85,16 @@ record Edit(Table table, Kind kind, List<Part> added) {
 
   private Snapshot applyTo(Snapshot snapshot) {
     if (kind == Kind.CREATE) {
-      if (snapshot.table(table.name()).isPresent()) {
-        throw new SqlException(
-            SqlState.DUPLICATE_TABLE, "relation \"" + table.name() + "\" already exists");
-      }
-      return snapshot.withTable(table.withParts(added));
+      return snapshot.withTable(defined.withParts(added));
     }
     Table current = snapshot.table(table.id()).orElseThrow(() -> conflict("dropped"));
-    if (kind == Kind.DROP) {
+    if (!current.isDefinedAs(table)) {
+      throw conflict("altered");
+    }
+    if (kind == Kind.REPLACE && !current.hasRowsOf(table)) {
+      throw conflict("wrote to");
+    }
+    if (removes()) {
       return snapshot.withoutTable(table.id());
     }
     // Tombstones name row ids, which compaction keeps; only another deletion can spoil them.
@@ -86,7 +108,8 @@ record Edit(Table table, Kind kind, List<Part> added) {
                 ? current.parts()
                 : appendedTo(current).orElseThrow(() -> conflict("appended to")));
     parts.addAll(added);
-    return snapshot.withTable(current.withParts(parts).counting(deletes ? 1 : 0, 0));
+    return snapshot.withTable(
+        current.definedAs(defined).withParts(parts).counting(deletes ? 1 : 0, 0));
   }
 
   /**

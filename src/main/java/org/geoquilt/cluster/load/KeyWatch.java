@@ -27,17 +27,14 @@ final class KeyWatch {
 
   /** Whether any version could call for a search. */
   static boolean concerns(Edit edit) {
-    return edit.kind() != Edit.Kind.DROP && !edit.table().rules(Rule.Key.class).isEmpty();
+    return !edit.removes() && !edit.defined().rules(Rule.Key.class).isEmpty();
   }
 
   boolean needsSearch(Edit edit, Snapshot head) {
     Table now = current(edit, head);
     Table before = searched.get(now.id());
     if (chosen.contains(now.id())) {
-      return concerns(edit)
-          && (before == null
-              || before.rows() != now.rows()
-              || before.deletions() != now.deletions());
+      return concerns(edit) && (before == null || !now.hasRowsOf(before));
     }
     return concerns(edit)
         && edit.added().stream().anyMatch(part -> !part.tombstones())

@@ -115,13 +115,28 @@ public final class Load implements AutoCloseable {
     return creation.table();
   }
 
+  /** Gives a table another name, other rules or other names for its columns. Its rows stay. */
+  public void redefine(Table table) {
+    put(edit(table.id()).redefined(table));
+    Edit.applyAll(edits.values(), base);
+  }
+
   public void drop(long table) {
+    remove(table, Edit.Kind.DROP);
+  }
+
+  /** As {@link #drop}, but the commit fails with 40001 if another load has written to it. */
+  public void dropCopied(long table) {
+    remove(table, Edit.Kind.REPLACE);
+  }
+
+  private void remove(long table, Edit.Kind how) {
     spools.abandon(table);
     Edit edit = edit(table);
     if (edit.kind() == Edit.Kind.CREATE) {
       edits.remove(table);
     } else {
-      put(new Edit(edit.table(), Edit.Kind.DROP, List.of()));
+      put(new Edit(edit.table(), how, List.of()));
     }
   }
 

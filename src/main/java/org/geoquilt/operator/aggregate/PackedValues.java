@@ -1,7 +1,9 @@
 package org.geoquilt.operator.aggregate;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.geoquilt.data.BinaryForm;
+import org.geoquilt.data.Composite;
 import org.geoquilt.data.LongVector;
 import org.geoquilt.data.Type;
 import org.geoquilt.data.Vector;
@@ -45,7 +47,7 @@ final class PackedValues {
     byte[][] forms = new byte[flat.size()][];
     int bytes = MAX_VARINT_BYTES;
     for (int row = 0; row < forms.length; row++) {
-      forms[row] = flat.isNull(row) ? new byte[0] : BinaryForm.write(type, flat.get(row));
+      forms[row] = flat.isNull(row) ? new byte[0] : write(type, flat.get(row));
       bytes = Math.addExact(bytes, MAX_VARINT_BYTES + forms[row].length);
     }
     ByteBuffer out = ByteBuffer.allocate(bytes);
@@ -73,7 +75,7 @@ final class PackedValues {
     for (int row = 0; row < count; row++) {
       int length = (int) readVarint(in) - 1;
       if (length >= 0) {
-        values[row] = BinaryForm.read(type, packed, in.position(), in.position() + length);
+        values[row] = read(type, packed, in.position(), in.position() + length);
         in.position(in.position() + length);
       }
     }
@@ -97,5 +99,15 @@ final class PackedValues {
         return value;
       }
     }
+  }
+
+  private static byte[] write(Type type, Object value) {
+    return type == Type.RECORD ? Composite.pack(value) : BinaryForm.write(type, value);
+  }
+
+  private static Object read(Type type, byte[] bytes, int from, int to) {
+    return type == Type.RECORD
+        ? Composite.unpack(Arrays.copyOfRange(bytes, from, to))
+        : BinaryForm.read(type, bytes, from, to);
   }
 }

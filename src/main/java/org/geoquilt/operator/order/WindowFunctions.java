@@ -2,10 +2,13 @@ package org.geoquilt.operator.order;
 
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 import org.geoquilt.data.Type;
+import org.geoquilt.expression.Clusters;
 import org.geoquilt.plan.WindowCall;
+import org.locationtech.jts.geom.Geometry;
 
 /** The value of a window function at each row of a partition. */
 final class WindowFunctions {
@@ -28,6 +31,7 @@ final class WindowFunctions {
       case "dense_rank" -> row -> partition.setOf(row) + 1L;
       case "percent_rank" -> row -> size == 1 ? 0.0 : partition.firstPeer(row) / (size - 1.0);
       case "cume_dist" -> row -> partition.peersEnd(row) / (double) size;
+      case "st_clusterdbscan" -> functions.clusters();
       case "ntile" -> functions::bucket;
       case "lag" -> row -> functions.shifted(row, -1);
       case "lead" -> row -> functions.shifted(row, 1);
@@ -47,6 +51,20 @@ final class WindowFunctions {
     long largerCount = partition.size() % buckets;
     long inLarger = largerCount * (smaller + 1);
     return 1 + (row < inLarger ? row / (smaller + 1) : largerCount + (row - inLarger) / smaller);
+  }
+
+  private IntFunction<Object> clusters() {
+    if (!(argument(1, 0) instanceof Double distance && argument(2, 0) instanceof Long least)) {
+      return _ -> null;
+    }
+    int[] cluster =
+        Clusters.of(
+            IntStream.range(0, partition.size())
+                .mapToObj(row -> (Geometry) argument(0, row))
+                .toList(),
+            distance,
+            least);
+    return row -> cluster[row] == Clusters.NOISE ? null : (Object) (long) cluster[row];
   }
 
   private Object shifted(int row, int direction) {

@@ -52,7 +52,7 @@ record CatalogFunctions(Database database, List<Expr> arguments) {
       case "setval" -> Functions.cast(argument(1), Type.BIGINT);
       case "pg_size_pretty" ->
           argument(0) instanceof Constant size && size.value() == null ? text(null) : null;
-      case "information_schema._pg_expandarray", "field of" -> overIndexColumns(function);
+      case "information_schema._pg_expandarray", ".n", ".x" -> overIndexColumns(function);
       case "pg_get_userbyid" -> new Constant(database.user(), Type.NAME);
       case "pg_encoding_to_char" -> new Constant("UTF8", Type.NAME);
       case "pg_table_is_visible" ->
@@ -107,7 +107,7 @@ record CatalogFunctions(Database database, List<Expr> arguments) {
     if (argument(0).type() != Type.SMALLINT_ARRAY) {
       throw SqlException.unsupported("a composite value");
     }
-    return function.equals("field of")
+    return function.startsWith(".")
         ? Functions.cast(Functions.cast(argument(0), Type.TEXT), Type.INTEGER)
         : argument(0);
   }

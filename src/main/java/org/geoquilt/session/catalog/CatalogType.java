@@ -40,8 +40,8 @@ public final class CatalogType {
       case BOOLEAN, CHAR -> 1;
       case SMALLINT -> 2;
       case INTEGER, REAL, DATE, OID -> 4;
-      case BIGINT, DOUBLE, TIMESTAMP, TIMESTAMPTZ -> 8;
-      case INTERVAL -> 16;
+      case BIGINT, DOUBLE, TIME, TIMESTAMP, TIMESTAMPTZ -> 8;
+      case INTERVAL, UUID -> 16;
       case NAME -> 64;
       default -> -1;
     };
@@ -67,6 +67,7 @@ public final class CatalogType {
     return switch (Modifiers.of(column)) {
       case Modifiers.None _ -> name;
       case Modifiers.Length length -> name + "(" + length.characters() + ")";
+      case Modifiers.Padded padded -> name + "(" + padded.length().characters() + ")";
       case Modifiers.Precision number -> name + "(" + number.digits() + "," + number.scale() + ")";
       case Modifiers.Fraction time -> name.replaceFirst(" ", "(" + time.decimals() + ") ");
       case Modifiers.Shape shape ->

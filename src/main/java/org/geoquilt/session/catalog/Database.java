@@ -72,7 +72,7 @@ public final class Database {
     for (View view : views) {
       long oid = FIRST_VIEW_OID + relations.size();
       relations.add(
-          new Relation(oid, view.schema(), view.name(), false, view.columns(), -1, List.of()));
+          new Relation(oid, view.schema(), view.name(), "v", view.columns(), -1, List.of()));
     }
     relations.addAll(tables());
     return relations;

@@ -6,7 +6,10 @@ import static org.geoquilt.data.Quoting.name;
 import static org.geoquilt.session.catalog.View.row;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Rule;
@@ -39,8 +42,10 @@ public record Definitions(
 
   private Stream<Object[]> rows() {
     List<Object[]> rows = new ArrayList<>();
-    for (Table table : snapshot.get().tables()) {
-      rows.add(row(rows.size(), "table", table.name(), create(table)));
+    for (Table table : usedFirst(snapshot.get())) {
+
+      rows.add(
+          row(rows.size(), table.storesRows() ? "table" : "view", table.name(), create(table)));
       if (table.columns().stream().anyMatch(Column::serial)) {
         rows.add(row(rows.size(), "counter", table.name(), advance(table)));
       }
@@ -49,28 +54,77 @@ public record Definitions(
     return rows.stream();
   }
 
+  /** All but the temporary tables, with each view after what it reads. */
+  private static Set<Table> usedFirst(Snapshot snapshot) {
+    Set<Table> ordered = new LinkedHashSet<>();
+    snapshot.tables().stream()
+        .filter(table -> !table.name().startsWith(Table.TEMPORARY))
+        .forEach(table -> add(table, snapshot, ordered, 0));
+    return ordered;
+  }
+
+  private static void add(Table table, Snapshot snapshot, Set<Table> ordered, int depth) {
+    if (!ordered.contains(table) && depth <= snapshot.tables().size()) {
+      table.view().stream()
+          .flatMap(view -> view.uses().stream())
+          .flatMap(name -> snapshot.table(name).stream())
+          .forEach(used -> add(used, snapshot, ordered, depth + 1));
+      ordered.add(table);
+    }
+  }
+
   private static String create(Table table) {
+    if (table.view().isPresent()) {
+      Rule.View view = table.view().get();
+      String form =
+          view.materialised()
+              ? "CREATE MATERIALIZED VIEW %s (%s) AS %s WITH NO DATA"
+              : "CREATE VIEW %s (%s) AS %s";
+      return form.formatted(
+          name(table.name()),
+          names(table.columns().stream().map(Column::name).toList()),
+          view.query());
+    }
     return Stream.concat(
-            table.columns().stream().map(Definitions::column),
-            table.rules().stream().map(Definitions::rule))
+            table.columns().stream().map(column -> column(column, table)),
+            table.rules().stream().flatMap(rule -> clause(rule, null).stream()))
         .collect(joining(", ", "CREATE TABLE " + name(table.name()) + " (", ")"));
   }
 
-  private static String column(Column column) {
+  private static String column(Column column, Table table) {
     String type =
         column.serial() ? "serial" + CatalogType.length(column.type()) : CatalogType.format(column);
-    return name(column.name()) + " " + type + (column.notNull() ? " NOT NULL" : "");
+    return name(column.name())
+        + " "
+        + type
+        + (column.notNull() ? " NOT NULL" : "")
+        + table.rules().stream()
+            .flatMap(rule -> clause(rule, column.name()).stream())
+            .collect(joining());
   }
 
-  private static String rule(Rule rule) {
-    return switch (rule) {
-      case Rule.Key key ->
-          "CONSTRAINT %s %s (%s)"
-              .formatted(
-                  name(key.name()),
-                  key.primary() ? "PRIMARY KEY" : "UNIQUE",
-                  key.columns().stream().map(Quoting::name).collect(joining(", ")));
-    };
+  /** What a rule adds to this column's definition, or with null to the table's. */
+  private static Optional<String> clause(Rule rule, String column) {
+    return Optional.ofNullable(
+        switch (rule) {
+          case Rule.Key key when column == null ->
+              "CONSTRAINT %s %s (%s)"
+                  .formatted(
+                      name(key.name()),
+                      key.primary() ? "PRIMARY KEY" : "UNIQUE",
+                      names(key.columns()));
+          case Rule.Check check when column == null ->
+              "CONSTRAINT %s CHECK (%s)".formatted(name(check.name()), check.condition());
+          case Rule.Default preset when preset.column().equals(column) ->
+              " DEFAULT " + preset.value();
+          case Rule.Generated how when how.column().equals(column) ->
+              " GENERATED ALWAYS AS (%s) STORED".formatted(how.value());
+          case Rule.Key _, Rule.Check _, Rule.Default _, Rule.Generated _, Rule.View _ -> null;
+        });
+  }
+
+  private static String names(List<String> names) {
+    return names.stream().map(Quoting::name).collect(joining(", "));
   }
 
   /** A counter is outside the snapshot, and can only be ahead of it. */

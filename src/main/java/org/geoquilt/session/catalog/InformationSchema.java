@@ -36,7 +36,7 @@ record InformationSchema(Database database) {
 
   private Object[] table(Relation table) {
     return row(
-        database.name(), table.schema(), table.name(), table.stored() ? "BASE TABLE" : "VIEW");
+        database.name(), table.schema(), table.name(), table.isTable() ? "BASE TABLE" : "VIEW");
   }
 
   private Object[] column(Attribute attribute) {

@@ -71,7 +71,10 @@ record PgCatalog(Database database) {
         view(
             "pg_tables",
             "schemaname name=public, tablename name, tableowner name",
-            () -> database.tables().stream().map(table -> row(table.name(), database.user()))),
+            () ->
+                database.tables().stream()
+                    .filter(Relation::isTable)
+                    .map(table -> row(table.name(), database.user()))),
         // Tools look for these two to learn whether PostGIS is there, and in which schema.
         view(
             "pg_proc",
@@ -87,6 +90,7 @@ record PgCatalog(Database database) {
   private Stream<Attribute> rowIds() {
     Column rowId = new Column(Planner.OID_COLUMN, Type.BIGINT);
     return database.tables().stream()
+        .filter(table -> !table.kind().equals("v"))
         .filter(table -> table.columns().stream().noneMatch(c -> c.name().equals(rowId.name())))
         .map(table -> new Attribute(table, -2, rowId));
   }
@@ -101,7 +105,7 @@ record PgCatalog(Database database) {
         relation.name(),
         Database.SCHEMAS.get(relation.schema()),
         (double) (float) relation.rows(),
-        relation.stored() ? "r" : "v",
+        relation.kind(),
         relation.columns().size());
   }
 
@@ -144,7 +148,7 @@ record PgCatalog(Database database) {
     return switch (type) {
       case BOOLEAN -> "B";
       case SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, NUMERIC, OID -> "N";
-      case DATE, TIMESTAMP, TIMESTAMPTZ -> "D";
+      case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> "D";
       case INTERVAL -> "T";
       default -> type.isString() ? "S" : type.element() != null ? "A" : "U";
     };

@@ -7,12 +7,12 @@ import org.geoquilt.catalog.Rule;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.Column;
 
-/** A stored table or a view, as {@code pg_class} lists it. */
+/** A stored table or a view, as {@code pg_class} lists it. The kind is its {@code relkind}. */
 record Relation(
     long oid,
     String schema,
     String name,
-    boolean stored,
+    String kind,
     List<Column> columns,
     long rows,
     List<Rule> rules) {
@@ -27,7 +27,7 @@ record Relation(
         FIRST_TABLE_OID + table.id(),
         "public",
         table.name(),
-        true,
+        table.view().map(view -> view.materialised() ? "m" : "v").orElse("r"),
         table.columns(),
         table.rows(),
         table.rules());
@@ -55,5 +55,9 @@ record Relation(
         .limit(1)
         .map(Attribute::number)
         .toList();
+  }
+
+  boolean isTable() {
+    return kind.equals("r");
   }
 }

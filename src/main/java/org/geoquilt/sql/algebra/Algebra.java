@@ -28,17 +28,20 @@ public record Algebra(RelNode root, List<String> names) {
   private static final RexBuilder EXPRESSIONS = new RexBuilder(TYPES);
   private static final HepProgram NO_RULES = HepProgram.builder().build();
 
+  /** The names of a table's columns, and of those in its primary key if it has one. */
+  public record Source(List<String> columns, List<String> key) {}
+
   /**
    * Validates and converts a query, whose tree is changed on the way.
    *
-   * @param tables the names of the columns of each table that the query may name
+   * @param tables each table that the query may name
    */
-  public static Algebra of(SqlNode query, Nodes nodes, Map<TableName, List<String>> tables) {
+  public static Algebra of(SqlNode query, Nodes nodes, Map<TableName, Source> tables) {
     CalciteSchema schema = CalciteSchema.createRootSchema(false, false);
-    tables.forEach((name, columns) -> schema.add(name.key(), new UntypedTable(columns)));
+    tables.forEach((name, source) -> schema.add(name.key(), new UntypedTable(source.columns())));
     CalciteCatalogReader catalog =
         new CalciteCatalogReader(schema, List.of(), TYPES, CalciteConnectionConfig.DEFAULT);
-    Validator validator = new Validator(catalog, TYPES, nodes);
+    Validator validator = new Validator(catalog, TYPES, nodes, tables);
     RelOptCluster cluster = RelOptCluster.create(new HepPlanner(NO_RULES), EXPRESSIONS);
     try {
       SqlNode valid = validator.validate(query);

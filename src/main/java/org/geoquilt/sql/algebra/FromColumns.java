@@ -3,6 +3,8 @@ package org.geoquilt.sql.algebra;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.JoinConditionType;
 import org.apache.calcite.sql.JoinType;
@@ -49,7 +51,7 @@ final class FromColumns {
             .filter(name -> !ColumnNames.isHidden(name))
             .map(name -> new Named(ColumnNames.shown(name), Nodes.name(alias, name)))
             .toList();
-    return new Visible(columns, columns);
+    return new Visible(columns, columns, Set.of());
   }
 
   /** For a join whose two sides have been validated. */
@@ -67,7 +69,11 @@ final class FromColumns {
       equalities.add(
           nodes.call(new Meaning.Using(merges++), List.of(first.value(), second.value())));
     }
-    Visible both = new Visible(concat(common, others), concat(left.qualified(), right.qualified()));
+    Visible both =
+        new Visible(
+            concat(common, others),
+            concat(left.qualified(), right.qualified()),
+            optional(join.getJoinType(), left, right));
     joins.put(join, both);
     if (join.isNatural() || join.getConditionType() == JoinConditionType.USING) {
       join.setOperand(NATURAL, SqlLiteral.createBoolean(false, Nodes.NOWHERE));
@@ -76,6 +82,13 @@ final class FromColumns {
     } else {
       join.setOperand(CONDITION, both.spellOut(join.getCondition()));
     }
+  }
+
+  private static Set<String> optional(JoinType type, Visible left, Visible right) {
+    return Stream.concat(
+            type.generatesNullsOnLeft() ? left.aliases() : left.optional().stream(),
+            type.generatesNullsOnRight() ? right.aliases() : right.optional().stream())
+        .collect(Collectors.toSet());
   }
 
   private SqlNode merged(SqlJoin join, SqlNode left, SqlNode right) {

@@ -1,5 +1,6 @@
 package org.geoquilt.sql.algebra;
 
+import java.util.Map;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rel.type.RelDataTypeFactory;
 import org.apache.calcite.sql.SqlCall;
@@ -14,6 +15,7 @@ import org.apache.calcite.sql.validate.SqlValidatorCatalogReader;
 import org.apache.calcite.sql.validate.SqlValidatorImpl;
 import org.apache.calcite.sql.validate.SqlValidatorScope;
 import org.geoquilt.sql.syntax.Nodes;
+import org.geoquilt.sql.syntax.TableName;
 
 /** Calcite's validator, which applies PostgreSQL's rules for names as soon as a FROM is known. */
 final class Validator extends SqlValidatorImpl {
@@ -25,10 +27,16 @@ final class Validator extends SqlValidatorImpl {
           .withConformance(new NoShorthand());
 
   private final FromColumns columns;
+  private final KeyGrouping keys;
 
-  Validator(SqlValidatorCatalogReader catalog, RelDataTypeFactory types, Nodes nodes) {
+  Validator(
+      SqlValidatorCatalogReader catalog,
+      RelDataTypeFactory types,
+      Nodes nodes,
+      Map<TableName, Algebra.Source> tables) {
     super(SqlStdOperatorTable.instance(), catalog, types, CONFIG);
     columns = new FromColumns(this, nodes);
+    keys = new KeyGrouping(this, tables);
   }
 
   @Override
@@ -47,6 +55,7 @@ final class Validator extends SqlValidatorImpl {
   @Override
   protected void validateWhereClause(SqlSelect select) {
     new SelectNames(select, columns.of(select.getFrom())).spellOut();
+    keys.addDependentColumns(select);
     super.validateWhereClause(select);
   }
 

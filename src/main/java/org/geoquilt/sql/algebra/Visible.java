@@ -2,6 +2,8 @@ package org.geoquilt.sql.algebra;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
@@ -19,9 +21,10 @@ import org.geoquilt.sql.syntax.Opaque;
  *
  * @param unqualified what {@code *} stands for; a column of USING is there once
  * @param qualified those of each relation, all as {@code alias.column}
+ * @param optional the aliases of the relations that an outer join may replace by NULLs
  */
-record Visible(List<Named> unqualified, List<Named> qualified) {
-  static final Visible NOTHING = new Visible(List.of(), List.of());
+record Visible(List<Named> unqualified, List<Named> qualified, Set<String> optional) {
+  static final Visible NOTHING = new Visible(List.of(), List.of(), Set.of());
 
   /** A value, and the name by which the user knows it. */
   record Named(String name, SqlNode value) {}
@@ -51,6 +54,10 @@ record Visible(List<Named> unqualified, List<Named> qualified) {
     return columns;
   }
 
+  Stream<String> aliases() {
+    return qualified.stream().map(column -> ((SqlIdentifier) column.value).names.getFirst());
+  }
+
   private List<Named> columnsOf(String alias) {
     return qualified.stream()
         .filter(column -> ((SqlIdentifier) column.value).names.getFirst().equals(alias))
@@ -68,7 +75,7 @@ record Visible(List<Named> unqualified, List<Named> qualified) {
     @Override
     public SqlNode visit(SqlIdentifier identifier) {
       if (identifier.isStar() || namesRelation(identifier)) {
-        throw SqlException.unsupported("a whole row as a value");
+        return wholeRow(identifier.names.getFirst());
       }
       SqlNode outer = OuterColumn.OPERATOR.createCall(Nodes.NOWHERE, identifier);
       if (identifier.isSimple()) {
@@ -86,12 +93,21 @@ record Visible(List<Named> unqualified, List<Named> qualified) {
       return call.getKind() == SqlKind.EXISTS ? call : super.visit(call);
     }
 
+    private SqlNode wholeRow(String alias) {
+      List<Named> columns = star(Nodes.name(alias).plusStar());
+      Meaning row =
+          new Meaning.Row(columns.stream().map(Named::name).toList(), optional.contains(alias));
+      return new Opaque.Scalar(row.toString(), row)
+          .createCall(Nodes.NOWHERE, columns.stream().map(Named::value).toList());
+    }
+
     /** {@code count(t.*)} and {@code count(t)} count the rows in which an outer join matched t. */
     private boolean countsWholeRows(SqlCall call) {
       return new Meaning.Aggregation("count", 1, false, false, List.of())
               .equals(Opaque.meaningOf(call))
           && call.operand(0) instanceof SqlIdentifier row
-          && (row.isStar() || namesRelation(row));
+          && (row.isStar() || namesRelation(row))
+          && optional.contains(row.names.getFirst());
     }
 
     private boolean namesRelation(SqlIdentifier name) {

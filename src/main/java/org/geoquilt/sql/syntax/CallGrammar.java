@@ -2,6 +2,8 @@ package org.geoquilt.sql.syntax;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.geoquilt.data.SqlException;
@@ -13,6 +15,21 @@ import org.geoquilt.sql.syntax.Token.Kind;
 /** Calls of functions and aggregates, with the keywords that some take between arguments. */
 final class CallGrammar {
   private static final List<String> SCHEMAS = List.of("pg_catalog", TableName.PUBLIC);
+
+  /** These aggregates are functions of the array that {@code array_agg} collects. */
+  private static final Set<String> OF_ALL_VALUES =
+      Set.of(
+          "json_agg",
+          "jsonb_agg",
+          "json_object_agg",
+          "jsonb_object_agg",
+          "st_polygonize",
+          "st_clusterwithin",
+          "st_clusterintersecting");
+
+  /** Taken for functions, these would be reported as a missing GROUP BY. */
+  private static final String OTHER_AGGREGATES =
+      "bit_(and|or|xor)|regr_.*|range_agg|xmlagg|st_(mem(union|collect)|3dextent|asmvt|asgeobuf|asflatgeobuf)";
 
   private final Tokens tokens;
   private final Nodes nodes;
@@ -38,13 +55,17 @@ final class CallGrammar {
     if (tokens.accept(".")) {
       name = (SCHEMAS.contains(name) ? "" : name + ".") + tokens.label();
     }
+    if (name.matches("_st_(intersects|contains|within|covers|touches|crosses|overlaps)")) {
+      // PostGIS's variants that skip the index are the same predicates.
+      return nodes.headed(name, ordinary(name.substring(1)));
+    }
     return switch (name) {
       case "extract" -> nodes.headed(name, tokens.bracketed(this::extract));
       case "position" -> nodes.headed(name, tokens.bracketed(this::position));
       case "substring" -> nodes.headed(name, tokens.bracketed(this::substring));
       case "trim" -> tokens.bracketed(this::trim);
       case "grouping" -> nodes.headed(name, tokens.bracketed(this::grouping));
-      case "overlay" -> throw SqlException.unsupported(name + "()");
+      case "overlay", "regexp_matches" -> throw SqlException.unsupported(name + "()");
       default -> nodes.headed(name, ordinary(name));
     };
   }
@@ -96,7 +117,8 @@ final class CallGrammar {
     tokens.refuse("variadic");
     boolean distinct = !tokens.accept("all") && tokens.accept("distinct");
     boolean none = tokens.accept("*") || tokens.at(")");
-    List<SqlNode> operands = none ? new ArrayList<>() : tokens.list(queries::expression);
+    List<SqlNode> operands =
+        none ? new ArrayList<>() : NamedArguments.parse(name, tokens, nodes, queries::expression);
     List<OrderItem> order = queries.optionalOrder();
     tokens.expect(")");
     if (tokens.accept("within", "group")) {
@@ -112,9 +134,42 @@ final class CallGrammar {
       tokens.expect(")");
     }
     operands.addAll(OrderItem.keys(order));
-    return applied(
-        new Aggregation(name, argumentCount, distinct, filtered, OrderItem.directions(order)),
-        operands);
+    Aggregation call =
+        new Aggregation(name, argumentCount, distinct, filtered, OrderItem.directions(order));
+    if (OF_ALL_VALUES.contains(name) && argumentCount > 0) {
+      return ofAllValues(call, operands);
+    }
+    if (name.startsWith("percentile_")
+        && argumentCount == 2
+        && new Meaning.Function("array").equals(Opaque.meaningOf(operands.get(1)))
+        && !tokens.at("over")) {
+      return forEachFraction(call, operands);
+    }
+    return applied(call, operands);
+  }
+
+  /** The first argument is collected, or for an object the first two; others are passed on. */
+  private SqlNode ofAllValues(Aggregation call, List<SqlNode> operands) {
+    boolean pairs = call.name().endsWith("_object_agg") && call.argumentCount() == 2;
+    List<SqlNode> collected =
+        new ArrayList<>(operands.subList(call.argumentCount(), operands.size()));
+    collected.addFirst(pairs ? nodes.row(operands.subList(0, 2)) : operands.getFirst());
+    List<SqlNode> arguments =
+        new ArrayList<>(operands.subList(pairs ? 2 : 1, call.argumentCount()));
+    arguments.addFirst(
+        applied(
+            new Aggregation("array_agg", 1, call.distinct(), call.filtered(), call.order()),
+            collected));
+    return nodes.function(call.name(), arguments);
+  }
+
+  private SqlNode forEachFraction(Aggregation call, List<SqlNode> operands) {
+    List<SqlNode> percentiles = new ArrayList<>();
+    for (SqlNode fraction : ((SqlCall) operands.get(1)).getOperandList()) {
+      operands.set(1, fraction);
+      percentiles.add(nodes.call(call, List.copyOf(operands)));
+    }
+    return nodes.function("array", percentiles);
   }
 
   private SqlNode applied(Aggregation call, List<SqlNode> operands) {
@@ -124,7 +179,9 @@ final class CallGrammar {
     if (AggregateSignature.isAggregate(call.name(), call.argumentCount())) {
       return nodes.call(call, operands);
     }
-    if (call.distinct() || call.operandCount() > call.argumentCount()) {
+    if (call.distinct()
+        || call.operandCount() > call.argumentCount()
+        || call.name().matches(OTHER_AGGREGATES)) {
       throw SqlException.unsupported(call.name() + "() as an aggregate");
     }
     return nodes.function(call.name(), operands);

@@ -83,7 +83,7 @@ final class ExpressionGrammar {
         case "+", "-" -> Level.SUM;
         case "*", "/", "%" -> Level.PRODUCT;
         case "^" -> Level.POWER;
-        case "=>" -> throw SqlException.unsupported("a named argument");
+        case "=>" -> throw tokens.unexpected();
         default -> Level.OTHER;
       };
     }
@@ -191,7 +191,10 @@ final class ExpressionGrammar {
   }
 
   private SqlNode pattern(SqlNode value, boolean negated) {
-    tokens.refuse("similar", "to");
+    if (tokens.accept("similar", "to")) {
+      return nodes.function(
+          negated ? "!~" : "~", value, nodes.function("similar_to_escape", term()));
+    }
     if (tokens.accept("between")) {
       return nodes.negatedIf(negated, between(value));
     }

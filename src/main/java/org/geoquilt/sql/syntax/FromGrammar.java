@@ -2,6 +2,7 @@ package org.geoquilt.sql.syntax;
 
 import static org.geoquilt.sql.syntax.Nodes.NOWHERE;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.calcite.sql.JoinConditionType;
 import org.apache.calcite.sql.JoinType;
@@ -12,10 +13,11 @@ import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.geoquilt.data.SqlException;
-import org.geoquilt.data.SqlState;
 
 /** The FROM clause. Every relation in it gets an alias, and a comma binds looser than JOIN. */
 final class FromGrammar {
+  private static final String ORDINALITY = "ordinality";
+
   private final Tokens tokens;
   private final Nodes nodes;
   private final QueryGrammar queries;
@@ -158,21 +160,31 @@ final class FromGrammar {
     return relation;
   }
 
-  /** {@code f(x) AS t} is {@code LATERAL (SELECT f(x) AS t) AS t}. */
+  /** {@code f(x) AS t} is {@code LATERAL (SELECT f(x) AS t) AS t}, or the fields of that. */
   private SqlNode function() {
     SqlNode call = queries.calls().call();
-    if (nodes.headingOf(call).startsWith("st_dump")) {
-      throw new SqlException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          nodes.headingOf(call) + " in FROM is not supported",
-          "Select (ST_Dump(...)).geom instead.",
-          null);
+    String function = nodes.headingOf(call);
+    boolean numbered = tokens.accept("with", "ordinality");
+    String alias = atAlias() ? alias() : function;
+    List<SqlNode> items = new ArrayList<>();
+    if (function.equals("unnest")) {
+      ((SqlCall) call)
+          .getOperandList()
+          .forEach(array -> items.add(Nodes.as(nodes.function(function, array), alias)));
+    } else {
+      items.add(Nodes.as(call, alias.matches("jsonb?_array_elements.*") ? "value" : alias));
     }
-    if (tokens.at("with", "ordinality")) {
-      throw SqlException.unsupported("WITH ORDINALITY");
+    if (numbered) {
+      items.add(Nodes.as(nodes.function(Meaning.ORDINALITY), ORDINALITY));
     }
-    String alias = atAlias() ? alias() : nodes.headingOf(call);
-    SqlNode query = Nodes.select(List.of(Nodes.as(call, alias)), null);
+    SqlNode query = Nodes.select(items, null);
+    List<SqlNode> fields = new ArrayList<>(nodes.fields(function, Nodes.name(alias)));
+    if (!fields.isEmpty()) {
+      if (numbered) {
+        fields.add(Nodes.as(Nodes.name(ORDINALITY), ORDINALITY));
+      }
+      query = Nodes.select(fields, Nodes.as(query, nodes.freshAlias()));
+    }
     return Nodes.as(lateral(nodes.renamed(query, tokens.optionalNames())), alias);
   }
 

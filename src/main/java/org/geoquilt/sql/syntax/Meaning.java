@@ -10,6 +10,9 @@ import org.geoquilt.plan.WindowCall;
 
 /** What an {@link Opaque} operator stands for, and so what its operands are. */
 public sealed interface Meaning {
+  /** The function that numbers the values of the set-returning functions beside it. */
+  String ORDINALITY = "with ordinality";
+
   record Literal(Expr.Constant value) implements Meaning {}
 
   record Parameter(int number) implements Meaning {}
@@ -25,8 +28,12 @@ public sealed interface Meaning {
   /** A value, then WHEN and THEN in turns, then perhaps ELSE. */
   record SimpleCase() implements Meaning {}
 
-  /** Several values in brackets. A row is only ever compared. */
-  record Row() implements Meaning {}
+  /**
+   * Several values in brackets, or the columns of a relation.
+   *
+   * @param mayBeAbsent whether an outer join may have put NULLs in its place
+   */
+  record Row(List<String> names, boolean mayBeAbsent) implements Meaning {}
 
   /** A value, then an array: {@code x < ANY (array)}. */
   record ArrayComparison(String operator, boolean all) implements Meaning {}

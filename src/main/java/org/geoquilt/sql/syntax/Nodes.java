@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
@@ -16,6 +17,7 @@ import org.apache.calcite.sql.parser.SqlParserPos;
 import org.geoquilt.data.Type;
 import org.geoquilt.expression.Expr;
 import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.RecordType;
 
 /** Makes the nodes of one query, so that equal meanings get the same operator. */
 public final class Nodes {
@@ -52,6 +54,22 @@ public final class Nodes {
 
   SqlNode literal(Expr.Constant value) {
     return call(new Meaning.Literal(value), List.of());
+  }
+
+  SqlNode row(List<SqlNode> fields) {
+    List<String> names = IntStream.rangeClosed(1, fields.size()).mapToObj(i -> "f" + i).toList();
+    return headed("row", call(new Meaning.Row(names, false), fields));
+  }
+
+  SqlNode field(SqlNode record, String name) {
+    return headed(name, function(RecordType.accessor(name), record));
+  }
+
+  /** Each field of the record that a function returns, under its name; none for another value. */
+  List<SqlNode> fields(String function, SqlNode record) {
+    return RecordType.fieldsOf(function).stream()
+        .map(name -> as(field(record, name), name))
+        .toList();
   }
 
   SqlNode number(String text) {

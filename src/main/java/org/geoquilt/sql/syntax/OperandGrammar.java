@@ -2,7 +2,6 @@ package org.geoquilt.sql.syntax;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlSelect;
@@ -26,7 +25,7 @@ final class OperandGrammar {
   /** An operand with its subscripts and casts, which bind tighter than any operator. */
   SqlNode operand() {
     SqlNode value = bare();
-    while (tokens.atAny("::", "[", ".")) {
+    while (tokens.atAny("::", "[", ".") && !tokens.at(".", "*")) {
       tokens.deepen();
       value = tokens.accept("::") ? nodes.cast(value, TypeName.parse(tokens)) : element(value);
     }
@@ -34,22 +33,21 @@ final class OperandGrammar {
   }
 
   private SqlNode element(SqlNode array) {
-    if (new Meaning.Function("st_dump").equals(Opaque.meaningOf(array))
-        && tokens.accept(".", "geom")) {
-      return nodes.headed(
-          "geom", nodes.function("st_dump.geom", ((SqlCall) array).getOperandList()));
-    }
     if (tokens.accept(".")) {
-      // Only the catalog has composite values, so only the session knows this function.
-      return nodes.headed(tokens.label(), nodes.function("field of", array));
+      return nodes.field(array, tokens.label());
     }
     tokens.expect("[");
-    SqlNode index = tokens.at(":") ? null : queries.expression();
-    if (tokens.at(":")) {
-      throw SqlException.unsupported("a slice of an array");
-    }
+    SqlNode index = tokens.at(":") ? nodes.number("1") : queries.expression();
+    SqlNode value =
+        tokens.accept(":")
+            ? nodes.function(
+                "slice",
+                array,
+                index,
+                tokens.at("]") ? nodes.number("" + Integer.MAX_VALUE) : queries.expression())
+            : nodes.function("subscript", array, index);
     tokens.expect("]");
-    return nodes.headedLike(array, "?column?", nodes.function("subscript", array, index));
+    return nodes.headedLike(array, "?column?", value);
   }
 
   private SqlNode bare() {
@@ -87,7 +85,7 @@ final class OperandGrammar {
     }
     if (tokens.at("row", "(")) {
       tokens.next();
-      return nodes.call(new Meaning.Row(), tokens.bracketed(this::expressions));
+      return nodes.row(tokens.bracketed(this::expressions));
     }
     if (Keywords.isNiladicFunction(tokens.peek().text()) && !tokens.peek(1).is("(")) {
       String name = tokens.next().text();
@@ -120,6 +118,7 @@ final class OperandGrammar {
         && (tokens.peek(1).kind() == Kind.STRING
             || tokens.at("double", "precision")
             || tokens.at("character", "varying")
+            || tokens.at("time", "without")
             || tokens.at("timestamp", "with")
             || tokens.at("timestamp", "without"));
   }
@@ -134,12 +133,13 @@ final class OperandGrammar {
       }
       text += " " + tokens.next().text();
     }
-    return nodes.cast(nodes.untyped(text), type);
+    // In this form alone, char has no length.
+    return nodes.cast(nodes.untyped(text), new TypeName(type.name(), List.of(), false));
   }
 
   private SqlNode bracketed() {
     List<SqlNode> values = tokens.bracketed(this::expressions);
-    return values.size() == 1 ? values.getFirst() : nodes.call(new Meaning.Row(), values);
+    return values.size() == 1 ? values.getFirst() : nodes.row(values);
   }
 
   private List<SqlNode> expressions() {

@@ -28,6 +28,7 @@ public final class QueryGrammar {
   private final CallGrammar calls;
   private final FromGrammar relations;
   private WindowGrammar windows;
+  private int queries;
 
   public QueryGrammar(Tokens tokens, Nodes nodes) {
     this.tokens = tokens;
@@ -63,15 +64,18 @@ public final class QueryGrammar {
     return tokens.nested(
         () -> {
           WindowGrammar enclosing = windows;
-          List<SqlNode> named = tokens.accept("with") ? withItems() : List.of();
+          boolean outermost = queries++ == 0;
+          List<SqlNode> named = tokens.accept("with") ? withItems(outermost) : List.of();
           SqlNode body = arranged(union());
           windows = enclosing;
           return named.isEmpty() ? body : new SqlWith(NOWHERE, Nodes.list(named), body);
         });
   }
 
-  private List<SqlNode> withItems() {
-    tokens.refuse("recursive");
+  private List<SqlNode> withItems(boolean outermost) {
+    if (tokens.accept("recursive") && !outermost) {
+      throw SqlException.unsupported("WITH RECURSIVE inside another query");
+    }
     return tokens.list(this::withItem);
   }
 
@@ -156,7 +160,7 @@ public final class QueryGrammar {
     return tokens.at("order") ? nodes.selectAllFrom(select) : select;
   }
 
-  /** No column has a default other than NULL. */
+  /** Planning has replaced each DEFAULT that is anything but NULL. */
   private SqlNode value() {
     return tokens.accept("default") ? nodes.untyped(null) : expression();
   }
@@ -233,11 +237,11 @@ public final class QueryGrammar {
     };
   }
 
-  SqlNode expression() {
+  public SqlNode expression() {
     return expressions.expression();
   }
 
-  SqlNode term() {
+  public SqlNode term() {
     return expressions.term();
   }
 

@@ -39,7 +39,7 @@ final class SelectGrammar {
             : List.of();
     boolean distinct = !tokens.accept("all") && tokens.accept("distinct");
     List<SqlNode> items = items();
-    tokens.refuse("into");
+
     SqlSelect select = Nodes.select(items, tokens.accept("from") ? relations.from() : null);
     if (distinct) {
       select.setOperand(0, Nodes.list(List.of(SqlSelectKeyword.DISTINCT.symbol(NOWHERE))));
@@ -59,23 +59,30 @@ final class SelectGrammar {
   private List<SqlNode> items() {
     return tokens.atEnd() || tokens.atAny("from", "where", ")")
         ? List.of()
-        : tokens.list(this::item);
+        : tokens.list(this::item).stream().flatMap(List::stream).toList();
   }
 
-  private SqlNode item() {
+  private List<SqlNode> item() {
     if (tokens.accept("*")) {
-      return SqlIdentifier.star(NOWHERE);
+      return List.of(SqlIdentifier.star(NOWHERE));
     }
     SqlNode value = queries.expression();
     if (value instanceof SqlIdentifier columns && columns.isStar()) {
-      return value;
+      return List.of(value);
+    }
+    if (tokens.accept(".", "*")) {
+      List<SqlNode> fields = nodes.fields(nodes.headingOf(value), value);
+      if (fields.isEmpty()) {
+        throw SqlException.unsupported("expanding anything but a function's record with .*");
+      }
+      return fields;
     }
     Token next = tokens.peek();
     boolean labelled =
         tokens.accept("as")
             || next.kind() == Kind.QUOTED_NAME
             || (next.kind() == Kind.WORD && Keywords.mayLabelWithoutAs(next.text()));
-    return Nodes.as(value, labelled ? tokens.label() : nodes.headingOf(value));
+    return List.of(Nodes.as(value, labelled ? tokens.label() : nodes.headingOf(value)));
   }
 
   private SqlNode group() {

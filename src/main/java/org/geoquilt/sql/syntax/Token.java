@@ -1,5 +1,9 @@
 package org.geoquilt.sql.syntax;
 
+import java.util.List;
+import java.util.stream.Collectors;
+import org.geoquilt.data.Quoting;
+
 /**
  * One token of SQL text.
  *
@@ -22,5 +26,24 @@ public record Token(Kind kind, String text) {
   public boolean is(String spelling) {
     return (kind == Kind.WORD || kind == Kind.OPERATOR || kind == Kind.PUNCTUATION)
         && text.equals(spelling);
+  }
+
+  /** Text from which the lexer makes these tokens again. */
+  public static String written(List<Token> tokens) {
+    return tokens.stream().map(Token::written).collect(Collectors.joining(" "));
+  }
+
+  private String written() {
+    return switch (kind) {
+      case STRING -> Quoting.literal(text);
+      case QUOTED_NAME -> Quoting.name(text);
+      case PARAMETER -> "$" + text;
+      case WORD, NUMBER, OPERATOR, PUNCTUATION, END -> text;
+    };
+  }
+
+  /** Whether this is that name, quoted or not. */
+  public boolean names(String name) {
+    return (kind == Kind.WORD || kind == Kind.QUOTED_NAME) && text.equals(name);
   }
 }

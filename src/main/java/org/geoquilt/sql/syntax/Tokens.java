@@ -191,11 +191,20 @@ public final class Tokens {
     at = Math.min(tokens.size(), at + pastBrackets(0));
   }
 
+  public void skipRest() {
+    at = tokens.size();
+  }
+
   /** The tokens that a rule consumes. */
   public List<Token> consumedBy(Runnable rule) {
     int start = at;
     rule.run();
     return tokens.subList(start, at);
+  }
+
+  /** Those that have not been consumed. */
+  public List<Token> rest() {
+    return tokens.subList(at, tokens.size());
   }
 
   int position() {

@@ -59,17 +59,21 @@ public record TypeName(String name, List<String> modifiers, boolean array) {
           entry("geography", Type.GEOGRAPHY),
           entry("box2d", Type.BOX2D),
           entry("json", Type.JSON),
+          entry("jsonb", Type.JSONB),
+          entry("uuid", Type.UUID),
+          entry("time", Type.TIME),
+          entry("bpchar", Type.BPCHAR),
           entry("oid", Type.OID),
           entry("name", Type.NAME),
           entry("char", Type.CHAR));
 
   private static final Set<String> ONLY_IN_POSTGRESQL =
       Set.of(
-          "bpchar",
-          "time",
           "timetz",
-          "uuid",
-          "jsonb",
+          "int4range",
+          "numrange",
+          "tsrange",
+          "tstzrange",
           "xml",
           "money",
           "bit",
@@ -98,9 +102,13 @@ public record TypeName(String name, List<String> modifiers, boolean array) {
   }
 
   private static TypeName parseElement(Tokens tokens) {
+    boolean oneCharacter = tokens.atAny("character", "char");
     String name = parseName(tokens);
     List<String> modifiers =
         tokens.at("(") ? tokens.bracketed(() -> tokens.list(tokens::setting)) : List.of();
+    if (oneCharacter && name.equals("bpchar") && modifiers.isEmpty()) {
+      return new TypeName(name, List.of("1"), false);
+    }
     if (name.equals("float")) {
       boolean narrow =
           !modifiers.isEmpty()

@@ -26,7 +26,7 @@ import org.geoquilt.sql.unnesting.Plans;
 record Aggregates(Row row) {
   /** Over a sorted subquery, these see the rows in its order, and analysts rely on that. */
   static final List<String> ORDER_SENSITIVE =
-      List.of("string_agg", "array_agg", "json_agg", "st_collect", "st_makeline");
+      List.of("string_agg", "array_agg", "st_collect", "st_makeline");
 
   static Plan translate(org.apache.calcite.rel.core.Aggregate node, Plan input) {
     var written =

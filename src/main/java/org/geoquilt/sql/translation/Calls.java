@@ -1,6 +1,8 @@
 package org.geoquilt.sql.translation;
 
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
@@ -33,6 +35,18 @@ final class Calls {
       count += count(operand, kind);
     }
     return count;
+  }
+
+  /** The different calls of this kind, outside subqueries. */
+  static List<RexNode> find(List<RexNode> nodes, Predicate<Meaning> kind) {
+    Set<RexNode> found = new LinkedHashSet<>();
+    for (RexNode node : nodes) {
+      found.addAll(find(operands(node), kind));
+      if (kind.test(meaning(node))) {
+        found.add(node);
+      }
+    }
+    return List.copyOf(found);
   }
 
   static boolean hasSubquery(RexNode node) {

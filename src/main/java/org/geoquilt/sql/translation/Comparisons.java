@@ -64,6 +64,11 @@ final class Comparisons {
     };
   }
 
+  /** Whether the function works on rows field by field. */
+  static boolean takesRows(String function) {
+    return function.matches("=|<>|[<>]=?|in|is_(not_)?(null|distinct_from)");
+  }
+
   /** A function whose operands are rows. */
   static Expr ofRows(String function, List<List<Expr>> rows) {
     List<Expr> first = rows.getFirst();

@@ -11,6 +11,7 @@ import org.geoquilt.data.SqlState;
 import org.geoquilt.data.Type;
 import org.geoquilt.expression.Expr;
 import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.RecordType;
 import org.geoquilt.plan.Sizes;
 import org.geoquilt.sql.syntax.Meaning;
 import org.geoquilt.sql.syntax.TypeName;
@@ -25,7 +26,8 @@ record Expressions(Bindings bindings, Row row) {
       // Calcite's own literals are the condition of a cross join, and columns that nothing reads.
       return Expr.TRUE;
     }
-    return Sizes.checked(translateCall(node));
+    Expr known = row.remembered(node);
+    return known != null ? known : Sizes.checked(translateCall(node));
   }
 
   private Expr translateCall(RexNode node) {
@@ -46,7 +48,7 @@ record Expressions(Bindings bindings, Row row) {
           Functions.coerce(
               translate(operands.getFirst()), bindings.usingTypes().get(merged.number()));
       case Meaning.DistinctOn _ -> translate(operands.getFirst());
-      case Meaning.Row _ -> throw SqlException.unsupported("a row as a value");
+      case Meaning.Row fields -> record(fields, translate(operands));
       case Meaning.Aggregation _,
           Meaning.ValuesColumn _,
           Meaning.Closure _,
@@ -88,6 +90,14 @@ record Expressions(Bindings bindings, Row row) {
     return Functions.coerce(value, Type.BOOLEAN);
   }
 
+  private static Expr record(Meaning.Row how, List<Expr> fields) {
+    Expr record = Functions.record(how.names(), fields.stream().map(Row::typed).toList());
+    Expr absent = Comparisons.ofRows("is_null", List.of(fields));
+    return how.mayBeAbsent()
+        ? Functions.call("case", Functions.call("not", absent), record)
+        : record;
+  }
+
   private Expr using(Meaning.Using using, List<Expr> sides) {
     List<Type> types = sides.stream().map(Expr::type).toList();
     bindings.usingTypes().put(using.number(), Functions.commonType("JOIN/USING", types));
@@ -95,7 +105,7 @@ record Expressions(Bindings bindings, Row row) {
   }
 
   private Expr function(String name, List<RexNode> operands) {
-    if (!operands.isEmpty() && isRow(operands.getFirst())) {
+    if (Comparisons.takesRows(name) && !operands.isEmpty() && isRow(operands.getFirst())) {
       if (Calls.meaning(operands.getLast()) instanceof Meaning.Subquery) {
         throw SqlException.unsupported("comparing a row with a scalar subquery");
       }
@@ -103,12 +113,15 @@ record Expressions(Bindings bindings, Row row) {
     }
     List<Expr> arguments = translate(operands);
     if (SetFunctions.isOne(new Meaning.Function(name))) {
-      return new SetFunctions(row).add(name, arguments);
+      throw SqlException.unsupported("a set-returning function in this place");
     }
     return bindings.call(name, arguments).orElseGet(() -> call(name, arguments));
   }
 
   private static Expr call(String name, List<Expr> arguments) {
+    if (name.startsWith(RecordType.accessor("")) && !Functions.exists(name)) {
+      throw SqlException.unsupported("selecting the field " + name.substring(1) + " of a record");
+    }
     Optional<Type> conversion = TypeName.convertedToBy(name);
     if (conversion.isPresent() && arguments.size() == 1 && !Functions.exists(name)) {
       return Functions.cast(arguments.getFirst(), conversion.get());

@@ -1,7 +1,6 @@
 package org.geoquilt.sql.translation;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.function.BiFunction;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.SetOp;
@@ -52,7 +51,7 @@ public record Relations(Bindings bindings, List<Expr> captured) {
   }
 
   /** If the result is a Project, its literals may still be of unknown type. */
-  private Plan translate(RelNode node) {
+  public Plan translate(RelNode node) {
     return switch (node) {
       case TableScan scan -> bindings.rows(nameOf(scan));
       case LogicalValues _ -> ValuesLists.ONE_EMPTY_ROW;
@@ -87,20 +86,8 @@ public record Relations(Bindings bindings, List<Expr> captured) {
   }
 
   private Plan project(LogicalProject project) {
-    int sets = 0;
-    int windows = 0;
-    for (RexNode value : project.getProjects()) {
-      sets += Calls.count(value, SetFunctions::isOne);
-      windows += Calls.count(value, Meaning.Windowed.class::isInstance);
-    }
-    Optional<RexNode> walked =
-        sets > 1 ? SetFunctions.commonArray(project.getProjects()) : Optional.empty();
-    if (sets > 0 && (walked.isPresent() ? 1 : sets) + windows > 1) {
-      throw SqlException.unsupported("a set-returning function beside another, or beside OVER,");
-    }
     Expressions expressions = over(translate(project.getInput()));
-    walked.ifPresent(
-        array -> new SetFunctions(expressions.row()).walk(expressions.translate(array)));
+    new SetFunctions(expressions).addAll(project.getProjects());
     List<Expr> values = expressions.translate(project.getProjects());
     return Plans.project(expressions.row().plan(), values);
   }

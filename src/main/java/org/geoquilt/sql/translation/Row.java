@@ -1,7 +1,10 @@
 package org.geoquilt.sql.translation;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.apache.calcite.rex.RexNode;
 import org.geoquilt.data.Type;
 import org.geoquilt.expression.Expr;
 import org.geoquilt.expression.Functions;
@@ -19,7 +22,7 @@ final class Row {
   private final List<Expr> captured;
   private final List<Expr> pending = new ArrayList<>();
   private Plan plan;
-  private Expr subscript;
+  private final Map<RexNode, Expr> remembered = new HashMap<>();
 
   /** With the values of Calcite's input references, and of those to the enclosing query. */
   Row(Plan plan, List<Expr> inputs, List<Expr> captured) {
@@ -48,15 +51,14 @@ final class Row {
     return inputs.get(index);
   }
 
-  /**
-   * The position in the array that several set-returning functions go through together, or null.
-   */
-  Expr subscript() {
-    return subscript;
+  /** Fixes the value of a call that must be evaluated before the expression around it. */
+  void remember(RexNode call, Expr value) {
+    remembered.put(call, value);
   }
 
-  void setSubscript(Expr position) {
-    subscript = position;
+  /** Null unless it was fixed. */
+  Expr remembered(RexNode call) {
+    return remembered.isEmpty() ? null : remembered.get(call);
   }
 
   Expr captured(int index) {

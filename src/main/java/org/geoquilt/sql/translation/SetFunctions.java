@@ -2,9 +2,12 @@ package org.geoquilt.sql.translation;
 
 import static java.util.stream.Collectors.joining;
 
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.apache.calcite.rex.RexNode;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
@@ -15,67 +18,106 @@ import org.geoquilt.plan.Generate;
 import org.geoquilt.sql.syntax.Meaning;
 import org.geoquilt.sql.unnesting.Plans;
 
-/** Adds a function such as {@code unnest} to a row, which then repeats for each value. */
-record SetFunctions(Row row) {
+/**
+ * Adds functions such as {@code unnest} to a row, which then repeats for each value. Several go in
+ * step, and the shorter ones are padded with NULL.
+ */
+record SetFunctions(Expressions expressions) {
   private static final List<Type> TIMES = List.of(Type.DATE, Type.TIMESTAMP, Type.TIMESTAMPTZ);
-
   private static final Set<String> NAMES =
-      Set.of("generate_series", "generate_subscripts", "st_dump.geom", "unnest");
+      Set.of("generate_series", "generate_subscripts", "unnest", Meaning.ORDINALITY);
 
   static boolean isOne(Meaning meaning) {
-    return meaning instanceof Meaning.Function(String name) && NAMES.contains(name);
+    return meaning instanceof Meaning.Function(String name)
+        && (NAMES.contains(name) || Functions.exists(Functions.allOf(name)));
   }
 
-  /**
-   * The array, if each set-returning function here gives the elements or subscripts of that one.
-   */
-  static Optional<RexNode> commonArray(List<RexNode> values) {
-    List<RexNode> calls =
-        values.stream().filter(value -> Calls.count(value, SetFunctions::isOne) > 0).toList();
-    List<RexNode> arrays =
+  /** Gives the row the value of each such call among these. Inner calls go first. */
+  void addAll(List<RexNode> values) {
+    List<RexNode> calls = Calls.find(values, SetFunctions::isOne);
+    if (calls.isEmpty()) {
+      return;
+    }
+    // Window functions see the rows before they are repeated.
+    Calls.find(values, Meaning.Windowed.class::isInstance)
+        .forEach(window -> row().remember(window, expressions.translate(window)));
+    List<RexNode> counters =
+        calls.stream().filter(call -> Calls.isFunction(call, Meaning.ORDINALITY)).toList();
+    Map<Integer, List<RexNode>> levels =
         calls.stream()
-            .filter(call -> Calls.count(call, SetFunctions::isOne) == 1)
-            .filter(
-                call ->
-                    Calls.isFunction(call, "unnest")
-                        || Calls.isFunction(call, "generate_subscripts"))
-            .flatMap(call -> Calls.operands(call).stream().limit(1))
-            .toList();
-    return arrays.size() == calls.size() && Set.copyOf(arrays).size() == 1
-        ? Optional.of(arrays.getFirst())
-        : Optional.empty();
-  }
-
-  /** Repeats the row once for each element, so that the functions of this array keep in step. */
-  void walk(Expr array) {
-    row.setSubscript(add("generate_subscripts", List.of(array, Functions.number("1"))));
-  }
-
-  Expr add(String name, List<Expr> arguments) {
-    if (row.subscript() != null) {
-      return name.equals("unnest")
-          ? Functions.call("subscript", Plans.concat(arguments, List.of(row.subscript())))
-          : Functions.call(
-              "case",
-              Functions.call("=", arguments.getLast(), Functions.number("1")),
-              row.subscript());
+            .filter(call -> !counters.contains(call))
+            .collect(Collectors.groupingBy(SetFunctions::level, TreeMap::new, Collectors.toList()));
+    for (List<RexNode> level : levels.values()) {
+      if (level.size() == 1 && counters.isEmpty()) {
+        row().remember(level.getFirst(), alone(level.getFirst()));
+      } else {
+        Expr position = Functions.coerce(inStep(level), Type.BIGINT);
+        counters.forEach(counter -> row().remember(counter, position));
+      }
     }
+  }
+
+  private static int level(RexNode node) {
+    int inner = Calls.operands(node).stream().mapToInt(SetFunctions::level).max().orElse(0);
+    return inner + (isOne(Calls.meaning(node)) ? 1 : 0);
+  }
+
+  private Expr alone(RexNode call) {
+    if (Calls.isFunction(call, "generate_series")) {
+      return series(expressions.translate(Calls.operands(call)));
+    }
+    Expr array = array(call);
+    return add(Generate.Function.ELEMENTS, List.of(array), array.type().element());
+  }
+
+  /** Returns the position, from 1. */
+  private Expr inStep(List<RexNode> calls) {
+    List<Expr> arrays =
+        calls.stream().map(this::array).toList().stream().map(this::column).toList();
+    Expr longest =
+        Functions.call(
+            "greatest",
+            arrays.stream().map(array -> Functions.call("cardinality", array)).toList());
+    Expr position = series(List.of(Functions.number("1"), longest));
+    for (int i = 0; i < calls.size(); i++) {
+      row().remember(calls.get(i), Functions.call("subscript", arrays.get(i), position));
+    }
+    return position;
+  }
+
+  private Expr array(RexNode call) {
+    String name = ((Meaning.Function) Calls.meaning(call)).name();
+    List<Expr> arguments = new ArrayList<>(expressions.translate(Calls.operands(call)));
+    if (name.equals("generate_subscripts")) {
+      Expr length = Functions.call("array_length", arguments);
+      return Functions.call(Functions.allOf("generate_series"), Functions.number("1"), length);
+    }
+    if (name.equals("unnest")) {
+      if (arguments.size() != 1 || arguments.getFirst().type().element() == null) {
+        throw undefined(name, arguments);
+      }
+      return arguments.getFirst();
+    }
+    // A column among the arguments keeps a large result from being folded into the plan.
+    if (!arguments.isEmpty() && arguments.getFirst().type() != Type.UNKNOWN) {
+      arguments.set(0, column(arguments.getFirst()));
+    }
+    return Functions.call(Functions.allOf(name), arguments);
+  }
+
+  private Expr column(Expr value) {
+    int position = row().column(value);
+    return Plans.columns(row().plan()).get(position);
+  }
+
+  private Row row() {
+    return expressions.row();
+  }
+
+  private Expr series(List<Expr> arguments) {
+    String name = "generate_series";
     List<Type> types = arguments.stream().map(Expr::type).toList();
-    if (name.equals("unnest") && types.size() == 1 && types.getFirst().element() != null) {
-      return add(Generate.Function.ELEMENTS, arguments, types.getFirst().element());
-    }
-    if (name.equals("st_dump.geom") && types.size() == 1) {
-      return add(
-          Generate.Function.PARTS,
-          List.of(Functions.coerce(arguments.getFirst(), Type.GEOMETRY)),
-          Type.GEOMETRY);
-    }
-    if (name.equals("generate_subscripts") && types.size() == 2) {
-      return add(
-          "generate_series",
-          List.of(Functions.number("1"), Functions.call("array_length", arguments)));
-    }
-    if (name.equals("generate_series") && (types.size() == 2 || types.size() == 3)) {
+    if (types.size() == 2 || types.size() == 3) {
       Type bounds = Functions.commonType(name, types.subList(0, 2));
       if (TIMES.contains(bounds) && types.size() == 3) {
         Type type = bounds == Type.DATE ? Type.TIMESTAMPTZ : bounds;
@@ -86,8 +128,12 @@ record SetFunctions(Row row) {
         return series(Plans.concat(arguments, List.of(Functions.number("1"))), type, type);
       }
     }
-    String given = types.stream().map(Type::sqlName).collect(joining(", "));
-    throw new SqlException(
+    throw undefined(name, arguments);
+  }
+
+  private static SqlException undefined(String name, List<Expr> arguments) {
+    String given = arguments.stream().map(each -> each.type().sqlName()).collect(joining(", "));
+    return new SqlException(
         SqlState.UNDEFINED_FUNCTION, "function " + name + "(" + given + ") does not exist");
   }
 
@@ -101,8 +147,8 @@ record SetFunctions(Row row) {
   }
 
   private Expr add(Generate.Function function, List<Expr> arguments, Type type) {
-    List<Integer> columns = arguments.stream().map(row::column).toList();
-    row.advance(new Generate(row.plan(), function, columns, type));
-    return Plans.lastColumn(row.plan());
+    List<Integer> columns = arguments.stream().map(row()::column).toList();
+    row().advance(new Generate(row().plan(), function, columns, type));
+    return Plans.lastColumn(row().plan());
   }
 }

@@ -50,6 +50,14 @@ record Windows(Row row) {
       case "row_number/0", "rank/0", "dense_rank/0" -> call(how, operands, Type.BIGINT);
       case "percent_rank/0", "cume_dist/0" -> call(how, operands, Type.DOUBLE);
       case "ntile/1" -> call(how, List.of(integer(operands.getFirst())), Type.INTEGER);
+      case "st_clusterdbscan/3" ->
+          call(
+              how,
+              List.of(
+                  Functions.coerce(operands.get(0), Type.GEOMETRY),
+                  Functions.coerce(operands.get(1), Type.DOUBLE),
+                  integer(operands.get(2))),
+              Type.INTEGER);
       case "first_value/1", "last_value/1", "nth_value/2" -> ofValue(how, operands);
       case "lag/1", "lag/2", "lag/3", "lead/1", "lead/2", "lead/3" -> ofValue(how, operands);
       default -> new Aggregates(row).call(how, operands, List.of());

@@ -16,8 +16,6 @@ import org.geoquilt.plan.Project;
 
 /** A correlated aggregate. Without GROUP BY it has a row even where nothing matches. */
 record GroupingPerRow(Lateral lateral, Aggregate aggregate) {
-  /** These take notice of a row of NULLs. */
-  private static final List<String> SEEING_NULLS = List.of("array_agg", "json_agg");
 
   Attached attach() {
     return groupThenJoin().orElseGet(this::joinThenGroup);
@@ -131,7 +129,7 @@ record GroupingPerRow(Lateral lateral, Aggregate aggregate) {
   /** The call, made blind to the row of NULLs that stands for no match. */
   private static AggregateCall overPairs(AggregateCall call, int start, int marker) {
     AggregateCall moved = Plans.shift(call, start);
-    int present = SEEING_NULLS.contains(call.function()) ? marker + 1 : -1;
+    int present = call.function().equals("array_agg") ? marker + 1 : -1;
     return new AggregateCall(
         call.function(),
         call.arguments().isEmpty() ? List.of(marker) : moved.arguments(),

@@ -1,0 +1,100 @@
+package org.geoquilt.expression;
+
+import static org.geoquilt.data.Type.DOUBLE;
+import static org.geoquilt.data.Type.GEOMETRY;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.geoquilt.data.Dimensions;
+import org.geoquilt.data.Headroom;
+import org.geoquilt.data.Shapes;
+import org.geoquilt.data.SqlException;
+import org.geoquilt.data.SqlState;
+import org.geoquilt.data.Type;
+import org.geoquilt.geometry.Box;
+import org.locationtech.jts.geom.Polygon;
+
+/** Tilings of the plane by squares and by hexagons. Cell (0, 0) is at the origin. */
+final class Grids {
+  /** The cells of one call are all in memory at once. */
+  private static final double MAX_CELLS = 1 << 20;
+
+  private static final int CELL_BYTES = 600;
+  private static final double HALF_HEIGHT = Math.sqrt(3) / 2;
+
+  /** In sides, from the centre. */
+  private static final double[] HEXAGON_X = {-1, -0.5, 0.5, 1, 0.5, -0.5, -1};
+
+  /** In heights, from the centre. */
+  private static final double[] HEXAGON_Y = {0, -0.5, -0.5, 0, 0.5, 0.5, 0};
+
+  private interface Cell {
+    double[] ring(double size, long column, long row);
+  }
+
+  private Grids() {}
+
+  static void defineIn(Library library) {
+    library
+        .defineSet("st_squaregrid", DOUBLE, GEOMETRY)
+        .returns(Type.RECORD_ARRAY, row -> cells(row, 1, 1, Grids::square));
+    library
+        .defineSet("st_hexagongrid", DOUBLE, GEOMETRY)
+        .returns(Type.RECORD_ARRAY, row -> cells(row, 1.5, 2 * HALF_HEIGHT, Grids::hexagon));
+  }
+
+  /** The cells that reach the box of a shape. They are so many sizes apart along each axis. */
+  private static List<Object> cells(Arguments row, double width, double height, Cell cell) {
+    double size = row.real(0);
+    Box box = Box.of(row.shape(1));
+    if (!(size > 0) || box.isEmpty()) {
+      return List.of();
+    }
+    double left = Math.floor(box.minX() / (width * size)) - 1;
+    double right = Math.floor(box.maxX() / (width * size)) + 1;
+    double bottom = Math.floor(box.minY() / (height * size)) - 1;
+    double top = Math.floor(box.maxY() / (height * size)) + 1;
+    double count = (right - left + 1) * (top - bottom + 1);
+    if (!(count <= MAX_CELLS
+        && Math.abs(left) + Math.abs(bottom) < Integer.MAX_VALUE - MAX_CELLS)) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED, "a grid can have at most a million cells");
+    }
+    Headroom.require((long) (count * CELL_BYTES));
+    List<Object> cells = new ArrayList<>();
+    for (long i = (long) left; i <= (long) right; i++) {
+      for (long j = (long) bottom; j <= (long) top; j++) {
+        Polygon shape =
+            Shapes.factory(row.shape(1).getSRID())
+                .createPolygon(Dimensions.XY.vertices(cell.ring(size, i, j)));
+        Box own = Box.of(shape);
+        // As in PostGIS, a square that only touches the box from the left or from below is left
+        // out.
+        if (own.intersects(box)
+            && (width > 1 || (own.maxX() > box.minX() && own.maxY() > box.minY()))) {
+          cells.add(RecordType.CELL.of(shape, i, j));
+        }
+      }
+    }
+    return cells;
+  }
+
+  private static double[] square(double size, long column, long row) {
+    double left = size * column;
+    double right = size * (column + 1);
+    double bottom = size * row;
+    double top = size * (row + 1);
+    return new double[] {left, bottom, left, top, right, top, right, bottom, left, bottom};
+  }
+
+  /** Odd columns lie half a hexagon higher. */
+  private static double[] hexagon(double size, long column, long row) {
+    double height = size * 2 * HALF_HEIGHT;
+    double[] ring = new double[2 * HEXAGON_X.length];
+    for (int corner = 0; corner < HEXAGON_X.length; corner++) {
+      ring[2 * corner] = size * (1.5 * column + HEXAGON_X[corner]);
+      ring[2 * corner + 1] = height * (row + 0.5 * Math.abs(column % 2) + HEXAGON_Y[corner]);
+    }
+    return ring;
+  }
+}

@@ -1,0 +1,107 @@
+package org.geoquilt.sql;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+import org.geoquilt.data.Column;
+import org.geoquilt.data.Quoting;
+import org.geoquilt.data.SqlException;
+import org.geoquilt.data.SqlState;
+import org.geoquilt.data.TextForm;
+import org.geoquilt.data.Type;
+import org.geoquilt.sql.syntax.TableName;
+import org.geoquilt.sql.syntax.Token;
+import org.geoquilt.sql.syntax.Tokens;
+
+/** ALTER TABLE, and the other ways to write it. */
+final class Alterations {
+  private Alterations() {}
+
+  static Statement alter(Tokens tokens) {
+    tokens.expect("alter");
+    if (tokens.at("sequence")) {
+      return SchemaStatements.sequence("ALTER SEQUENCE", tokens);
+    }
+    if (!tokens.accept("table")) {
+      throw SqlException.unsupported("ALTER " + tokens.label().toUpperCase(Locale.ROOT));
+    }
+    boolean ifExists = tokens.accept("if", "exists");
+    String table = DataStatements.storedTable(tokens);
+    if (tokens.at("owner", "to") || tokens.at("cluster", "on")) {
+      return SchemaStatements.withoutEffect("ALTER TABLE", List.of(), tokens);
+    }
+    return new Statement.AlterTable(
+        "ALTER TABLE", table, ifExists, tokens.list(new TableClauses(tokens)::alteration), null);
+  }
+
+  /** It is a key, under the index's name. */
+  static Statement uniqueIndex(Tokens tokens) {
+    tokens.accept("concurrently");
+    boolean ifNotExists = tokens.accept("if", "not", "exists");
+    String name = tokens.at("on") ? null : tokens.name();
+    tokens.expect("on");
+    String table = DataStatements.storedTable(tokens);
+    tokens.accept("using", "btree");
+    if (!Token.written(tokens.rest()).matches("\\( (\\w+|\"[^\"]*\")( , (\\w+|\"[^\"]*\"))* \\)")) {
+      throw SqlException.unsupported("a unique index on anything but whole columns");
+    }
+    List<String> key = tokens.optionalNames();
+    Consumer<TableDraft> add =
+        draft -> {
+          draft.dropConstraint(ifNotExists ? name : null, true);
+          draft.addKey(name, key, false);
+        };
+    return new Statement.AlterTable("CREATE INDEX", table, false, List.of(add), null);
+  }
+
+  static boolean atPostgisProcedure(Tokens tokens) {
+    Token name = tokens.peek(tokens.peek(1).is("public") ? 3 : 1);
+    return tokens.at("select") && (name.is("addgeometrycolumn") || name.is("updategeometrysrid"));
+  }
+
+  /** {@code SELECT AddGeometryColumn(...)} or {@code UpdateGeometrySRID(...)}, with literals. */
+  static Statement postgisProcedure(Tokens tokens) {
+    tokens.expect("select");
+    String function = tokens.dottedName().getLast();
+    List<String> given = new ArrayList<>(tokens.bracketed(() -> tokens.list(tokens::setting)));
+    given.removeIf(argument -> argument.equals("true"));
+    boolean adds = function.equals("addgeometrycolumn");
+    int first = given.size() - (adds ? 5 : 3);
+    if (first < 0) {
+      throw new SqlException(SqlState.UNDEFINED_FUNCTION, function + " needs more arguments");
+    }
+    String schema = first == 0 || given.get(first - 1).isEmpty() ? null : given.get(first - 1);
+    String table = DataStatements.stored(new TableName(schema, given.get(first)));
+    String column = given.get(first + 1);
+    String srid = "" + Math.max(0, (Long) TextForm.parse(Type.INTEGER, given.get(first + 2)));
+    String place = "public.%s.%s SRID".formatted(table, column);
+    Consumer<TableDraft> change =
+        adds ? add(column, given.get(first + 3), given.getLast(), srid) : relabel(column, srid);
+    String answer =
+        adds
+            ? "%s:%s TYPE:%s DIMS:%s ".formatted(place, srid, given.get(first + 3), given.getLast())
+            : place + " changed to " + srid;
+    return new Statement.AlterTable(
+        "SELECT 1", table, false, List.of(change), new Statement.Answer(function, answer));
+  }
+
+  private static Consumer<TableDraft> add(
+      String column, String kind, String dimensions, String srid) {
+    boolean measured = kind.toUpperCase(Locale.ROOT).endsWith("M");
+    String suffix = dimensions.equals("4") ? "ZM" : dimensions.equals("3") && !measured ? "Z" : "";
+    return draft ->
+        draft.add(new Column(column, Type.GEOMETRY, List.of(kind + suffix, srid), false));
+  }
+
+  private static Consumer<TableDraft> relabel(String column, String srid) {
+    return draft -> {
+      List<String> old = draft.column(column).modifiers();
+      draft.retype(
+          column,
+          draft.column(column).type(),
+          List.of(old.isEmpty() ? "geometry" : old.getFirst(), srid),
+          "ST_SetSRID(%s, %s)".formatted(Quoting.name(column), srid));
+    };
+  }
+}

@@ -1,0 +1,83 @@
+package org.geoquilt.sql;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.geoquilt.catalog.Rule;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.data.Batch;
+import org.geoquilt.data.Column;
+import org.geoquilt.data.SqlException;
+import org.geoquilt.data.SqlState;
+import org.geoquilt.data.Vector;
+import org.geoquilt.expression.Evaluator;
+import org.geoquilt.expression.Expr;
+import org.geoquilt.expression.Functions;
+
+/** A table's defaults, generated columns and checks, ready to be applied to its new rows. */
+public final class RowRules {
+  private final Table table;
+  private final Map<Integer, Evaluator> presets = new TreeMap<>();
+  private final Map<Integer, Evaluator> generated = new TreeMap<>();
+  private final List<Violation> violations = new ArrayList<>();
+
+  private record Violation(String constraint, Evaluator test) {}
+
+  /** Fails if one of the table's expressions is not valid. */
+  public RowRules(Table table, Environment environment) {
+    this.table = table;
+    for (Rule rule : table.rules()) {
+      switch (rule) {
+        case Rule.Default(String column, String value) ->
+            presets.put(
+                position(column), value(column, Planner.expression(value, List.of(), environment)));
+        case Rule.Generated(String column, String value) ->
+            generated.put(
+                position(column),
+                value(column, Planner.expression(value, table.columns(), environment)));
+        case Rule.Check(String name, String condition) ->
+            violations.add(
+                new Violation(
+                    name,
+                    Evaluator.compile(
+                        Functions.call(
+                            "not", Planner.expression(condition, table.columns(), environment)))));
+        case Rule.Key _, Rule.View _ -> {}
+      }
+    }
+  }
+
+  private int position(String column) {
+    return Column.positions(table.columns(), List.of(column)).getFirst();
+  }
+
+  private Evaluator value(String column, Expr value) {
+    return Evaluator.compile(Functions.assign(value, table.columns().get(position(column))));
+  }
+
+  /** The rows with the defaults of the columns that they omit. */
+  public Batch complete(Batch rows, List<Integer> omitted) {
+    List<Vector> columns = new ArrayList<>(rows.columns());
+    omitted.stream()
+        .filter(presets::containsKey)
+        .forEach(i -> columns.set(i, presets.get(i).evaluate(rows)));
+    return new Batch(rows.size(), columns);
+  }
+
+  /** The rows with their generated columns, unless one fails a check. */
+  public Batch finish(Batch rows) {
+    List<Vector> columns = new ArrayList<>(rows.columns());
+    generated.forEach((i, value) -> columns.set(i, value.evaluate(rows)));
+    Batch finished = new Batch(rows.size(), columns);
+    for (Violation violation : violations) {
+      if (violation.test.select(finished).length > 0) {
+        throw new SqlException(
+            SqlState.CHECK_VIOLATION,
+            "new row for relation \"%s\" violates check constraint \"%s\""
+                .formatted(table.name(), violation.constraint));
+      }
+    }
+    return finished;
+  }
+}
