@@ -128,7 +128,7 @@ final class RowBuffer {
       }
       List<Fields> source = List.of(new Fields(List.of(numbers), List.of(blobs)));
       Selection selection = new Selection(source, order.finish(), Map.of());
-      SegmentWriter.write(part, schema, KeyRanges.ALL, selection, out);
+      SegmentWriter.write(part, schema, KeyRanges.ALL, selection, new BlockOutput(out, () -> {}));
     }
   }
 }

@@ -48,18 +48,22 @@ final class SegmentMerge {
       List<SegmentFile> rows,
       List<SegmentFile> tombstones,
       Path scratch,
-      OutputStream out)
-      throws IOException {
+      OutputStream out) throws IOException {
+    write(part, coverage, rows, tombstones, scratch, out, () -> {});
+  }
+
+  /** The same, calling {@code pause} every few thousand rows. */
+  static void write(long part, KeyRanges coverage, List<SegmentFile> rows, List<SegmentFile> tombstones, Path scratch, OutputStream out, Runnable pause) throws IOException {
     List<SegmentFile> filled = rows.stream().filter(segment -> segment.rows() > 0).toList();
     // With no rows at all the schema does not matter: no view shows such a segment.
     Schema schema = filled.isEmpty() ? Schema.TOMBSTONES : filled.getFirst().schema();
     try (Spill order = new Spill(scratch)) {
-      Selection selection = new SegmentMerge(filled, tombstones, coverage).select(order);
-      SegmentWriter.write(part, schema, coverage, selection, out);
+      Selection selection = new SegmentMerge(filled, tombstones, coverage).select(order, pause);
+      SegmentWriter.write(part, schema, coverage, selection, new BlockOutput(out, pause));
     }
   }
 
-  private Selection select(Spill order) throws IOException {
+  private Selection select(Spill order, Runnable pause) throws IOException {
     int selected = 0;
     while (!queue.isEmpty()) {
       int source = queue.firstInt();
@@ -78,6 +82,7 @@ final class SegmentMerge {
       } else {
         order.writeLong(entry);
         selected = Math.incrementExact(selected);
+ if (selected % Numbers.CHUNK == 0) { pause.run(); }
       }
     }
     return new Selection(

@@ -25,16 +25,16 @@ final class SegmentWriter {
   private final BlockOutput out;
   private final int rows;
 
-  private SegmentWriter(Selection selection, Schema schema, KeyRanges coverage, OutputStream out) {
+  private SegmentWriter(Selection selection, Schema schema, KeyRanges coverage, BlockOutput out) {
     this.selection = selection;
     this.schema = schema;
     this.coverage = coverage;
-    this.out = new BlockOutput(out);
+    this.out = out;
     rows = selection.rows();
   }
 
   static void write(
-      long part, Schema schema, KeyRanges coverage, Selection selection, OutputStream out)
+      long part, Schema schema, KeyRanges coverage, Selection selection, BlockOutput out)
       throws IOException {
     new SegmentWriter(selection, schema, coverage, out).write(part);
   }

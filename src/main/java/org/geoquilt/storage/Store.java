@@ -159,9 +159,9 @@ public final class Store implements AutoCloseable {
 
   /**
    * Writes the rows of some parts as a new part, at those of the keys where all of them are held.
-   * Tombstones are applied, unless there is nothing else.
+   * Tombstones are applied, unless there is nothing else. Calls {@code pause} every few thousand rows.
    */
-  public void merge(List<PartRef> parts, long into, KeyRanges ranges) {
+  public void merge(List<PartRef> parts, long into, KeyRanges ranges, Runnable pause) {
     try (Lease lease = lease()) {
       TableView view = lease.view(parts);
       KeyRanges coverage = ranges.intersection(view.held());
@@ -172,7 +172,7 @@ public final class Store implements AutoCloseable {
         add(
             into,
             out -> {
-              SegmentMerge.write(into, coverage, rows, tombstones, directory.scratch(), out);
+              SegmentMerge.write(into, coverage, rows, tombstones, directory.scratch(), out, pause);
               lease.confirm();
             });
       }

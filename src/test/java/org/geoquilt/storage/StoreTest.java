@@ -98,7 +98,7 @@ class StoreTest {
     store.add(3, out -> tombstones.writeTo(KeyRanges.ALL, out));
     List<PartRef> parts =
         List.of(FIRST, new PartRef(2, false, KeyRanges.ALL), new PartRef(3, true, KeyRanges.ALL));
-    store.merge(parts, 4, KeyRanges.ALL);
+    store.merge(parts, 4, KeyRanges.ALL, () -> {});
     checkOnlySegment(rows.only(row -> row % 3 != 0), new PartRef(4, false, KeyRanges.ALL));
   }
 

@@ -1,5 +1,7 @@
 package org.geoquilt.cluster.load;
 
+import java.util.function.BooleanSupplier;
+import org.geoquilt.storage.PartRef;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.RateLimiter;
 import java.time.Duration;
@@ -48,14 +50,14 @@ public final class SegmentService implements AutoCloseable {
 
   private final Store store;
   private final RpcClient peers;
+ private final BooleanSupplier coresAreBusy;
   private final ExecutorService receivers = threads("receive-", RECEIVING_THREADS);
   private final ExecutorService exporters = threads("export-", EXPORTING_THREADS);
   private final ExecutorService rewriters = threads("rewrite-", REWRITING_THREADS);
   private final Thread scrubber = Thread.ofVirtual().name("scrub").unstarted(this::scrub);
 
   /** Starts to serve the store, and to scrub it in the background. */
-  public SegmentService(Store store, RpcServer server, RpcClient peers) {
-    this.store = store;
+  public SegmentService(Store store, RpcServer server, RpcClient peers, BooleanSupplier coresAreBusy) { this.store = store; this.coresAreBusy = coresAreBusy;
     this.peers = peers;
     server.serve(SegmentProtocol.RECEIVE, call -> on(receivers, () -> receive(call)));
     server.serve(SegmentProtocol.EXPORT, (share, call) -> on(exporters, () -> export(share, call)));
@@ -130,7 +132,8 @@ public final class SegmentService implements AutoCloseable {
   }
 
   private Inventory merge(Replicas.Merge merge) {
-    store.merge(merge.parts().stream().map(Part::ref).toList(), merge.into(), merge.ranges());
+    List<PartRef> parts = merge.parts().stream().map(Part::ref).toList();
+ store.merge(parts, merge.into(), merge.ranges(), new GivingWay(coresAreBusy));
     return store.inventoryOf(merge.into());
   }
 

@@ -189,7 +189,9 @@ final class Scheduler {
     }
   }
 
-  /** The CPU time of all tasks so far. */
+  synchronized boolean isFull() { return running == cores; }
+
+ /** The CPU time of all tasks so far. */
   long cpuNanos() {
     return speedometer.totalCpuNanos();
   }

@@ -68,7 +68,10 @@ public final class TaskService {
         WorkerStatus.ASK, _ -> new WorkerStatus(scheduler.pressure(), scheduler.cpuNanos()));
   }
 
-  /** What the tasks of queries have used so far. */
+  /** Whether every core has a task. */
+ public boolean isBusy() { return scheduler.isFull(); }
+
+ /** What the tasks of queries have used so far. */
   public Duration cpu() {
     return Duration.ofNanos(scheduler.cpuNanos());
   }

@@ -105,7 +105,7 @@ final class PracticeMap {
   }
 
   private Part merge(Part one, Part other) {
-    store.merge(List.of(one.ref(), other.ref()), ++lastPart, KeyRanges.ALL);
+    store.merge(List.of(one.ref(), other.ref()), ++lastPart, KeyRanges.ALL, () -> {});
     return new Part(
         lastPart,
         false,
