@@ -23,7 +23,7 @@ public final class Worker {
     node.connect();
     Membership membership = new Membership(node, store.newestPart());
     renewPromises(node, store);
-    
+
     Survey.serve(node.server(), store);
     TaskService tasks =
         new TaskService(
@@ -35,7 +35,7 @@ public final class Worker {
             Runtime.getRuntime().availableProcessors());
     tasks.serveOn(node.server());
     measure(node.metrics(), store, tasks);
- node.own(new SegmentService(store, node.server(), node.client(), tasks::isBusy));
+    node.own(new SegmentService(store, node.server(), node.client(), tasks::isBusy));
     node.finishesBy(node.server()::finish);
     membership.join(Member.Role.WORKER, store.incarnation());
     Rehearsal.schedule(store, tasks, node.path("rehearsal"));

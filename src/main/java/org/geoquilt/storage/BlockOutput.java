@@ -14,11 +14,12 @@ import java.util.zip.CRC32C;
 @SuppressWarnings("ByteBufferBackingArray") // Every buffer here is allocated here.
 final class BlockOutput {
   private final OutputStream out;
- private final Runnable afterBlock;
+  private final Runnable afterBlock;
   private final ByteBuffer block = littleEndian(Blocks.BLOCK_BYTES);
   private final IntArrayList checksums = new IntArrayList();
 
-  BlockOutput(OutputStream out, Runnable afterBlock) { this.afterBlock = afterBlock;
+  BlockOutput(OutputStream out, Runnable afterBlock) {
+    this.afterBlock = afterBlock;
     this.out = out;
     block.putInt(Blocks.MAGIC).putInt(Blocks.VERSION);
   }
@@ -88,7 +89,7 @@ final class BlockOutput {
     checksums.add(checksum(block));
     out.write(block.array(), 0, block.position());
     block.clear();
- afterBlock.run();
+    afterBlock.run();
   }
 
   private static int checksum(ByteBuffer written) {

@@ -48,12 +48,21 @@ final class SegmentMerge {
       List<SegmentFile> rows,
       List<SegmentFile> tombstones,
       Path scratch,
-      OutputStream out) throws IOException {
+      OutputStream out)
+      throws IOException {
     write(part, coverage, rows, tombstones, scratch, out, () -> {});
   }
 
   /** The same, calling {@code pause} every few thousand rows. */
-  static void write(long part, KeyRanges coverage, List<SegmentFile> rows, List<SegmentFile> tombstones, Path scratch, OutputStream out, Runnable pause) throws IOException {
+  static void write(
+      long part,
+      KeyRanges coverage,
+      List<SegmentFile> rows,
+      List<SegmentFile> tombstones,
+      Path scratch,
+      OutputStream out,
+      Runnable pause)
+      throws IOException {
     List<SegmentFile> filled = rows.stream().filter(segment -> segment.rows() > 0).toList();
     // With no rows at all the schema does not matter: no view shows such a segment.
     Schema schema = filled.isEmpty() ? Schema.TOMBSTONES : filled.getFirst().schema();
@@ -82,7 +91,9 @@ final class SegmentMerge {
       } else {
         order.writeLong(entry);
         selected = Math.incrementExact(selected);
- if (selected % Numbers.CHUNK == 0) { pause.run(); }
+        if (selected % Numbers.CHUNK == 0) {
+          pause.run();
+        }
       }
     }
     return new Selection(

@@ -8,7 +8,6 @@ import static org.geoquilt.storage.Fields.SHAPE;
 import static org.geoquilt.storage.Segment.RUN_ROWS;
 
 import java.io.IOException;
-import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;

@@ -159,7 +159,8 @@ public final class Store implements AutoCloseable {
 
   /**
    * Writes the rows of some parts as a new part, at those of the keys where all of them are held.
-   * Tombstones are applied, unless there is nothing else. Calls {@code pause} every few thousand rows.
+   * Tombstones are applied, unless there is nothing else. Calls {@code pause} every few thousand
+   * rows.
    */
   public void merge(List<PartRef> parts, long into, KeyRanges ranges, Runnable pause) {
     try (Lease lease = lease()) {

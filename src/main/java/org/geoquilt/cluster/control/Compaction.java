@@ -2,6 +2,7 @@ package org.geoquilt.cluster.control;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -43,6 +44,9 @@ record Compaction(long table, List<Part> sources) {
   /** Indexing this many rows on each worker again costs less than joining two parts often. */
   private static final long TINY_ROWS_PER_WORKER = 64;
 
+  /** Queries would notice the merging of parts with this many rows on each worker. */
+  private static final long BULKY_ROWS_PER_WORKER = 1 << 17;
+
   /** The rows on each worker that a second of quiet pays for rewriting. */
   private static final long ROWS_PER_QUIET_SECOND = 16_384;
 
@@ -77,6 +81,21 @@ record Compaction(long table, List<Part> sources) {
         .filter(tier -> tier.size() >= (quiet ? 2 : BUSY_PARTS))
         .findFirst()
         .map(tier -> new Compaction(table.id(), tier));
+  }
+
+  static boolean isBulky(Part part, int workers) {
+    return part.rows() >= BULKY_ROWS_PER_WORKER * workers;
+  }
+
+  /** Whether a load's parts are about to merge with a bulky one that came while the load ran. */
+  static boolean joinsRivals(List<Part> added, Snapshot base, Snapshot now, int workers) {
+    return now.tables().stream()
+        .flatMap(table -> choose(table, QUIET, workers).stream())
+        .filter(next -> !Collections.disjoint(next.sources, added))
+        .flatMap(next -> next.sources.stream())
+        .anyMatch(
+            part ->
+                isBulky(part, workers) && !added.contains(part) && !base.parts().contains(part));
   }
 
   private static List<Part> smallestTier(

@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.control;
 
+import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -7,6 +8,8 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import org.geoquilt.catalog.Catalog;
 import org.geoquilt.catalog.Member;
+import org.geoquilt.catalog.Part;
+import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.control.Controller.Progress;
 import org.geoquilt.cluster.load.Preparation;
 import org.geoquilt.cluster.load.Replicas;
@@ -34,6 +37,8 @@ public final class ControlClient implements Preparation {
 
   /** How long a rebalance goes on without a controller that takes it on. */
   private static final Duration ELECTION_LIMIT = Duration.ofSeconds(60);
+
+  private static final Duration MERGE_LIMIT = Duration.ofSeconds(20);
 
   private static final Duration PAUSE = Duration.ofMillis(250);
   private static final int BLOCKED_ATTEMPTS = 3;
@@ -81,6 +86,24 @@ public final class ControlClient implements Preparation {
   @Override
   public void giveWay() {
     RightOfWay.respect(catalog);
+  }
+
+  @Override
+  public void awaitMerging(List<Part> added, Snapshot base, Duration loadTook) {
+    long deadline =
+        System.nanoTime() + Comparators.min(loadTook.dividedBy(2), MERGE_LIMIT).toNanos();
+    try {
+      int workers = Math.max(1, catalog.members().workers().size());
+      if (added.stream().anyMatch(part -> Compaction.isBulky(part, workers))
+          && Reservation.standing(catalog).isEmpty()) {
+        while (System.nanoTime() - deadline < 0
+            && Compaction.joinsRivals(added, base, catalog.latest(), workers)) {
+          LockSupport.parkNanos(PAUSE.toNanos());
+        }
+      }
+    } catch (SqlException _) {
+      // The load has committed, and its client must hear of nothing else.
+    }
   }
 
   /**

@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.load;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -70,6 +71,7 @@ public final class Load implements AutoCloseable {
   /** Opened before any part takes its id, which keeps clean-up away from them. */
   private final Lease lease;
 
+  private final long began = System.nanoTime();
   private Sample expected = Sample.NONE;
   private boolean mayBeVisible;
   private boolean closed;
@@ -263,7 +265,10 @@ public final class Load implements AutoCloseable {
       deliver(cargo);
       preparation.giveWay();
       try {
-        return outcome(publish(cargo, label));
+        Outcome outcome = outcome(publish(cargo, label));
+        List<Part> added = cargo.stream().map(Delivery.Cargo::part).toList();
+        preparation.awaitMerging(added, base, Duration.ofNanos(System.nanoTime() - began));
+        return outcome;
       } catch (Overtaken _) {
         LOG.debug("load {} was overtaken by a move or a restart", lease.id());
       }

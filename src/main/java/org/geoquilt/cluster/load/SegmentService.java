@@ -1,7 +1,5 @@
 package org.geoquilt.cluster.load;
 
-import java.util.function.BooleanSupplier;
-import org.geoquilt.storage.PartRef;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.RateLimiter;
 import java.time.Duration;
@@ -13,6 +11,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.cluster.rpc.IncomingCall;
@@ -24,6 +23,7 @@ import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.storage.Inventory;
+import org.geoquilt.storage.PartRef;
 import org.geoquilt.storage.Store;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,14 +50,17 @@ public final class SegmentService implements AutoCloseable {
 
   private final Store store;
   private final RpcClient peers;
- private final BooleanSupplier coresAreBusy;
+  private final BooleanSupplier coresAreBusy;
   private final ExecutorService receivers = threads("receive-", RECEIVING_THREADS);
   private final ExecutorService exporters = threads("export-", EXPORTING_THREADS);
   private final ExecutorService rewriters = threads("rewrite-", REWRITING_THREADS);
   private final Thread scrubber = Thread.ofVirtual().name("scrub").unstarted(this::scrub);
 
   /** Starts to serve the store, and to scrub it in the background. */
-  public SegmentService(Store store, RpcServer server, RpcClient peers, BooleanSupplier coresAreBusy) { this.store = store; this.coresAreBusy = coresAreBusy;
+  public SegmentService(
+      Store store, RpcServer server, RpcClient peers, BooleanSupplier coresAreBusy) {
+    this.store = store;
+    this.coresAreBusy = coresAreBusy;
     this.peers = peers;
     server.serve(SegmentProtocol.RECEIVE, call -> on(receivers, () -> receive(call)));
     server.serve(SegmentProtocol.EXPORT, (share, call) -> on(exporters, () -> export(share, call)));
@@ -133,7 +136,7 @@ public final class SegmentService implements AutoCloseable {
 
   private Inventory merge(Replicas.Merge merge) {
     List<PartRef> parts = merge.parts().stream().map(Part::ref).toList();
- store.merge(parts, merge.into(), merge.ranges(), new GivingWay(coresAreBusy));
+    store.merge(parts, merge.into(), merge.ranges(), new GivingWay(coresAreBusy));
     return store.inventoryOf(merge.into());
   }
 

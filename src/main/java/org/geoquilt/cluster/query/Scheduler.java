@@ -189,9 +189,11 @@ final class Scheduler {
     }
   }
 
-  synchronized boolean isFull() { return running == cores; }
+  synchronized boolean isFull() {
+    return running == cores;
+  }
 
- /** The CPU time of all tasks so far. */
+  /** The CPU time of all tasks so far. */
   long cpuNanos() {
     return speedometer.totalCpuNanos();
   }

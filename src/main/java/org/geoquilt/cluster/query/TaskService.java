@@ -69,9 +69,11 @@ public final class TaskService {
   }
 
   /** Whether every core has a task. */
- public boolean isBusy() { return scheduler.isFull(); }
+  public boolean isBusy() {
+    return scheduler.isFull();
+  }
 
- /** What the tasks of queries have used so far. */
+  /** What the tasks of queries have used so far. */
   public Duration cpu() {
     return Duration.ofNanos(scheduler.cpuNanos());
   }

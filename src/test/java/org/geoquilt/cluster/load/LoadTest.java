@@ -90,7 +90,8 @@ class LoadTest {
     RpcServer server =
         new RpcServer(
             name, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), Optional.empty());
-    workers.put(name, new Worker(store, server, new SegmentService(store, server, client, () -> false)));
+    workers.put(
+        name, new Worker(store, server, new SegmentService(store, server, client, () -> false)));
     String address = "localhost:" + server.port();
     catalog
         .members()

@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.simulation;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -10,6 +11,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Catalog;
+import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Pin;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
@@ -109,6 +111,9 @@ final class Client implements Preparation {
     load = lease;
     referee.attempted(lease, intent);
   }
+
+  @Override
+  public void awaitMerging(List<Part> added, Snapshot base, Duration loadTook) {}
 
   @Override
   public void giveWay() {
