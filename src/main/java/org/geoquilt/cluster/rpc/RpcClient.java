@@ -37,7 +37,7 @@ public final class RpcClient implements AutoCloseable {
   private final Optional<SslContext> tls;
   private final Map<String, Link> links = new ConcurrentHashMap<>();
 
-  private record Link(String address, ManagedChannel channel) {}
+  private record Link(String address, InetSocketAddress resolved, ManagedChannel channel) {}
 
   /** The function gives a node's {@code host:port}. It is asked on every call, so it caches. */
   public RpcClient(
@@ -104,7 +104,10 @@ public final class RpcClient implements AutoCloseable {
     } else if (known != null) {
       drop(peer, known);
     }
-    return links.computeIfAbsent(peer, _ -> new Link(address, connect(address)));
+    return links.computeIfAbsent(peer, _ -> {
+      InetSocketAddress resolved = resolve(address);
+      return new Link(address, resolved, connect(resolved));
+    });
   }
 
   /**
@@ -121,7 +124,21 @@ public final class RpcClient implements AutoCloseable {
       drop(peer, link);
     } else {
       link.channel.resetConnectBackoff();
+      Thread.startVirtualThread(() -> dropIfMoved(peer, link));
     }
+  }
+
+  /** A machine that is replaced may pass on its name, and leave its old address silent. */
+  private void dropIfMoved(String peer, Link link) {
+    InetSocketAddress now = resolve(link.address);
+    if (!now.isUnresolved() && !now.equals(link.resolved)) {
+      drop(peer, link);
+    }
+  }
+
+  private static InetSocketAddress resolve(String address) {
+    HostAndPort target = HostAndPort.fromString(address);
+    return new InetSocketAddress(target.getHost(), target.getPort());
   }
 
   private void drop(String peer, Link link) {
@@ -130,10 +147,9 @@ public final class RpcClient implements AutoCloseable {
     }
   }
 
-  private ManagedChannel connect(String address) {
-    HostAndPort target = HostAndPort.fromString(address);
+  private ManagedChannel connect(InetSocketAddress address) {
     NettyChannelBuilder builder =
-        NettyChannelBuilder.forAddress(new InetSocketAddress(target.getHost(), target.getPort()));
+        NettyChannelBuilder.forAddress(address);
     tls.ifPresentOrElse(
         context -> builder.sslContext(context).overrideAuthority(Certificates.MEMBER_NAME),
         builder::usePlaintext);
