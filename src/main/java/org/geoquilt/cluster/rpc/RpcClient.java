@@ -104,10 +104,12 @@ public final class RpcClient implements AutoCloseable {
     } else if (known != null) {
       drop(peer, known);
     }
-    return links.computeIfAbsent(peer, _ -> {
-      InetSocketAddress resolved = resolve(address);
-      return new Link(address, resolved, connect(resolved));
-    });
+    return links.computeIfAbsent(
+        peer,
+        _ -> {
+          InetSocketAddress resolved = resolve(address);
+          return new Link(address, resolved, connect(resolved));
+        });
   }
 
   /**
@@ -148,8 +150,7 @@ public final class RpcClient implements AutoCloseable {
   }
 
   private ManagedChannel connect(InetSocketAddress address) {
-    NettyChannelBuilder builder =
-        NettyChannelBuilder.forAddress(address);
+    NettyChannelBuilder builder = NettyChannelBuilder.forAddress(address);
     tls.ifPresentOrElse(
         context -> builder.sslContext(context).overrideAuthority(Certificates.MEMBER_NAME),
         builder::usePlaintext);
