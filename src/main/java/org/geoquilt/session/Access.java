@@ -25,7 +25,7 @@ public final class Access {
   /** The password that this login is giving itself, with which it goes on. */
   private volatile Verifier successor;
 
-  /** What the statement in progress needs, or the last one did. */
+  /** What the work in progress was allowed to begin with, and must keep. */
   private volatile Optional<Role> needed = Optional.empty();
 
   /** For a user whose password has just been proved. */
@@ -60,12 +60,18 @@ public final class Access {
 
   /** Begins work that needs this role, if any. It throws unless the user holds it. */
   public void require(Optional<Role> role) {
-    needed = role;
+    needed = Optional.empty();
     if (role.isPresent() && !holds(role.get())) {
       // The copy may lag behind a grant, too.
       catalog.users().refreshIfPossible();
     }
-    check();
+    check(catalog.users().known(), role);
+    needed = role;
+  }
+
+  /** From now on, losing the last role that was required stops nothing. */
+  void relax() {
+    needed = Optional.empty();
   }
 
   /** Throws if the work in progress may not go on. */

@@ -72,6 +72,7 @@ public final class Session implements AutoCloseable {
 
   /** Starts the clock of {@code statement_timeout}, again if it is running. */
   public void beginWork() {
+    access.relax();
     interruption.begin(settings.duration(Setting.STATEMENT_TIMEOUT));
   }
 
