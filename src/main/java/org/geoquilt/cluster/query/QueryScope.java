@@ -175,9 +175,11 @@ abstract class QueryScope implements TaskContext, AutoCloseable {
    */
   final Routing newRouting(boolean narrow) {
     if (origin.depth > 0) {
-      return new Routing(layout(), Double.POSITIVE_INFINITY);
+      return new Routing(layout(), Double.POSITIVE_INFINITY, Shares.EQUAL);
     }
-    return new Routing(layout(), narrow ? NARROW_COMPACT_WEIGHT : Terms.USUAL.compactWeight());
+    return narrow
+        ? new Routing(layout(), NARROW_COMPACT_WEIGHT, Shares.EQUAL)
+        : new Routing(layout(), Terms.USUAL.compactWeight(), dispatcher.peers().shares());
   }
 
   final Task task(Work work, KeyRanges ranges) {

@@ -183,9 +183,11 @@ final class Scheduler {
   }
 
   Pressure pressure() {
-    double slowness = speedometer.slowness(System.nanoTime());
+    long now = System.nanoTime();
+    double slowness = speedometer.slowness(now);
+    double busy = speedometer.busyCores(now) / cores;
     synchronized (this) {
-      return new Pressure((double) (running + ready.size() + outside.size()) / cores, slowness);
+      return new Pressure((double) (running + ready.size() + outside.size()) / cores, slowness, busy);
     }
   }
 
