@@ -6,13 +6,11 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
 import org.geoquilt.data.Batch;
 import org.geoquilt.data.BatchSource;
 import org.geoquilt.data.LongVector;
@@ -108,11 +106,7 @@ final class Border {
             .toArray();
     KeyRanges beyond = reachOf(reaching).minus(search.region);
     int first = 0;
-    List<KeyRanges> divided =
-        new ArrayList<>(beyond.isEmpty() ? List.of() : link.context.divide(beyond));
-    // Each task has its own order, or all the first waves would go to the same few workers.
-    Collections.shuffle(divided, new SplittableRandom(link.context.ranges().hashCode()));
-    for (KeyRanges ranges : divided) {
+    for (KeyRanges ranges : beyond.isEmpty() ? List.<KeyRanges>of() : link.context.divide(beyond)) {
       int[] there = Arrays.stream(reaching).filter(probe -> reaches(probe, ranges)).toArray();
       if (Arrays.stream(there).allMatch(probe -> probes.form(probe) == Form.GIANT)) {
         shares.addLast(new Share(ranges, there));

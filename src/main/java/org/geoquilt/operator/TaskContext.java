@@ -38,7 +38,10 @@ public interface TaskContext extends Workspace {
   /** The partitioned outputs that this node keeps for shuffles. */
   Outboxes outboxes();
 
-  /** How {@link #delegate} would divide the ranges now, for a caller that sends each its own. */
+  /**
+   * How {@link #delegate} would divide the ranges now, for a caller that sends each its own. One
+   * that may not need all of them should ask in this order.
+   */
   List<KeyRanges> divide(KeyRanges ranges);
 
   /** About how many workers a plan over all keys would run on. */

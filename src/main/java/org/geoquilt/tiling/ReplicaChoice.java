@@ -14,7 +14,8 @@ import org.geoquilt.geometry.KeyRanges;
  * called the keys missing; few tasks for little work; equal work otherwise; compact patches; and
  * the same worker every time, so that its memory is warm.
  *
- * <p>An instance holds what depends only on a layout and the usable workers.
+ * <p>An instance holds what depends only on a layout. That takes as long to make as a thousand
+ * small divisions, and which workers are usable changes from one call to the next.
  */
 public final class ReplicaChoice {
   private static final Cache<Layout, ReplicaChoice> LATEST =
@@ -38,21 +39,21 @@ public final class ReplicaChoice {
     public static final Terms USUAL = new Terms(Map.of(), Stretches.TASK_WEIGHT);
   }
 
-  private record Question(KeyRanges ranges, Terms terms) {}
+  private record Question(KeyRanges ranges, Set<String> usable, Terms terms) {}
 
   private final Cache<Question, Division> recent =
       CacheBuilder.newBuilder().maximumSize(16).concurrencyLevel(1).build();
   private final Layout layout;
-  private final Set<String> usable;
+
   private final List<String> workers;
 
-  /** For each tile, its usable replicas as positions in {@link #workers}, the preferred first. */
+  /** For each tile, its replicas as positions in {@link #workers}, the preferred first. */
   private final int[][] replicas;
 
-  private ReplicaChoice(Layout layout, Set<String> usable) {
+  private ReplicaChoice(Layout layout) {
     this.layout = layout;
-    this.usable = Set.copyOf(usable);
-    String[] names = usable.stream().sorted().toArray(String[]::new);
+
+    String[] names = layout.workers().stream().sorted().toArray(String[]::new);
     workers = List.of(names);
     replicas = new int[layout.tiles().size()][];
     Arrays.setAll(
@@ -60,7 +61,6 @@ public final class ReplicaChoice {
         tile ->
             layout.tiles().get(tile).replicas().stream()
                 .mapToInt(name -> Arrays.binarySearch(names, name))
-                .filter(worker -> worker >= 0)
                 .toArray());
   }
 
@@ -83,13 +83,13 @@ public final class ReplicaChoice {
       Map<String, KeyRanges> excluded,
       Terms terms) {
     ReplicaChoice choice = LATEST.getIfPresent(layout);
-    if (choice == null || !choice.usable.equals(usable)) {
-      choice = new ReplicaChoice(layout, usable);
+    if (choice == null) {
+      choice = new ReplicaChoice(layout);
       LATEST.put(layout, choice);
     }
     return excluded.isEmpty() && choice.spansMostTiles(ranges)
-        ? choice.divideAgain(new Question(ranges, terms))
-        : choice.divide(ranges, excluded, terms);
+        ? choice.divideAgain(new Question(ranges, Set.copyOf(usable), terms))
+        : choice.divide(ranges, usable, excluded, terms);
   }
 
   private boolean spansMostTiles(KeyRanges ranges) {
@@ -102,20 +102,26 @@ public final class ReplicaChoice {
   private Division divideAgain(Question question) {
     Division division = recent.getIfPresent(question);
     if (division == null) {
-      division = divide(question.ranges, Map.of(), question.terms);
+      division = divide(question.ranges, question.usable, Map.of(), question.terms);
       recent.put(question, division);
     }
     return division;
   }
 
-  private Division divide(KeyRanges ranges, Map<String, KeyRanges> excluded, Terms terms) {
+  private Division divide(
+      KeyRanges ranges, Set<String> usable, Map<String, KeyRanges> excluded, Terms terms) {
     long[] cuts =
         excluded.values().stream()
             .flatMapToLong(keys -> Arrays.stream(keys.bounds()))
             .sorted()
             .toArray();
     double[] speedOf = new double[workers.size()];
-    Arrays.setAll(speedOf, worker -> terms.speeds.getOrDefault(workers.get(worker), 1.0));
+    Arrays.setAll(
+        speedOf,
+        worker ->
+            usable.contains(workers.get(worker))
+                ? terms.speeds.getOrDefault(workers.get(worker), 1.0)
+                : 0);
     Stretches stretches = new Stretches(workers, speedOf);
     int cut = 0;
     for (int range = 0; range < ranges.size(); range++) {
@@ -128,12 +134,21 @@ public final class ReplicaChoice {
         }
         long end = Math.min(ranges.endKey(range), tile.cell().endKey());
         end = cut < cuts.length ? Math.min(end, cuts[cut]) : end;
-        stretches.add(tile, key, end, allowed(replicas[position], key, excluded));
+        stretches.add(tile, key, end, allowed(moving(replicas[position], speedOf), key, excluded));
         position += end == tile.cell().endKey() ? 1 : 0;
         key = end;
       }
     }
     return stretches.divide(terms.compactWeight);
+  }
+
+  private static int[] moving(int[] candidates, double[] speedOf) {
+    for (int candidate : candidates) {
+      if (speedOf[candidate] == 0) {
+        return IntStream.of(candidates).filter(worker -> speedOf[worker] > 0).toArray();
+      }
+    }
+    return candidates;
   }
 
   private int[] allowed(int[] candidates, long key, Map<String, KeyRanges> excluded) {

@@ -22,6 +22,7 @@ final class Attempt implements AutoCloseable {
   private final long started = System.nanoTime();
   private final AtomicInteger arrivals = new AtomicInteger();
   private volatile OutgoingCall<Task, Reply> call;
+  private volatile long lastArrival = started;
   private volatile boolean cancelled;
   private volatile Reply.Outcome outcome;
 
@@ -47,6 +48,7 @@ final class Attempt implements AutoCloseable {
   /** On the event loop. Most tasks send one reply and end, and those need no thread here. */
   private void arrived(OutgoingCall<Task, Reply> own, Consumer<Attempt> whenEnded) {
     int count = arrivals.incrementAndGet();
+    lastArrival = System.nanoTime();
     call = own;
     if (count <= 2 && own.hasEnded()) {
       whenEnded.accept(this);
@@ -61,6 +63,11 @@ final class Attempt implements AutoCloseable {
 
   long elapsedNanos() {
     return System.nanoTime() - started;
+  }
+
+  /** A task that has its core sends something every quarter of a second. */
+  long quietNanos() {
+    return System.nanoTime() - lastArrival;
   }
 
   /** Once the attempt has been handed over. */

@@ -45,6 +45,7 @@ final class Dispatch implements BatchSource {
   private final BlockingQueue<Attempt> ended = new LinkedBlockingQueue<>();
   private final Queue<Spool> accepted = new ArrayDeque<>();
   private boolean hedged;
+  private int completed;
   private long slowestAcceptedNanos;
   private int chancesLeft = SECOND_CHANCES;
   private long lastTick = System.nanoTime();
@@ -140,6 +141,7 @@ final class Dispatch implements BatchSource {
 
   private void accept(Attempt winner) {
     accepted.add(winner.rows);
+    completed++;
     slowestAcceptedNanos = Math.max(slowestAcceptedNanos, winner.elapsedNanos());
     if (!hedged) {
       return;
@@ -209,6 +211,8 @@ final class Dispatch implements BatchSource {
       dispatcher.peers().watch(attempt.worker);
       if (stragglers.includes(attempt.worker, attempt.elapsedNanos())) {
         hedge(attempt, outlook.betterThan(attempt.worker));
+      } else if (stragglers.isStuck(attempt.quietNanos(), running.size(), completed)) {
+        hedge(attempt, outlook.without(attempt.worker));
       }
     }
   }

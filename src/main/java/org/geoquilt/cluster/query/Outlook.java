@@ -45,6 +45,10 @@ record Outlook(Set<String> usable, Map<String, Double> speeds, Set<String> laggi
         : this;
   }
 
+  Outlook without(String worker) {
+    return new Outlook(Set.copyOf(Sets.difference(usable, Set.of(worker))), speeds, lagging);
+  }
+
   boolean isHealthy(String worker) {
     return usable.contains(worker) && !lagging.contains(worker);
   }

@@ -103,7 +103,8 @@ final class Peers {
   /** Away from the peak a query waits for its own work alone, of which the others say nothing. */
   synchronized Shares shares() {
     Dated dated = current();
-    if (dated.made - steppedAt >= STEP_NANOS && dated.pressures.values().stream().anyMatch(Pressure::isPeak)) {
+    if (dated.made - steppedAt >= STEP_NANOS
+        && dated.pressures.values().stream().anyMatch(Pressure::isPeak)) {
       steppedAt = dated.made;
       shares = shares.after(dated.pressures);
     }

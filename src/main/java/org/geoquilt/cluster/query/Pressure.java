@@ -23,7 +23,10 @@ record Pressure(double queue, double slowness, double busy) {
   static Pressure median(Collection<Pressure> pressures) {
     return pressures.isEmpty()
         ? NONE
-        : new Pressure(median(pressures, Pressure::queue), median(pressures, Pressure::slowness), median(pressures, Pressure::busy));
+        : new Pressure(
+            median(pressures, Pressure::queue),
+            median(pressures, Pressure::slowness),
+            median(pressures, Pressure::busy));
   }
 
   private static double median(Collection<Pressure> pressures, ToDoubleFunction<Pressure> measure) {

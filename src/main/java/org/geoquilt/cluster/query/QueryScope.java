@@ -1,6 +1,8 @@
 package org.geoquilt.cluster.query;
 
 import com.google.common.util.concurrent.RateLimiter;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -132,9 +134,17 @@ abstract class QueryScope implements TaskContext, AutoCloseable {
     lastDivision.clear();
     division.shares().forEach((worker, share) -> lastDivision.put(share, worker));
     return Stream.concat(
-            division.shares().values().stream(), Stream.of(Routing.rest(ranges, division)))
+            division.shares().keySet().stream().sorted(ownOrder()).map(division.shares()::get),
+            Stream.of(Routing.rest(ranges, division)))
         .filter(share -> !share.isEmpty())
         .toList();
+  }
+
+  /** The same in every query, so that a node keeps to a few peers, and another on every node. */
+  private Comparator<String> ownOrder() {
+    return Comparator.comparingInt(
+        worker ->
+            HashCommon.murmurHash3(HashCommon.murmurHash3(node().hashCode()) + worker.hashCode()));
   }
 
   @Override

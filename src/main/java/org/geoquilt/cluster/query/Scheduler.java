@@ -187,7 +187,8 @@ final class Scheduler {
     double slowness = speedometer.slowness(now);
     double busy = speedometer.busyCores(now) / cores;
     synchronized (this) {
-      return new Pressure((double) (running + ready.size() + outside.size()) / cores, slowness, busy);
+      return new Pressure(
+          (double) (running + ready.size() + outside.size()) / cores, slowness, busy);
     }
   }
 

@@ -11,8 +11,20 @@ import java.time.Duration;
  * @param slowestAcceptedNanos how long the slowest attempt that has completed took
  */
 record Stragglers(Outlook outlook, boolean healthyAreDone, long slowestAcceptedNanos) {
+  /** The last few attempts are at most one for so many that have completed. */
+  private static final int FEW = 16;
+
   private static final long SILENT_GRACE_NANOS = Duration.ofMillis(500).toNanos();
   private static final long LAGGING_GRACE_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /**
+   * Whether one of the last few attempts does nothing. Its worker may look well from here, and yet
+   * be waiting for peers that it alone cannot reach.
+   */
+  boolean isStuck(long quietNanos, int running, int completed) {
+    return running * FEW <= completed
+        && quietNanos > LAGGING_GRACE_NANOS + 2 * slowestAcceptedNanos;
+  }
 
   boolean includes(String worker, long elapsedNanos) {
     if (!outlook.usable().contains(worker)) {

@@ -11,7 +11,12 @@ class OutlookTest {
     Outlook outlook =
         Outlook.of(
             Map.of(
-                "a", new Pressure(400, 2, 1), "b", new Pressure(380, 2, 1), "c", new Pressure(420, 2, 1)));
+                "a",
+                new Pressure(400, 2, 1),
+                "b",
+                new Pressure(380, 2, 1),
+                "c",
+                new Pressure(420, 2, 1)));
     assertThat(outlook.lagging()).isEmpty();
     assertThat(outlook.speeds()).isEmpty();
   }
