@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import net.sf.geographiclib.Geodesic;
+import org.geoquilt.data.Headroom;
 import org.geoquilt.data.ShapeKind;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
@@ -27,6 +28,8 @@ final class ShapePair {
 
   /** Shapes with this many vertices stay indexed while others come between their rows. */
   private static final int LARGE = 1000;
+
+  private static final long INDEX_BYTES_PER_VERTEX = 150;
 
   private static final int MOST_VERTICES_KEPT = 250_000;
 
@@ -59,12 +62,16 @@ final class ShapePair {
     }
 
     IndexedFacetDistance facets() {
-      facets = facets == null ? new IndexedFacetDistance(withoutEmptyParts(shape)) : facets;
+      if (facets == null) {
+        requireRoomToIndex(shape);
+        facets = new IndexedFacetDistance(withoutEmptyParts(shape));
+      }
       return facets;
     }
 
     GeodesicShape geodesic(boolean onSpheroid) {
       if (geodesic == null || geodesicOnSpheroid != onSpheroid) {
+        requireRoomToIndex(shape);
         geodesic = Geodesy.prepare(shape, earth(onSpheroid));
         geodesicOnSpheroid = onSpheroid;
       }
@@ -83,6 +90,10 @@ final class ShapePair {
         return function.apply(pair, row);
       };
     };
+  }
+
+  private static void requireRoomToIndex(Geometry shape) {
+    Headroom.require(INDEX_BYTES_PER_VERTEX * shape.getNumPoints());
   }
 
   static void requireSameSrid(Geometry one, Geometry other) {
@@ -126,6 +137,9 @@ final class ShapePair {
   /** A predicate of the first and the second; {@code converse} is the same with them exchanged. */
   boolean relate(Supplier<TopologyPredicate> predicate, Supplier<TopologyPredicate> converse) {
     Side larger = larger();
+    if (larger.topology == null) {
+      requireRoomToIndex(larger.shape);
+    }
     if (!larger.repeated) {
       return RelateNG.relate(
           first.relatable(), second.relatable(), new WatchedPredicate(predicate.get()));

@@ -50,6 +50,10 @@ public final class Outline {
     return fragment.cell();
   }
 
+  int[] chainEnds() {
+    return fragment.chainEnds();
+  }
+
   /** Whether the two witness a shared point. */
   boolean meets(Outline other) {
     return box.intersects(other.box)
@@ -57,7 +61,7 @@ public final class Outline {
   }
 
   /** If no edges meet, each chain is all inside or all outside: one vertex speaks for it. */
-  private boolean holdsVertexOf(Outline other) {
+  boolean holdsVertexOf(Outline other) {
     if (!isArea) {
       return false;
     }
@@ -75,7 +79,7 @@ public final class Outline {
   }
 
   /** For the nudged point; so a point of the boundary may go either way. */
-  private boolean isInside(double x, double y) {
+  boolean isInside(double x, double y) {
     boolean inside = cornerInside;
     Box[] boxes = stretches();
     for (int stretch = 0; stretch < boxes.length; stretch++) {
@@ -105,7 +109,7 @@ public final class Outline {
     return false;
   }
 
-  private boolean crosses(Outline other) {
+  boolean crosses(Outline other) {
     Box[] mine = stretches();
     Box[] theirs = other.stretches();
     for (int stretch = 0; stretch < mine.length; stretch++) {

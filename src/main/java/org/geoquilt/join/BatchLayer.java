@@ -200,11 +200,21 @@ final class BatchLayer implements Layer {
   }
 
   @Override
+  public boolean isStored() {
+    return stored != null;
+  }
+
+  @Override
   public Shape shape(int row) {
     if (shapes[row] == null) {
       shapes[row] = stored == null ? Shape.of(decoded(row)) : storedShape(row);
     }
     return shapes[row];
+  }
+
+  @Override
+  public Shape shapeAround(int row, Box box) {
+    return stored.table.shapeAround(stored.segment, stored.rows[row], box);
   }
 
   private Shape storedShape(int row) {

@@ -11,10 +11,12 @@ import java.util.function.ObjIntConsumer;
 import org.geoquilt.data.Batch;
 import org.geoquilt.data.DoubleVector;
 import org.geoquilt.data.Vector;
+import org.geoquilt.geometry.Form;
 import org.geoquilt.geometry.Nearness;
 import org.geoquilt.geometry.PointTree;
 import org.geoquilt.geometry.PointTree.Where;
 import org.geoquilt.geometry.Shape;
+import org.geoquilt.geometry.Stance;
 import org.geoquilt.operator.TaskContext;
 
 /**
@@ -52,7 +54,12 @@ final class Candidates {
     Shape probeShape = rowShape == null ? null : probeLayer.shape(probe);
     PairList list = doubtful;
     if (probeShape != null && test.needsContact()) {
-      list = !probeShape.meets(rowShape) ? null : sameSrid && test.isContact() ? certain : doubtful;
+      list =
+          !probeShape.meets(rowShape)
+              ? null
+              : !sameSrid
+                  ? doubtful
+                  : test.isContact() ? certain : listForMeeting(probeLayer, probe, row);
     } else if (probeShape != null) {
       Layer layer = partner.layer();
       double distance = probeLayer.distance(probe) + layer.distance(row);
@@ -66,6 +73,31 @@ final class Candidates {
       list.add(probe, row);
     }
     return certain.equals(list);
+  }
+
+  /**
+   * For a predicate that asks more than contact. Outlines spare RelateNG most pairs with a giant.
+   */
+  private PairList listForMeeting(Layer probeLayer, int probe, int row) {
+    boolean giantProbes = probeLayer.form(probe) == Form.GIANT;
+    if (giantProbes == (partner.layer().form(row) == Form.GIANT)) {
+      return doubtful;
+    }
+    return giantProbes
+        ? listByStance(partner.layer(), row, probeLayer, probe, true)
+        : listByStance(probeLayer, probe, partner.layer(), row, false);
+  }
+
+  private PairList listByStance(
+      Layer smalls, int small, Layer giants, int giant, boolean giantProbes) {
+    Shape shape = smalls.shape(small);
+    if (!smalls.isStored() || shape.outlines().size() != 1 || !giants.shape(giant).isArea()) {
+      return doubtful;
+    }
+    Stance stance = Stance.of(shape, giants.shapeAround(giant, smalls.reach(small)));
+    return stance == Stance.UNKNOWN
+        ? doubtful
+        : test.holds(stance, giantProbes, shape.isArea()) ? certain : null;
   }
 
   /** Null for a pair that is ruled out. */

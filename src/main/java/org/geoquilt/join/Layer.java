@@ -20,8 +20,14 @@ interface Layer {
   /** GIANT only for a shape of which this node may hold just some fragments. */
   Form form(int row);
 
+  /** Whether the shapes are a table's, and so are known to be valid. */
+  boolean isStored();
+
   /** Null for a collection. */
   Shape shape(int row);
+
+  /** Of a GIANT, at least all that is near the box. It may have to be fetched. */
+  Shape shapeAround(int row, Box box);
 
   Vector geometry(int[] rows);
 

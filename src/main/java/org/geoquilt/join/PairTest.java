@@ -7,6 +7,7 @@ import org.geoquilt.data.Batch;
 import org.geoquilt.data.Vector;
 import org.geoquilt.expression.Evaluator;
 import org.geoquilt.geometry.PointTree.Where;
+import org.geoquilt.geometry.Stance;
 import org.geoquilt.plan.SpatialPredicate;
 import org.geoquilt.plan.SpatialPredicate.Reach;
 
@@ -55,6 +56,15 @@ final class PairTest {
       return Where.ANYWHERE;
     }
     return holdsPoint ? Where.INTERIOR : function.equals("st_touches") ? Where.BOUNDARY : null;
+  }
+
+  /** Whether the predicate holds of an area and a smaller shape, which lies INSIDE or ASTRIDE. */
+  boolean holds(Stance stance, boolean areaIsProbe, boolean bothAreas) {
+    if (stance == Stance.INSIDE) {
+      return (probeFirst == areaIsProbe ? FIRST_HOLDS_SECOND : SECOND_HOLDS_FIRST)
+          .contains(function);
+    }
+    return function.equals(bothAreas ? "st_overlaps" : "st_crosses");
   }
 
   /** The positions of the pairs for which the predicate holds. The distance may be null. */

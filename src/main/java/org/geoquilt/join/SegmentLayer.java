@@ -130,8 +130,18 @@ final class SegmentLayer implements Layer {
   }
 
   @Override
+  public boolean isStored() {
+    return true;
+  }
+
+  @Override
   public Shape shape(int row) {
     return piece.table.shape(segment, row, reach(row));
+  }
+
+  @Override
+  public Shape shapeAround(int row, Box box) {
+    return piece.table.shapeAround(segment, row, box);
   }
 
   @Override

@@ -90,6 +90,13 @@ final class StoredTable {
     return SegmentIndex.of(segment).whole(row, () -> fetch(segment, row));
   }
 
+  /** Of a giant, the fragments here if they are all that it has in the box, and else all of it. */
+  Shape shapeAround(Segment segment, int row, Box box) {
+    return view.held().contains(box)
+        ? shape(segment, row, SegmentIndex.box(segment, row))
+        : wholeShape(segment, row);
+  }
+
   Shape wholeShape(Segment segment, int row) {
     return SegmentIndex.of(segment).wholeShape(row, () -> fetch(segment, row));
   }
