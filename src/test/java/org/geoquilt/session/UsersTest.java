@@ -133,6 +133,8 @@ class UsersTest {
     try (Analyst rita = logIn("rita");
         Analyst lou = logIn("lou")) {
       lou.run("SELECT 'for lou alone'");
+      assertThat(lou.run("SELECT sql FROM system.definitions"))
+          .noneMatch(text -> text.contains("SCRAM"));
       assertThat(lou.run(texts)).contains("SELECT 'for lou alone'");
       assertThat(rita.run(texts))
           .contains("<insufficient privilege>")

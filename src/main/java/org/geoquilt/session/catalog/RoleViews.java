@@ -8,7 +8,7 @@ import org.geoquilt.security.Accounts;
 import org.geoquilt.security.Role;
 import org.geoquilt.security.User;
 
-/** The users and their roles, as psql's {@code \du} reads them. No view shows a verifier. */
+/** The users and their roles, as psql's {@code \du} reads them. They show no verifier. */
 record RoleViews(Accounts accounts) {
   /** The first user's, which is also given as the owner of every object. */
   private static final int FIRST_OID = 10;
