@@ -111,4 +111,5 @@ and the comparison at the end none. We think that those come from snapshots that
 
 A worker whose record of the catalog was damaged used to accept any catalog, and a new or old one would have had its segments
 deleted. Refusing to start would make a flipped bit need an operator. Instead the catalog must vouch for the rows: it must have handed out the id of
-the newest part, and, if the record is gone, list the worker as a member. Not covered: another cluster's disk, with its record damaged, under a member's name.
+the newest part, and, if the record is gone, list the worker as a member. Not covered: another cluster's disk, with its record damaged, under a member's name;
+or an old catalog that has meanwhile handed out as many ids as it had lost.
