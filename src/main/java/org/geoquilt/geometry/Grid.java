@@ -51,6 +51,11 @@ public final class Grid {
     return slice(rowId);
   }
 
+  /** False of every key that is greater than all that {@link #placelessKey} gives. */
+  public static boolean mayBePlaceless(long key) {
+    return key < 1 << SLICE_BITS;
+  }
+
   private static long slice(long rowId) {
     return (rowId * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - SLICE_BITS);
   }

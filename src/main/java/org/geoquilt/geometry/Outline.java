@@ -54,6 +54,11 @@ public final class Outline {
     return fragment.chainEnds();
   }
 
+  /** True only if all of the window is in the interior. */
+  boolean encloses(Box window) {
+    return isArea && box.contains(window) && !anyEdge(window, _ -> true) && isInside(window.minX(), window.minY());
+  }
+
   /** Whether the two witness a shared point. */
   boolean meets(Outline other) {
     return box.intersects(other.box)

@@ -66,6 +66,11 @@ public final class Shape {
     return any(box, outline -> true);
   }
 
+  /** True only if all of the box is in the shape's interior. */
+  public boolean encloses(Box box) {
+    return any(box, outline -> outline.encloses(box));
+  }
+
   /** Whether some of their outlines witness a shared point. */
   public boolean meets(Shape other) {
     if (outlines.size() > other.outlines.size()) {

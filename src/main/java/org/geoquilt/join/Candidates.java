@@ -141,9 +141,8 @@ final class Candidates {
         return;
       }
     }
-    for (int i = 0; i < found.size(); i++) {
-      add.accept(list, found.getInt(i));
-    }
+    list.reserve(found.size());
+ for (int i = 0; i < found.size(); i++) { add.accept(list, found.getInt(i)); }
   }
 
   private void sortOutByDistance(

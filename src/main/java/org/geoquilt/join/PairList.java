@@ -15,7 +15,7 @@ final class PairList {
 
   void reserve(int more) {
     if (size + more > probes.length) {
-      probes = Arrays.copyOf(probes, 2 * size + more + 16);
+      probes = Arrays.copyOf(probes, Math.max(2 * probes.length, size + more) + 16);
       rows = Arrays.copyOf(rows, probes.length);
     }
   }

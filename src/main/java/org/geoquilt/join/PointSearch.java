@@ -1,5 +1,11 @@
 package org.geoquilt.join;
 
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.Shape;
+import org.geoquilt.data.Rows;
+import org.geoquilt.geometry.PointTree.Where;
 import com.google.common.collect.Iterators;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -13,12 +19,12 @@ import org.geoquilt.geometry.PointTree;
 final class PointSearch {
   private final OpenLink link;
   private final StoredColumn probes;
-  private final PointTree points;
+  private final Supplier<PointTree> tree;
 
   PointSearch(OpenLink link, StoredColumn probes) {
     this.link = link;
     this.probes = probes;
-    points = probes.points();
+    tree = Suppliers.memoize(probes::points);
   }
 
   static boolean areWithin(StoredColumn points, KeyRanges ranges) {
@@ -31,7 +37,28 @@ final class PointSearch {
     return Iterators.concat(Iterators.transform(link.partners().iterator(), this::find));
   }
 
+  /** The pairs with a window that has all the points in its interior; otherwise null. */
+  private Found withEnclosingWindow(PartnerLayer partner) {
+    Where where = link.test.wherePointMustBeInArea(true);
+    if (!(partner.layer() instanceof BatchLayer windows && windows.size() == 1)
+        || where == null
+        || where == Where.BOUNDARY
+        || !link.sameSrid(probes.segment.srids())) {
+      return null;
+    }
+    Box bounds = probes.boundsOfPoints();
+    Shape window = bounds == null || !windows.reach(0).contains(bounds) ? null : windows.shape(0);
+    return window != null && window.encloses(bounds)
+        ? new Found(partner, Rows.range(0, probes.size()), new int[probes.size()])
+        : null;
+  }
+
   private Iterator<Found> find(PartnerLayer partner) {
+    Found all = withEnclosingWindow(partner);
+    if (all != null) {
+      return Iterators.singletonIterator(all);
+    }
+    PointTree points = tree.get();
     int[] rows = partner.resolve(partner.layer().search(points::mayTouch));
     boolean sameSrid = link.sameSrid(probes.segment.srids());
     Candidates candidates =

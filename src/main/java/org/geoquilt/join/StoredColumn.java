@@ -1,5 +1,8 @@
 package org.geoquilt.join;
 
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.BoxTree;
+import org.geoquilt.geometry.Grid;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.geoquilt.data.DictionaryVector;
 import org.geoquilt.data.LazyVector;
@@ -92,6 +95,22 @@ final class StoredColumn extends LazyVector {
               : KeyRanges.of(segment.homeKey(least), segment.homeKey(greatest) + 1);
     }
     return span;
+  }
+
+  /** A box around these points, none of which is read; null if some row may have no place. */
+  Box boundsOfPoints() {
+    BoxTree runs = SegmentIndex.of(segment).runs;
+    Box bounds = Box.EMPTY;
+    int lastRun = -1;
+    int least = Integer.MAX_VALUE;
+    for (int row : rows) {
+      least = Math.min(least, row);
+      if (row >= 0 && row / Segment.RUN_ROWS != lastRun) {
+        lastRun = row / Segment.RUN_ROWS;
+        bounds = bounds.union(runs.leaf(lastRun));
+      }
+    }
+    return least >= 0 && least < segment.rows() && !Grid.mayBePlaceless(segment.homeKey(least)) ? bounds : null;
   }
 
   /** For the tiled column of a segment that has only points. */

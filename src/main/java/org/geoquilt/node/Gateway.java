@@ -1,5 +1,6 @@
 package org.geoquilt.node;
 
+import org.geoquilt.cluster.rehearsal.Rehearsal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -46,7 +47,7 @@ public final class Gateway {
 
   /** Starts a gateway's services on a node that has connected. */
   static Services serve(Node node, InetSocketAddress clients, Optional<InetSocketAddress> console) {
-    Thread.ofPlatform().daemon().name("warm-up").start(Planner::warmUp);
+    Thread.ofPlatform().daemon().name("warm-up").start(() -> { Planner.warmUp(); Rehearsal.planTasks(); });
     Catalog catalog = node.catalog();
     node.persevere(
         () -> {

@@ -1,5 +1,6 @@
 package org.geoquilt.storage;
 
+import static org.geoquilt.storage.Blocks.CHAR;
 import static org.geoquilt.storage.Blocks.DOUBLE;
 import static org.geoquilt.storage.Blocks.LONG;
 
@@ -90,13 +91,22 @@ final class PackedNumbers implements Numbers {
   private void read(int[] rows, int count, int from, int to, long[] values) {
     if (bits == 0) {
       Arrays.fill(values, 0, count, base);
-    } else if (position(to - from) <= (long) DENSE_BYTES_A_ROW * count) {
+    } else if (position(to - from) > (long) DENSE_BYTES_A_ROW * count) {
+      for (int i = 0; i < count; i++) { values[i] = unverified(rows[i]); }
+    } else if (bits == Character.SIZE) {
+      pickChars(from, to, rows, count, values);
+    } else {
       int first = from & -(Long.SIZE / bits);
       pick(words(first, to), first, rows, count, values);
-    } else {
-      for (int i = 0; i < count; i++) {
-        values[i] = unverified(rows[i]);
-      }
+    }
+  }
+
+  /** The width of most dates and small numbers, which needs no shifting. */
+  private void pickChars(int from, int to, int[] rows, int count, long[] values) {
+    char[] chars = new char[to - from];
+    MemorySegment.copy(lanes, CHAR, position(from), chars, 0, chars.length);
+    for (int i = 0; i < count; i++) {
+      values[i] = base + chars[rows[i] - from];
     }
   }
 

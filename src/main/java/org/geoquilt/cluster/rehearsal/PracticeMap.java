@@ -1,5 +1,9 @@
 package org.geoquilt.cluster.rehearsal;
 
+import org.geoquilt.geometry.GeometrySummary;
+import org.geoquilt.geometry.Presence;
+import org.geoquilt.geometry.Box;
+import org.locationtech.jts.geom.Envelope;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,6 +69,19 @@ final class PracticeMap {
   static KeyRanges someKeys(RandomGenerator random) {
     long key = Grid.key(random.nextDouble(), random.nextDouble());
     return KeyRanges.ALL.minus(KeyRanges.of(key, key + (1L << 36)));
+  }
+
+  /** The same tables as a gateway would know them, with no rows anywhere. */
+  static Snapshot described() {
+    Geometry shape = Shapes.factory(Shapes.WGS_84).toGeometry(new Envelope(0, 1, 0, 1));
+    GeometrySummary shapes = GeometrySummary.of(shape, Presence.of(shape, 1));
+    GeometrySummary points = GeometrySummary.ofPoints(Box.of(shape), Shapes.WGS_84);
+    List<Table> tables =
+        List.of(
+            table(POINTS, new Part(1, false, POINTS_A_PART, KeyRanges.ALL, points)),
+            table(CELLS, new Part(2, false, (long) CELLS_A_SIDE * CELLS_A_SIDE, KeyRanges.ALL, shapes)),
+            table(PATCHES, new Part(3, false, PATCHES_A_PART, KeyRanges.ALL, shapes)));
+    return new Snapshot(0, tables, Layout.UNPLACED);
   }
 
   Snapshot create() {

@@ -1,5 +1,8 @@
 package org.geoquilt.cluster.rehearsal;
 
+import org.geoquilt.data.RecordCodec;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.join.Pruning;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
@@ -48,6 +51,16 @@ public final class Rehearsal {
       real.onceItHolds(
           LEAST_STORED_BYTES, () -> thread.start(() -> new Rehearsal(tasks).run(directory)));
     }
+  }
+
+  /** A gateway's part: loads the code that plans joins and sends them, which takes a second. */
+  public static void planTasks() {
+    Snapshot map = PracticeMap.described();
+    for (Plan task : new PracticeQueries(map, new SplittableRandom(1)).tasks()) {
+      Pruning.ranges(task, map);
+      RecordCodec.of(Plan.class).encode(task);
+    }
+    map.tables().forEach(RecordCodec.of(Table.class)::encode);
   }
 
   private void run(Path directory) {
