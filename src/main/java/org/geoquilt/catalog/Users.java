@@ -1,9 +1,15 @@
 package org.geoquilt.catalog;
 
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
@@ -22,6 +28,9 @@ import org.geoquilt.security.Verifier;
 public final class Users {
   private static final String STAMP = Entries.path(Entries.NOTES, "users-stamp");
   private static final String ACCOUNTS = Entries.path(Entries.NOTES, "users");
+
+  /** Well within the time that a client has to log in. */
+  private static final Duration PATIENCE = Duration.ofSeconds(8);
 
   private final Entries entries;
   private final ReentrantLock catchingUp = new ReentrantLock(true);
@@ -51,11 +60,24 @@ public final class Users {
   }
 
   /**
-   * Reads the very latest, but leaves the copy as it is if the catalog cannot be reached. That
+   * Reads the very latest, but leaves the copy as it is if the catalog does not answer soon. That
    * takes a write, so all who arrive during one share the next.
    */
   public void refreshIfPossible() {
     long begunBefore = roundsBegun.get();
+    FutureTask<Void> round = new FutureTask<>(() -> catchUp(begunBefore), null);
+    Thread.startVirtualThread(round);
+    try {
+      Uninterruptibles.getUninterruptibly(round, PATIENCE);
+    } catch (TimeoutException _) {
+      // It goes on by itself, and the listeners hear of what it finds.
+    } catch (ExecutionException failure) {
+      Throwables.throwIfUnchecked(failure.getCause());
+      throw new IllegalStateException(failure);
+    }
+  }
+
+  private void catchUp(long begunBefore) {
     catchingUp.lock();
     try {
       if (entries.ledger().session() != 0

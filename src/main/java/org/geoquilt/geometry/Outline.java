@@ -56,7 +56,10 @@ public final class Outline {
 
   /** True only if all of the window is in the interior. */
   boolean encloses(Box window) {
-    return isArea && box.contains(window) && !anyEdge(window, _ -> true) && isInside(window.minX(), window.minY());
+    return isArea
+        && box.contains(window)
+        && !anyEdge(window, _ -> true)
+        && isInside(window.minX(), window.minY());
   }
 
   /** Whether the two witness a shared point. */

@@ -142,7 +142,9 @@ final class Candidates {
       }
     }
     list.reserve(found.size());
- for (int i = 0; i < found.size(); i++) { add.accept(list, found.getInt(i)); }
+    for (int i = 0; i < found.size(); i++) {
+      add.accept(list, found.getInt(i));
+    }
   }
 
   private void sortOutByDistance(

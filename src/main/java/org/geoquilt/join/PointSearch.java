@@ -1,16 +1,16 @@
 package org.geoquilt.join;
 
 import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
-import org.geoquilt.geometry.Box;
-import org.geoquilt.geometry.Shape;
-import org.geoquilt.data.Rows;
-import org.geoquilt.geometry.PointTree.Where;
 import com.google.common.collect.Iterators;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.function.Supplier;
+import org.geoquilt.data.Rows;
+import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.PointTree;
+import org.geoquilt.geometry.PointTree.Where;
+import org.geoquilt.geometry.Shape;
 
 /**
  * Tests a batch of stored points against shapes. Every shape that a point can touch is present at

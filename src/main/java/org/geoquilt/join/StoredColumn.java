@@ -1,8 +1,5 @@
 package org.geoquilt.join;
 
-import org.geoquilt.geometry.Box;
-import org.geoquilt.geometry.BoxTree;
-import org.geoquilt.geometry.Grid;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.geoquilt.data.DictionaryVector;
 import org.geoquilt.data.LazyVector;
@@ -10,7 +7,10 @@ import org.geoquilt.data.LongVector;
 import org.geoquilt.data.ObjectVector;
 import org.geoquilt.data.Rows;
 import org.geoquilt.data.Vector;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.BoxTree;
 import org.geoquilt.geometry.Form;
+import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.PointTree;
 import org.geoquilt.plan.Scan;
@@ -110,7 +110,9 @@ final class StoredColumn extends LazyVector {
         bounds = bounds.union(runs.leaf(lastRun));
       }
     }
-    return least >= 0 && least < segment.rows() && !Grid.mayBePlaceless(segment.homeKey(least)) ? bounds : null;
+    return least >= 0 && least < segment.rows() && !Grid.mayBePlaceless(segment.homeKey(least))
+        ? bounds
+        : null;
   }
 
   /** For the tiled column of a segment that has only points. */

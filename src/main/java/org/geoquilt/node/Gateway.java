@@ -1,6 +1,5 @@
 package org.geoquilt.node;
 
-import org.geoquilt.cluster.rehearsal.Rehearsal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -15,6 +14,7 @@ import org.geoquilt.cluster.load.Loader;
 import org.geoquilt.cluster.load.RemoteReplicas;
 import org.geoquilt.cluster.query.CatalogDirectory;
 import org.geoquilt.cluster.query.QueryDriver;
+import org.geoquilt.cluster.rehearsal.Rehearsal;
 import org.geoquilt.console.Console;
 import org.geoquilt.monitoring.GatewayMetrics;
 import org.geoquilt.operator.memory.MemoryBudget;
@@ -47,7 +47,14 @@ public final class Gateway {
 
   /** Starts a gateway's services on a node that has connected. */
   static Services serve(Node node, InetSocketAddress clients, Optional<InetSocketAddress> console) {
-    Thread.ofPlatform().daemon().name("warm-up").start(() -> { Planner.warmUp(); Rehearsal.planTasks(); });
+    Thread.ofPlatform()
+        .daemon()
+        .name("warm-up")
+        .start(
+            () -> {
+              Planner.warmUp();
+              Rehearsal.planTasks();
+            });
     Catalog catalog = node.catalog();
     node.persevere(
         () -> {

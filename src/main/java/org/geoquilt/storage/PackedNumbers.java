@@ -92,7 +92,9 @@ final class PackedNumbers implements Numbers {
     if (bits == 0) {
       Arrays.fill(values, 0, count, base);
     } else if (position(to - from) > (long) DENSE_BYTES_A_ROW * count) {
-      for (int i = 0; i < count; i++) { values[i] = unverified(rows[i]); }
+      for (int i = 0; i < count; i++) {
+        values[i] = unverified(rows[i]);
+      }
     } else if (bits == Character.SIZE) {
       pickChars(from, to, rows, count, values);
     } else {

@@ -1,9 +1,5 @@
 package org.geoquilt.cluster.rehearsal;
 
-import org.geoquilt.geometry.GeometrySummary;
-import org.geoquilt.geometry.Presence;
-import org.geoquilt.geometry.Box;
-import org.locationtech.jts.geom.Envelope;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,13 +13,17 @@ import org.geoquilt.data.Batch;
 import org.geoquilt.data.Column;
 import org.geoquilt.data.Shapes;
 import org.geoquilt.data.Type;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.geometry.Presence;
 import org.geoquilt.storage.Schema;
 import org.geoquilt.storage.Spool;
 import org.geoquilt.storage.Store;
 import org.geoquilt.tiling.Layout;
 import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
 
 /** Makes three tables, in a square of one degree, that take joins down their usual paths. */
@@ -79,7 +79,9 @@ final class PracticeMap {
     List<Table> tables =
         List.of(
             table(POINTS, new Part(1, false, POINTS_A_PART, KeyRanges.ALL, points)),
-            table(CELLS, new Part(2, false, (long) CELLS_A_SIDE * CELLS_A_SIDE, KeyRanges.ALL, shapes)),
+            table(
+                CELLS,
+                new Part(2, false, (long) CELLS_A_SIDE * CELLS_A_SIDE, KeyRanges.ALL, shapes)),
             table(PATCHES, new Part(3, false, PATCHES_A_PART, KeyRanges.ALL, shapes)));
     return new Snapshot(0, tables, Layout.UNPLACED);
   }

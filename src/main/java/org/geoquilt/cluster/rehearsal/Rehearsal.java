@@ -1,8 +1,5 @@
 package org.geoquilt.cluster.rehearsal;
 
-import org.geoquilt.data.RecordCodec;
-import org.geoquilt.catalog.Table;
-import org.geoquilt.join.Pruning;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
@@ -11,7 +8,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.query.TaskService;
+import org.geoquilt.data.RecordCodec;
+import org.geoquilt.join.Pruning;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.storage.Store;
 import org.slf4j.Logger;
