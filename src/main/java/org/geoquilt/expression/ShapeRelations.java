@@ -136,8 +136,12 @@ final class ShapeRelations {
   }
 
   private static IntersectionMatrix matrix(Arguments row) {
-    return WatchedPredicate.matrix(
-        RingTouches.asVertices(row.shape(0)), RingTouches.asVertices(row.shape(1)));
+    return WatchedPredicate.matrix(relatable(row.shape(0)), relatable(row.shape(1)));
+  }
+
+  /** RelateNG fails on an empty collection, which has no dimension. */
+  private static Geometry relatable(Geometry shape) {
+    return shape.isEmpty() ? shape.getFactory().createPoint() : RingTouches.asVertices(shape);
   }
 
   private static boolean isWithin(ShapePair pair, Arguments row) {

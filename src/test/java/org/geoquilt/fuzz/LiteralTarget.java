@@ -72,7 +72,7 @@ final class LiteralTarget implements Target {
   private static String choose(ByteBuffer choices, String original) {
     int choice = choices.hasRemaining() ? choices.get() : 0;
     if (choice >= 0) {
-      return choice == 0 || choice > AWKWARD.size() ? original : AWKWARD.get(choice - 1);
+      return choice == 0 ? original : AWKWARD.get(choice % AWKWARD.size());
     }
     byte[] text = new byte[Math.min(-choice, choices.remaining())];
     choices.get(text);
