@@ -36,6 +36,9 @@ final class RestoreCommand implements Callable<Integer> {
     try (Connection connection = target.server().open("geoquilt restore")) {
       Manifest manifest = new Restore(connection, backup).run();
       System.out.printf("Restored %s.%n", BackupCommand.describe(manifest));
+      manifest.definitions().stream()
+          .filter(Manifest.Definition::broken)
+          .forEach(view -> System.out.println("Left out, as it no longer worked: " + view.sql()));
     }
     return 0;
   }

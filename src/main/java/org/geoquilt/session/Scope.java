@@ -12,6 +12,7 @@ import org.geoquilt.cluster.query.QueryRequest;
 import org.geoquilt.cluster.query.QueryStatus;
 import org.geoquilt.data.Batch;
 import org.geoquilt.data.BatchSource;
+import org.geoquilt.data.Column;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 import org.geoquilt.expression.Expr;
@@ -117,7 +118,11 @@ final class Scope implements Environment, AutoCloseable {
       List<View> own = new ArrayList<>(new SystemTables(services, transaction.access()).views());
       own.add(settings.view());
       own.addAll(
-          new Definitions(this::snapshot, services.catalog().sequences(), this::visibleUsers)
+          new Definitions(
+                  this::snapshot,
+                  services.catalog().sequences(),
+                  this::visibleUsers,
+                  this::columnsOf)
               .views());
       database =
           new Database(
@@ -128,6 +133,11 @@ final class Scope implements Environment, AutoCloseable {
               own);
     }
     return database;
+  }
+
+  private List<Column> columnsOf(String query) {
+    Statement.Query parsed = (Statement.Query) Command.parse(query).getFirst().statement();
+    return Planner.describe(parsed, this, List.of()).columns();
   }
 
   private List<User> visibleUsers() {

@@ -122,6 +122,27 @@ class BackupTest {
   }
 
   @Test
+  void viewsThatANewColumnHasBrokenDoNotSpoilTheRest() throws Exception {
+    atSource.run(
+        """
+        CREATE TABLE p AS SELECT 1 AS x; CREATE TABLE q AS SELECT 2 AS y;
+        CREATE VIEW pq AS SELECT x FROM p, q; CREATE VIEW outer_one AS TABLE pq;
+        CREATE MATERIALIZED VIEW all_q AS TABLE q; ALTER TABLE q ADD COLUMN x int
+        """);
+    Manifest manifest = backUp("views", Progress.SILENT);
+    atSource.run("DROP TABLE p, q CASCADE");
+    try (TestCluster other = new TestCluster(1);
+        Analyst analyst = new Analyst(other.connect())) {
+      new Restore(analyst.connection(), directory.resolve("views")).run();
+      assertThat(analyst.run("TABLE all_q")).containsExactly("2");
+    }
+    assertThat(manifest.definitions())
+        .filteredOn(Manifest.Definition::broken)
+        .map(Manifest.Definition::name)
+        .containsExactly("pq", "outer_one");
+  }
+
+  @Test
   void onlyAnAdministratorSeesTheVerifiers() throws SQLException {
     try (Connection ann = logInAsAnn(source)) {
       assertThat(new Analyst(ann).run("SELECT 1 FROM system.definitions WHERE kind = 'user'"))

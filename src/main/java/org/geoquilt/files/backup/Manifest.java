@@ -32,7 +32,12 @@ public record Manifest(
   private static final ObjectMapper JSON = new ObjectMapper();
 
   /** A row of {@code system.definitions}. */
-  public record Definition(String kind, String name, String sql) {}
+  public record Definition(String kind, String name, String sql) {
+    /** Whether it is a view that could not be read when the backup was made, nor be made now. */
+    public boolean broken() {
+      return kind.equals("broken view");
+    }
+  }
 
   /** One table's file: the text of COPY, compressed with Zstandard. */
   public record Rows(String table, String file, long count, String sha256) {}

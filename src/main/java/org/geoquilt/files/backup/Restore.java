@@ -27,7 +27,10 @@ public record Restore(Connection connection, Path directory) {
   public Manifest run() throws IOException, SQLException {
     Manifest manifest = Manifest.verified(directory);
     List<Manifest.Definition> tables =
-        manifest.definitions().stream().filter(USER.negate()).toList();
+        manifest.definitions().stream()
+            .filter(USER.negate())
+            .filter(each -> !each.broken())
+            .toList();
     connection.setAutoCommit(false);
     // A trial, so that a name that is taken changes nothing at all.
     define(tables);

@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Rule;
@@ -18,6 +19,8 @@ import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.Column;
 import org.geoquilt.data.Quoting;
+import org.geoquilt.data.SqlException;
+import org.geoquilt.data.Type;
 import org.geoquilt.security.Role;
 import org.geoquilt.security.User;
 
@@ -26,9 +29,16 @@ import org.geoquilt.security.User;
  * Whatever a table's definition can say must be written here, or a restore would lose it.
  *
  * @param users those whose verifiers the reader may see
+ * @param planning gives the columns of a query, or throws
  */
 public record Definitions(
-    Supplier<Snapshot> snapshot, Sequences sequences, Supplier<List<User>> users) {
+    Supplier<Snapshot> snapshot,
+    Sequences sequences,
+    Supplier<List<User>> users,
+    Function<String, List<Column>> planning) {
+  /** The class of SQLSTATEs that blame the statement. */
+  private static final String RULE_VIOLATION = "42";
+
   public List<View> views() {
     return List.of(
         new View(
@@ -44,14 +54,33 @@ public record Definitions(
     List<Object[]> rows = new ArrayList<>();
     for (Table table : usedFirst(snapshot.get())) {
 
-      rows.add(
-          row(rows.size(), table.storesRows() ? "table" : "view", table.name(), create(table)));
+      boolean broken = table.view().filter(view -> !gives(view, table)).isPresent();
+      String kind = table.storesRows() ? "table" : broken ? "broken view" : "view";
+      // The rows of a materialised view are kept even if its query cannot be.
+      Table kept = broken && table.storesRows() ? table.withRules(List.of()) : table;
+      rows.add(row(rows.size(), kind, table.name(), create(kept)));
       if (table.columns().stream().anyMatch(Column::serial)) {
         rows.add(row(rows.size(), "counter", table.name(), advance(table)));
       }
     }
     users.get().forEach(user -> rows.add(row(rows.size(), "user", user.name(), create(user))));
     return rows.stream();
+  }
+
+  /** A column that is added to a table can leave a view ambiguous, or with other columns. */
+  private boolean gives(Rule.View view, Table table) {
+    try {
+      return types(planning.apply(view.query())).equals(types(table.columns()));
+    } catch (SqlException e) {
+      if (!e.state().code().startsWith(RULE_VIOLATION)) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  private static List<Type> types(List<Column> columns) {
+    return columns.stream().map(Column::type).toList();
   }
 
   /** All but the temporary tables, with each view after what it reads. */
