@@ -14,7 +14,7 @@ from shapely.geometry import box
 from shapely.prepared import prep
 
 from .queries import COPIES, FEW, METRES, NEARBY, WINDOW
-from .world import TABLES
+from .world import MOVING_TAG, TABLES
 
 warnings.filterwarnings("ignore", module="shapely")
 
@@ -62,6 +62,9 @@ class Reference:
             tables = dict(snapshot.tables)
             for table, old in load.deletes.items():
                 tables[table] = {number: rows for number, rows in tables[table].items() if number != old}
+            if load.update and load.update[1] in tables[load.update[0]]:
+                table, old, shape = load.update
+                tables[table] = {**tables[table], old: _moved(tables[table][old], shape)}
             for table in load.adds:
                 kept = {} if load.replaces else tables[table]
                 tables[table] = {**kept, load.number: numpy.array(self.world.rows(load, table))}
@@ -172,6 +175,10 @@ class Snapshot:
         # The floats hold whole numbers far below 2^53, and so are exact.
         size = len(self.reference.shapes[table])
         return numpy.array([numpy.bincount(shapes, vector, size) for vector in vectors], dtype=float)
+
+
+def _moved(rows, to):
+    return numpy.array([(to, tag + 1) if tag <= MOVING_TAG else (shape, tag) for shape, tag in rows])
 
 
 def _groups(totals):

@@ -139,7 +139,7 @@ class Verdict:
             return code in MORE_ERRORS.get(event["kind"], ())
         load = self.loads[event["number"]]
         if code == CONFLICT:
-            return bool(load.deletes or load.replaces or load.late == "remove")
+            return bool(load.deletes or load.update or load.replaces or load.late == "remove")
         return code == IN_DOUBT or (load.spoiled == "bad row" and code.startswith("22"))
 
     def _check_outages(self):

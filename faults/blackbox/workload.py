@@ -98,7 +98,7 @@ class Workload:
             self.clients.read_ledger(self._gateway(draw))
 
     def _writer(self, draw):
-        """Appends, and deletes its own old loads, so that a delete's effect is known whenever it commits."""
+        """Appends, and updates and deletes its own old loads, so that the effect is known whenever it commits."""
         kept, doubtful = [], []
         while not self.stopped.wait(draw.uniform(0.2, 1.6)):
             tables = draw.sample(list(MOST_ROWS), draw.choice([1, 1, 2, 4]))
@@ -111,6 +111,8 @@ class Workload:
                 load = self.clients.new_load(adds)
                 failed = self.clients.load(self._gateway(draw), load, _patience(draw))["error"]
                 (doubtful if failed else kept).append(load)
+            elif way < 0.45 and kept:
+                self._update(draw, draw.choice(kept))
             else:
                 old = kept.pop(0) if len(kept) > draw.randint(1, LOADS_KEPT) else None
                 deletes = dict.fromkeys(old.adds, old.number) if old else {}
@@ -121,6 +123,11 @@ class Workload:
                 load = doubtful.pop(0)
                 if self.clients.ask(self._gateway(draw), load)["result"] == [["committed"]]:
                     kept.append(load)
+
+    def _update(self, draw, old):
+        table = draw.choice(list(old.adds))
+        shape = draw.randrange(len(self.clients.world.stock[table]))
+        self._deliver(draw, self.clients.new_load({}, update=(table, old.number, shape)))
 
     def _replacer(self, draw):
         while not self.stopped.wait(draw.uniform(1, 5)):

@@ -12,6 +12,7 @@ from typing import NamedTuple
 TABLES = ("nests", "fields", "fires", "parks", "zones")
 COLUMNS = "(load integer, shape integer, tag bigint, geom geometry)"
 FIRST_LOAD = {"nests": 20000, "fields": 1500, "fires": 100, "parks": 20, "zones": 6}
+MOVING_TAG = 4
 
 # The first nest of the stock. Every load of nests has it, and so touches its tile.
 LANDMARK = "POINT(3.3001 1.7003)"
@@ -25,6 +26,7 @@ class Load(NamedTuple):
     spoiled: str = ""  # "rollback", "bad row", "hang up" or "give up": why it must never be seen
     writers: int = 0  # how many fill a staging table, from which the load only appends
     late: str = ""  # "add" or "remove": what it does with Atlas's late rows
+    update: tuple = ()  # (table, load, shape): that load's rows with tags up to MOVING_TAG get this shape, and tag + 1
 
     @property
     def label(self):
@@ -55,6 +57,8 @@ class World:
             return [_labelling(load.label), (f"CALL system.append('{load.staging}', '{min(load.adds)}')", None)]
         steps = [(f"DELETE FROM {table} WHERE load = {old}", None) for table, old in load.deletes.items()]
         steps += [_late_step(load.late, table, csv) for table, csv in self.late.items() if load.late]
+        if load.update:
+            steps.append(self._updating(*load.update))
         for table in load.adds:
             steps += [(sql, None) for sql in _emptying(load.replaces, table)]
             steps.append(self._adding(load, table))
@@ -79,6 +83,10 @@ class World:
             values = ", ".join("(%d, %d, %d, ST_GeomFromText('%s'))" % row for row in rows)
             return f"INSERT INTO {table} VALUES {values}", None
         return _copying(table, rows)
+
+    def _updating(self, table, old, shape):
+        changes = f"tag = tag + 1, shape = {shape}, geom = ST_GeomFromText('{self.stock[table][shape]}')"
+        return f"UPDATE {table} SET {changes} WHERE load = {old} AND tag <= {MOVING_TAG}", None
 
     def _values(self, load, table):
         return [(load.number, shape, tag, self.stock[table][shape]) for shape, tag in self.rows(load, table)]
