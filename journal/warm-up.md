@@ -27,3 +27,33 @@ is one 8-core machine; machines differ, so compare within a letter. One run each
 and doubled the cost of every call between nodes for good. And that a young generation small enough
 to stay in the cache (6 MiB) would speed up the batches: `land_use` went from 118 to 132 ms of CPU,
 on a busy machine.
+
+## The first forty queries after a bulk load
+
+At scale 0.02 on eight one-core workers, the first mix had a p99 of 28 to 39 s and later ones 5 s. Forty analysts are
+over 1% of a mix, so what the first of them wait *is* the p99. A profile of one worker showed three causes. All figures
+below are single runs on a heavily shared machine, up to twice as slow as a quiet one; they are the slowest query's wait.
+
+| | after a restart | straight after the load |
+|---|---|---|
+| 4f93008 | 20 s | 37 s |
+| folding, and a merge that reads whole chunks | 15 and 20 s | |
+| + a rehearsal | 13 s | 28 s |
+| + the merge gives way to queries | | 22 s |
+| + **the load waits for the merge** | | 12 s |
+
+1. **The compiler** took 39% of the worker's first 20 s, and the rest ran interpreted or profiled. Workers are idle while
+   a gateway reads a large load, so a worker that holds 8 MiB now *rehearses*: it makes up three tables and sends itself
+   joins of them, by the path of real tasks. It pauses for real work. It costs about 10 s of CPU once; on eight shared cores
+   that made a load at scale 0.0025 take 32 s instead of 25. Borders are not rehearsed, and the compiler still takes a fifth
+   of the first seconds. The JDK's ahead-of-time cache was not tried: in 25 it holds profiles but no compiled code.
+2. **The merge of the four writers' parts** ran just as the analysts began. They had pinned the old parts, built join indexes
+   on them at about twice the usual cost, and built them again after the merge. Making the merge give way only stretched it to a
+   minute. So the load now pays: the last of several large loads that ran side by side waits for the merge, within a limit.
+   Merging the spools at the gateway would write the rows once, but ties the fates of separate transactions, and works only
+   when all use one gateway; it was not built.
+3. **Every small load threw indexes away.** A table of 40,000 polygons counted as small, so 40 new rows had all of it rewritten,
+   and every join index on it was built again: 14 to 25% of a warm mix. A part that dwarfs the others now waits two quiet minutes.
+
+What is left is building the join indexes once, about 3 s on each worker there. **Wrong guess:** that index building was the
+main cause. It was a fifth.

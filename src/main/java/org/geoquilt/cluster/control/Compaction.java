@@ -21,14 +21,14 @@ import org.geoquilt.storage.Footprint;
  * a logarithmic number of parts, and a row is rewritten a logarithmic number of times. The longer a
  * table is left alone, the larger the parts that merge whatever their sizes, so in the end it has
  * one, at a cost in proportion to the time that has passed. But a part that dwarfs the others waits
- * for some minutes, since rewriting it throws away the join indexes that queries have built on it.
+ * for two minutes, since rewriting it throws away the join indexes that queries have built on it.
  */
 record Compaction(long table, List<Part> sources) {
   /** Until a table has been left alone for this long, more loads are expected. */
   private static final Duration QUIET = Duration.ofSeconds(2);
 
   /** Until then, a part with this many times the rows of all smaller ones is left as it is. */
-  private static final Duration SETTLED = Duration.ofMinutes(5);
+  private static final Duration SETTLED = Duration.ofMinutes(2);
 
   private static final int DWARFING_RATIO = 8;
 

@@ -40,7 +40,7 @@ public final class Rehearsal {
   private final SplittableRandom random = new SplittableRandom(1);
   private Duration realWork = Duration.ZERO;
 
-  private Rehearsal(TaskService tasks) {
+  Rehearsal(TaskService tasks) {
     this.tasks = tasks;
   }
 
@@ -79,7 +79,7 @@ public final class Rehearsal {
     }
   }
 
-  private void playOnNewMap(Path directory) throws InterruptedException {
+  void playOnNewMap(Path directory) throws InterruptedException {
     try (Store store = Store.open(directory)) {
       Snapshot map = new PracticeMap(store, directory, random).create();
       for (int round = 0; round < ROUNDS_A_MAP; round++) {

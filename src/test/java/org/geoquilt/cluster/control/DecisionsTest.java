@@ -177,6 +177,27 @@ class DecisionsTest {
   }
 
   @Test
+  void smallLoadsDoNotHaveALargePartRewritten() {
+    List<Part> parts = List.of(part(1, false, 40_000), part(2, false, 40), part(3, false, 40));
+    Table table = new Table(0, "t", List.of(), parts);
+    assertThat(Compaction.choose(table, Duration.ofSeconds(30), 8).orElseThrow().sources())
+        .isEqualTo(parts.subList(1, 3));
+  }
+
+  @Test
+  void aLoadWaitsOnlyToBeMergedWithLargeLoadsThatRanBesideIt() {
+    Part own = part(1, false, 5_000_000);
+    Part other = part(2, false, 5_000_000);
+    Snapshot empty = snapshot(layout("abc"), List.of());
+    Snapshot both = snapshot(layout("abc"), List.of(own, other));
+    Snapshot merged = snapshot(layout("abc"), List.of(part(3, false, 10_000_000)));
+    assertThat(Compaction.joinsRivals(List.of(own), empty, both, 3)).isTrue();
+    assertThat(Compaction.joinsRivals(List.of(own), empty, merged, 3)).isFalse();
+    Snapshot afterOther = snapshot(layout("abc"), List.of(other));
+    assertThat(Compaction.joinsRivals(List.of(own), afterOther, both, 3)).isFalse();
+  }
+
+  @Test
   void tombstonesAreAppliedOnlyTogetherWithEveryPart() {
     Part rows = part(1, false, 1_000_000);
     Snapshot few = snapshot(layout("abc"), List.of(rows, part(2, true, 10), part(3, true, 20)));
