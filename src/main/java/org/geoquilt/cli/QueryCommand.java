@@ -9,7 +9,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.concurrent.Callable;
-import org.geoquilt.files.Progress;
+import java.util.concurrent.ThreadLocalRandom;
 import org.geoquilt.files.write.Export;
 import org.geoquilt.files.write.Format;
 import picocli.CommandLine.Command;
@@ -54,20 +54,19 @@ final class QueryCommand implements Callable<Integer> {
     String text = sql.equals("-") ? new String(System.in.readAllBytes(), UTF_8) : sql;
     Format chosen = format != null ? format : output == null ? Format.TABLE : Format.of(output);
     Export export = new Export(text, chosen);
-    try (Connection connection = target.server().open("geoquilt query")) {
-      if (output == null) {
-        // System.out would hide a full disk or a closed pipe.
-        export.to(connection, new FileOutputStream(FileDescriptor.out), Progress.SILENT);
-      } else {
-        System.out.printf("Wrote %s to %s.%n", RowBar.rows(write(export, connection)), output);
-      }
+    String application = "geoquilt query %08x".formatted(ThreadLocalRandom.current().nextInt());
+    long rows;
+    try (Connection connection = target.server().open(application);
+        QueryBar progress = new QueryBar(target.server(), application, output != null)) {
+      // System.out would hide a full disk or a closed pipe.
+      rows =
+          output == null
+              ? export.to(connection, new FileOutputStream(FileDescriptor.out), progress)
+              : export.toFile(connection, output, progress);
+    }
+    if (output != null) {
+      System.out.printf("Wrote %s to %s.%n", RowBar.rows(rows), output);
     }
     return 0;
-  }
-
-  private long write(Export export, Connection connection) throws IOException, SQLException {
-    try (RowBar progress = new RowBar()) {
-      return export.toFile(connection, output, progress);
-    }
   }
 }

@@ -28,12 +28,16 @@ final class RowBar implements Progress, AutoCloseable {
     return String.format(Locale.ROOT, "%,d %s", count, count == 1 ? "row" : "rows");
   }
 
-  @Override
   @SuppressWarnings("SystemConsoleNull") // In JDK 25 it is null again when there is no terminal.
+  static boolean isWatched() {
+    Console console = System.console();
+    return console != null && console.isTerminal();
+  }
+
+  @Override
   public void begin(String task, long rows) {
     close();
-    Console console = System.console();
-    bar = console != null && console.isTerminal() ? start(task, rows) : null;
+    bar = isWatched() ? start(task, rows) : null;
   }
 
   @Override

@@ -10,20 +10,21 @@ import java.util.regex.Pattern;
 /** The page's files and its two libraries, all from the class path. */
 final class Assets {
   private static final String PAGE = "/org/geoquilt/console/page/";
-  private static final Map<String, String> LIBRARIES =
-      Map.of(
-          "codemirror/", "/META-INF/resources/webjars/codemirror/5.65.19/",
-          "ol/", "/META-INF/resources/webjars/ol/10.7.0/");
   private static final Map<String, String> MEDIA_TYPES =
       Map.of(
-          "html", "text/html; charset=utf-8",
-          "css", "text/css; charset=utf-8",
-          "js", "text/javascript; charset=utf-8",
-          "svg", "image/svg+xml");
+          "html",
+          "text/html; charset=utf-8",
+          "css",
+          "text/css; charset=utf-8",
+          "js",
+          "text/javascript; charset=utf-8",
+          "mjs",
+          "text/javascript; charset=utf-8",
+          "svg",
+          "image/svg+xml");
 
-  /** It admits no dot but the extension's, so no path leads out of those folders. */
-  private static final Pattern PATH =
-      Pattern.compile("/(codemirror/|ol/|)([a-z][a-z/-]*\\.(html|css|js|svg))");
+  /** It admits no dot but the extension's, so no path leads out of that folder. */
+  private static final Pattern PATH = Pattern.compile("/([a-z][a-z/-]*\\.(html|css|m?js|svg))");
 
   private Assets() {}
 
@@ -33,13 +34,12 @@ final class Assets {
       if (file == null) {
         request.refuse(HttpURLConnection.HTTP_NOT_FOUND, "there is no such page");
       } else {
-        file.transferTo(request.stream(MEDIA_TYPES.get(path.group(3))));
+        file.transferTo(request.stream(MEDIA_TYPES.get(path.group(2))));
       }
     }
   }
 
   private static InputStream open(Matcher path) {
-    return Assets.class.getResourceAsStream(
-        LIBRARIES.getOrDefault(path.group(1), PAGE) + path.group(2));
+    return Assets.class.getResourceAsStream(PAGE + path.group(1));
   }
 }

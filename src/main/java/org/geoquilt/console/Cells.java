@@ -1,5 +1,8 @@
 package org.geoquilt.console;
 
+import org.locationtech.jts.geom.Coordinate;
+import java.util.stream.Stream;
+import com.fasterxml.jackson.annotation.JsonRawValue;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
@@ -9,6 +12,7 @@ import org.geoquilt.data.SqlException;
 import org.geoquilt.data.TextForm;
 import org.geoquilt.data.Type;
 import org.geoquilt.data.WktWriter;
+import org.geoquilt.expression.ShapeFunctions;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.Point;
 
@@ -16,11 +20,11 @@ import org.locationtech.jts.geom.Point;
 final class Cells {
   private static final int LABEL_DECIMALS = 6;
 
-  /** The shape is hexadecimal EWKB in longitude and latitude, or null if it cannot be had so. */
-  record Shape(String label, String shape) {}
+  /** The shape is GeoJSON, or null if it cannot be had in longitude and latitude. */
+  record Shape(String label, @JsonRawValue String shape) {}
 
   private final List<Column> columns;
-  private final Reprojection reprojection = new Reprojection();
+  private final ShapeFunctions shapes = new ShapeFunctions();
 
   Cells(List<Column> columns) {
     this.columns = columns;
@@ -68,9 +72,9 @@ final class Cells {
 
   private String drawable(Geometry geometry) {
     try {
-      return geometry.isEmpty()
-          ? null
-          : TextForm.print(Type.GEOMETRY, reprojection.toLonLat(geometry));
+      // JSON has no way to write a number that is not finite.
+boolean finite = Stream.of(geometry.getCoordinates()).allMatch(Coordinate::isValid);
+return geometry.isEmpty() || !finite ? null : shapes.asGeoJson(geometry);
     } catch (SqlException _) {
       // The row is still right, and the page says how many rows are not on the map.
       return null;

@@ -16,8 +16,9 @@ sealed interface Event {
 
   record Rows(List<List<Object>> rows) implements Event {}
 
-  /** What the current query has used so far. */
-  record Work(Map<String, Long> cpuNanos, long exchangedBytes, int retries) implements Event {}
+  /** What the current query has used so far, and how far it has come, from 0 to 1. */
+  record Work(Map<String, Long> cpuNanos, long exchangedBytes, int retries, double progress)
+      implements Event {}
 
   /** Nothing new; it shows whether the page still listens. */
   record Pulse() implements Event {}

@@ -18,10 +18,6 @@ final class Reprojection {
     return srid == 0 || srid == Shapes.WGS_84;
   }
 
-  Geometry toLonLat(Geometry geometry) {
-    return isLonLat(geometry.getSRID()) ? geometry : functions.transform(geometry, Shapes.WGS_84);
-  }
-
   /** The box around what a box becomes in another system. */
   Box box(Box box, int from, int to) {
     if (isLonLat(from) && isLonLat(to)) {

@@ -99,7 +99,8 @@ final class Run {
       return new Event.Pulse();
     }
     QueryStatus status = query.status();
-    return new Event.Work(query.workerCpuNanos(), status.exchangedBytes(), status.retries());
+    return new Event.Work(
+        query.workerCpuNanos(), status.exchangedBytes(), status.retries(), status.progress());
   }
 
   /** Returns how many bytes it took. */

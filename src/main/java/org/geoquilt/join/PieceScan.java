@@ -170,7 +170,7 @@ final class PieceScan {
     return atHome(homes).within(groups, GROUP_ROWS);
   }
 
-  private Spans atHome(KeyRanges homes) {
+  Spans atHome(KeyRanges homes) {
     KeyRanges mine = homes.intersection(ranges);
     Spans spans = new Spans();
     for (int range = 0; range < mine.size(); range++) {

@@ -73,9 +73,12 @@ final class Pipeline implements BatchSource {
   private Iterator<Batch> homeRows(Scan scan, List<PieceScan> pieces) {
     KeyRanges ranges = task.context.ranges();
     List<List<BoxTree>> covers = pieces.isEmpty() ? List.of() : covers(scan, pieces);
+    ScanProgress progress = new ScanProgress(pieces, ranges);
+    task.context.watchScan(progress::fraction);
     return Iterators.concat(
         Iterators.transform(
-            pieces.iterator(), piece -> batches(piece, piece.atHome(ranges, covers))));
+            pieces.iterator(),
+            piece -> batches(piece, progress.begin(piece.atHome(ranges, covers)))));
   }
 
   private Iterator<Batch> batches(PieceScan piece, Spans spans) {
@@ -134,6 +137,8 @@ final class Pipeline implements BatchSource {
                 Arrays.copyOfRange(rows, from, Math.min(rows.length, from + Batch.TARGET_ROWS))));
       }
     }
+    double all = Math.max(1, batches.size());
+    task.context.watchScan(() -> 1 - batches.size() / all);
     return Iterators.consumingIterator(batches.iterator());
   }
 

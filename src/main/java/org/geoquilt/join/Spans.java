@@ -45,6 +45,14 @@ final class Spans {
     return kept;
   }
 
+  int rows() {
+    int rows = 0;
+    for (int i = position; i < bounds.size(); i += 2) {
+      rows += bounds.getInt(i + 1) - bounds.getInt(i);
+    }
+    return rows;
+  }
+
   boolean isEmpty() {
     return position == bounds.size();
   }

@@ -1,6 +1,7 @@
 package org.geoquilt.operator;
 
 import java.util.List;
+import java.util.function.DoubleSupplier;
 import org.geoquilt.data.BatchSource;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.operator.memory.Workspace;
@@ -43,6 +44,9 @@ public interface TaskContext extends Workspace {
    * that may not need all of them should ask in this order.
    */
   List<KeyRanges> divide(KeyRanges ranges);
+
+  /** Offers how much of a scan has been read, from 0 to 1, to be asked on the task's own thread. */
+  default void watchScan(DoubleSupplier fractionRead) {}
 
   /** About how many workers a plan over all keys would run on. */
   default int workers() {

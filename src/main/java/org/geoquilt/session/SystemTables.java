@@ -50,7 +50,20 @@ public record SystemTables(Services services, Access access) {
             cpu_ms float8, workers int4, busiest_worker_cpu_ms float8, exchanged_bytes int8,
             retries int4
             """,
-            () -> services.driver().queries().stream().map(this::query)));
+            () -> services.driver().queries().stream().map(this::query)),
+        new View(
+            "system",
+            "progress",
+            "id int8, application_name text, percent int4",
+            () ->
+                services.driver().queries().stream()
+                    .filter(query -> query.state() == QueryStatus.State.RUNNING)
+                    .map(
+                        query ->
+                            row(
+                                query.id(),
+                                query.applicationName(),
+                                (int) (100 * query.progress())))));
   }
 
   /** A worker's tiles and weight count every replica that it holds. */

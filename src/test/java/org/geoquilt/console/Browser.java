@@ -40,6 +40,8 @@ final class Browser implements AutoCloseable {
                 "--headless",
                 "--window-size=1440,1000",
                 "--disable-dev-shm-usage",
+                "--use-angle=swiftshader",
+                "--enable-unsafe-swiftshader",
                 "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"));
     if (new UnixSystem().getUid() == 0) {
       flags.add("--no-sandbox");
@@ -84,6 +86,22 @@ final class Browser implements AutoCloseable {
 
   void type(String selector, String keys) {
     post("/element/" + find(selector) + "/value", Map.of("text", keys));
+  }
+
+  /** Types wherever the focus is, even in a shadow root. Control stays down for the next key. */
+  void press(String keys) {
+    List<Map<String, String>> actions = new ArrayList<>();
+    for (String stroke : keys.split("(?<!\uE009)", 0)) {
+      stroke
+          .chars()
+          .forEach(key -> actions.add(Map.of("type", "keyDown", "value", Character.toString(key))));
+      stroke
+          .chars()
+          .forEach(key -> actions.add(Map.of("type", "keyUp", "value", Character.toString(key))));
+    }
+    post(
+        "/actions",
+        Map.of("actions", List.of(Map.of("type", "key", "id", "keyboard", "actions", actions))));
   }
 
   private String find(String selector) {

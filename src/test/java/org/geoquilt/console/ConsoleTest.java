@@ -130,8 +130,8 @@ class ConsoleTest {
       textBlock =
           """
           200 | GET /                    | Host: localhost:1
-          200 | GET /ol/dist/ol.js       | Host: [::1]:1
-          200 | GET /codemirror/lib/codemirror.js | Host: 10.0.0.1
+          200 | GET /map.js              | Host: [::1]:1
+          200 | GET /editor.js | Host: 10.0.0.1
           200 | POST /api/run?id=1       | Host: localhost:1, Origin: http://localhost:1, Geoquilt-Console: 1
           403 | GET /                    | Host: evil.example
           403 | GET /                    | Host: localhost.evil.example
@@ -145,7 +145,7 @@ class ConsoleTest {
           404 | GET /api/run?id=1        | Host: localhost:1, Geoquilt-Console: 1
           404 | GET /%61pi/tables        | Host: localhost:1
           404 | GET /../Console.class    | Host: localhost:1
-          404 | GET /ol/../10.7.0/ol.css | Host: localhost:1
+          404 | GET /lib/../page.css     | Host: localhost:1
           400 | GET /api/tile?id=1&table=trees&z=1&x=2&y=0 | Host: localhost, Geoquilt-Console: 1
           400 | GET /api/tile?id=1&table=none&z=0&x=0&y=0  | Host: localhost, Geoquilt-Console: 1
           """)

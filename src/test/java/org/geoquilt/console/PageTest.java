@@ -22,6 +22,8 @@ class PageTest {
   /** WebDriver's codes for holding Control, and for Enter. */
   private static final String CONTROL_ENTER = "\uE009\uE007";
 
+  private static final String CONTROL_SPACE = "\uE009 ";
+
   @TempDir static Path downloads;
   private static TestCluster cluster;
   private static Browser browser;
@@ -80,9 +82,12 @@ class PageTest {
     browser.await("!document.querySelector('#run').disabled");
   }
 
+  private static void write(String sql) {
+    browser.evaluate("import('./editor.js').then((editor) => editor.replace(arguments[0]))", sql);
+  }
+
   private static void run(String sql) {
-    browser.evaluate(
-        "document.querySelector('.CodeMirror').CodeMirror.setValue(arguments[0])", sql);
+    write(sql);
     browser.click("#run");
   }
 
@@ -116,12 +121,17 @@ class PageTest {
   @Test
   void cancelsAndExplainsErrors() {
     run(Sample.ENDLESS);
-    browser.awaitText("#status", "Running · 0 rows");
+    browser.awaitText("#status", "% · 0 rows");
     browser.click("#cancel");
     browser.awaitText("#status", "Cancelled");
     awaitIdle();
-    browser.evaluate("document.querySelector('.CodeMirror').CodeMirror.setValue('')");
-    browser.type(".CodeMirror textarea", "SELECT * FROM nowhere" + CONTROL_ENTER);
+    write("");
+    browser.click("#editor");
+    browser.press("SELECT * FROM tre" + CONTROL_SPACE);
+    browser.await(
+        "document.querySelector('#editor').shadowRoot.querySelector('[aria-selected]')?.textContent === 'trees'");
+    write("");
+    browser.press("SELECT * FROM nowhere" + CONTROL_ENTER);
     browser.awaitText("#message", "42P01");
   }
 

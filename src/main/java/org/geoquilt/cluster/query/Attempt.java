@@ -19,6 +19,7 @@ final class Attempt implements AutoCloseable {
 
   private final QueryScope scope;
   private final Intake intake;
+  private final Progress.Share share;
   private final long started = System.nanoTime();
   private final AtomicInteger arrivals = new AtomicInteger();
   private volatile OutgoingCall<Task, Reply> call;
@@ -29,6 +30,7 @@ final class Attempt implements AutoCloseable {
   Attempt(QueryScope scope, Intake intake, String worker, KeyRanges ranges) {
     this.scope = scope;
     this.intake = intake;
+    this.share = scope.progress().add();
     this.worker = worker;
     this.ranges = ranges;
     this.rows = new Spool(scope.memory(), intake);
@@ -82,6 +84,7 @@ final class Attempt implements AutoCloseable {
     try {
       for (Reply reply = call.next(); reply != null; reply = call.next()) {
         scope.meter().add(reply.usage());
+        share.reach(reply.progress());
         reply.batches().forEach(rows::add);
         if (reply.ending() != null) {
           return end(reply.ending());
@@ -129,5 +132,6 @@ final class Attempt implements AutoCloseable {
   public void close() {
     cancel();
     rows.close();
+    share.withdraw();
   }
 }

@@ -66,6 +66,7 @@ abstract class QueryScope implements TaskContext, AutoCloseable {
   private final Origin origin;
   private final MemoryBudget memory;
   private final Usage.Meter meter = new Usage.Meter();
+  private final Progress progress = new Progress();
   private final Set<Dispatch> dispatches = ConcurrentHashMap.newKeySet();
   private final AtomicReference<SqlException> cancellation = new AtomicReference<>();
 
@@ -169,6 +170,10 @@ abstract class QueryScope implements TaskContext, AutoCloseable {
 
   final Dispatcher dispatcher() {
     return dispatcher;
+  }
+
+  final Progress progress() {
+    return progress;
   }
 
   final Usage.Meter meter() {

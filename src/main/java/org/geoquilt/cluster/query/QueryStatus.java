@@ -7,6 +7,7 @@ package org.geoquilt.cluster.query;
  * @param workers how many worked on it
  * @param exchangedBytes each byte that a worker sent or received for it, once, except result rows
  * @param tasks attempts of all kinds, those that workers delegated included
+ * @param progress from 0 to 1, which only a query that has finished reaches
  * @param retries attempts that were started because another had failed or was slow
  */
 public record QueryStatus(
@@ -23,6 +24,7 @@ public record QueryStatus(
     double busiestWorkerCpuMillis,
     long exchangedBytes,
     int tasks,
+    double progress,
     int retries) {
 
   /** How far the query has come; {@code system.queries} shows it in lower case. */

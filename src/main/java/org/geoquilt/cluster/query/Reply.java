@@ -9,9 +9,10 @@ import org.geoquilt.geometry.KeyRanges;
  *
  * @param batches each encoded, so that they can be spooled as they are
  * @param usage what the task and its delegations have used since its last message
+ * @param progress how much of its rows the task has read, from 0 to 1
  * @param ending in the last message; null in the others
  */
-record Reply(List<byte[]> batches, Usage usage, Ending ending) {
+record Reply(List<byte[]> batches, Usage usage, double progress, Ending ending) {
   /** How the attempt ended, and how its worker is faring. */
   record Ending(Outcome outcome, Pressure pressure) {}
 

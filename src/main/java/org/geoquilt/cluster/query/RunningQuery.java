@@ -21,6 +21,7 @@ import org.slf4j.LoggerFactory;
 final class RunningQuery implements Query {
   private static final Logger LOG = LoggerFactory.getLogger(RunningQuery.class);
   private static final double NANOS_PER_MILLI = 1e6;
+  private static final double NEARLY_DONE = 0.99;
 
   /** A query that takes this long is logged, as is one that fails. */
   private static final double SLOW_MILLIS = 10_000;
@@ -172,6 +173,7 @@ final class RunningQuery implements Query {
         Math.max(0, cpu.getMax()) / NANOS_PER_MILLI,
         usage.bytes() - resultBytes,
         usage.tasks(),
+        state == State.FINISHED ? 1 : Math.min(NEARLY_DONE, scope.progress().fraction()),
         usage.retries());
   }
 }

@@ -137,7 +137,7 @@ public final class TaskService {
       Reply.Outcome outcome) {
     moveOut(task.query());
     Reply.Ending ending = new Reply.Ending(outcome, scheduler.pressure());
-    call.finish(new Reply(batches, scope.unreportedUsage(), ending));
+    call.finish(new Reply(batches, scope.unreportedUsage(), 1, ending));
   }
 
   private MemoryBudget moveIn(long query) {

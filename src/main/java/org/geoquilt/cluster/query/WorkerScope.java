@@ -1,10 +1,12 @@
 package org.geoquilt.cluster.query;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
@@ -38,6 +40,7 @@ final class WorkerScope extends QueryScope {
   private final Lease lease;
   private final Map<Long, Table> tables = new HashMap<>();
   private final Map<Long, TableView> views = new HashMap<>();
+  private final List<DoubleSupplier> scans = new ArrayList<>();
   private Snapshot snapshot;
   private long reportedCpuNanos;
 
@@ -109,12 +112,27 @@ final class WorkerScope extends QueryScope {
 
   /** Sends rows to the caller, once it has room for them. */
   void send(List<byte[]> batches) {
-    Reply reply = new Reply(batches, unreportedUsage(), null);
+    Reply reply = new Reply(batches, unreportedUsage(), fractionDone(), null);
     await(
         () -> {
           caller.accept(reply);
           return null;
         });
+  }
+
+  @Override
+  public void watchScan(DoubleSupplier fractionRead) {
+    scans.add(fractionRead);
+  }
+
+  /**
+   * A task that scans nothing itself, such as a shuffle's, is as far as those that it waits for.
+   */
+  private double fractionDone() {
+    return scans.stream()
+        .mapToDouble(DoubleSupplier::getAsDouble)
+        .average()
+        .orElseGet(progress()::fraction);
   }
 
   Usage unreportedUsage() {

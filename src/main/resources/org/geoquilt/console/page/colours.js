@@ -5,16 +5,18 @@ export const HOT = ["#1f1a45", "#3d2270", "#8a2d7c", "#d9506a", "#f99a5a", "#fdf
 const DISTINCT = ["#4fd1c5", "#f6b95b", "#7c9cff", "#f27a9b", "#a5d86a", "#c492f5", "#ff9466", "#6cc7f5"];
 const GOLDEN_ANGLE = 137.5;
 
+const channels = (colour) => [1, 3, 5].map((at) => parseInt(colour.slice(at, at + 2), 16));
+
 /** The colour so far along a ramp, from 0 to 1. */
 export function along(ramp, share) {
   const position = Math.min(Math.max(share || 0, 0), 1) * (ramp.length - 1);
   const below = Math.min(Math.floor(position), ramp.length - 2);
-  const [from, to] = [ramp[below], ramp[below + 1]].map(ol.color.asArray);
+  const [from, to] = [ramp[below], ramp[below + 1]].map(channels);
   const mixed = [0, 1, 2].map((at) => Math.round(from[at] + (to[at] - from[at]) * (position - below)));
   return `rgb(${mixed})`;
 }
 
-export const distinct = (index) => DISTINCT[index] ?? `hsl(${(index * GOLDEN_ANGLE) % 360} 65% 65%)`;
+export const distinct = (index) => DISTINCT[index] ?? `hsl(${(index * GOLDEN_ANGLE) % 360}, 65%, 65%)`;
 
 /** From the name alone, so that a worker keeps its colour as others come and go. */
 export function ofWorker(name) {
@@ -22,5 +24,3 @@ export function ofWorker(name) {
   const hash = () => [...name].reduce((sum, letter) => (sum * 31 + letter.codePointAt(0)) % 9973, 0);
   return distinct(number ? number[0] - 1 : hash());
 }
-
-export const faded = (colour, opacity) => [...ol.color.asArray(colour).slice(0, 3), opacity];

@@ -5,7 +5,7 @@ import { distinct } from "./colours.js";
 import { byId, choice, element, empty } from "./dom.js";
 import * as editor from "./editor.js";
 import { compact, plural } from "./format.js";
-import { inView, projected, show } from "./map.js";
+import { extentOf, inView, show } from "./map.js";
 import * as query from "./query.js";
 import * as quilt from "./quilt.js";
 import * as resultLayer from "./result-layer.js";
@@ -42,7 +42,7 @@ function tableEntry(table, index) {
     onchange() {
       if (!tick.checked) return tableLayers.remove(table.name);
       tableLayers.add(table, colour);
-      if (!inView(projected(table.place.extent))) show(projected(table.place.extent));
+      if (!inView(table.place.extent)) show(table.place.extent);
     },
   });
   const size = element("small", { title: plural(table.rows, "row") }, compact(table.rows));
@@ -94,6 +94,6 @@ window.addEventListener("focus", listTables);
 cluster.watch(inspect);
 
 await listTables();
-const extents = listed?.tables.filter(({ place }) => place).map(({ place }) => projected(place.extent));
-show((extents ?? []).reduce(ol.extent.extend, ol.extent.createEmpty()));
+const places = listed?.tables.flatMap(({ place }) => place ?? []) ?? [];
+show(extentOf(places.flatMap(({ extent }) => [extent.slice(0, 2), extent.slice(2)])));
 if (listed && editor.text() === "") openExample("0");

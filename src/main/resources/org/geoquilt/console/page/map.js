@@ -1,58 +1,90 @@
 // The map itself, and the boxes that float over it. Other modules bring the layers.
-import { byId, element } from "./dom.js";
+import { byId, element, empty } from "./dom.js";
+import { graticule } from "./graticule.js";
+import * as maplibre from "./lib/maplibre-gl.mjs";
 
-export const DEPTH = { quilt: 1, points: 2, shapes: 3, result: 4 };
+/** From the bottom up. Each is an empty layer, under which the layers of that depth go. */
+const DEPTHS = ["graticule", "quilt", "points", "shapes", "result", "mark"];
 
 const MAX_LATITUDE = 85.0511;
-const wkb = new ol.format.WKB();
+const CLICK_PIXELS = 2;
 
-const gridLabel = (placement) =>
-  new ol.style.Text({ font: "10px system-ui", fill: new ol.style.Fill({ color: "#6b7891" }), ...placement });
-const degrees = (value, [positive, negative]) =>
-  `${Number(Math.abs(value).toFixed(4))}°${value < 0 ? negative : positive}`;
+export const IS_AREA = ["==", ["geometry-type"], "Polygon"];
+export const IS_POINT = ["==", ["geometry-type"], "Point"];
 
-export const map = new ol.Map({
-  target: "map",
-  controls: [new ol.control.Zoom(), new ol.control.ScaleLine()],
-  view: new ol.View({ center: [0, 0], zoom: 0, maxZoom: 22, enableRotation: false }),
-  layers: [
-    new ol.layer.Graticule({
-      strokeStyle: new ol.style.Stroke({ color: "#182031" }),
-      intervals: [45, 20, 10, 5, 2, 1, 0.5, 0.2, 0.1, 0.05, 0.02, 0.01, 0.005, 0.002, 0.001],
-      targetSize: 180,
-      showLabels: true,
-      lonLabelStyle: gridLabel({ textBaseline: "bottom", offsetY: -4 }),
-      latLabelStyle: gridLabel({ textAlign: "end", offsetX: -6 }),
-      lonLabelFormatter: (longitude) => degrees(longitude, "EW"),
-      latLabelFormatter: (latitude) => degrees(latitude, "NS"),
-      wrapX: false,
-    }),
-  ],
+/** Null in a browser without WebGL, where all else still works. */
+export const map = await open().catch(() => {
+  byId("map").replaceChildren(empty("The map needs WebGL, which this browser does not offer."));
+  return null;
 });
+
+async function open() {
+  const layers = DEPTHS.map((id) => ({ id, type: "background", layout: { visibility: "none" } }));
+  const opened = new maplibre.Map({
+    container: "map",
+    style: { version: 8, sources: {}, layers },
+    attributionControl: false,
+    dragRotate: false,
+    maxPitch: 0,
+    fadeDuration: 0,
+  });
+  opened.touchZoomRotate.disableRotation();
+  opened.keyboard.disableRotation();
+  opened.addControl(new maplibre.NavigationControl({ showCompass: false }));
+  opened.addControl(new maplibre.ScaleControl(), "bottom-right");
+  await opened.once("style.load");
+  return opened;
+}
+
+/** By source: from a feature to pairs of names and values. */
+const describers = new Map();
+
+/** Adds a source with its layers, and returns a function that removes them. */
+export function addSource(id, source, depth, layers, pairs) {
+  const all = layers.map((layer, at) => ({ ...layer, id: `${id} ${at}`, source: id }));
+  describers.set(id, pairs);
+  map?.addSource(id, source);
+  all.forEach((layer) => map?.addLayer(layer, depth));
+  return () => {
+    all.forEach((layer) => map?.removeLayer(layer.id));
+    map?.removeSource(id);
+    describers.delete(id);
+  };
+}
+
+/** Adds layers of shapes that the page holds, and returns a function that replaces those. */
+export function addShapes(id, depth, layers, pairs) {
+  const collection = (features) => ({ type: "FeatureCollection", features });
+  addSource(id, { type: "geojson", data: collection([]), tolerance: 0.2, maxzoom: 20 }, depth, layers, pairs);
+  return (features) => map?.getSource(id).setData(collection(features));
+}
+
+export const feature = (geometry, properties = {}) => ({ type: "Feature", geometry, properties });
 
 const clamp = (value, limit) => Math.min(Math.max(value, -limit), limit);
 
-/** A shape from the gateway, in the map's projection; what lies beyond the world is pulled in. */
-export function readShape(hexadecimal) {
-  const shape = wkb.readGeometry(hexadecimal);
-  shape.applyTransform((from, to, _, stride = 2) => {
-    for (let at = 0; at < from.length; at += stride) {
-      [to[at], to[at + 1]] = ol.proj.fromLonLat([clamp(from[at], 180), clamp(from[at + 1], MAX_LATITUDE)]);
-    }
-    return to;
-  });
-  return shape;
+/** West, south, east and north of GeoJSON shapes, within the world; null if they have no vertex. */
+export function extentOf(shapes) {
+  const box = [Infinity, Infinity, -Infinity, -Infinity];
+  const visit = (part) => {
+    if (typeof part[0] !== "number") return (part.geometries ?? part.coordinates ?? part).forEach(visit);
+    [clamp(part[0], 180), clamp(part[1], MAX_LATITUDE)].forEach((value, axis) => {
+      box[axis] = Math.min(box[axis], value);
+      box[axis + 2] = Math.max(box[axis + 2], value);
+    });
+  };
+  visit(shapes);
+  return box[0] <= box[2] ? box : null;
 }
 
-export const projected = (extent) => ol.proj.transformExtent(extent, "EPSG:4326", "EPSG:3857");
-
-export function show(extent, duration = 0) {
-  if (!ol.extent.isEmpty(extent)) {
-    map.getView().fit(extent, { padding: [56, 24, 40, 24], maxZoom: 16, duration });
-  }
+export function show(extent, { duration = 0, margin = 0 } = {}) {
+  if (!map || !extent) return;
+  const extra = margin * Math.min(byId("map").clientWidth, byId("map").clientHeight);
+  const padding = { top: 56 + extra, right: 24 + extra, bottom: 40 + extra, left: 24 + extra };
+  map.fitBounds(extent, { padding, maxZoom: 15, duration });
 }
 
-export const inView = (extent) => ol.extent.intersects(extent, map.getView().calculateExtent());
+export const inView = (extent) => map?.getBounds().intersects(extent);
 
 const legends = new Map();
 
@@ -75,10 +107,21 @@ export function describe(pairs) {
     ...pairs.flatMap(([name, value]) => [element("dt", {}, name), element("dd", {}, value ?? "null")]));
 }
 
-// Every layer with features has the property "describe", from a feature to its pairs.
-map.on("singleclick", ({ pixel }) => {
-  const pairs = (feature, layer) => layer?.get("describe")?.(feature);
-  describe(map.forEachFeatureAtPixel(pixel, pairs, { hitTolerance: 2 }) ?? []);
+const showGraticule = addShapes("graticule", "graticule", [
+  { type: "line", paint: { "line-color": "#182031" } },
+  {
+    type: "symbol",
+    filter: IS_POINT,
+    layout: { "text-field": ["get", "label"], "text-anchor": ["get", "anchor"], "text-font": ["sans-serif"], "text-size": 10 },
+    paint: { "text-color": "#6b7891", "text-translate": [-4, -4] },
+  },
+]);
+
+map?.on("moveend", () => showGraticule(graticule(map.getBounds().toArray().flat())));
+map?.on("click", ({ point: { x, y } }) => {
+  const near = map.queryRenderedFeatures([[x - CLICK_PIXELS, y - CLICK_PIXELS], [x + CLICK_PIXELS, y + CLICK_PIXELS]]);
+  const top = near.find(({ source }) => describers.get(source));
+  describe(top ? describers.get(top.source)(top) : []);
 });
-map.on("loadstart", () => (byId("map").ariaBusy = true));
-map.on("loadend", () => (byId("map").ariaBusy = false));
+map?.on("dataloading", () => (byId("map").ariaBusy = true));
+map?.on("idle", () => (byId("map").ariaBusy = false));

@@ -5,7 +5,7 @@ import { bytes, duration, plural } from "./format.js";
 import * as output from "./output.js";
 import * as resultLayer from "./result-layer.js";
 
-const NO_WORK = { cpuNanos: {}, exchangedBytes: 0, retries: 0 };
+const NO_WORK = { cpuNanos: {}, exchangedBytes: 0, retries: 0, progress: 0 };
 
 let activeId = null;
 let downloadable = null;
@@ -24,6 +24,7 @@ function say(className, lines) {
 function setActive(id) {
   activeId = id;
   byId("query").ariaBusy = id !== null;
+  Object.assign(byId("progress"), { hidden: id === null, value: 0 });
   byId("run").disabled = id !== null;
   byId("cancel").hidden = id === null;
   byId("downloads").hidden = id !== null || downloadable === null;
@@ -93,7 +94,8 @@ export const run = (sql) =>
       } else {
         work = event.event === "Work" ? event : work;
         output.showWork(millis, work);
-        report(`Running · ${progress(result, work, millis)}`);
+        byId("progress").value = work.progress;
+        report(`Running · ${Math.floor(100 * work.progress)}% · ${progress(result, work, millis)}`);
       }
     }
   });

@@ -1,23 +1,25 @@
 // The cluster's tiles on the map. A tile that is short of replicas has a red edge.
-import { HOT, along, faded, ofWorker } from "./colours.js";
+import { HOT, along, ofWorker } from "./colours.js";
 import { byId, choice, element, swatch } from "./dom.js";
 import { compact, naturally } from "./format.js";
-import { DEPTH, legend, map, rampKey, readShape } from "./map.js";
+import { addShapes, extentOf, feature, legend, rampKey } from "./map.js";
 
 const MAX_KEYS = 12;
 
 /** Around smaller tiles, which are the hottest, seams would cover the colour. */
 const MIN_SEAMED_PIXELS = 4;
-const SEAM = new ol.style.Stroke({ color: "#0b0f17b0", width: 0.75 });
-const TEAR = new ol.style.Stroke({ color: "#ff4d67", width: 1.5 });
+const WORLD_PIXELS = 512;
 
-const source = new ol.source.Vector({ wrapX: false });
-const describe = (feature) => {
-  const { id, weight, replicas, healthy_replicas } = feature.get("tile");
-  const workers = replicas.replaceAll(",", ", ");
-  return Object.entries({ tile: id, weight: compact(weight), replicas: workers, healthy: healthy_replicas });
-};
-map.addLayer(new ol.layer.VectorImage({ source, zIndex: DEPTH.quilt, properties: { describe } }));
+/** The zoom must be the input of an outermost step, so there is one stop for each. */
+const SEAM_OPACITY = ["step", ["zoom"], 0, ...Array.from({ length: 22 }, (_, zoom) =>
+  [zoom, ["case", [">=", ["get", "degrees"], (MIN_SEAMED_PIXELS * 360) / (WORLD_PIXELS * 2 ** zoom)], 0.7, 0]]).flat()];
+
+const showTiles = addShapes("quilt", "quilt", [
+  { type: "fill", paint: { "fill-color": ["get", "colour"], "fill-opacity": ["get", "opacity"], "fill-antialias": false } },
+  { type: "line", paint: { "line-color": "#0b0f17", "line-width": 0.75, "line-opacity": SEAM_OPACITY } },
+  { type: "line", filter: ["get", "short"], paint: { "line-color": "#ff4d67", "line-width": 1.5 } },
+], ({ properties: { id, weight, replicas, healthy_replicas } }) =>
+  Object.entries({ tile: id, weight: compact(weight), replicas: replicas.replaceAll(",", ", "), healthy: healthy_replicas }));
 
 let mode = "off";
 let tiles = [];
@@ -26,12 +28,12 @@ const firstReplica = (tile) => tile.replicas.split(",")[0];
 
 export const isShort = (tile) => tile.healthy_replicas < tile.replicas.split(",").length;
 
-function byWorker(features) {
+function byWorker(placed) {
   const workers = [...new Set(tiles.map(firstReplica))].sort(naturally);
   const keys = workers.slice(0, MAX_KEYS).map((name) => element("span", {}, swatch(ofWorker(name)), name));
   const more = workers.length > MAX_KEYS ? [`and ${workers.length - MAX_KEYS} more`] : [];
   legend("quilt", "Tiles by first replica", element("div", { className: "keys" }, ...keys, ...more));
-  return features.map((feature) => ofWorker(firstReplica(feature.get("tile"))));
+  return placed.map((tile) => ofWorker(firstReplica(tile)));
 }
 
 function byHeat(heats) {
@@ -40,31 +42,30 @@ function byHeat(heats) {
 }
 
 /** From 0 to 1. Tiles are cut to weigh about the same, so what differs is weight for their area. */
-function heatsOf(features) {
-  const logs = features.map((feature) => Math.log(feature.get("tile").weight / feature.getGeometry().getArea()));
+function heatsOf(placed, boxes) {
+  const logs = boxes.map(([west, south, east, north], at) => Math.log(placed[at].weight / (east - west) / (north - south)));
   const known = logs.filter(Number.isFinite).sort((a, b) => a - b);
   const [low, high] = [0.03, 0.97].map((share) => known[Math.floor(share * known.length)]);
   return logs.map((log) => (log - low + 1) / (high - low + 1));
 }
 
 function redraw() {
-  source.clear(true);
-  if (mode === "off") return legend("quilt");
-  const features = tiles
-    .filter((tile) => tile.geom?.shape)
-    .map((tile) => new ol.Feature({ geometry: readShape(tile.geom.shape), tile }));
-  const heats = heatsOf(features);
-  const colours = mode === "worker" ? byWorker(features) : byHeat(heats);
-  features.forEach((feature, at) => {
-    const tile = feature.get("tile");
+  if (mode === "off") {
+    showTiles([]);
+    return legend("quilt");
+  }
+  const placed = tiles.filter((tile) => tile.geom?.shape);
+  const boxes = placed.map((tile) => extentOf([tile.geom.shape]));
+  const heats = heatsOf(placed, boxes);
+  const colours = mode === "worker" ? byWorker(placed) : byHeat(heats);
+  showTiles(placed.map(({ geom, ...tile }, at) => feature(geom.shape, {
+    ...tile,
+    colour: colours[at],
     // Tiles that are all but empty are also the largest, and would hide the pattern.
-    const fill = new ol.style.Fill({ color: faded(colours[at], heats[at] > 0 ? 0.75 : 0.1) });
-    const edged = new ol.style.Style({ fill, stroke: isShort(tile) ? TEAR : SEAM, zIndex: +isShort(tile) });
-    const tiny = isShort(tile) ? edged : new ol.style.Style({ fill });
-    const width = ol.extent.getWidth(feature.getGeometry().getExtent());
-    feature.setStyle((_, resolution) => (width / resolution < MIN_SEAMED_PIXELS ? tiny : edged));
-  });
-  source.addFeatures(features);
+    opacity: heats[at] > 0 ? 0.75 : 0.1,
+    degrees: boxes[at][2] - boxes[at][0],
+    short: isShort(tile),
+  })));
 }
 
 export const choose = choice(byId("quilt"), (chosen) => {

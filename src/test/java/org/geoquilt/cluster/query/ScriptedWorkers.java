@@ -144,11 +144,11 @@ final class ScriptedWorkers implements Directory, AutoCloseable {
 
   static void send(long[] values, IncomingCall<Task, Reply> call) {
     Batch batch = new Batch(values.length, List.of(new LongVector(values)));
-    call.send(new Reply(List.of(RecordCodec.of(Batch.class).encode(batch)), NO_USAGE, null));
+    call.send(new Reply(List.of(RecordCodec.of(Batch.class).encode(batch)), NO_USAGE, 0, null));
   }
 
   static void end(IncomingCall<Task, Reply> call, Reply.Outcome outcome) {
-    call.send(new Reply(List.of(), NO_USAGE, new Reply.Ending(outcome, Pressure.NONE)));
+    call.send(new Reply(List.of(), NO_USAGE, 0, new Reply.Ending(outcome, Pressure.NONE)));
   }
 
   @Override
