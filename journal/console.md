@@ -1,22 +1,33 @@
 # The console
 
-**The problem.** A page with a map and an editor, in a project that must build with a JDK and Maven
-alone, on a gateway whose time belongs to joins.
+**The problem.** A page with a map and an editor, behind the README's two commands, on a gateway whose
+time belongs to joins.
 
-**The map library.** The plan was MapLibre. Its WebJar could not be resolved, as `org.webjars.npm`
-(latest, 4.7.1) or as `org.mvnpm` (latest, 6.20.0). That left:
+**The libraries.** MapLibre's WebJar could not be resolved, as `org.webjars.npm` or as `org.mvnpm`, so the
+first console was built on the WebJars of OpenLayers 10.7 and CodeMirror 5 (it is in a311e42). The issue
+asks for MapLibre, which npm has:
 
 | option | against it |
 |---|---|
-| npm at build time | a second toolchain behind the README's two commands |
-| its bundle, committed | megabytes of someone else's generated code in the repository |
-| Mapbox GL 1.13.0, from which MapLibre was forked (7.0 MB jar) | no longer maintained |
-| Leaflet 1.9.4 (0.9 MB) | reads no vector tiles by itself |
-| **OpenLayers 10.7.0** (3.0 MB) | draws on a canvas, so fewer shapes at once |
+| stay with OpenLayers | not what was asked for |
+| commit a bundle | 2 MB of someone else's generated code |
+| npm from a Maven plugin | every `mvn` run pays for it, and needs one more plugin |
+| **npm from the launcher** | plain `mvn` builds a jar without the console |
 
-Only OpenLayers was built. It needs neither WebGL nor `blob:` workers, so the content security policy
-stays strict and the page works on remote desktops. The tiles are standard, so a change of library would
-touch only the page. CodeMirror is version 5, which loads without a bundler.
+`src/main/page/build` took 4 s with npm's cache warm, and does nothing while its inputs are unchanged. Only
+the libraries are bundled; the page's own modules are served as they are written. CodeMirror 6 adds a
+`<style>` element, which the content security policy forbids, but in a shadow root it uses constructed
+sheets, so the policy stayed as it was. The two map libraries were not timed against each other.
+
+**At ten million points** (Atlas at 0.0025, four workers, a shared machine at load 50 to 70, software
+WebGL), all sightings appeared as density in 3.7 and 4.2 s, a close view in 1.7 s, and the 149,000 parcels
+in 0.6 and 1.3 s. The screenshots showed what no test had. A ramp fixed by the table's size drew
+everything in one colour, so it is now stretched over the cells in view. The outermost tiles have no end,
+and MapLibre wrapped them around the world and over all the others, so they are cut to it.
+
+**Progress.** Counting finished tasks would say 0% until nearly the end, since each worker gets one task.
+A long task already reported its CPU time every 250 ms, and now adds how far its scans are. A join of 6.7 s
+showed 21% at 2.1 s, 53% at 3.7 s and 82% at 5.1 s.
 
 **The server** is the JDK's, on virtual threads; nothing else was tried. On a shared machine it
 started in 31 to 41 ms in a JVM that had logging and sockets loaded, as a gateway has (129 to 163 ms in a

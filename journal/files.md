@@ -28,9 +28,9 @@ each command once, the JVM's start included, on a shared and overloaded machine:
 The client works on one thread, and every value passes through text. That suits an analyst's files;
 it is not the way to load billions of rows.
 
-**What is not automatic.** Debian's GDAL and GeoPandas cannot read Parquet, so no test has another
-program read ours. GeoPandas 0.12 with pyarrow 25 read the million rows, and a row of many types, by
-hand. GeoParquet wants any other system than longitude and latitude described in PROJJSON, which
+**Who reads our GeoParquet.** Debian's GDAL and GeoPandas cannot, so the peer test uses hyparquet from npm
+and has GeoPandas compare what that read. GeoPandas 0.12 with pyarrow 25 read the million rows, and a row
+of many types, once by hand. GeoParquet wants any other system than longitude and latitude described in PROJJSON, which
 Proj4J cannot write, so output is reprojected.
 
 **A wrong guess.** I compared our GeoJSON and CSV of Natural Earth with its Shapefile, within 10⁻¹²,

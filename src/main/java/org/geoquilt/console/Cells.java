@@ -1,11 +1,10 @@
 package org.geoquilt.console;
 
-import org.locationtech.jts.geom.Coordinate;
-import java.util.stream.Stream;
 import com.fasterxml.jackson.annotation.JsonRawValue;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.geoquilt.data.Batch;
 import org.geoquilt.data.Column;
 import org.geoquilt.data.SqlException;
@@ -13,6 +12,7 @@ import org.geoquilt.data.TextForm;
 import org.geoquilt.data.Type;
 import org.geoquilt.data.WktWriter;
 import org.geoquilt.expression.ShapeFunctions;
+import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.Point;
 
@@ -73,8 +73,8 @@ final class Cells {
   private String drawable(Geometry geometry) {
     try {
       // JSON has no way to write a number that is not finite.
-boolean finite = Stream.of(geometry.getCoordinates()).allMatch(Coordinate::isValid);
-return geometry.isEmpty() || !finite ? null : shapes.asGeoJson(geometry);
+      boolean finite = Stream.of(geometry.getCoordinates()).allMatch(Coordinate::isValid);
+      return geometry.isEmpty() || !finite ? null : shapes.asGeoJson(geometry);
     } catch (SqlException _) {
       // The row is still right, and the page says how many rows are not on the map.
       return null;

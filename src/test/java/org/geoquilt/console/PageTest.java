@@ -119,6 +119,27 @@ class PageTest {
   }
 
   @Test
+  void everyExampleRuns() {
+    int examples = browser.evaluate("document.querySelectorAll('#examples button').length").asInt();
+    for (int example = 0; example < examples; example++) {
+      browser.click("#examples [value='" + example + "']");
+      awaitIdle();
+      browser.awaitText("#status", " row");
+    }
+  }
+
+  @Test
+  void drawsEveryKindOfShape() {
+    run(
+        """
+     SELECT 'all kinds' AS name, 'GEOMETRYCOLLECTION(POINT(5 5), LINESTRING(4 4, 6 4), POLYGON((4 4, 6 4, 6 6, 4 6, 4 4)))'::geometry
+     UNION ALL SELECT 'raised', 'POINT Z (4 4 1)' UNION ALL SELECT 'nowhere', 'POINT EMPTY'
+     """);
+    browser.awaitText("#message", "Not on the map");
+    awaitOnMap("all kinds");
+  }
+
+  @Test
   void cancelsAndExplainsErrors() {
     run(Sample.ENDLESS);
     browser.awaitText("#status", "% · 0 rows");

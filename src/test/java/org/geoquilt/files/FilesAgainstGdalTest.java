@@ -2,6 +2,7 @@ package org.geoquilt.files;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.geoquilt.node.TestCluster;
@@ -9,6 +10,7 @@ import org.geoquilt.peers.Programs;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -70,7 +72,38 @@ class FilesAgainstGdalTest {
   @ParameterizedTest
   @ValueSource(strings = {"geojson", "csv"})
   void geopandasReadsWhatItWritesThroughGdal(String extension) throws Exception {
-    Path file = desk.export("SELECT name, geom AS wkt FROM world", "written." + extension);
+    requireTheWorld(desk.export("SELECT name, geom AS wkt FROM world", "written." + extension));
+  }
+
+  /** Debian's GDAL and GeoPandas lack Parquet. This reader shares no code with our writer. */
+  @Test
+  void anotherProgramReadsItsGeoParquet() throws Exception {
+    Path parquet = desk.export("SELECT name, geom FROM world", "written.parquet");
+    Path converted = directory.resolve("converted.geojson");
+    Programs.run(
+        List.of(
+            "npm",
+            "install",
+            "--ignore-scripts",
+            "--no-audit",
+            "--prefix",
+            directory.toString(),
+            "hyparquet@1.31.5"));
+    Path script =
+        Files.writeString(
+            directory.resolve("convert.mjs"),
+            """
+      import { writeFileSync } from "node:fs";
+      import { asyncBufferFromFile, parquetReadObjects } from "hyparquet";
+      const rows = await parquetReadObjects({ file: await asyncBufferFromFile(process.argv[2]) });
+      const features = rows.map(({ geom, ...properties }) => ({ type: "Feature", geometry: geom, properties }));
+      writeFileSync(process.argv[3], JSON.stringify({ type: "FeatureCollection", features }));
+      """);
+    Programs.run(List.of("node", script.toString(), parquet.toString(), converted.toString()));
+    requireTheWorld(converted);
+  }
+
+  private static void requireTheWorld(Path file) {
     String compare =
         "ours = g.read_file(sys.argv[1]).set_index('name').geometry; "
             + " world = g.read_file(sys.argv[2]); world = world[world.is_valid];"

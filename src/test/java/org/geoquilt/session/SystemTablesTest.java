@@ -1,8 +1,11 @@
 package org.geoquilt.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.concurrent.FutureTask;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.Test;
 
@@ -38,6 +41,27 @@ class SystemTablesTest {
       assertThat(bob.run(HEALTH)).containsExactly("2");
       TestCluster.await(
           () -> bob.sees("SELECT name FROM system.workers WHERE state = 'down'", "worker-2"));
+    }
+  }
+
+  @Test
+  void aQueryShowsHowFarItHasComeBeforeAnyTaskEnds() throws Exception {
+    try (TestCluster cluster = new TestCluster(3);
+        Analyst ann = new Analyst(cluster.connect());
+        Analyst bob = new Analyst(cluster.connect());
+        Statement slow = ann.connection().createStatement()) {
+      ann.run("CREATE TABLE many AS SELECT n FROM generate_series(1, 1000000) n");
+      ann.run("SET application_name = 'slow'");
+      FutureTask<Boolean> query =
+          new FutureTask<>(() -> slow.execute("SELECT max(md5(repeat(n::text, 5000))) FROM many"));
+      Thread.startVirtualThread(query);
+      TestCluster.await(
+          () ->
+              bob.sees(
+                  "SELECT percent BETWEEN 1 AND 30 FROM system.progress WHERE application_name = 'slow'",
+                  "t"));
+      slow.cancel();
+      assertThatThrownBy(query::get).hasMessageContaining("cancel");
     }
   }
 }

@@ -18,7 +18,7 @@ function lost() {
 const awaited = new Set();
 window.addEventListener("pagehide", () => [...awaited].forEach(cancel));
 
-async function call(path, parameters, body) {
+async function call(path, parameters, body, signal) {
   const Authorization = await login.authorization();
   const keepalive = path === "cancel";
   if (parameters?.id && !keepalive) awaited.add(parameters.id);
@@ -27,11 +27,12 @@ async function call(path, parameters, body) {
     headers: { "Geoquilt-Console": "1", Authorization },
     body,
     keepalive,
+    signal,
   }).catch(lost).finally(() => awaited.delete(parameters?.id));
   if (response.ok) return response;
   if (response.status === 401) {
     login.forget(Authorization);
-    return call(path, parameters, body);
+    return call(path, parameters, body, signal);
   }
   throw response.status === 400 ? failure(await response.json()) : new Error(await response.text());
 }
@@ -46,8 +47,8 @@ export async function system(table) {
     Object.fromEntries(columns.map((column, at) => [column.name, read(row[at], column)])));
 }
 
-export const tile = async (id, table, [z, x, y]) =>
-  (await call("tile", { id, table, z, x, y })).arrayBuffer();
+export const tile = async (id, table, [z, x, y], signal) =>
+  (await call("tile", { id, table, z, x, y }, undefined, signal)).arrayBuffer();
 
 export const plan = async (sql) => (await call("plan", { id: newId() }, sql)).json();
 

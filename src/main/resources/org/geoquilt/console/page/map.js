@@ -67,7 +67,8 @@ const clamp = (value, limit) => Math.min(Math.max(value, -limit), limit);
 export function extentOf(shapes) {
   const box = [Infinity, Infinity, -Infinity, -Infinity];
   const visit = (part) => {
-    if (typeof part[0] !== "number") return (part.geometries ?? part.coordinates ?? part).forEach(visit);
+    if (part.type) return visit(part.geometries ?? part.coordinates);
+    if (typeof part[0] !== "number") return part.forEach(visit);
     [clamp(part[0], 180), clamp(part[1], MAX_LATITUDE)].forEach((value, axis) => {
       box[axis] = Math.min(box[axis], value);
       box[axis + 2] = Math.max(box[axis + 2], value);

@@ -49,6 +49,10 @@ function heatsOf(placed, boxes) {
   return logs.map((log) => (log - low + 1) / (high - low + 1));
 }
 
+/** From a box within the world, since an outermost tile has no end and would be drawn all around it. */
+const rectangle = ([west, south, east, north]) =>
+  ({ type: "Polygon", coordinates: [[[west, south], [east, south], [east, north], [west, north], [west, south]]] });
+
 function redraw() {
   if (mode === "off") {
     showTiles([]);
@@ -58,7 +62,7 @@ function redraw() {
   const boxes = placed.map((tile) => extentOf([tile.geom.shape]));
   const heats = heatsOf(placed, boxes);
   const colours = mode === "worker" ? byWorker(placed) : byHeat(heats);
-  showTiles(placed.map(({ geom, ...tile }, at) => feature(geom.shape, {
+  showTiles(placed.map(({ geom: _, ...tile }, at) => feature(rectangle(boxes[at]), {
     ...tile,
     colour: colours[at],
     // Tiles that are all but empty are also the largest, and would hide the pattern.

@@ -9,10 +9,10 @@ import { IS_AREA, IS_POINT, addSource, legend, map, rampKey } from "./map.js";
 /** A browser has six connections; the others stay free for queries and for cancelling them. */
 const MAX_LOADING = 3;
 
-/** The density ramp ends where one cell holds this part of the table. */
-const PEAK_SHARE = 1 / 200;
+/** The density ramp leaves out this part of the cells in view at its dark end. */
+const SPARSEST_SHARE = 0.2;
 
-/** By table: the id of its source, the end of its ramp, and a function that takes it off the map. */
+/** By table: the id of its source, and a function that takes it off the map. */
 const drawn = new Map();
 const waiting = [];
 let loading = 0;
@@ -35,7 +35,7 @@ async function loadTile(name, place, signal) {
   const cancel = () => api.cancel(id);
   signal.addEventListener("abort", cancel);
   try {
-    return signal.aborted ? null : await api.tile(id, name, place);
+    return signal.aborted ? null : await api.tile(id, name, place, signal);
   } catch (error) {
     if (!signal.aborted) {
       legend(`failure of ${name}`, element("span", { className: "badge bad" }, `${name}: ${error.message}`));
@@ -52,12 +52,10 @@ addProtocol("table", ({ url }, { signal }) => new Promise((resolve) => {
   loadMore();
 }));
 
-function layers(colour, peak) {
-  const stops = HOT.flatMap((shade, at) => [(Math.log(peak) * at) / (HOT.length - 1), shade]);
-  const heat = ["interpolate", ["linear"], ["ln", ["to-number", ["get", "at_least"]]], ...stops];
+function layers(colour) {
   const ofRows = (type, filter, paint) => ({ type, "source-layer": "rows", filter, paint });
   return [
-    { type: "fill", "source-layer": "density", paint: { "fill-color": heat, "fill-antialias": false } },
+    { type: "fill", "source-layer": "density", paint: { "fill-color": HOT[1], "fill-antialias": false } },
     ofRows("fill", IS_AREA, { "fill-color": colour, "fill-opacity": 0.12, "fill-antialias": false }),
     ofRows("line", ["!", IS_POINT], { "line-color": colour, "line-opacity": 0.75, "line-width": 0.75 }),
     ofRows("circle", IS_POINT, { "circle-color": colour, "circle-opacity": 0.8, "circle-radius": 1.5 }),
@@ -71,19 +69,28 @@ function pairs(name, { sourceLayer, properties }) {
     : [["table", name], ...Object.entries(properties)];
 }
 
-map?.on("idle", () => drawn.forEach(({ id, peak }, name) => {
-  const dense = map.querySourceFeatures(id, { sourceLayer: "density" }).length > 0;
-  legend(`density of ${name}`, ...(dense ? [`${name} in a cell`, ...rampKey(HOT, "1", `${compact(peak)} or more`)] : []));
-}));
+/** Stretches the ramp over the cells in view, whose counts depend on the zoom as much as on the data. */
+function fitRamp(name, id) {
+  const counts = map.querySourceFeatures(id, { sourceLayer: "density" })
+    .flatMap(({ geometry, properties }) => geometry.coordinates.map(() => Number(properties.at_least)))
+    .sort((a, b) => a - b);
+  if (counts.length === 0) return legend(`density of ${name}`);
+  const low = counts[Math.floor(SPARSEST_SHARE * counts.length)];
+  const high = Math.max(counts.at(-1), 4 * low);
+  const stops = HOT.flatMap((shade, at) => [Math.log(low) + (Math.log(high / low) * at) / (HOT.length - 1), shade]);
+  map.setPaintProperty(`${id} 0`, "fill-color", ["interpolate", ["linear"], ["ln", ["to-number", ["get", "at_least"]]], ...stops]);
+  legend(`density of ${name}`, `${name} in a cell`, ...rampKey(HOT, compact(low), `${compact(high)} or more`));
+}
+
+map?.on("idle", () => drawn.forEach(({ id }, name) => fitRamp(name, id)));
 
 export const isDrawn = (name) => drawn.has(name);
 
-export function add({ name, rows, place }, colour) {
-  const peak = Number(Math.max(100, rows * PEAK_SHARE).toPrecision(1));
+export function add({ name, place }, colour) {
   const id = `table ${sources++}`;
   const source = { type: "vector", tiles: [`table://${encodeURIComponent(name)}/{z}/{x}/{y}`] };
   const depth = place.points ? "points" : "shapes";
-  drawn.set(name, { id, peak, erase: addSource(id, source, depth, layers(colour, peak), (each) => pairs(name, each)) });
+  drawn.set(name, { id, erase: addSource(id, source, depth, layers(colour), (each) => pairs(name, each)) });
 }
 
 export function remove(name) {
