@@ -128,7 +128,7 @@ public final class Hostile implements AutoCloseable {
   }
 
   private void dropTables() throws SQLException {
-    for (String table : List.of("points", "squares", "circles", "texts", "comb")) {
+    for (String table : List.of("points", "squares", "circles", "texts", "comb", "giant")) {
       client.execute("DROP TABLE IF EXISTS hostile_" + table);
     }
   }

@@ -12,6 +12,11 @@ CREATE TABLE hostile_texts AS
   FROM generate_series(0, 3999) i;
 CREATE TABLE hostile_comb AS
   SELECT 0 AS id, ST_MakeLine(ST_MakePoint(i * 0.01, i % 2 * 50) ORDER BY i) AS geom FROM generate_series(0, 4999) i;
+CREATE TABLE hostile_giant AS
+  SELECT 0 AS id, ST_MakePolygon(ST_MakeLine(ST_MakePoint(
+    25 + (20 + i % 2 * 0.0001) * cos(i % 500000 * pi() / 250000),
+    25 + (20 + i % 2 * 0.0001) * sin(i % 500000 * pi() / 250000)) ORDER BY i)) AS geom
+  FROM generate_series(0, 500000) i;
 -- one huge text
 SELECT max(length(repeat(id::text, 30000000))) FROM hostile_points
 -- one huge text at the gateway
@@ -73,3 +78,18 @@ WHERE ST_DWithin(a.geom, b.geom, 0.1) AND ST_Intersects(b.geom, c.geom) AND ST_I
 SELECT count(*) FROM hostile_points a JOIN hostile_points b ON ST_DWithin(a.geom, b.geom, 100)
 -- many neighbours
 SELECT count(*) FROM hostile_squares a, LATERAL (SELECT id FROM hostile_points b ORDER BY a.geom <-> b.geom LIMIT 100000) n
+-- a large broadcast
+SELECT max(length(b.body)) FROM hostile_points a JOIN hostile_texts b ON a.id < b.id AND b.id < 1200
+-- a larger broadcast
+SELECT max(length(b.body)) FROM hostile_points a JOIN hostile_texts b ON a.id < b.id
+-- many small shapes broadcast
+SELECT count(*) FROM hostile_points a JOIN (SELECT ST_Translate(geom, k, 0) AS geom FROM hostile_points, generate_series(1, 8) k) b
+ON ST_DWithin(ST_Translate(a.geom, 0, 1), b.geom, 0.01)
+-- a giant in a predicate
+SELECT count(*) FROM hostile_giant g JOIN hostile_squares s ON ST_Relate(g.geom, s.geom, 'T********') AND ST_Distance(g.geom::geography, s.geom::geography) < 1
+-- a giant in an overlay
+SELECT sum(ST_Area(ST_Intersection(ST_Buffer(g.geom, 0.1), s.geom))) FROM hostile_giant g JOIN hostile_squares s ON ST_Touches(g.geom, s.geom) OR ST_Overlaps(g.geom, s.geom)
+-- a giant as text
+SELECT max(length(ST_AsGeoJSON(g.geom) || ST_AsText(g.geom) || s.id)) FROM hostile_giant g JOIN hostile_squares s ON ST_Intersects(g.geom, s.geom)
+-- a giant near everything
+SELECT count(*) FROM hostile_giant g JOIN hostile_squares s ON ST_DWithin(g.geom::geography, s.geom::geography, 50000)
