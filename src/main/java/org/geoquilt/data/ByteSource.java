@@ -11,15 +11,17 @@ import org.locationtech.jts.geom.Geometry;
 
 /** One message being read, as {@link ByteSink} wrote it. */
 final class ByteSource {
-  /** About how much larger a message is once it has been decoded. */
-  private static final long GROWTH = 2;
+  /** What a text or a small shape takes on the heap, besides its bytes. */
+  private static final long OBJECT_BYTES = 100;
+
+  private final Headroom headroom = new Headroom();
 
   private final List<String> names = new ArrayList<>();
   private final List<Geometry> geometries = new ArrayList<>();
   private final ByteBuffer buffer;
 
   ByteSource(byte[] bytes) {
-    Headroom.require(GROWTH * bytes.length);
+
     buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
   }
 
@@ -72,7 +74,10 @@ final class ByteSource {
   }
 
   byte[] readBytes() {
-    byte[] bytes = new byte[readCount()];
+    int length = readCount();
+    Headroom.require(length);
+    headroom.took(OBJECT_BYTES + length);
+    byte[] bytes = new byte[length];
     buffer.get(bytes);
     return bytes;
   }

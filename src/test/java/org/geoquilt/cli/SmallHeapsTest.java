@@ -16,7 +16,11 @@ import org.junit.jupiter.api.io.TempDir;
 class SmallHeapsTest {
   private static final List<String> TOO_LARGE =
       List.of(
-          "a text that doubles", "an array of characters", "a fine buffer", "a comb across a comb");
+          "a text that doubles",
+          "an array of characters",
+          "a fine buffer",
+          "a large broadcast",
+          "a comb across a comb");
 
   @TempDir Path directory;
 

@@ -6,6 +6,7 @@ import io.grpc.Status;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.geoquilt.data.Headroom;
 import org.geoquilt.data.RecordCodec;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
@@ -24,9 +25,14 @@ public final class IncomingCall<Q, A> {
   private final ServerCall<byte[], byte[]> call;
   private final Mailbox mailbox = new Mailbox(CALLER);
   private final CompletableFuture<Void> cancellation = new CompletableFuture<>();
+
+  /** Kept for a large request until it has come; otherwise null. */
+  private final Headroom room;
+
   private boolean answering;
 
-  IncomingCall(RpcMethod<Q, A> method, ServerCall<byte[], byte[]> call) {
+  IncomingCall(RpcMethod<Q, A> method, ServerCall<byte[], byte[]> call, Headroom room) {
+    this.room = room;
     this.method = method;
     this.call = call;
   }
@@ -36,7 +42,17 @@ public final class IncomingCall<Q, A> {
     return new ServerCall.Listener<>() {
       @Override
       public void onMessage(byte[] message) {
+        if (room != null) {
+          freeRoom();
+          // The caller takes these headers as its receipt.
+          beginAnswers();
+        }
         mailbox.deliver(message);
+      }
+
+      @Override
+      public void onComplete() {
+        freeRoom();
       }
 
       @Override
@@ -52,10 +68,17 @@ public final class IncomingCall<Q, A> {
 
       @Override
       public void onCancel() {
+        freeRoom();
         mailbox.fail(new RpcException(CALLER, "cancelled", null));
         cancellation.complete(null);
       }
     };
+  }
+
+  private void freeRoom() {
+    if (room != null) {
+      room.close();
+    }
   }
 
   /** The next request of a client-streaming call, or null once the caller has finished. */

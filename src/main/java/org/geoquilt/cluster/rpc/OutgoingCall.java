@@ -25,12 +25,18 @@ public final class OutgoingCall<Q, A> implements AutoCloseable {
     mailbox = new Mailbox(peer);
   }
 
-  void start(Consumer<Status> onEnd, Consumer<OutgoingCall<Q, A>> onArrival) {
+  void start(int requestBytes, Consumer<Status> onEnd, Consumer<OutgoingCall<Q, A>> onArrival) {
     Metadata headers = new Metadata();
     headers.put(Wire.ADDRESSEE, peer);
     headers.put(Wire.VERSION, Wire.versionOf(method));
+    Runnable delivered = LargeRequests.announce(requestBytes, headers);
     call.start(
         new ClientCall.Listener<>() {
+          @Override
+          public void onHeaders(Metadata answered) {
+            delivered.run();
+          }
+
           @Override
           public void onMessage(byte[] message) {
             mailbox.deliver(message);
@@ -44,6 +50,7 @@ public final class OutgoingCall<Q, A> implements AutoCloseable {
 
           @Override
           public void onClose(Status status, Metadata trailers) {
+            delivered.run();
             onEnd.accept(status);
             if (!status.isOk()) {
               mailbox.fail(Wire.failureOf(peer, status, trailers));

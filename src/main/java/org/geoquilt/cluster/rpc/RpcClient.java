@@ -50,7 +50,7 @@ public final class RpcClient implements AutoCloseable {
   public <Q, A> A call(String peer, RpcMethod.Unary<Q, A> method, Q request, Duration limit) {
     byte[] message = RecordCodec.of(method.request()).encode(request);
     CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(limit.toNanos(), NANOSECONDS);
-    try (OutgoingCall<Q, A> call = start(peer, method, options, _ -> {})) {
+    try (OutgoingCall<Q, A> call = start(peer, method, options, message.length, _ -> {})) {
       call.sendOnly(message);
       return call.onlyAnswer();
     }
@@ -73,25 +73,26 @@ public final class RpcClient implements AutoCloseable {
       Q request,
       Consumer<OutgoingCall<Q, A>> onArrival) {
     byte[] message = RecordCodec.of(method.request()).encode(request);
-    OutgoingCall<Q, A> call = start(peer, method, CallOptions.DEFAULT, onArrival);
+    OutgoingCall<Q, A> call = start(peer, method, CallOptions.DEFAULT, message.length, onArrival);
     call.sendOnly(message);
     return call;
   }
 
   /** Starts a call that goes on with {@link OutgoingCall#send} and {@link OutgoingCall#finish}. */
   public <Q, A> OutgoingCall<Q, A> open(String peer, RpcMethod.ClientStreaming<Q, A> method) {
-    return start(peer, method, CallOptions.DEFAULT, _ -> {});
+    return start(peer, method, CallOptions.DEFAULT, 0, _ -> {});
   }
 
   private <Q, A> OutgoingCall<Q, A> start(
       String peer,
       RpcMethod<Q, A> method,
       CallOptions options,
+      int requestBytes,
       Consumer<OutgoingCall<Q, A>> onArrival) {
     Link link = linkTo(peer);
     OutgoingCall<Q, A> call =
         new OutgoingCall<>(peer, method, link.channel.newCall(Wire.describe(method), options));
-    call.start(status -> reconsider(peer, link, status), onArrival);
+    call.start(requestBytes, status -> reconsider(peer, link, status), onArrival);
     return call;
   }
 

@@ -22,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.geoquilt.data.SqlException;
 import org.geoquilt.security.Certificates;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -117,7 +118,12 @@ public final class RpcServer implements AutoCloseable {
             call.close(Status.UNAVAILABLE.withDescription(refusal), new Metadata());
             return new ServerCall.Listener<>() {};
           }
-          return start.apply(new IncomingCall<>(method, call));
+          try {
+            return start.apply(new IncomingCall<>(method, call, LargeRequests.admit(headers)));
+          } catch (SqlException noRoom) {
+            call.close(Status.ABORTED, Wire.trailersOf(noRoom));
+            return new ServerCall.Listener<>() {};
+          }
         };
     methods.put(method.name(), ServerMethodDefinition.create(Wire.describe(method), starter));
   }
