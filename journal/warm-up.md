@@ -34,9 +34,9 @@ At scale 0.02 on eight one-core workers, the first mix had a p99 of 28 to 39 s a
 over 1% of a mix, so what the first of them wait *is* the p99. A profile of one worker showed three causes. All figures
 below are single runs on a heavily shared machine, up to twice as slow as a quiet one; they are the slowest query's wait.
 
-| | after a restart | straight after the load |
+| | fresh JVMs, rows already merged | straight after the load |
 |---|---|---|
-| 4f93008 | 20 s | 37 s |
+| 14d5571 | 20 s | 37 s |
 | folding, and a merge that reads whole chunks | 15 and 20 s | |
 | + a rehearsal | 13 s | 28 s |
 | + the merge gives way to queries | | 22 s |
