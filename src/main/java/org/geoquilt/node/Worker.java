@@ -38,7 +38,7 @@ public final class Worker {
     node.own(new SegmentService(store, node.server(), node.client(), tasks::isBusy));
     node.finishesBy(node.server()::finish);
     membership.join(Member.Role.WORKER, store.incarnation());
-    Rehearsal.schedule(store, tasks, node.path("rehearsal"));
+    node.own(new Rehearsal(tasks)).schedule(store, node.path("rehearsal"));
   }
 
   /** A store forgets its promises when it stops, but none was for a version still to come. */

@@ -2,11 +2,13 @@ package org.geoquilt.cluster.rehearsal;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.query.TaskService;
@@ -22,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * On one core, compiling takes longer than a join of ten million points, and the first analysts
  * after a load or a restart would otherwise wait for it.
  */
-public final class Rehearsal {
+public final class Rehearsal implements AutoCloseable {
   /** With less than this, even slow code answers quickly. */
   private static final long LEAST_STORED_BYTES = 8 << 20;
 
@@ -32,24 +34,43 @@ public final class Rehearsal {
   private static final Duration PRACTICE_ENOUGH = Duration.ofSeconds(10);
 
   private static final Duration PAUSE = Duration.ofSeconds(1);
+  private static final Duration STOP_LIMIT = Duration.ofSeconds(10);
   private static final int MAPS = 2;
   private static final int ROUNDS_A_MAP = 12;
   private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
 
+  /** Workers that share a JVM share its compiled code. */
+  private static final AtomicBoolean BEGUN = new AtomicBoolean();
+
   private final TaskService tasks;
   private final SplittableRandom random = new SplittableRandom(1);
   private Duration realWork = Duration.ZERO;
+  private Thread thread;
+  private boolean closed;
 
-  Rehearsal(TaskService tasks) {
+  public Rehearsal(TaskService tasks) {
     this.tasks = tasks;
   }
 
   /** Returns at once. The directory is its own, and is gone afterwards. */
-  public static void schedule(Store real, TaskService tasks, Path directory) {
+  public void schedule(Store real, Path directory) {
     if (Runtime.getRuntime().maxMemory() >= LEAST_HEAP_BYTES) {
-      Thread.Builder thread = Thread.ofPlatform().daemon().name("rehearsal");
-      real.onceItHolds(
-          LEAST_STORED_BYTES, () -> thread.start(() -> new Rehearsal(tasks).run(directory)));
+      real.onceItHolds(LEAST_STORED_BYTES, () -> begin(directory));
+    }
+  }
+
+  private synchronized void begin(Path directory) {
+    if (!closed && !BEGUN.getAndSet(true)) {
+      thread = Thread.ofPlatform().daemon().name("rehearsal").start(() -> run(directory));
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    if (thread != null) {
+      thread.interrupt();
+      Uninterruptibles.joinUninterruptibly(thread, STOP_LIMIT);
     }
   }
 
@@ -93,13 +114,13 @@ public final class Rehearsal {
     }
   }
 
-  /** Waits until no real task has run for a moment; false once so many have that this can end. */
+  /** Waits until no real task has run for a moment; false when it is time to stop. */
   private boolean awaitIdleness() throws InterruptedException {
     while (!tasks.cpu().equals(realWork) && realWork.compareTo(PRACTICE_ENOUGH) < 0) {
       realWork = tasks.cpu();
       Thread.sleep(PAUSE);
     }
-    return realWork.compareTo(PRACTICE_ENOUGH) < 0;
+    return realWork.compareTo(PRACTICE_ENOUGH) < 0 && !Thread.currentThread().isInterrupted();
   }
 
   private static void delete(Path directory) throws IOException {
