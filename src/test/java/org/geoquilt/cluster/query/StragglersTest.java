@@ -1,0 +1,20 @@
+package org.geoquilt.cluster.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class StragglersTest {
+  private static final long SECOND = Duration.ofSeconds(1).toNanos();
+
+  @Test
+  void onlyTheLastFewOfManyCanBeStuck() {
+    Stragglers stragglers = new Stragglers(Outlook.of(Map.of()), false, SECOND);
+    assertThat(stragglers.isStuck(4 * SECOND, 2, 398)).isTrue();
+    assertThat(stragglers.isStuck(2 * SECOND, 2, 398)).isFalse();
+    assertThat(stragglers.isStuck(4 * SECOND, 100, 300)).isFalse();
+    assertThat(stragglers.isStuck(60 * SECOND, 1, 7)).isFalse();
+  }
+}
