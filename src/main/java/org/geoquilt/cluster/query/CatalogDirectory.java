@@ -21,6 +21,9 @@ public final class CatalogDirectory implements Directory {
   private static final Duration LAYOUT_WAIT = Duration.ofSeconds(1);
   private static final Duration MEMBERS_WAIT = Duration.ofMillis(200);
 
+  /** There is no older one to go by, and all of a large cluster's workers read it at once. */
+  private static final Duration FIRST_LAYOUT_WAIT = Duration.ofSeconds(60);
+
   /** Workers do not watch the layout. One that delegates reads it again this often. */
   private static final long LAYOUT_LIFETIME_NANOS = Duration.ofSeconds(5).toNanos();
 
@@ -75,7 +78,7 @@ public final class CatalogDirectory implements Directory {
 
   @Override
   public Layout refreshLayout() {
-    return layout.within(LAYOUT_WAIT);
+    return layout.within(layout.value.equals(Layout.UNPLACED) ? FIRST_LAYOUT_WAIT : LAYOUT_WAIT);
   }
 
   @Override
