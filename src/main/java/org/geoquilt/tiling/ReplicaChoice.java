@@ -32,7 +32,7 @@ public final class ReplicaChoice {
   /**
    * What a caller knows beyond the layout.
    *
-   * @param speeds for some workers, the multiple of an equal share that they should get; above 0
+   * @param speeds for some workers, the part of a full share that they should get; above 0
    * @param compactWeight keys of no more weight than this go to as few workers as can read them
    */
   public record Terms(Map<String, Double> speeds, double compactWeight) {

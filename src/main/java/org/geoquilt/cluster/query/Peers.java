@@ -28,11 +28,6 @@ final class Peers {
   /** What a worker said longer ago than this no longer counts. */
   private static final long MEMORY_NANOS = Duration.ofSeconds(2).toNanos();
 
-  private static final long STEP_NANOS = Duration.ofSeconds(1).toNanos();
-
-  /** The peak is over when no queue has been long for this time. */
-  private static final long PEAK_NANOS = Duration.ofSeconds(3).toNanos();
-
   private static final class Peer {
     final AtomicBoolean beingAsked = new AtomicBoolean();
     volatile long lastContact = System.nanoTime();
@@ -40,17 +35,13 @@ final class Peers {
     volatile boolean suspect;
   }
 
-  private record Dated(Outlook outlook, Map<String, Pressure> pressures, long made) {}
+  private record Dated(Outlook outlook, long made) {}
 
   private final RpcClient rpc;
   private final Directory directory;
   private final Supplier<Pressure> assumed;
   private final Map<String, Peer> peers = new ConcurrentHashMap<>();
   private volatile Dated latest;
-
-  // Guarded by this.
-  private Shares shares = Shares.EQUAL;
-  private long steppedAt = System.nanoTime();
 
   /** The last parameter gives the pressure to assume for a worker of which there is no news. */
   Peers(RpcClient rpc, Directory directory, Supplier<Pressure> assumed) {
@@ -97,31 +88,16 @@ final class Peers {
   }
 
   Outlook outlook() {
-    return current().outlook;
-  }
-
-  /** Away from the peak a query waits for its own work alone, of which the others say nothing. */
-  synchronized Shares shares() {
-    Dated dated = current();
-    if (dated.made - steppedAt >= STEP_NANOS
-        && dated.pressures.values().stream().anyMatch(Pressure::isPeak)) {
-      steppedAt = dated.made;
-      shares = shares.after(dated.pressures);
-    }
-    return dated.made - steppedAt < PEAK_NANOS ? shares : Shares.EQUAL;
-  }
-
-  private Dated current() {
     Dated dated = latest;
     long now = System.nanoTime();
     if (dated == null || now - dated.made > OUTLOOK_NANOS) {
-      dated = survey(directory.liveWorkers(), now);
+      dated = new Dated(survey(directory.liveWorkers(), now), now);
       latest = dated;
     }
-    return dated;
+    return dated.outlook;
   }
 
-  private Dated survey(Set<String> live, long now) {
+  private Outlook survey(Set<String> live, long now) {
     Pressure unknown = assumed.get();
     Map<String, Pressure> pressures = HashMap.newHashMap(live.size());
     for (String worker : live) {
@@ -136,7 +112,7 @@ final class Peers {
     }
     Outlook outlook = Outlook.of(pressures);
     outlook.lagging().forEach(this::watch);
-    return new Dated(outlook, pressures, now);
+    return outlook;
   }
 
   private Peer peer(String worker) {

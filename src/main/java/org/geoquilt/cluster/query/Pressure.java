@@ -8,10 +8,9 @@ import java.util.function.ToDoubleFunction;
  *
  * @param queue the tasks that are running or ready to, for each core
  * @param slowness the wall time that a unit of CPU time has lately taken there; 1 at best
- * @param busy the part of the time for which tasks have lately held its cores
  */
-record Pressure(double queue, double slowness, double busy) {
-  static final Pressure NONE = new Pressure(0, 1, 0);
+record Pressure(double queue, double slowness) {
+  static final Pressure NONE = new Pressure(0, 1);
 
   /** Queues of a few tasks come and go, and must not move work about. */
   private static final double QUEUE_SLACK = 8;
@@ -19,23 +18,15 @@ record Pressure(double queue, double slowness, double busy) {
   /** Workers that share a machine differ by less than this from moment to moment. */
   private static final double NOTABLE_SLOWNESS = 2;
 
-  /** The median of each measure over some workers. */
+  /** The median queue and the median slowness of some workers. */
   static Pressure median(Collection<Pressure> pressures) {
     return pressures.isEmpty()
         ? NONE
-        : new Pressure(
-            median(pressures, Pressure::queue),
-            median(pressures, Pressure::slowness),
-            median(pressures, Pressure::busy));
+        : new Pressure(median(pressures, Pressure::queue), median(pressures, Pressure::slowness));
   }
 
   private static double median(Collection<Pressure> pressures, ToDoubleFunction<Pressure> measure) {
     return pressures.stream().mapToDouble(measure).sorted().toArray()[(pressures.size() - 1) / 2];
-  }
-
-  /** Whether more tasks wait than come and go by chance. */
-  boolean isPeak() {
-    return queue >= QUEUE_SLACK;
   }
 
   /** How many times as long a piece of work can expect to take here as under the usual pressure. */

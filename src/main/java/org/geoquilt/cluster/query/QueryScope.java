@@ -190,11 +190,9 @@ abstract class QueryScope implements TaskContext, AutoCloseable {
    */
   final Routing newRouting(boolean narrow) {
     if (origin.depth > 0) {
-      return new Routing(layout(), Double.POSITIVE_INFINITY, Shares.EQUAL);
+      return new Routing(layout(), Double.POSITIVE_INFINITY);
     }
-    return narrow
-        ? new Routing(layout(), NARROW_COMPACT_WEIGHT, Shares.EQUAL)
-        : new Routing(layout(), Terms.USUAL.compactWeight(), dispatcher.peers().shares());
+    return new Routing(layout(), narrow ? NARROW_COMPACT_WEIGHT : Terms.USUAL.compactWeight());
   }
 
   final Task task(Work work, KeyRanges ranges) {

@@ -20,12 +20,10 @@ final class Routing {
 
   private final Map<String, String> reasons = new HashMap<>();
   private final double compactWeight;
-  private final Shares shares;
   private Layout layout;
   private boolean steady;
 
-  Routing(Layout layout, double compactWeight, Shares shares) {
-    this.shares = shares;
+  Routing(Layout layout, double compactWeight) {
     this.compactWeight = compactWeight;
     this.layout = layout;
   }
@@ -51,7 +49,7 @@ final class Routing {
 
   /** Among the usable workers. */
   Division divide(KeyRanges ranges, Outlook outlook) {
-    Terms terms = steady ? Terms.USUAL : new Terms(shares.times(outlook.speeds()), compactWeight);
+    Terms terms = steady ? Terms.USUAL : new Terms(outlook.speeds(), compactWeight);
     return ReplicaChoice.divide(layout, ranges, outlook.usable(), failed, terms);
   }
 

@@ -183,12 +183,9 @@ final class Scheduler {
   }
 
   Pressure pressure() {
-    long now = System.nanoTime();
-    double slowness = speedometer.slowness(now);
-    double busy = speedometer.busyCores(now) / cores;
+    double slowness = speedometer.slowness(System.nanoTime());
     synchronized (this) {
-      return new Pressure(
-          (double) (running + ready.size() + outside.size()) / cores, slowness, busy);
+      return new Pressure((double) (running + ready.size() + outside.size()) / cores, slowness);
     }
   }
 

@@ -27,12 +27,6 @@ final class Speedometer {
     return (recentWallNanos + BENEFIT_OF_DOUBT_NANOS) / (recentCpuNanos + BENEFIT_OF_DOUBT_NANOS);
   }
 
-  /** How many cores tasks have lately held, on average. */
-  synchronized double busyCores(long now) {
-    fade(now);
-    return recentWallNanos / MEMORY_NANOS;
-  }
-
   synchronized long totalCpuNanos() {
     return totalCpuNanos;
   }

@@ -128,7 +128,7 @@ class DispatchTest {
 
   @Test
   void aSlowWorkerIsHedged() {
-    workers.pressures.put(name(3), new Pressure(1, 10, 1));
+    workers.pressures.put(name(3), new Pressure(1, 10));
     workers.scripts.put(name(3), workers::hang);
     assertThat(rows()).isEqualTo(EVERY_TILE);
   }
@@ -138,7 +138,7 @@ class DispatchTest {
     workers.layout = ScriptedWorkers.layout(_ -> List.of(name(0), name(1)));
     query = workers.newQuery();
     Semaphore hedgeFailed = new Semaphore(0);
-    workers.pressures.put(name(0), new Pressure(1, 10, 1));
+    workers.pressures.put(name(0), new Pressure(1, 10));
     workers.scripts.put(
         name(0),
         (task, call) -> {

@@ -11,27 +11,22 @@ class OutlookTest {
     Outlook outlook =
         Outlook.of(
             Map.of(
-                "a",
-                new Pressure(400, 2, 1),
-                "b",
-                new Pressure(380, 2, 1),
-                "c",
-                new Pressure(420, 2, 1)));
+                "a", new Pressure(400, 2), "b", new Pressure(380, 2), "c", new Pressure(420, 2)));
     assertThat(outlook.lagging()).isEmpty();
     assertThat(outlook.speeds()).isEmpty();
   }
 
   @Test
   void aBacklogShedsWorkAndSlownessIsHedged() {
-    Pressure usual = new Pressure(10, 1, 1);
+    Pressure usual = new Pressure(10, 1);
     Outlook outlook =
         Outlook.of(
             Map.of(
                 "a", usual,
                 "b", usual,
                 "c", usual,
-                "backlogged", new Pressure(25, 1, 1),
-                "slow", new Pressure(10, 10, 1)));
+                "backlogged", new Pressure(25, 1),
+                "slow", new Pressure(10, 10)));
     assertThat(outlook.lagging()).containsExactly("slow");
     assertThat(outlook.speeds()).containsOnlyKeys("backlogged", "slow");
     assertThat(outlook.speeds().get("slow")).isLessThan(0.15);
