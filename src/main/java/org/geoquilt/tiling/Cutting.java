@@ -21,6 +21,11 @@ final class Cutting {
   /** Lighter tiles than this, in points, are not worth their place in the catalog. */
   static final double LEAST_TILE_WEIGHT = 64;
 
+  /** Every worker holds the layout, so beyond this many tiles each must have a greater weight. */
+  private static final int CROWDED_TILES = 4096;
+
+  private static final double CROWDED_TILE_WEIGHT = 2048;
+
   /** Enough for every worker to have some, however little data there is. */
   private static final int LEAST_TILES_PER_WORKER = 4;
 
@@ -53,7 +58,8 @@ final class Cutting {
 
   /** The weight above which a tile splits. */
   static double limit(double total, int workers, int minTiles) {
-    double balanced = Math.max(LEAST_TILE_WEIGHT, total / workers / TILES_PER_WORKER);
+    double crowded = Math.min(CROWDED_TILE_WEIGHT, total / CROWDED_TILES);
+    double balanced = Math.max(Math.max(LEAST_TILE_WEIGHT, crowded), total / workers / TILES_PER_WORKER);
     return Math.min(balanced, total / Math.max(1, minTiles));
   }
 
