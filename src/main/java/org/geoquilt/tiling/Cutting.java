@@ -59,7 +59,8 @@ final class Cutting {
   /** The weight above which a tile splits. */
   static double limit(double total, int workers, int minTiles) {
     double crowded = Math.min(CROWDED_TILE_WEIGHT, total / CROWDED_TILES);
-    double balanced = Math.max(Math.max(LEAST_TILE_WEIGHT, crowded), total / workers / TILES_PER_WORKER);
+    double balanced =
+        Math.max(Math.max(LEAST_TILE_WEIGHT, crowded), total / workers / TILES_PER_WORKER);
     return Math.min(balanced, total / Math.max(1, minTiles));
   }
 

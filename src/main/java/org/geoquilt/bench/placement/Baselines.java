@@ -9,11 +9,11 @@ import org.geoquilt.tiling.Placement;
 import org.geoquilt.tiling.Tile;
 
 /** Simpler placements of the same tiles. */
-public final class Baselines {
+final class Baselines {
   private Baselines() {}
 
   /** Every tile on three workers drawn at random. */
-  public static Layout random(Layout layout, List<String> workers) {
+  static Layout random(Layout layout, List<String> workers) {
     SplittableRandom random = new SplittableRandom(1);
     List<Tile> tiles = new ArrayList<>();
     for (Tile tile : layout.tiles()) {
@@ -24,7 +24,7 @@ public final class Baselines {
   }
 
   /** The curve cut into ranges of equal weight, each copied to the next two workers. */
-  public static Layout hilbertRanges(Layout layout, List<String> workers) {
+  static Layout hilbertRanges(Layout layout, List<String> workers) {
     double share = layout.weight() / workers.size();
     double before = 0;
     List<Tile> tiles = new ArrayList<>();

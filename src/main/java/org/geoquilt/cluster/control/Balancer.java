@@ -82,7 +82,7 @@ final class Balancer {
       return;
     }
     if (snapshot.layout().workers().equals(roster.hosts().keySet())
-        && (System.getProperty("placement") != null || Reservation.standing(catalog).isPresent())) {
+        && Reservation.standing(catalog).isPresent()) {
       return;
     }
     boolean done = weigh(snapshot).map(rows -> correct(snapshot, rows, situation)).orElse(false);
@@ -141,12 +141,6 @@ final class Balancer {
   private boolean place(Layout current, Sample stored, Sample incoming, Roster roster, Pace pace) {
     Layout target =
         Placement.plan(current, stored, incoming, roster.hosts(), settings.minTiles().getAsInt());
-    java.util.List<String> names = List.copyOf(roster.hosts().keySet());
-    switch (System.getProperty("placement", "")) {
-      case "hilbert" -> target = org.geoquilt.bench.placement.Baselines.hilbertRanges(target, names);
-      case "random" -> target = org.geoquilt.bench.placement.Baselines.random(target, names);
-      default -> {}
-    }
     long started = nanos.getAsLong();
     boolean done = target.equals(current) || mover.move(target, pace);
     LOG.info(
