@@ -20,7 +20,8 @@ the copy is checked against the catalog first, or a fresh `GRANT` would be misse
 queries at another.
 
 A first version of the login took a whole pin. On a catalog in an older format it showed the decoding error to a client that had not
-logged in, so now it only catches up. Logins that arrive together share that write.
+logged in, so now it only catches up. Logins that arrive together share that write. The fault check then found that a gateway which had just lost
+the catalog waited for it as long as a login may take, and blamed the client (57014). Since a9a1639 it waits 8 s, and goes by its copy.
 
 Fifty runs of `psql -c 'select 1'` took 70 ms each, against 45 ms for PostgreSQL with `trust`. Of the difference, 8 ms were the client's own
 processor time, which includes SCRAM's 4,096 iterations.
