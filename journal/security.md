@@ -85,3 +85,22 @@ therefore has one common name for the calls between nodes, beside those that cli
 
 An idle worker with `--memory 64m --threads 1` has 20 threads and 81 MiB (proportional set; 105 MiB resident), and maps no TLS library. With certificates it has 21
 threads and 129 MiB.
+
+## What it costs the main job
+
+`bench/alternate 3 BEFORE/geoquilt ./geoquilt './geoquilt --tls'` on an otherwise idle machine: Atlas at 0.0025, 8 workers and 3 coordinators on 8 cores,
+40 analysts, no late loads. Each cluster was warmed for 35 s, and then they took turns of 25 s with the same fresh traffic. No query failed, and three sampled answers of
+each turn were asked for again and agreed. CPU is that of all the nodes' processes.
+
+| | queries a second | p99, s | CPU a query, ms |
+|---|---|---|---|
+| 9365631, virtual threads | 188, 200, 219 | 0.35, 0.37, 0.32 | 41.0, 38.1, 34.9 |
+| 964fa69 | 176, 197, 211 | 0.46, 0.40, 0.33 | 43.4, 39.2, 36.7 |
+| 964fa69 with TLS | 168, 193, 213 | 0.46, 0.40, 0.31 | 45.9, 39.9, 36.4 |
+
+**TLS cost 2% of the throughput** and of the CPU, from -1% to 6% by turn, and nothing that shows in p99. With smaller queries it is more: at 0.00025, with 4 workers on 4
+shared cores, it added 22%, 3%, 11% and 5% to the CPU of a query. All clusters were still getting faster, and there was one of each kind, so a few percent may be the cluster's luck.
+
+By the same measure **the threads of the operating system cost 4%**, and were behind in every turn, also in the 35 s of warming (p99 4.9 s against 3.2 s; with TLS, 3.4 s).
+They stay, since otherwise any reader can stop a gateway. Virtual threads that yield at checkpoints, with a real thread only for long texts, might win that back; it was not tried.
+The stamp's read is in all three rows, and was not measured apart.
