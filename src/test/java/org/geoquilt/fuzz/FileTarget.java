@@ -1,5 +1,6 @@
 package org.geoquilt.fuzz;
 
+import com.google.common.base.Throwables;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.primitives.Bytes;
@@ -59,6 +60,8 @@ final class FileTarget implements Target, RowVisitor {
     } catch (IllegalArgumentException e) {
       if (!e.getMessage().startsWith(file + ": ")) {
         throw e;
+      } else if (Throwables.getRootCause(e.getSuppressed()[0]) instanceof OutOfMemoryError huge) {
+        throw huge;
       }
     }
   }

@@ -183,6 +183,8 @@ final class ParquetValues {
   }
 
   private static Object ofBytes(LogicalTypeAnnotation meaning, Binary bytes) {
+    // As a buffer, a value that claims to be longer than its page fails before room is made for it.
+    ByteBuffer buffer = bytes.toByteBuffer();
     return switch (meaning) {
       case StringLogicalTypeAnnotation _,
           EnumLogicalTypeAnnotation _,
@@ -191,10 +193,7 @@ final class ParquetValues {
       case DecimalLogicalTypeAnnotation decimal ->
           new BigDecimal(new BigInteger(bytes.getBytes()), decimal.getScale());
       case Float16LogicalTypeAnnotation _ -> Float.float16ToFloat(littleEndian(bytes).getShort());
-      case UUIDLogicalTypeAnnotation _ -> {
-        ByteBuffer halves = bytes.toByteBuffer();
-        yield new UUID(halves.getLong(), halves.getLong()).toString();
-      }
+      case UUIDLogicalTypeAnnotation _ -> new UUID(buffer.getLong(), buffer.getLong()).toString();
       case null, default -> new Bytes(bytes.getBytes());
     };
   }
