@@ -1,8 +1,8 @@
 package org.geoquilt.fuzz;
 
-import com.google.common.base.Throwables;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.common.base.Throwables;
 import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -3,7 +3,6 @@ package org.geoquilt.files.read;
 import com.google.common.base.Throwables;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -14,31 +13,34 @@ import org.apache.parquet.column.page.PageReadStore;
 import org.apache.parquet.conf.PlainParquetConfiguration;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.convert.GroupRecordConverter;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.Util;
 import org.apache.parquet.hadoop.ParquetFileReader;
 import org.apache.parquet.hadoop.metadata.BlockMetaData;
 import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
 import org.apache.parquet.io.ColumnIOFactory;
 import org.apache.parquet.io.LocalInputFile;
 import org.apache.parquet.io.RecordReader;
+import org.apache.parquet.io.SeekableInputStream;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.Type;
 
 /** The records of a Parquet file, one after another. Any damage is an IOException. */
 final class ParquetRecords implements Closeable {
-  private final long fileBytes;
+  private final LocalInputFile input;
   private final ParquetFileReader file;
   private final MessageType schema;
   private RecordReader<Group> group;
   private long leftInGroup;
 
   ParquetRecords(Path path) throws IOException {
-    fileBytes = Files.size(path);
+    input = new LocalInputFile(path);
     ParquetReadOptions options =
         ParquetReadOptions.builder(new PlainParquetConfiguration())
             .withCodecFactory(new ParquetCodecs())
             .usePageChecksumVerification(true)
             .build();
-    file = guarded(() -> ParquetFileReader.open(new LocalInputFile(path), options));
+    file = guarded(() -> ParquetFileReader.open(input, options));
     schema = file.getFileMetaData().getSchema();
   }
 
@@ -61,7 +63,7 @@ final class ParquetRecords implements Closeable {
 
   private boolean openNextGroup() throws IOException {
     if (group == null) {
-      requireChunksToFit();
+      requirePiecesToFit();
     }
     PageReadStore pages = file.readNextRowGroup();
     if (pages != null) {
@@ -74,17 +76,40 @@ final class ParquetRecords implements Closeable {
     return pages != null;
   }
 
-  /** The library makes room for a chunk before it reads any of it. */
-  private void requireChunksToFit() throws IOException {
-    long left = fileBytes;
-    for (BlockMetaData rows : file.getRowGroups()) {
-      for (ColumnChunkMetaData chunk : rows.getColumns()) {
-        if (rows.getRowCount() < 0 || chunk.getTotalSize() < 0 || chunk.getTotalSize() > left) {
-          throw new IOException("its footer does not fit the rest");
+  /** The library makes room for a chunk or a page before it reads any of it. */
+  private void requirePiecesToFit() throws IOException {
+    long left = input.getLength();
+    try (SeekableInputStream in = input.newStream()) {
+      for (BlockMetaData rows : file.getRowGroups()) {
+        for (ColumnChunkMetaData chunk : rows.getColumns()) {
+          left -= requireWithin(chunk.getTotalSize(), left);
+          requirePagesToFit(chunk, in);
         }
-        left -= chunk.getTotalSize();
       }
     }
+  }
+
+  private void requirePagesToFit(ColumnChunkMetaData chunk, SeekableInputStream in)
+      throws IOException {
+    long length = input.getLength();
+    in.seek(chunk.getStartingPos());
+    for (long values = 0; values < chunk.getValueCount(); ) {
+      PageHeader page = Util.readPageHeader(in);
+      in.seek(in.getPos() + requireWithin(page.compressed_page_size, length));
+      values +=
+          switch (page.type) {
+            case DATA_PAGE -> page.data_page_header.num_values;
+            case DATA_PAGE_V2 -> page.data_page_header_v2.num_values;
+            case DICTIONARY_PAGE, INDEX_PAGE -> 0;
+          };
+    }
+  }
+
+  private static long requireWithin(long size, long room) throws IOException {
+    if (size < 0 || size > room) {
+      throw new IOException("a piece claims to be larger than the file");
+    }
+    return size;
   }
 
   /**
