@@ -7,7 +7,7 @@ one was a wrong answer: `ST_SnapToGrid` gave -0 west of Greenwich, so one node o
 groups (44 and 7 towns for PostGIS's 51). A second set of 102 queries and 86 load statements followed.
 The sets probe the edges on purpose, so these shares say nothing about ordinary work.
 
-Of the 268 queries, 204 now print the same, and are `analyst_queries.sql`. Most of the rest are refused by
+Of the 268 queries, 204 then printed the same; `analyst_queries.sql` keeps those that do not depend on the day. Most of the rest are refused by
 name (KML, 3D measures, ranges, `TABLESAMPLE`...); the others differ as docs/sql.md says.
 
 The choices below were reasoned. Only the option taken was built, and none was timed.

@@ -7,6 +7,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Optional;
 import org.geoquilt.catalog.Pin;
+import org.geoquilt.catalog.Table;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 import org.geoquilt.security.Certificates;
@@ -113,7 +114,8 @@ public final class Console implements AutoCloseable {
   private Overview overview(Access access) {
     access.require(Optional.of(Role.READER));
     try (Pin pin = access.pin()) {
-      List<Layer> tables = pin.snapshot().tables().stream().map(Layer::of).toList();
+      List<Layer> tables =
+          pin.snapshot().tables().stream().filter(Table::storesRows).map(Layer::of).toList();
       return new Overview(tables, Example.over(tables));
     }
   }

@@ -11,6 +11,7 @@ import java.util.regex.Pattern;
 import net.sf.geographiclib.Geodesic;
 import net.sf.geographiclib.GeodesicData;
 import org.geoquilt.data.Shapes;
+import org.geoquilt.data.SqlException;
 import org.geoquilt.geometry.Geodesy;
 import org.locationtech.jts.algorithm.distance.DistanceToPoint;
 import org.locationtech.jts.algorithm.distance.PointPairDistance;
@@ -64,6 +65,10 @@ final class ShapeMeasures {
     library
         .define("st_distancespheroid", GEOMETRY, GEOMETRY)
         .remembers(DOUBLE, ShapePair.bodies((pair, _) -> pair.metres(true)));
+    library
+        .define("st_distancespheroid", GEOMETRY, GEOMETRY, TEXT)
+        .remembers(
+            DOUBLE, ShapePair.bodies((pair, row) -> pair.metres(isWgs84(spheroid(row.text(2))))));
     defineOnGeography(library);
   }
 
@@ -104,6 +109,15 @@ final class ShapeMeasures {
       throw Arguments.invalid("a spheroid is written SPHEROID[\"name\",radius,inverse flattening]");
     }
     return new Geodesic(Double.parseDouble(axes.group(1)), 1 / Double.parseDouble(axes.group(2)));
+  }
+
+  /** True, or else an error. GRS 80 passes too: its axes differ by a tenth of a millimetre. */
+  private static boolean isWgs84(Geodesic earth) {
+    if (earth.EquatorialRadius() != Geodesic.WGS84.EquatorialRadius()
+        || Math.abs(earth.Flattening() - Geodesic.WGS84.Flattening()) > 1e-10) {
+      throw SqlException.unsupported("a distance on another spheroid than WGS 84");
+    }
+    return true;
   }
 
   private static Double rounded(Double metres) {

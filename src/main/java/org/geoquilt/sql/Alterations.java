@@ -28,11 +28,17 @@ final class Alterations {
     }
     boolean ifExists = tokens.accept("if", "exists");
     String table = DataStatements.storedTable(tokens);
-    if (tokens.at("owner", "to") || tokens.at("cluster", "on")) {
+    if (isTuning(tokens)) {
       return SchemaStatements.withoutEffect("ALTER TABLE", List.of(), tokens);
     }
     return new Statement.AlterTable(
         "ALTER TABLE", table, ifExists, tokens.list(new TableClauses(tokens)::alteration), null);
+  }
+
+  /** One action, about an owner or about how PostgreSQL stores the table. Neither exists here. */
+  private static boolean isTuning(Tokens tokens) {
+    return Token.written(tokens.rest())
+        .matches("(owner to|cluster on) [^,]*|set (logged|unlogged|\\([^()]*\\))");
   }
 
   /** It is a key, under the index's name. */

@@ -1,5 +1,6 @@
 package org.geoquilt.sql;
 
+import java.nio.charset.Charset;
 import java.util.List;
 
 /**
@@ -19,7 +20,8 @@ public record CopyOptions(
     char escape,
     List<String> forceQuote,
     List<String> forceNotNull,
-    List<String> forceNull) {
+    List<String> forceNull,
+    Charset encoding) {
   /** The three formats of PostgreSQL. */
   public enum Format {
     TEXT,

@@ -2,6 +2,8 @@ package org.geoquilt.sql;
 
 import static java.util.stream.Collectors.joining;
 
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -40,7 +42,11 @@ final class CopyStatements {
 
   private static Statement copyTo(Statement.Query query, String wholeTable, Tokens tokens) {
     tokens.expect("to");
-    return new Statement.CopyTo(query, wholeTable, clientOptions(tokens));
+    CopyOptions options = clientOptions(tokens);
+    if (!options.encoding().equals(StandardCharsets.UTF_8)) {
+      throw SqlException.unsupported("COPY TO in any encoding but UTF8");
+    }
+    return new Statement.CopyTo(query, wholeTable, options);
   }
 
   private static Statement.Query selection(TableName table, List<String> columns) {
@@ -97,9 +103,6 @@ final class CopyStatements {
         throw SqlException.unsupported("the COPY option " + name + " outside CSV mode");
       }
     }
-    if (!options.text("encoding", "utf8").matches("(?i)utf-?8|unicode")) {
-      throw SqlException.unsupported("COPY in any encoding but UTF8");
-    }
     char delimiter = character(options, "delimiter", csv ? ',' : '\t');
     char quote = character(options, "quote", '"');
     String nullText = options.text("null", csv ? "" : "\\N");
@@ -116,7 +119,8 @@ final class CopyStatements {
         character(options, "escape", quote),
         options.list("force_quote"),
         options.list("force_not_null"),
-        options.list("force_null"));
+        options.list("force_null"),
+        encoding(options.text("encoding", "utf8")));
   }
 
   private static Format format(String name) {
@@ -138,5 +142,14 @@ final class CopyStatements {
 
   private static SqlException invalid(String message) {
     return new SqlException(SqlState.INVALID_PARAMETER_VALUE, message);
+  }
+
+  private static Charset encoding(String name) {
+    return switch (name.toLowerCase(Locale.ROOT).replaceAll("[-_]", "")) {
+      case "utf8", "unicode" -> StandardCharsets.UTF_8;
+      case "latin1", "iso88591" -> StandardCharsets.ISO_8859_1;
+      case "win1252", "windows1252" -> Charset.forName("windows-1252");
+      default -> throw SqlException.unsupported("the encoding \"" + name + "\"");
+    };
   }
 }

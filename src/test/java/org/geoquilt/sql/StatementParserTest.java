@@ -3,6 +3,7 @@ package org.geoquilt.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.geoquilt.data.Column;
 import org.geoquilt.data.SqlException;
@@ -52,7 +53,16 @@ class StatementParserTest {
   void readsBothFormsOfCopyOptionsAlike() {
     CopyOptions options =
         new CopyOptions(
-            Format.CSV, true, ';', "-", '"', '"', List.of(), List.of("a", "b"), List.of());
+            Format.CSV,
+            true,
+            ';',
+            "-",
+            '"',
+            '"',
+            List.of(),
+            List.of("a", "b"),
+            List.of(),
+            StandardCharsets.UTF_8);
     assertThat(
             one(
                 "COPY t (a, b) FROM STDIN CSV HEADER DELIMITER AS ';' NULL '-' FORCE NOT NULL a, b"))

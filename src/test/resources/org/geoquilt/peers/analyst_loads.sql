@@ -73,3 +73,7 @@ CREATE TABLE bad (a int CHECK (b>0));
 CREATE TABLE bad (a int, PRIMARY KEY (a), PRIMARY KEY (a));
 CREATE TABLE bad (a int,);
 DROP TABLE IF EXISTS ty, bad;
+CREATE UNLOGGED TABLE old (name text); ALTER TABLE old SET LOGGED;
+\copy old FROM PROGRAM 'printf "S\343o Tom\351\n"' ENCODING 'LATIN1'
+\copy old FROM PROGRAM 'printf "\200 5\n"' (FORMAT csv, ENCODING 'WIN1252')
+SELECT name, length(name) FROM old ORDER BY 1; DROP TABLE old;

@@ -198,3 +198,4 @@ SELECT make_interval(days => 3), make_interval(0,1,hours:=2), justify_hours('50 
 SELECT regexp_split_to_array(name,'\s+'), regexp_split_to_array('abc',''), regexp_count(name,'e'), num_nulls(1,NULL), ST_AsGeoJSON(geom, maxdecimaldigits => 0) IS NULL FROM countries WHERE id=5;
 SELECT round(ST_MaxDistance(a.geom,b.geom)::numeric,4), ST_AsText(ST_LongestLine(a.geom,b.geom),3), ST_DFullyWithin(a.geom,b.geom,100) FROM routes a, routes b WHERE a.id=3 AND b.id=9;
 SELECT ST_AsText(ST_ForceCollection('MULTIPOINT(0 0,1 1)'::geometry)), ST_AsText(ST_MultiPolygonFromText('MULTIPOLYGON(((0 0,1 0,1 1,0 0)))')), ST_PointFromWKB(ST_AsBinary(ST_Point(1,2)),4326);
+SELECT name, ST_DistanceSpheroid(geom,ST_Point(0,0,4326),'SPHEROID["WGS 84",6378137,298.257223563]')::int FROM towns ORDER BY 1 LIMIT 2;

@@ -77,7 +77,7 @@ public record Export(String sql, Format format) {
       int oid = result.unwrap(PgResultSet.class).getColumnOID(at);
       Type type =
           Arrays.stream(Type.values())
-              .filter(each -> each.oid() == oid)
+              .filter(each -> each.oid() == oid && each != Type.RECORD && each != Type.RECORD_ARRAY)
               .findFirst()
               .orElse(Type.TEXT);
       columns.add(new Column(result.getMetaData().getColumnLabel(at), type));

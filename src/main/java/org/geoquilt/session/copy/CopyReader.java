@@ -2,9 +2,13 @@ package org.geoquilt.session.copy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.io.CharSource;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.Reader;
 import java.io.UncheckedIOException;
+import java.nio.charset.CharacterCodingException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -61,16 +65,37 @@ public final class CopyReader {
 
   /** Batches with all the table's columns. Those that the statement leaves out are NULL. */
   public BatchSource read(InputStream input) {
-    LineReader lines = new LineReader(input, format, MAX_LINE_BYTES);
+    LineReader lines = new LineReader(inUtf8(input), format, MAX_LINE_BYTES);
     return () -> {
       try {
         return readBatch(lines);
+      } catch (CharacterCodingException _) {
+        throw new SqlException(
+            SqlState.INVALID_ENCODING, "the data has a byte that its encoding lacks");
       } catch (IOException failure) {
         throw new UncheckedIOException(failure);
       } catch (SqlException error) {
         throw error.context() == null ? error.within(where(lines)) : error;
       }
     };
+  }
+
+  private InputStream inUtf8(InputStream input) {
+    if (copy.options().encoding().equals(UTF_8)) {
+      return input;
+    }
+    CharSource text =
+        new CharSource() {
+          @Override
+          public Reader openStream() {
+            return new InputStreamReader(input, copy.options().encoding().newDecoder());
+          }
+        };
+    try {
+      return text.asByteSource(UTF_8).openStream();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   private Batch readBatch(LineReader lines) throws IOException {

@@ -22,7 +22,7 @@ export function graticule([west, south, east, north]) {
   ]);
   const parallels = multiples(step, Math.max(south - width, -85), Math.min(north + width, 85)).flatMap((y) => [
     shape("LineString", [[-180, y], [180, y]]),
-    shape("Point", [east, y], { label: degrees(y, "NS"), anchor: "bottom-right" }),
+    shape("Point", [Math.min(east, 179.99), y], { label: degrees(y, "NS"), anchor: "bottom-right" }),
   ]);
   return [...meridians, ...parallels];
 }

@@ -12,6 +12,8 @@ const CLICK_PIXELS = 2;
 export const IS_AREA = ["==", ["geometry-type"], "Polygon"];
 export const IS_POINT = ["==", ["geometry-type"], "Point"];
 
+const clamp = (value, limit) => Math.min(Math.max(value, -limit), limit);
+
 /** Null in a browser without WebGL, where all else still works. */
 export const map = await open().catch(() => {
   byId("map").replaceChildren(empty("The map needs WebGL, which this browser does not offer."));
@@ -27,6 +29,10 @@ async function open() {
     dragRotate: false,
     maxPitch: 0,
     fadeDuration: 0,
+    // By default the world must fill the map's height, and so a tall map could not show all of it.
+    renderWorldCopies: false,
+    transformConstrain: ({ lng, lat }, zoom) =>
+      ({ center: new maplibre.LngLat(clamp(lng, 180), clamp(lat, MAX_LATITUDE)), zoom: Math.min(Math.max(zoom, 0), 22) }),
   });
   opened.touchZoomRotate.disableRotation();
   opened.keyboard.disableRotation();
@@ -60,8 +66,6 @@ export function addShapes(id, depth, layers, pairs) {
 }
 
 export const feature = (geometry, properties = {}) => ({ type: "Feature", geometry, properties });
-
-const clamp = (value, limit) => Math.min(Math.max(value, -limit), limit);
 
 /** West, south, east and north of GeoJSON shapes, within the world; null if they have no vertex. */
 export function extentOf(shapes) {

@@ -37,7 +37,9 @@ const redraw = () => showResult(visible ? drawn.features : []);
 /** By rank, since counts over space are so skewed that a linear scale shows one colour. */
 function byRank(values) {
   const sorted = values.filter((value) => value !== null).map(Number).filter(Number.isFinite).sort((a, b) => a - b);
-  const ranks = new Map(sorted.map((value, at) => [value, (at + 1) / sorted.length]));
+  // Equal values share their lowest rank, so that the least one has the colour that the key gives it.
+  const top = sorted.indexOf(sorted.at(-1));
+  const ranks = new Map(sorted.map((value, at) => [value, top === 0 ? 1 : at / top]).reverse());
   return {
     colour: (value) => (value !== null && ranks.has(Number(value)) ? along(COOL, ranks.get(Number(value))) : OTHER),
     key: sorted.length > 0 ? rampKey(COOL, compact(sorted[0]), compact(sorted.at(-1))) : [],

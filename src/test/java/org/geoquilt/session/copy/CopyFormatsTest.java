@@ -8,6 +8,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -61,7 +62,17 @@ class CopyFormatsTest {
   @Test
   void forcedColumnsOverruleTheQuotes() {
     CopyOptions forced =
-        new CopyOptions(Format.CSV, true, ',', "", '"', '"', List.of(), List.of("a"), List.of("b"));
+        new CopyOptions(
+            Format.CSV,
+            true,
+            ',',
+            "",
+            '"',
+            '"',
+            List.of(),
+            List.of("a"),
+            List.of("b"),
+            StandardCharsets.UTF_8);
     assertThat(read(forced, PAIR, "a,b\n,\"\"\n")).containsExactly(Arrays.asList("", null));
   }
 
@@ -122,7 +133,16 @@ class CopyFormatsTest {
   private static CopyOptions options(
       Format format, boolean header, char delimiter, String nullText, char escape) {
     return new CopyOptions(
-        format, header, delimiter, nullText, '"', escape, List.of(), List.of(), List.of());
+        format,
+        header,
+        delimiter,
+        nullText,
+        '"',
+        escape,
+        List.of(),
+        List.of(),
+        List.of(),
+        StandardCharsets.UTF_8);
   }
 
   private static String failure(String data) {
