@@ -17,9 +17,28 @@ Afterwards the first join took 1.1 s and the second 4.6 s, both on *one* worker 
 machine, where before they had eight workers of a quiet one. They were not timed alike.
 
 **Left alone.** A distance join of two large tables, the smaller with giants, still gathers each
-giant's partners at its home. It is right, and slow. Geodesic searches into a table widen every probe
-by that table's worst bulge, so one very long edge slows them all.
+giant's partners at its home. It is right, and slow.
 
 **Nearest neighbours** are a distance join whose radius triples until enough partners are within it.
 The first radius assumes an even spread, so a polygon over a city looks at every point inside it:
 three nearest sightings for each of 5,000 burns took 7 s.
+
+## What real maps showed
+
+93 joins on real countries, coasts, counties and towns ([hard-cases.md](../docs/hard-cases.md)), on six
+one-thread workers of a busy machine. Eight did not end in 15 s or failed. Each figure is one run.
+
+| join | cause | change | then |
+|---|---|---|--:|
+| coasts near 513,000 plots, on geography | a coast that wraps reaches everywhere | a loose reach is tested on the sphere, box by box | 2.4 s |
+| coasts near coasts | every probe is widened by the table's worst bulge | that is now a cost, and such a table is broadcast | 1.2 s |
+| `&&` on geography | all pairs | it implies a distance, of the two boxes' diagonals | 3.2 s |
+| within `a.r + b.r` | all pairs | each side widens by its own term | 2.0 s |
+| `ST_Contains OR ST_Crosses` | all pairs | `ImpliedConditions` adds the contact that both need | 0.5 s |
+| two subqueries, each of overlays of two tables | a cross product, as only one table was added at a time | the far side of a `Bridge` is joined first | 1.4 s |
+| the nearest coast of each town | 53200: a giant was counted once for each list | once in all | 6.5 s |
+| the nearest US county of each town on earth | from afar, a tripled radius takes in the whole table | round reaches, and one row in 16 goes first to show the others how far to look | 9.1 s |
+
+For the last, a best-first search on each worker was considered. It needs a second kind of border
+question, and cannot see the join's further conditions. The hints need neither, and a bad one costs
+only time. PostGIS takes 8.4 s on one core, and 0.3 s for the `&&`, so those two are still slow.

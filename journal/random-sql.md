@@ -40,4 +40,13 @@ answers for a branch asks its own neighbours, once for each segment.
 
 **Left.** Tables above 5,000 rows, and nested EXISTS, still nest. Sharing a branch's lists between
 the tasks of one worker would end that; it was not built. One query over a few giants exchanged
-110 MB, probably because a broadcast under a stored partner travels with every border question.
+110 MB, probably because a broadcast under a stored partner travels with every border question. On real maps and 24
+workers, chains of four and six tables of small shapes took 43 and 91 tasks; but towns with four
+times the counties took 8,571, and with countries twice and coasts 13,643 (9.5 s on a busy machine).
+
+## Polygons and nearest neighbours on geography
+
+The reference decides whether a place is in a polygon by projecting both gnomonically and asking JTS,
+which shares nothing with the engine's count of crossings. Its polygons are under 80° wide, and some
+hold a pole or wrap. Nearest neighbours are sought only among shapes off the lattice, where distances
+tie only at zero or between copies, since two ways of rounding would order other ties differently.
