@@ -12,7 +12,7 @@ All figures are from a shared machine with three times as much load as cores.
 
 ## Where PostGIS and the reference differ
 
-Two queries did, and both times the cluster agreed with the reference. The pairs below were found by
+Three queries did, and each time the cluster agreed with the reference. All but the last of the pairs below were found by
 comparing the functions alone on the same kind of shapes, not taken from those queries.
 
 | case | how often | who is right | now |
@@ -20,8 +20,9 @@ comparing the functions alone on the same kind of shapes, not taken from those q
 | predicates on shapes that are not simple, such as Crosses for Overlaps | 129 of 1,308,672 pairs | RelateNG, in the one worked by hand | PostGIS gets only simple shapes |
 | a hole touches the middle of an edge that a neighbour shares: Overlaps for Touches | 3 more | **PostGIS** | fixed: `RingTouches` puts that vertex into the edge first, and so does the reference |
 | geography lines on opposite sides of the globe | 974 of 90,000 pairs differ | the reference, in the eight looked at: PostGIS says 0 m | PostGIS gets no line against line |
+| `ST_DWithin` on geography between shapes whose parts lie far apart | 1 of 1,000 queries | the reference: PostGIS's tree says 6,449 km, its own brute force 2,512 | PostGIS is asked for `_ST_DWithinUnCached` |
 
-The run against the reference alone keeps all three. The second was first blamed on a repeated vertex;
+The run against the reference alone keeps all four. The second was first blamed on a repeated vertex;
 removing those changed nothing, and `RingTouchesTest` has the real case in whole numbers.
 
 ## Tasks multiply with the depth of a chain

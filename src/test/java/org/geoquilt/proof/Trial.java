@@ -86,11 +86,21 @@ final class Trial {
   private void everywhere(String sql) {
     for (Analyst client : clients) {
       try {
-        client.run(sql);
+        client.run(writtenFor(client, sql));
       } catch (SQLException failure) {
         throw new AssertionError("seed " + seed + ": " + sql, failure);
       }
     }
+  }
+
+  /**
+   * PostGIS 3.3 builds a tree for a geography that repeats, which can miss the nearer of two parts
+   * that lie far apart. So it is asked for the same test by its own comparison of all edges.
+   */
+  private String writtenFor(Analyst client, String sql) {
+    return client.equals(clients.getFirst())
+        ? sql
+        : sql.replaceAll("ST_DWithin(\\(\\w\\.geom::geography)", "_ST_DWithinUnCached$1");
   }
 
   /** The first statement that the reference can answer. */
@@ -113,7 +123,7 @@ final class Trial {
     for (int client = 0; client < clients.size(); client++) {
       String who = "seed " + seed + (client == 0 ? "" : ", PostGIS itself");
       try {
-        tally.compare(who, query, clients.get(client).run(query.sql()));
+        tally.compare(who, query, clients.get(client).run(writtenFor(clients.get(client), query.sql())));
       } catch (SQLException failure) {
         if (failure.getMessage().contains(JTS_FAILURE)) {
           tally.skipped();
