@@ -123,7 +123,8 @@ final class Trial {
     for (int client = 0; client < clients.size(); client++) {
       String who = "seed " + seed + (client == 0 ? "" : ", PostGIS itself");
       try {
-        tally.compare(who, query, clients.get(client).run(writtenFor(clients.get(client), query.sql())));
+        tally.compare(
+            who, query, clients.get(client).run(writtenFor(clients.get(client), query.sql())));
       } catch (SQLException failure) {
         if (failure.getMessage().contains(JTS_FAILURE)) {
           tally.skipped();
