@@ -21,6 +21,7 @@ import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import javax.net.SocketFactory;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.session.Analyst;
 import org.junit.jupiter.api.AfterAll;
@@ -220,6 +221,51 @@ class ProtocolTest {
       output.writeInt(Integer.MAX_VALUE);
       assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
           .contains("FATAL", "08P01", "invalid message length");
+    }
+  }
+
+  @Test
+  void soDoesOneAfterTheLogin() throws IOException, SQLException {
+    try (Connection connection =
+        DriverManager.getConnection(
+            CLUSTER.url(1) + "&socketFactory=" + KeptSockets.class.getName())) {
+      assertThat(connection.isValid(0)).isTrue();
+      DataOutputStream output = new DataOutputStream(KeptSockets.last.getOutputStream());
+      output.writeByte('Q');
+      output.writeInt(Integer.MAX_VALUE);
+      assertThat(new String(KeptSockets.last.getInputStream().readAllBytes(), UTF_8))
+          .contains("FATAL", "08P01", "invalid message length");
+    }
+  }
+
+  /** Lets a test take a connection over once the driver has logged in. */
+  public static final class KeptSockets extends SocketFactory {
+    static volatile Socket last;
+
+    @Override
+    public Socket createSocket() {
+      last = new Socket();
+      return last;
+    }
+
+    @Override
+    public Socket createSocket(String host, int port) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Socket createSocket(String host, int port, InetAddress local, int localPort) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Socket createSocket(InetAddress host, int port) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Socket createSocket(InetAddress host, int port, InetAddress local, int localPort) {
+      throw new UnsupportedOperationException();
     }
   }
 
