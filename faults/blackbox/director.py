@@ -17,8 +17,9 @@ class Stuck(Exception):
 
 
 class Director:
-    def __init__(self, cluster, clients):
+    def __init__(self, cluster, clients, longest_fault):
         self.cluster = cluster
+        self.longest_fault = longest_fault
         self.clients = clients
         self.history = clients.history
         self.draw = random.Random(f"{clients.world.seed} faults")
@@ -50,7 +51,7 @@ class Director:
 
     def _one_fault(self, kind, node):
         with self._fault(kind, node):
-            until = time.monotonic() + self.draw.choice([1, 2, 4, 8, 15, 35])
+            until = time.monotonic() + min(self.draw.choice([1, 2, 4, 8, 15, 35]), self.longest_fault)
             self._await_progress(node)
             time.sleep(max(0, until - time.monotonic()))
 
