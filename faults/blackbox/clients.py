@@ -3,7 +3,6 @@
 import contextlib
 import hashlib
 import itertools
-import time
 
 from .queries import LEDGER, QUERIES
 from .wire import Connection, Failure
@@ -45,19 +44,20 @@ class Clients:
             self.record("reservation", connection, _sender(self.world.reservation(sample)))
             yield
 
-    def query(self, gateway, *names, pause=0):
-        """Several queries share one snapshot, under REPEATABLE READ. With a `pause`, a single one uses a cursor."""
+    def query(self, gateway, *names, pause=None):
+        """Several queries share one snapshot, under REPEATABLE READ. With a `pause` to call, a single one uses a cursor."""
 
         def send(connection):
             texts = [self.atlas.get(name) or QUERIES[name] for name in names]
             if len(names) > 1:
                 connection.run("BEGIN ISOLATION LEVEL REPEATABLE READ")
                 results = [connection.run(texts[0])]
-                time.sleep(pause)
+                if pause:
+                    pause()
                 results += map(connection.run, texts[1:])
             elif pause:
                 first = connection.run(f"BEGIN; DECLARE slow CURSOR FOR {texts[0]}; FETCH 1 FROM slow")
-                time.sleep(pause)
+                pause()
                 results = [first + connection.run("FETCH ALL FROM slow")]
             else:
                 results = [connection.run(texts[0])]

@@ -109,7 +109,10 @@ class Director:
         return self._await("a leader", lambda: self._ask("SELECT name FROM system.coordinators WHERE leader"))[0][0]
 
     def _ask(self, sql):
-        return self.clients.administer(self.cluster.gateway(self._any_gateway()), sql)["result"]
+        return self.clients.administer(self._any_address(), sql)["result"]
+
+    def _any_address(self):
+        return self.cluster.gateway(self._any_gateway())
 
     def _any_gateway(self):
         return random.choice(self.spared)  # Not `draw`, or the speed of healing would change the schedule.

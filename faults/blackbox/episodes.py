@@ -6,7 +6,9 @@ unseen for long, so only one worker's disk, and one coordinator's, is ever damag
 
 import contextlib
 import signal
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from . import faults
 from .cluster import COORDINATORS, GATEWAYS
@@ -16,6 +18,7 @@ from .queries import TABLE_NAMES
 from .world import COLUMNS, FIRST_LOAD, LANDMARK, TABLES
 
 MOST_WORKERS = 8
+OLD_SNAPSHOTS = 12
 REMEMBERED_SECONDS = 10  # How far behind a node's memory of the catalog's version may be.
 
 
@@ -47,6 +50,25 @@ class Episodes(Director):
         self._settle()
         away = [self._restart(node) for node in self.draw.sample(nodes, len(nodes))]
         self.history.add("rolled", begin=begin, away=[outage for outage in away if outage])
+
+    def snapshots_age(self):
+        """Snapshots are taken while one worker restarts, and read once the next has gone. No query may fail."""
+        begin, (first, second) = self.history.now(), self.draw.sample(self.cluster.workers, 2)
+        self._settle()
+        with ThreadPoolExecutor(OLD_SNAPSHOTS) as analysts, contextlib.ExitStack() as outage:
+            resumed = threading.Event()
+            try:
+                with self._fault(faults.terminate, first):
+                    for _ in range(OLD_SNAPSHOTS):
+                        time.sleep(1)
+                        analysts.submit(self.clients.query, self._any_address(), "window", "census", pause=resumed.wait)
+                self._settle()
+                outage.enter_context(self._fault(faults.terminate, second))
+                self._await(f"the end of {second}", lambda: not self.cluster.running(second))
+            finally:
+                resumed.set()
+                analysts.shutdown()
+        self.history.add("rolled", begin=begin, away=[])
 
     def _restart(self, node):
         """Returns the node's gateway and the times between which it was away, if it has one."""
@@ -211,5 +233,5 @@ class Episodes(Director):
 
 ALL = """worker_stops storm disk_is_lost tile_is_lost leader_fails storm disk_is_damaged node_fails storm
 all_crash storm worker_joins lagging_coordinator storm coordinator_was_full log_is_damaged storm coordinator_is_gone
-log_is_damaged catalog_goes_back rolling_restart tile_is_gone""".split()
+log_is_damaged catalog_goes_back rolling_restart snapshots_age tile_is_gone""".split()
 LAST = "tile_is_gone"

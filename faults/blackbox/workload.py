@@ -5,6 +5,7 @@ import functools
 import itertools
 import random
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 from . import atlas
@@ -63,7 +64,8 @@ class Workload:
         """Keeps a snapshot while tiles move, and tables are compacted and cleaned up."""
         while not self.stopped.wait(draw.uniform(0, 4)):
             names = draw.sample(list(QUERIES), draw.randint(1, 2))
-            self.clients.query(self._gateway(draw), *names, pause=draw.choice([1, 2, 5, 12]))
+            pause = functools.partial(time.sleep, draw.choice([1, 2, 5, 12]))
+            self.clients.query(self._gateway(draw), *names, pause=pause)
 
     def _atlas_analyst(self, draw):
         while not self.stopped.is_set():
