@@ -109,6 +109,11 @@ public final class Catalog implements AutoCloseable {
     return versions.refreshLayout();
   }
 
+  /** The layout of a version that some node has pinned. */
+  public Layout layoutAt(long version) {
+    return versions.layoutAt(version);
+  }
+
   /** Whether this node has a session with the catalog just now. It never waits. */
   public boolean isConnected() {
     return entries.ledger().session() != 0;

@@ -99,6 +99,10 @@ final class Versions {
     return layout.value();
   }
 
+  Layout layoutAt(long version) {
+    return layout(root(version).orElseThrow(Versions::forgotten).layout()).value();
+  }
+
   private Stored<Table, Part> table(long id) {
     return once(
         id,

@@ -24,6 +24,9 @@ public final class CatalogDirectory implements Directory {
   /** There is no older one to go by, and all of a large cluster's workers read it at once. */
   private static final Duration FIRST_LAYOUT_WAIT = Duration.ofSeconds(60);
 
+  /** It is asked for only when a query is about to fail, so it may outlast an election. */
+  private static final Duration PINNED_LAYOUT_WAIT = Duration.ofSeconds(3);
+
   /** Workers do not watch the layout. One that delegates reads it again this often. */
   private static final long LAYOUT_LIFETIME_NANOS = Duration.ofSeconds(5).toNanos();
 
@@ -60,10 +63,12 @@ public final class CatalogDirectory implements Directory {
     }
   }
 
+  private final Catalog catalog;
   private final Reading<Layout> layout;
   private final Reading<List<Member>> members;
 
   public CatalogDirectory(Catalog catalog) {
+    this.catalog = catalog;
     layout = new Reading<>(Layout.UNPLACED, catalog::refreshLayout);
     members = new Reading<>(List.of(), catalog.members()::all);
   }
@@ -79,6 +84,11 @@ public final class CatalogDirectory implements Directory {
   @Override
   public Layout refreshLayout() {
     return layout.within(layout.value.equals(Layout.UNPLACED) ? FIRST_LAYOUT_WAIT : LAYOUT_WAIT);
+  }
+
+  @Override
+  public Layout layoutAt(long version) {
+    return new Reading<>(layout.value, () -> catalog.layoutAt(version)).within(PINNED_LAYOUT_WAIT);
   }
 
   @Override

@@ -14,6 +14,9 @@ public interface Directory {
   /** The layout after asking the catalog; as last seen if the catalog does not answer soon. */
   Layout refreshLayout();
 
+  /** The layout of a pinned version; the one last seen if the catalog does not answer soon. */
+  Layout layoutAt(long version);
+
   /** The workers that were alive when last seen. Cheap. */
   Set<String> liveWorkers();
 

@@ -183,6 +183,10 @@ final class Dispatch implements BatchSource {
       Division lastResort = routing.divideAmongAll(left);
       left = launch(left, lastResort);
       if (!left.isEmpty()) {
+        // Parts that were merged or removed since the snapshot did not move with their tiles.
+        left = launch(left, routing.divideAmongAll(left, scope.pinnedLayout()));
+      }
+      if (!left.isEmpty()) {
         pauseOrGiveUp(lastResort);
       }
     }

@@ -8,6 +8,7 @@ import org.geoquilt.data.RecordCodec;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.storage.TableView;
+import org.geoquilt.tiling.Layout;
 
 /** A query at its gateway, which holds no rows and so delegates whatever needs them. */
 final class GatewayScope extends QueryScope {
@@ -44,6 +45,11 @@ final class GatewayScope extends QueryScope {
   @Override
   Snapshot snapshot() {
     return snapshot;
+  }
+
+  @Override
+  Layout pinnedLayout() {
+    return snapshot.layout();
   }
 
   @Override

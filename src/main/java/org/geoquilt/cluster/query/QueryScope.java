@@ -82,6 +82,9 @@ abstract class QueryScope implements TaskContext, AutoCloseable {
   /** At least the tables that the plan reads, with the layout to try first. */
   abstract Snapshot snapshot();
 
+  /** The layout of the snapshot's own version. It may wait for the catalog. */
+  abstract Layout pinnedLayout();
+
   /** One of the snapshot's tables, as a {@link Task} carries it. */
   abstract byte[] encodedTable(long id);
 

@@ -62,11 +62,16 @@ final class Routing {
 
   /** Among all replicas. One that is thought to be down may be back, or reachable from here. */
   Division divideAmongAll(KeyRanges ranges) {
+    return divideAmongAll(ranges, layout);
+  }
+
+  /** The same, by another layout than the one that it follows. */
+  Division divideAmongAll(KeyRanges ranges, Layout other) {
     Set<String> replicas =
-        layout.touching(ranges).stream()
+        other.touching(ranges).stream()
             .flatMap(tile -> tile.replicas().stream())
             .collect(Collectors.toSet());
-    return ReplicaChoice.divide(layout, ranges, replicas, failed);
+    return ReplicaChoice.divide(other, ranges, replicas, failed);
   }
 
   /** The error for a tile that no replica could answer for. */

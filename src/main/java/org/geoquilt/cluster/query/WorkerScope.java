@@ -16,6 +16,7 @@ import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.storage.Lease;
 import org.geoquilt.storage.PartRef;
 import org.geoquilt.storage.TableView;
+import org.geoquilt.tiling.Layout;
 
 /** One attempt at a task, on its worker. */
 final class WorkerScope extends QueryScope {
@@ -148,6 +149,11 @@ final class WorkerScope extends QueryScope {
       snapshot = new Snapshot(task.snapshot(), all, dispatcher().directory().layout());
     }
     return snapshot;
+  }
+
+  @Override
+  Layout pinnedLayout() {
+    return await(() -> dispatcher().directory().layoutAt(task.snapshot()));
   }
 
   @Override

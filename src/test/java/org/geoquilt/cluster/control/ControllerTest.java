@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.geoquilt.node.TestCluster.await;
 
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,6 +33,7 @@ import org.geoquilt.data.Shapes;
 import org.geoquilt.data.Type;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.node.TestCluster;
+import org.geoquilt.session.Analyst;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
 import org.junit.jupiter.api.AfterEach;
@@ -135,6 +137,26 @@ class ControllerTest {
 
     // One of the other four fetches at least a quarter, which takes 4 s; allow half for headers.
     assertThat(Duration.ofNanos(System.nanoTime() - started)).isGreaterThan(Duration.ofSeconds(2));
+  }
+
+  /** A move copies only the parts that exist by then, so older ones stay where they were. */
+  @Test
+  void aSnapshotOutlivesItsPartsAndTheMoveOfAllItsTiles() throws SQLException {
+    String join = "SELECT count(*) FROM discs a JOIN discs b ON ST_Intersects(a.g, b.g)";
+    String discs =
+        "SELECT ST_Buffer(ST_MakePoint(8 + n % 40 * 0.1, 49 + n / 40 * 0.1), 0.3, 2) g FROM generate_series(1, 800) n";
+    try (Analyst reader = new Analyst(cluster.connect());
+        Analyst writer = new Analyst(cluster.connect())) {
+      append(1, 20_000);
+      cluster.kill("worker-1");
+      writer.run("CREATE TABLE discs AS " + discs);
+      reader.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM discs");
+      writer.run("TRUNCATE discs; INSERT INTO discs " + discs);
+      cluster.start("worker-1", "worker-6", "worker-7", "worker-8");
+      IntStream.rangeClosed(1, 5).forEach(number -> control.drain("worker-" + number, () -> {}));
+
+      assertThat(reader.run(join)).isEqualTo(writer.run(join));
+    }
   }
 
   private long appendUntil(AtomicBoolean stop) {

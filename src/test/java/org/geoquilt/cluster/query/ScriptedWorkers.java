@@ -162,6 +162,11 @@ final class ScriptedWorkers implements Directory, AutoCloseable {
   }
 
   @Override
+  public Layout layoutAt(long version) {
+    return layout();
+  }
+
+  @Override
   public Set<String> liveWorkers() {
     return servers.keySet();
   }
