@@ -41,12 +41,13 @@ late, sessions expire, and the clock jumps. After every catalog version and ever
 compares the disks with a plain set of values. When the faults stop, the cluster must become tidy
 and take a load.
 
-Every test run tries 2,000 seeds. Seeds 0 to 999,999 all passed at commit ae0ee8d, in 39 minutes on
-four shared cores: 8,391,087 faults, 6,919,791 acknowledged loads, 5,775,658 changes of layout,
-2,027,557 compactions and 5,595,139 answered queries. 55,919 commits had an unknown
-outcome, and 24,359 retries found their label committed.
+Every test run tries 2,000 seeds. Seeds 0 to 999,999 all passed at commit 204e07a, in 27 minutes on
+shared cores: 8,414,604 faults, 6,918,751 acknowledged loads, 5,749,428 changes of layout,
+1,958,140 compactions and 5,608,054 answered queries. 55,974 commits had an unknown
+outcome, and 24,177 retries found their label committed.
 
-`faults/planted/simulation.sh` plants twelve bugs in the real sources, one at a time:
+`faults/planted/simulation.sh` plants twelve bugs in the real sources, one at a time. All were
+caught again at c3ba331; the seeds here are those of ae0ee8d:
 
 | planted bug | a seed that caught it | as |
 |---|---|---|
@@ -87,6 +88,13 @@ of all machines within minutes of creating a cluster destroyed the catalog: ZooK
 ZooKeeper the first leader writes it again in place. That snapshot is empty, so `LedgerDisk` makes it
 anew when it is torn and the log is unbroken; it also syncs before a start and before each purge.
 The other two were small files without a checksum: ZooKeeper's epochs, and a node's lineage.
+
+Nor does it have the real routing: its reader asks every worker. The black-box check saw a query on a snapshot
+12 s old fail with only one worker away. A move copies only the parts that exist by then, so those compacted since the snapshot
+stay on the *old* replicas, but after one "missing" a query followed the newest layout alone. It now tries the layout of its own
+version before it fails (`ControllerTest`). Asking every worker would also do, but takes too long among a thousand (reasoned).
+Repair still ignores parts that only old snapshots have. So if two replicas missed different loads, and those were compacted before they caught up, a
+snapshot from that moment depends on the third; without it, its queries fail with 58000.
 
 ## What a review found
 
