@@ -70,7 +70,10 @@ public final class Json {
       return elements.toString();
     }
     if (parser.currentToken().isNumeric()) {
-      return TextForm.print(Type.NUMERIC, TextForm.parse(Type.NUMERIC, parser.getText()));
+      String number = TextForm.print(Type.NUMERIC, TextForm.parse(Type.NUMERIC, parser.getText()));
+      // Spelled out, it must still be short enough to be read again.
+      parser.streamReadConstraints().validateFPLength(number.length());
+      return number;
     }
     return parser.currentToken() == JsonToken.VALUE_STRING
         ? quote(parser.getText())
