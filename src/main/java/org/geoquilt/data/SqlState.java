@@ -3,7 +3,6 @@ package org.geoquilt.data;
 /** The PostgreSQL error codes that Geoquilt reports, in the order of their codes. */
 public enum SqlState {
   SUCCESS("00000"),
-  CONNECTION_FAILURE("08006"),
   TRANSACTION_RESOLUTION_UNKNOWN("08007"),
   PROTOCOL_VIOLATION("08P01"),
   FEATURE_NOT_SUPPORTED("0A000"),

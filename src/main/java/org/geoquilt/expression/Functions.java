@@ -145,11 +145,6 @@ public final class Functions {
     return Resolution.commonType(construct, types);
   }
 
-  /** Which of these parameter lists a call would choose: for aggregates and window functions. */
-  public static List<Type> resolve(String name, List<Type> arguments, List<List<Type>> overloads) {
-    return Resolution.choose(name, arguments, overloads);
-  }
-
   private static Optional<Expr> convert(Expr expr, Type type, Casts.Context context) {
     if (expr.type() == type) {
       return Optional.of(expr);

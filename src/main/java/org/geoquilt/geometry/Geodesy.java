@@ -52,10 +52,6 @@ public final class Geodesy {
     return prepare(a).distance(prepare(b));
   }
 
-  public static boolean isWithin(Geometry a, Geometry b, double metres) {
-    return prepare(a).isWithin(prepare(b), metres);
-  }
-
   /** The square metres of all polygons. */
   public static double area(Geometry geometry, Geodesic earth) {
     double area = 0;

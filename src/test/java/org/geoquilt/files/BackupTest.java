@@ -106,7 +106,7 @@ class BackupTest {
     assertThatThrownBy(() -> backUp("unfinished", beforeEachTable("SELECT 1 / 0")));
     assertThatThrownBy(() -> restore("unfinished")).hasMessageContaining("not a finished backup");
 
-    Manifest manifest = backUp("damaged", Progress.SILENT);
+    Manifest manifest = backUp("damaged", Desk.SILENT);
     Path file = directory.resolve("damaged/manifest.json");
     String good = Files.readString(file);
     Files.writeString(file, good.replace("varying(20)", "varying(21)"));
@@ -118,7 +118,7 @@ class BackupTest {
     assertThatThrownBy(() -> restore("damaged")).hasMessageContaining("2.copy.zst is damaged");
     requireNoTables();
 
-    assertThatThrownBy(() -> backUp("damaged", Progress.SILENT)).hasMessageContaining("not empty");
+    assertThatThrownBy(() -> backUp("damaged", Desk.SILENT)).hasMessageContaining("not empty");
   }
 
   @Test
@@ -129,7 +129,7 @@ class BackupTest {
         CREATE VIEW pq AS SELECT x FROM p, q; CREATE VIEW outer_one AS TABLE pq;
         CREATE MATERIALIZED VIEW all_q AS TABLE q; ALTER TABLE q ADD COLUMN x int
         """);
-    Manifest manifest = backUp("views", Progress.SILENT);
+    Manifest manifest = backUp("views", Desk.SILENT);
     atSource.run("DROP TABLE p, q CASCADE");
     try (TestCluster other = new TestCluster(1);
         Analyst analyst = new Analyst(other.connect())) {
@@ -147,7 +147,7 @@ class BackupTest {
     try (Connection ann = logInAsAnn(source)) {
       assertThat(new Analyst(ann).run("SELECT 1 FROM system.definitions WHERE kind = 'user'"))
           .isEmpty();
-      assertThatThrownBy(new Backup(ann, directory.resolve("ann"), Progress.SILENT)::run)
+      assertThatThrownBy(new Backup(ann, directory.resolve("ann"), Desk.SILENT)::run)
           .hasMessageContaining("needs an administrator");
     }
   }

@@ -21,6 +21,15 @@ import org.geoquilt.node.TestCluster;
 
 /** A user's directory and cluster, with a new connection for each command. */
 record Desk(TestCluster cluster, Path directory) {
+  static final Progress SILENT =
+      new Progress() {
+        @Override
+        public void begin(String task, long rows) {}
+
+        @Override
+        public void row() {}
+      };
+
   record Request(
       String table,
       List<Path> files,
@@ -70,14 +79,14 @@ record Desk(TestCluster cluster, Path directory) {
               request.makeValid,
               request.rejects,
               request.label)
-          .run(network.apply(connection), Progress.SILENT);
+          .run(network.apply(connection), SILENT);
     }
   }
 
   Path export(String sql, String name) throws IOException, SQLException {
     Path file = directory.resolve(name);
     try (Connection connection = cluster.connect()) {
-      new Export(sql, Format.of(file)).toFile(connection, file, Progress.SILENT);
+      new Export(sql, Format.of(file)).toFile(connection, file, SILENT);
     }
     return file;
   }
@@ -86,7 +95,7 @@ record Desk(TestCluster cluster, Path directory) {
   List<String> csv(String sql) throws IOException, SQLException {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     try (Connection connection = cluster.connect()) {
-      new Export(sql, Format.CSV).to(connection, out, Progress.SILENT);
+      new Export(sql, Format.CSV).to(connection, out, SILENT);
     }
     return out.toString(UTF_8).lines().skip(1).toList();
   }
