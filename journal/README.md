@@ -1,0 +1,17 @@
+# Journal
+
+One entry for each key decision: the problem, the options tried with their numbers, and what failed.
+An entry tells how things stood when it was written; [docs](../docs/architecture.md) tell how they are.
+
+- **Foundations:** [what to build on](what-to-build-on.md), [keys, not tiles](keys-not-tiles.md), [segment files](segment-files.md).
+- **Where rows lie:** [placement](placement.md), [replicas](replicas.md), [what grows faster than the cluster](fan-out.md).
+- **Joins:** [borders](borders-are-pulled.md), [the join index](join-index.md), [folding](folding.md),
+  [distances](distance-joins.md), [geography](geography.md), [hard cases](hard-cases.md).
+- **Running a query:** [scheduling](scheduling.md), [stragglers](stragglers.md), [warm-up](warm-up.md), [grouping](grouping.md),
+  [memory](memory.md), [larger than memory](larger-than-memory.md).
+- **SQL:** [on Calcite](sql-on-calcite.md), [expressions](expressions.md), [subqueries](subqueries.md),
+  [what analysts write](analyst-sql.md), [random SQL](random-sql.md).
+- **Keeping data:** [the catalog](catalog.md), [commit and simulation](commit-and-simulation.md), [the controller](controller.md),
+  [many writers](bulk-load.md).
+- **Clients:** [the protocol](postgresql-protocol.md), [files](files.md), [the console](console.md).
+- **Operating:** [backups, stops and monitors](operating.md), [security](security.md), [fuzzing](fuzzing.md).
