@@ -148,6 +148,8 @@ public final class TableDraft {
     if (!column(column).type().isInteger()) {
       throw SqlException.unsupported("numbering a column that is not an integer");
     }
+    // The copy moves the counter past the stored values, which the check of keys relies on.
+    rewrites |= !column(column).serial();
     setNotNull(column, true);
     change(column, old -> new Column(column, old.type(), old.modifiers(), true, true));
   }
