@@ -17,9 +17,8 @@ class Stuck(Exception):
 
 
 class Director:
-    def __init__(self, cluster, clients, longest_fault):
+    def __init__(self, cluster, clients):
         self.cluster = cluster
-        self.longest_fault = longest_fault
         self.clients = clients
         self.history = clients.history
         self.draw = random.Random(f"{clients.world.seed} faults")
@@ -51,7 +50,7 @@ class Director:
 
     def _one_fault(self, kind, node):
         with self._fault(kind, node):
-            until = time.monotonic() + min(self.draw.choice([1, 2, 4, 8, 15, 35]), self.longest_fault)
+            until = time.monotonic() + self.draw.choice([1, 2, 4, 8, 15, 35])
             self._await_progress(node)
             time.sleep(max(0, until - time.monotonic()))
 
