@@ -4,12 +4,12 @@
 time belongs to joins.
 
 **The libraries.** MapLibre's WebJar could not be resolved, as `org.webjars.npm` or as `org.mvnpm`, so the
-first console was built on the WebJars of OpenLayers 10.7 and CodeMirror 5 (it is in a311e42). The issue
-asks for MapLibre, which npm has:
+first console was built on the WebJars of OpenLayers 10.7 and CodeMirror 5 (it is in a311e42). The plan
+was MapLibre, which npm has:
 
 | option | against it |
 |---|---|
-| stay with OpenLayers | not what was asked for |
+| stay with OpenLayers | it departs from that |
 | commit a bundle | 2 MB of someone else's generated code |
 | npm from a Maven plugin | every `mvn` run pays for it, and needs one more plugin |
 | **npm from the launcher** | plain `mvn` builds a jar without the console |

@@ -70,7 +70,7 @@ the first try psql, pgbench, psycopg and pgJDBC's tables and columns worked. Wha
 - **GDAL** always asks for a `SERIAL` primary key, and appends with `INSERT ... RETURNING`. Checking
   uniqueness would take a join in every load, and make appends conflict. So the counter is real, one
   ZooKeeper write per batch, and the key is accepted on such a column only and is not enforced for
-  values that the client supplies. It also needed `box3d`, and `COMMENT` for any Shapefile.
+  values that the client supplies ([since changed](analyst-sql.md)). It also needed `box3d`, and `COMMENT` for any Shapefile.
 - **QGIS** ignores the key that the user names for a table, and wants a primary key, `oid` or `ctid`.
   A `ctid` has 48 bits and our row id 62, so the row id answers to `oid`.
 - **SQLAlchemy** needed `json_build_object`, and `unnest` in step with `generate_subscripts`.
