@@ -13,10 +13,7 @@ CREATE TABLE hostile_texts AS
 CREATE TABLE hostile_comb AS
   SELECT 0 AS id, ST_MakeLine(ST_MakePoint(i * 0.01, i % 2 * 50) ORDER BY i) AS geom FROM generate_series(0, 4999) i;
 CREATE TABLE hostile_giant AS
-  SELECT 0 AS id, ST_MakePolygon(ST_MakeLine(ST_MakePoint(
-    25 + (20 + i % 2 * 0.0001) * cos(i % 500000 * pi() / 250000),
-    25 + (20 + i % 2 * 0.0001) * sin(i % 500000 * pi() / 250000)) ORDER BY i)) AS geom
-  FROM generate_series(0, 500000) i;
+  SELECT 0 AS id, ST_Segmentize(ST_Buffer(ST_MakePoint(25, 25), 20, 100), 0.00025) AS geom;
 -- one huge text
 SELECT max(length(repeat(id::text, 30000000))) FROM hostile_points
 -- one huge text at the gateway
