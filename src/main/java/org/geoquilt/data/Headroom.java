@@ -45,14 +45,20 @@ public final class Headroom implements AutoCloseable {
   /** Keeps this many bytes in all from other computations until this one is closed, or fails. */
   public void expect(long total) {
     if (total - promised >= GRAIN) {
-      check(total - promised, total);
+      // Promised first, or several could count on the same room while each waits for the collector.
       PROMISED.addAndGet(total - promised);
       promised = total;
+      try {
+        check(0, total);
+      } catch (SqlException noRoom) {
+        close();
+        throw noRoom;
+      }
     }
   }
 
   private static void check(long more, long total) {
-    long needed = more + PROMISED.get() + SPARE + Math.min(SPARE, 2 * total);
+    long needed = more + SPARE + Math.min(SPARE, 2 * total);
     if (more >= HEAP || !isFree(needed)) {
       throw new SqlException(
           SqlState.OUT_OF_MEMORY,
@@ -64,7 +70,7 @@ public final class Headroom implements AutoCloseable {
   }
 
   private static boolean isFree(long bytes) {
-    return bytes <= unused() || (bytes < HEAP && isFreeAfterCollecting(bytes));
+    return bytes <= unused() || (bytes + PROMISED.get() < HEAP && isFreeAfterCollecting(bytes));
   }
 
   /**
@@ -86,8 +92,12 @@ public final class Headroom implements AutoCloseable {
     return bytes <= unused();
   }
 
+  /** Neither used nor promised. */
   private static long unused() {
-    return HEAP - Runtime.getRuntime().totalMemory() + Runtime.getRuntime().freeMemory();
+    return HEAP
+        - Runtime.getRuntime().totalMemory()
+        + Runtime.getRuntime().freeMemory()
+        - PROMISED.get();
   }
 
   /** Needed only after {@link #expect}. */

@@ -67,6 +67,9 @@ public final class RecordCodec<T> {
       }
       return value;
     } catch (RuntimeException e) {
+      if (e instanceof SqlException noRoom && noRoom.state() == SqlState.OUT_OF_MEMORY) {
+        throw noRoom;
+      }
       throw new SqlException(
           SqlState.DATA_CORRUPTED, "a " + type.getSimpleName() + " is damaged: " + e, null, e);
     }

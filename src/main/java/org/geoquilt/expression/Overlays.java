@@ -18,7 +18,7 @@ import org.locationtech.jts.util.AssertionFailedException;
 /** The results of {@link OverlayNGRobust}, under the watch of {@link Crossings}. */
 final class Overlays {
   /** The copies that noding makes, and a share of a monotone chain. */
-  private static final long BYTES_PER_VERTEX = 40;
+  private static final long BYTES_PER_VERTEX = 100;
 
   private static final UnionStrategy PAIRWISE =
       new UnionStrategy() {

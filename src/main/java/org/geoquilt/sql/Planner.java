@@ -28,7 +28,8 @@ public final class Planner {
    */
   public static final String OID_COLUMN = "oid";
 
-  private static final long BYTES_PER_TOKEN = 600;
+  /** What parsing or planning a statement takes, at most. */
+  static final long BYTES_PER_TOKEN = 600;
 
   private Planner() {}
 

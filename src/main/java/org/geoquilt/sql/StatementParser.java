@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import org.geoquilt.data.Headroom;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.sql.syntax.Lexer;
 import org.geoquilt.sql.syntax.QueryGrammar;
@@ -38,12 +39,19 @@ public final class StatementParser {
     for (int end = 0; end <= all.size(); end++) {
       if (end == all.size() || all.get(end).is(";")) {
         if (end > start) {
-          statements.add(whole(new Tokens(all.subList(start, end))));
+          statements.add(inRoom(all.subList(start, end)));
         }
         start = end + 1;
       }
     }
     return statements;
+  }
+
+  private static Statement inRoom(List<Token> tokens) {
+    try (Headroom headroom = new Headroom()) {
+      headroom.expect(Planner.BYTES_PER_TOKEN * tokens.size());
+      return whole(new Tokens(tokens));
+    }
   }
 
   private static Statement whole(Tokens tokens) {

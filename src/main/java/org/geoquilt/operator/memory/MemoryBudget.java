@@ -5,6 +5,9 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** The bytes that a node, or one query on it, may reserve. Any thread may use it. */
 public final class MemoryBudget {
+  /** The rest of a node's budget is for queries that need little. */
+  private static final double SHARE_OF_LARGE_QUERIES = 0.9;
+
   private final MemoryBudget node;
   private final long limit;
   private final Path spillDirectory;
@@ -49,7 +52,9 @@ public final class MemoryBudget {
 
   /** Takes bytes unless that would fill more than a share of this budget, or of the node's. */
   boolean take(long bytes, double share) {
-    if (reserved.addAndGet(bytes) <= limit * share && (node == null || node.take(bytes, share))) {
+    long total = reserved.addAndGet(bytes);
+    double ofNode = total <= limit / 32 ? share : Math.min(share, SHARE_OF_LARGE_QUERIES);
+    if (total <= limit * share && (node == null || node.take(bytes, ofNode))) {
       return true;
     }
     reserved.addAndGet(-bytes);
