@@ -21,6 +21,11 @@ dropped them. With twelve copies a controller's thread still died of `OutOfMemor
 trial itself held the last room at that moment. Now it collects, and then tries an allocation that
 must fail, which is the only way to make the JVM drop soft caches.
 
+**Two more, found by twelve copies on a 256 MiB gateway.** Promises were recorded after the check, so
+twelve unions counted on the same room, and ZooKeeper's session tracker got the error. And parsing an
+`IN` list of 100,000 numbers was not counted at all, which made the catalog unreachable. The sizes
+that are asked for are estimates, so other ways may remain.
+
 **Inside JTS.** Two combs of 5,000 teeth cross 25 million times, so no limit on vertices will do. An
 overlay takes a noder, and RelateNG a predicate; ours count, ask for room and pass a checkpoint
 (`Crossings`, `WatchedPredicate`). A buffer takes neither, so the rim of a shape of over 200 vertices is
