@@ -1,6 +1,6 @@
 # What grows faster than the cluster
 
-**Problem.** No large cluster could be had, and timings on 8 workers hide whatever grows with the square
+**Problem.** No large cluster could yet be had ([one was later](four-hundred.md)), and timings on 8 workers hide whatever grows with the square
 of their number. Counts need no cluster, so `bench.placement.FanOut` (commit d2d9f19, since removed) ran
 the real planner, operators and placement in one thread, and counted tasks.
 
