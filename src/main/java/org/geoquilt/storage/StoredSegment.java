@@ -54,7 +54,6 @@ final class StoredSegment {
     mapping = Arena.ofShared();
     try (FileChannel file = FileChannel.open(path)) {
       MemorySegment bytes = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), mapping);
-      ReadAhead.turnOff(bytes);
       segment = new SegmentFile(bytes, path.toString());
     } catch (IOException | RuntimeException e) {
       mapping.close();
