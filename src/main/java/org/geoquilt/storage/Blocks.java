@@ -169,7 +169,6 @@ final class Blocks {
     CRC32C checksum = new CRC32C();
     byte[] copy = new byte[COPY_BYTES];
     try {
-      fetch(bytes.asSlice(from, to - from));
       for (long at = from; at < to; at += COPY_BYTES) {
         int length = (int) Math.min(COPY_BYTES, to - at);
         MemorySegment.copy(bytes, JAVA_BYTE, at, copy, 0, length);
@@ -179,16 +178,6 @@ final class Blocks {
       throw corruption("it cannot be read");
     }
     return (int) checksum.getValue();
-  }
-
-  /**
-   * Asks for exactly these pages. A fault on one that is not in memory would read up to megabytes
-   * around it, and so push out the pages that are in use.
-   */
-  private static void fetch(MemorySegment range) {
-    if (range.isMapped()) {
-      range.load();
-    }
   }
 
   /** Condemns the file, and returns the error to throw. */
