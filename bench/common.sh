@@ -6,6 +6,8 @@
 : "${CORES:=0-7}"         # all of the server's processes
 : "${CLIENT_CORES:=24-31}"
 : "${PORT:=10000}"
+: "${MIX_LIMIT:=800}"     # seconds after which a mix through pgbench is stopped
+: "${SAMPLES:=50}"        # answers of a mix that are checked
 BENCH=$(cd "$(dirname "${BASH_SOURCE[0]}")" && pwd)
 : "${GEOQUILT:=$BENCH/../geoquilt}" # the version that is measured
 CSV=$WORK/csv-$SCALE-$SEED
@@ -41,9 +43,19 @@ load_csv() {
 mix() {
   local seed=$RANDOM
   echo "== $1, $2 s, traffic seed $seed"
-  "$ATLAS/bench" mix --scale "$SCALE" --seed "$SEED" --traffic-seed $seed --seconds "$2" "${@:3}" 2>&1 |
+  timeout "$MIX_LIMIT" "$ATLAS/bench" mix --scale "$SCALE" --seed "$SEED" --traffic-seed $seed --seconds "$2" "${@:3}" 2>&1 |
     grep -v 'setting random seed' || echo "THE MIX FAILED"
 }
+
+# checked_mix SECONDS [OPTION...]: unlike pgbench, this client counts its failures, and has sampled
+# answers of the timed mix checked afterwards, each on the snapshot that it read.
+checked_mix() {
+  "$GEOQUILT" bench mix --scale "$SCALE" --seed "$SEED" --traffic-seed $RANDOM --verify "$SAMPLES" --seconds "$@" 2>&1 ||
+    echo "THE MIX FAILED"
+}
+
+# Totals and joins in sampled windows, against rows that are generated again and joined by JTS.
+audit() { "$GEOQUILT" bench audit --scale "$SCALE" --seed "$SEED" 2>&1 || echo "THE AUDIT FAILED"; }
 
 # Every sighting of the first load with its parcel. The digest ignores the order of the rows.
 export_join() {
@@ -74,6 +86,21 @@ await_three_replicas() {
 load_cluster() {
   load_csv
   await_three_replicas
+}
+
+# timed_load: also notes the moment of the acknowledgement, for after_load.
+timed_load() {
+  timed load load_cluster
+  LOADED=$(date +%s.%N)
+}
+
+# What went on in the background, in seconds from the load's acknowledgement.
+after_load() {
+  local event
+  for event in 'merged [0-9]{7,} rows' 'warmed up'; do
+    echo "${event%% [[]*} at" $(cat "$CLUSTER"/*/log | grep -E "$event" | cut -c1-23 | sort | date -f - +%s.%N |
+      awk -v loaded="$LOADED" '{ printf "%.0f\n", $1 - loaded }')
+  done
 }
 
 disk_per_replica() {
