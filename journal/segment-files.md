@@ -76,3 +76,20 @@ the crash. `StoreTest` cuts a file under a reader.
 One bad block condemns the whole segment, which repair then copies again. Mending a single block
 would need replicas that are alike byte for byte, and they are not. The price is that three replicas
 with different bad blocks are all set aside; the files are kept, as `PART.corrupt`.
+
+## Larger than memory
+
+Segments are mapped, and the kernel chooses what stays in memory. Under a memory limit that is
+[very slow](../docs/benchmarks.md#larger-than-memory). Each fault read the disk's whole `read_ahead_kb`, 8 MiB,
+so we guessed that this was the cause. One worker with 3.3 GiB of segments and 1,500 MiB of memory, just
+restarted, had 40 analysts for 25 s; one run each, the same traffic, on a shared machine:
+
+| | read from disk | queries a second | worst |
+|---|---|---|---|
+| as it is | 106 GiB | 0.51 | 116 s |
+| ask for a block's own pages before checking it (HASH1) | 51 GiB | 0.46 | 122 s |
+| also `MADV_RANDOM` (HASH2) | 34 GiB | 0.42 | 128 s |
+
+Fewer bytes saved no time on that disk, so neither was kept; on a slower one they might. The next suspect,
+seen in thread dumps but not tried: once a disk has been read, every task ends by checking all marked blocks
+again under the segment's lock, which reads the evicted ones a second time while other tasks wait.
