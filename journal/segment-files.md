@@ -87,8 +87,8 @@ restarted, had 40 analysts for 25 s; one run each, the same traffic, on a shared
 | | read from disk | queries a second | worst |
 |---|---|---|---|
 | as it is | 106 GiB | 0.51 | 116 s |
-| ask for a block's own pages before checking it (HASH1) | 51 GiB | 0.46 | 122 s |
-| also `MADV_RANDOM` (HASH2) | 34 GiB | 0.42 | 128 s |
+| ask for a block's own pages before checking it (fd8b917) | 51 GiB | 0.46 | 122 s |
+| also `MADV_RANDOM` (7edc8da) | 34 GiB | 0.42 | 128 s |
 
 Fewer bytes saved no time on that disk, so neither was kept; on a slower one they might. The next suspect,
 seen in thread dumps but not tried: once a disk has been read, every task ends by checking all marked blocks
