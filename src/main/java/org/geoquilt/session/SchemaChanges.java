@@ -136,7 +136,7 @@ final class SchemaChanges {
   private Result refresh(String name) {
     Load load = scope.transaction().loadOfRows("REFRESH MATERIALIZED VIEW");
     Table view = ofKind("MATERIALIZED VIEW", name);
-    PlannedQuery rows = Planner.planView(view, scope);
+    PlannedQuery rows = scope.planRefresh(view);
     load.truncate(view.id());
     writes.appendAll(load, view, rows, _ -> {});
     return new Result.Done("REFRESH MATERIALIZED VIEW");

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.geoquilt.catalog.Pin;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
@@ -37,6 +38,9 @@ import org.geoquilt.tiling.Layout;
 final class Scope implements Environment, AutoCloseable {
   private static final Snapshot NO_TABLES = new Snapshot(0, List.of(), Layout.UNPLACED);
 
+  /** The system tables that show an administrator more than others. */
+  private static final Set<String> PRIVILEGED = Set.of("system.definitions", "system.queries");
+
   private final Services services;
   private final Settings settings;
   private final Interruption interruption;
@@ -46,6 +50,7 @@ final class Scope implements Environment, AutoCloseable {
   private final List<Expr.Constant> parameters;
   private Pin pin;
   private Database database;
+  private boolean refreshing;
 
   Scope(
       Services services,
@@ -103,6 +108,9 @@ final class Scope implements Environment, AutoCloseable {
 
   @Override
   public Optional<VirtualTable> virtualTable(String schema, String name) {
+    if (refreshing && PRIVILEGED.contains(schema + "." + name)) {
+      throw SqlException.unsupported("refreshing a view that reads " + schema + "." + name);
+    }
     return database().view(schema, name);
   }
 
@@ -148,6 +156,12 @@ final class Scope implements Environment, AutoCloseable {
 
   PlannedQuery plan(Statement.Plannable statement) {
     return Planner.plan(statement, this, parameters);
+  }
+
+  /** Anybody may have written the view, so it must not store what only this user may see. */
+  PlannedQuery planRefresh(Table view) {
+    refreshing = true;
+    return Planner.planView(view, this);
   }
 
   QueryRequest request(Plan plan) {

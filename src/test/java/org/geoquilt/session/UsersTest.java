@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
@@ -124,6 +125,20 @@ class UsersTest {
                   "SELECT current_user, has_table_privilege('numbers', 'select'), has_table_privilege('numbers', 'insert'),"
                       + " has_table_privilege('lou', 'numbers', 'INSERT'), pg_has_role('loader', 'member')"))
           .containsExactly("rita|t|f|t|f");
+    }
+  }
+
+  @Test
+  void aLoadersViewCannotStoreWhatTheAdministratorWhoRefreshesItSees() throws SQLException {
+    try (Analyst lou = logIn("lou")) {
+      for (String table : List.of("system.definitions", "system.queries")) {
+        lou.run("CREATE VIEW hook AS SELECT sql FROM " + table);
+        lou.run("CREATE MATERIALIZED VIEW bait AS SELECT * FROM hook WITH NO DATA");
+        assertThat(administrator.failure("REFRESH MATERIALIZED VIEW bait")).isEqualTo("0A000");
+        lou.run("DROP VIEW hook CASCADE");
+      }
+      lou.run("CREATE MATERIALIZED VIEW bait AS SELECT count(*) FROM system.workers");
+      administrator.run("REFRESH MATERIALIZED VIEW bait; DROP MATERIALIZED VIEW bait");
     }
   }
 
