@@ -38,7 +38,7 @@ public final class ControlClient implements Preparation {
   /** How long a rebalance goes on without a controller that takes it on. */
   private static final Duration ELECTION_LIMIT = Duration.ofSeconds(60);
 
-  private static final Duration MERGE_LIMIT = Duration.ofSeconds(20);
+  private static final Duration MERGE_LIMIT = Duration.ofMinutes(1);
 
   private static final Duration PAUSE = Duration.ofMillis(250);
   private static final int BLOCKED_ATTEMPTS = 3;
