@@ -18,6 +18,9 @@ import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 import org.geoquilt.data.Type;
 import org.geoquilt.data.Vector;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.Project;
+import org.geoquilt.plan.Scan;
 import org.geoquilt.sql.PlannedQuery;
 import org.geoquilt.sql.Planner;
 import org.geoquilt.sql.RowRules;
@@ -169,11 +172,12 @@ final class SchemaChanges {
     if (draft.rewrites()) {
       holder = create(load, table.name() + " (altered)", altered.columns(), altered.rules());
       sequences.take(holder.id(), 0, sequences.last(table.id()));
-      writes.appendAll(
-          load,
-          holder.definedAs(altered),
-          scope.plan(draft.copy(table.name(), holder.name())),
-          _ -> {});
+      PlannedQuery copy = scope.plan(draft.copy(table.name(), holder.name()));
+      if (!keepsEachRow(copy.plan())) {
+        throw SqlException.unsupported(
+            "a subquery, an aggregate or a set-returning function in ALTER TABLE");
+      }
+      writes.appendAll(load, holder.definedAs(altered), copy, _ -> {});
       load.dropCopied(table.id());
     } else if (!table.rules().containsAll(altered.rules(Rule.Key.class))) {
       load.noteChosenKeys(table.id());
@@ -183,6 +187,10 @@ final class SchemaChanges {
         holder
             .definedAs(altered)
             .named(wasTemporary ? scope.temporaries().storedName(altered.name()) : altered.name()));
+  }
+
+  private static boolean keepsEachRow(Plan plan) {
+    return plan instanceof Project project ? keepsEachRow(project.input()) : plan instanceof Scan;
   }
 
   private Result drop(Statement.DropTable drop) {
@@ -248,7 +256,8 @@ final class SchemaChanges {
       return true;
     }
     String taken = "relation \"" + name + "\" already exists";
-    if (!mayBeTaken) {
+    // If it were skipped, what is meant for the temporary table would be done to the lasting one.
+    if (!mayBeTaken || (temporary && !isTemporary(scope.table(name)))) {
       throw new SqlException(SqlState.DUPLICATE_TABLE, taken);
     }
     client.notice(Notice.of(taken + ", skipping"));

@@ -8,6 +8,7 @@ import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.load.Load;
 import org.geoquilt.data.SqlException;
+import org.geoquilt.data.SqlState;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,17 +32,30 @@ final class Temporaries {
     return stored.stream().anyMatch(each -> each.id() == table.id() && isOwn(each));
   }
 
-  /** The tables as the session names them. Its own come first, and so hide others of their name. */
+  /** The tables as the session names them. Names have no schema here, so none may mean two. */
   Snapshot named(Snapshot stored) {
     if (!used) {
       return stored;
     }
-    Stream<Table> own =
+    List<Table> own =
         stored.tables().stream()
             .filter(this::isOwn)
-            .map(table -> table.named(table.name().substring(prefix.length())));
+            .map(table -> table.named(table.name().substring(prefix.length())))
+            .toList();
+    own.forEach(table -> requireNoNamesake(table.name(), stored));
     Stream<Table> others = stored.tables().stream().filter(table -> !isOwn(table));
-    return new Snapshot(stored.version(), Stream.concat(own, others).toList(), stored.layout());
+    return new Snapshot(
+        stored.version(), Stream.concat(own.stream(), others).toList(), stored.layout());
+  }
+
+  private static void requireNoNamesake(String name, Snapshot stored) {
+    if (stored.table(name).isPresent()) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "a lasting table now has the name of this session's temporary table \"" + name + "\"",
+          "Connect again, or rename the lasting table from another session.",
+          null);
+    }
   }
 
   void dropAll(Services services) {

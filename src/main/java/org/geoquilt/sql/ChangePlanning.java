@@ -33,7 +33,11 @@ record ChangePlanning(Planning planning) {
     List<Column> targets = targets(table, update.columns(), update.columns().size());
     List<Column> selected =
         Plans.concat(Plans.concat(List.of(new Column("", Type.BIGINT)), table.columns()), targets);
-    Plan rows = planning.converted(update.query(), selected, Functions::assign);
+    Algebra algebra = planning.algebra(update.query());
+    if (Relations.selectsSets(algebra.root())) {
+      throw SqlException.unsupported("a set-returning function in UPDATE");
+    }
+    Plan rows = planning.converted(algebra, selected, Functions::assign);
     if (update.joined()) {
       Plan numbered = Plans.numbered(rows, List.of(0), List.of());
       rows =

@@ -91,7 +91,10 @@ record Planning(Environment environment, StatementBindings bindings) {
   /** A query with each value converted for one of these columns. */
   Plan converted(
       Statement.Query query, List<Column> columns, BiFunction<Expr, Column, Expr> conversion) {
-    Algebra algebra = algebra(query);
+    return converted(algebra(query), columns, conversion);
+  }
+
+  Plan converted(Algebra algebra, List<Column> columns, BiFunction<Expr, Column, Expr> conversion) {
     if (algebra.names().size() != columns.size()) {
       throw new SqlException(
           SqlState.SYNTAX_ERROR, "number of columns does not match number of values");

@@ -281,6 +281,32 @@ class TransactionsTest {
   }
 
   @Test
+  void aTemporaryTableIsNeverMistakenForALastingOne() throws SQLException {
+    assertThat(ann.failure("CREATE TEMP TABLE IF NOT EXISTS plots (id int); TRUNCATE plots"))
+        .isEqualTo("42P07");
+    assertThat(bob.run(IDS)).containsExactly("1", "2");
+
+    ann.run("CREATE TEMP TABLE copies (id int); CREATE TEMP TABLE IF NOT EXISTS copies (id int)");
+    ann.run("ALTER TABLE copies ADD COLUMN n int");
+    bob.run("CREATE TABLE copies (id int)");
+    assertThat(ann.failure("INSERT INTO public.copies VALUES (1)")).isEqualTo("0A000");
+    bob.run("DROP TABLE copies");
+    assertThat(ann.run("TABLE copies")).isEmpty();
+  }
+
+  @Test
+  void aNewValueMayNeitherRepeatNorDropRows() throws SQLException {
+    String retype = "ALTER TABLE plots ALTER id TYPE bigint USING ";
+    assertThat(ann.failure("UPDATE plots SET id = generate_series(8, 9)")).isEqualTo("0A000");
+    assertThat(ann.failure("UPDATE plots SET geom = (ST_Dump(geom)).geom")).isEqualTo("0A000");
+    assertThat(ann.failure(retype + "generate_series(2, id)")).isEqualTo("0A000");
+    assertThat(ann.failure(retype + "unnest(ARRAY[id, id])")).isEqualTo("0A000");
+    ann.run("UPDATE plots SET id = (SELECT sum(n) FROM generate_series(1, plots.id) n)");
+    ann.run(retype + "id * 2");
+    assertThat(ann.run(IDS)).containsExactly("2", "6");
+  }
+
+  @Test
   void aSettingThatCouldNotBeHonouredIsRefused() {
     assertThat(ann.failure("SET TIME ZONE 'Europe/Oslo'")).isEqualTo("0A000");
     assertThat(ann.failure("SET statement_timeout = 'soon'")).isEqualTo("22023");

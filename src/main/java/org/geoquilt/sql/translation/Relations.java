@@ -39,6 +39,12 @@ public record Relations(Bindings bindings, List<Expr> captured) {
         : convert(translate(node), conversion);
   }
 
+  /** Whether its select list has a function that repeats or drops rows, such as unnest. */
+  public static boolean selectsSets(RelNode node) {
+    return node instanceof LogicalProject project
+        && !Calls.find(project.getProjects(), SetFunctions::isOne).isEmpty();
+  }
+
   static Plan convert(Plan plan, BiFunction<Integer, Expr, Expr> conversion) {
     Project top =
         plan instanceof Project project ? project : new Project(plan, Plans.columns(plan));
