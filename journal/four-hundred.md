@@ -50,7 +50,8 @@ removed (5cf5c62). Work should be evened out by moving borders, with weights fro
 
 An idle worker took 103 MiB, and 128 MiB of its own after a short mix, so a thousand would not fit. From 200
 workers on, `up` leaves out the optimising compiler (100 MiB after the mix) and has them map one archive of
-classes at a fixed address (87 MiB). The first worker lists those classes, so there is no training run.
+classes at a fixed address (87 MiB). The first worker lists those classes, so there is no training run. Those figures
+are from 6 and 7 workers. A thousand then started in 80 s, but [did not get through the queries](../docs/scale.md#many-workers-on-one-machine).
 
 **Wrong guesses.** I expected merging at the gateway to break first. Gateways used under half a core each. And
 I expected the idle time to turn into throughput once the work was even.
