@@ -4,7 +4,8 @@ One entry for each key decision: the problem, the options tried with their numbe
 An entry tells how things stood when it was written; [docs](../docs/architecture.md) tell how they are.
 
 - **Foundations:** [what to build on](what-to-build-on.md), [keys, not tiles](keys-not-tiles.md), [segment files](segment-files.md).
-- **Where rows lie:** [placement](placement.md), [replicas](replicas.md), [what grows faster than the cluster](fan-out.md).
+- **Where rows lie:** [placement](placement.md), [replicas](replicas.md), [what grows faster than the cluster](fan-out.md),
+  [400 machines](four-hundred.md).
 - **Joins:** [borders](borders-are-pulled.md), [the join index](join-index.md), [folding](folding.md),
   [distances](distance-joins.md), [geography](geography.md), [hard cases](hard-cases.md).
 - **Running a query:** [scheduling](scheduling.md), [stragglers](stragglers.md), [warm-up](warm-up.md), [grouping](grouping.md),
