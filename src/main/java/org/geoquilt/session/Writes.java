@@ -66,13 +66,17 @@ final class Writes {
     Load load = scope.transaction().loadOfRows("UPDATE");
     Table table = scope.writable(update.table());
     List<Integer> all = positions(table);
+    List<Integer> serials = all.stream().filter(i -> table.columns().get(i).serial()).toList();
     RowRules rules = new RowRules(table, scope);
     Consumer<Batch> replace =
         rows -> {
+          Batch changed = rows.select(all);
+          // Once added, a NULL has become a new number.
+          serials.forEach(column -> check(table, changed, column));
           load.delete(
               table.id(),
               rows.select(IntStream.range(all.size(), rows.columns().size()).boxed().toList()));
-          append(load, table, rules, rows.select(all), all);
+          append(load, table, rules, changed, all);
         };
     return new Result.Done("UPDATE " + drain(scope.start(scope.plan(update).plan()), replace));
   }

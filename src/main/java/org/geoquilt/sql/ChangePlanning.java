@@ -67,6 +67,11 @@ record ChangePlanning(Planning planning) {
     for (Token token : insert.query().tokens()) {
       depth += token.is("(") || token.is("[") ? 1 : token.is(")") || token.is("]") ? -1 : 0;
       position = depth == 0 ? 0 : position + (depth == 1 && token.is(",") ? 1 : 0);
+      if (token.is("default")
+          && depth > 1
+          && (tokens.getLast().is("(") || tokens.getLast().is(","))) {
+        throw SqlException.unsupported("DEFAULT in a list of VALUES that is in parentheses");
+      }
       String preset =
           token.is("default") && depth == 1 && position < names.size()
               ? presets.get(names.get(position))

@@ -33,9 +33,7 @@ public final class RowRules {
             presets.put(
                 position(column), value(column, Planner.expression(value, List.of(), environment)));
         case Rule.Generated(String column, String value) ->
-            generated.put(
-                position(column),
-                value(column, Planner.expression(value, table.columns(), environment)));
+            generated.put(position(column), value(column, formula(value, environment)));
         case Rule.Check(String name, String condition) ->
             violations.add(
                 new Violation(
@@ -46,6 +44,16 @@ public final class RowRules {
         case Rule.Key _, Rule.View _ -> {}
       }
     }
+  }
+
+  /** Generated columns are computed side by side, so one would find no value in another. */
+  private Expr formula(String sql, Environment environment) {
+    Expr formula = Planner.expression(sql, table.columns(), environment);
+    if (table.rules(Rule.Generated.class).stream()
+        .anyMatch(rule -> formula.inputs().get(position(rule.column())))) {
+      throw SqlException.unsupported("a generated column that reads a generated column");
+    }
+    return formula;
   }
 
   private int position(String column) {

@@ -307,6 +307,20 @@ class TransactionsTest {
   }
 
   @Test
+  void noValueIsStoredButTheOneThatWasAskedFor() throws SQLException {
+    String doubled =
+        "CREATE TABLE copies (id serial, n int DEFAULT 5, d int GENERATED ALWAYS AS (n * 2) STORED)";
+    assertThat(
+            ann.failure(
+                doubled + "; ALTER TABLE copies ADD e int GENERATED ALWAYS AS (d + 1) STORED"))
+        .isEqualTo("0A000");
+    ann.run(doubled + "; INSERT INTO copies VALUES (DEFAULT, DEFAULT)");
+    assertThat(ann.failure("INSERT INTO copies (n) (VALUES (DEFAULT))")).isEqualTo("0A000");
+    assertThat(ann.failure("UPDATE copies SET id = NULL")).isEqualTo("23502");
+    assertThat(bob.run("SELECT concat_ws(' ', id, n, d) FROM copies")).containsExactly("1 5 10");
+  }
+
+  @Test
   void aSettingThatCouldNotBeHonouredIsRefused() {
     assertThat(ann.failure("SET TIME ZONE 'Europe/Oslo'")).isEqualTo("0A000");
     assertThat(ann.failure("SET statement_timeout = 'soon'")).isEqualTo("22023");
