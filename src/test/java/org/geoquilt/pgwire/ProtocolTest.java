@@ -21,7 +21,7 @@ import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import javax.net.SocketFactory;
+import org.geoquilt.bench.client.ProbedSockets;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.session.Analyst;
 import org.junit.jupiter.api.AfterAll;
@@ -239,33 +239,13 @@ class ProtocolTest {
   }
 
   /** Lets a test take a connection over once the driver has logged in. */
-  public static final class KeptSockets extends SocketFactory {
+  public static final class KeptSockets extends ProbedSockets {
     static volatile Socket last;
 
     @Override
-    public Socket createSocket() {
-      last = new Socket();
+    public Socket createSocket() throws IOException {
+      last = super.createSocket();
       return last;
-    }
-
-    @Override
-    public Socket createSocket(String host, int port) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public Socket createSocket(String host, int port, InetAddress local, int localPort) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public Socket createSocket(InetAddress host, int port) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public Socket createSocket(InetAddress host, int port, InetAddress local, int localPort) {
-      throw new UnsupportedOperationException();
     }
   }
 

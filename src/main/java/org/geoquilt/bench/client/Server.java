@@ -78,6 +78,8 @@ public record Server(
     List<String> order = new ArrayList<>(gateways);
     Collections.rotate(order, -number);
     tls.forEach(properties::setProperty);
+    properties.setProperty("tcpKeepAlive", "true");
+    properties.setProperty("socketFactory", ProbedSockets.class.getName());
     properties.setProperty("user", user);
     properties.setProperty("password", password);
     properties.setProperty("ApplicationName", application);
