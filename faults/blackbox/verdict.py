@@ -156,6 +156,8 @@ class Verdict:
         for event in self.events["backup"]:
             if event["saved"] and not event["answered"]:
                 self._violated("a backup can be restored", event=event)
+            if not event["saved"] and not event["messages"][0]:
+                self._violated("a backup ends, or says why not", event=event)
         for calm, query in itertools.product(self.events["calm"], [q for q in self.events["query"] if q["error"]]):
             if calm["begin"] < query["begin"] and query["end"] < calm["end"]:
                 self._violated("a query outlives any one worker", event=query)
