@@ -90,6 +90,8 @@ restarted, had 40 analysts for 25 s; one run each, the same traffic, on a shared
 | ask for a block's own pages before checking it (fd8b917) | 51 GiB | 0.46 | 122 s |
 | also `MADV_RANDOM` (7edc8da) | 34 GiB | 0.42 | 128 s |
 
-Fewer bytes saved no time on that disk, so neither was kept; on a slower one they might. The next suspect,
+Fewer bytes saved no time on that disk, so neither was kept; on a slower one they might. That may have been
+the wrong choice: a later pair of runs under more pressure (1,300 MiB, 4 analysts, during the merge, other traffic
+in each) gave 6 answers without them and 15 with both, for 272 and 103 GiB read. Both are far too slow. The next suspect,
 seen in thread dumps but not tried: once a disk has been read, every task ends by checking all marked blocks
 again under the segment's lock, which reads the evicted ones a second time while other tasks wait.
