@@ -50,6 +50,8 @@ below are single runs on a heavily shared machine, up to twice as slow as a quie
 2. **The merge of the four writers' parts** ran just as the analysts began. They had pinned the old parts, built join indexes
    on them at about twice the usual cost, and built them again after the merge. Making the merge give way only stretched it to a
    minute. So the load now pays: the last of several large loads that ran side by side waits for the merge, within a limit.
+   The first limit, 20 s, was too short: with three such clusters on one machine the merge ended 15 to 27 s into the mix, whose
+   p99 was 19 to 26 s. With a minute (513f2f6), one cluster on a shared machine gave 8.9 s, once. The two are not a controlled pair.
    Merging the spools at the gateway would write the rows once, but ties the fates of separate transactions, and works only
    when all use one gateway; it was not built.
 3. **Every small load threw indexes away.** A table of 40,000 polygons counted as small, so 40 new rows had all of it rewritten,
