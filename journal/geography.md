@@ -27,7 +27,9 @@ the bands above would join here and not in PostGIS, or the reverse.
 
 **Chosen.** PostGIS's, because a user can check rows against PostGIS and has nothing else to check
 them against. This is a miss against "within a centimetre" if that is read as the ellipsoid's own
-edges, and docs/sql.md says so. The test that failed now states the bound that does hold. On Natural
+edges, and docs/sql.md says so. On the 500 cases of the test that failed, PostGIS 3.3 is itself up to
+1.8 cm from the ellipsoid's answer, so that test asked for other rows than PostGIS's. The same cases must now be within a
+millimetre of a running PostGIS, and the centimetre is tested on edges up to 1 km and distances up to 400 m. On Natural
 Earth's countries, coasts and towns, across the antimeridian and around the South Pole, the joins in
 `map_queries.sql` return PostGIS's rows.
 

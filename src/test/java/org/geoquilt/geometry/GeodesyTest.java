@@ -3,6 +3,11 @@ package org.geoquilt.geometry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -11,6 +16,8 @@ import java.util.stream.IntStream;
 import net.sf.geographiclib.Geodesic;
 import net.sf.geographiclib.GeodesicData;
 import net.sf.geographiclib.GeodesicLine;
+import org.geoquilt.peers.Postgis;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
@@ -18,6 +25,7 @@ import org.locationtech.jts.geom.GeometryFactory;
 import org.locationtech.jts.geom.LineString;
 import org.locationtech.jts.geom.Point;
 import org.locationtech.jts.geom.Polygon;
+import org.locationtech.jts.io.WKBWriter;
 
 class GeodesyTest {
   private static final GeometryFactory FACTORY = new GeometryFactory();
@@ -26,20 +34,54 @@ class GeodesyTest {
 
   private final Random random = new Random(1);
 
+  /** An edge and a place near it. */
+  private record Nearby(Coordinate from, Coordinate to, Coordinate place) {
+    Geometry edge() {
+      return FACTORY.createLineString(new Coordinate[] {from, to});
+    }
+
+    Geometry point() {
+      return FACTORY.createPoint(place);
+    }
+
+    double distance() {
+      return Geodesy.distance(edge(), point());
+    }
+  }
+
+  @Test
+  void theDistanceToANearbyEdgeIsWithinACentimetreOfTheEllipsoidsOwn() {
+    for (Nearby pair : nearby(1000, 400)) {
+      assertThat(pair.distance()).isCloseTo(bySearch(Geodesic.WGS84, pair), within(0.01));
+    }
+  }
+
   /** Like PostGIS, we pick the nearest place on a sphere, where angles are off by up to 0.0067. */
   @Test
   void theDistanceToAShortEdgeIsWithin23PartsPerMillionOfTheEllipsoidsOwn() {
-    for (int round = 0; round < 500; round++) {
-      Coordinate from = anywhere();
-      Coordinate to = step(from, random.nextDouble(360), random.nextDouble(2000));
-      Coordinate place = step(from, random.nextDouble(360), random.nextDouble(1000));
-      Geometry edge = FACTORY.createLineString(new Coordinate[] {from, to});
-      double exact = bySearch(Geodesic.WGS84, from, to, place);
-      assertThat(Geodesy.distance(edge, FACTORY.createPoint(place)))
+    for (Nearby pair : nearby(2000, 1000)) {
+      double exact = bySearch(Geodesic.WGS84, pair);
+      assertThat(pair.distance())
           .isCloseTo(exact, within(0.001 + 23e-6 * exact))
           .as("by PostGIS's method")
-          .isCloseTo(bySearch(SPHERE, from, to, place), within(0.001));
+          .isCloseTo(bySearch(SPHERE, pair), within(0.001));
     }
+  }
+
+  /** Where PostGIS and the ellipsoid's own edges differ, joins must return PostGIS's rows. */
+  @Test
+  @Tag("peers")
+  void theDistanceToAShortEdgeIsWithinAMillimetreOfPostgis() throws SQLException {
+    double postgisError = 0;
+    try (Postgis postgis = new Postgis();
+        Connection connection = postgis.connect()) {
+      for (Nearby pair : nearby(2000, 1000)) {
+        double theirs = distanceIn(connection, pair);
+        assertThat(pair.distance()).isCloseTo(theirs, within(0.001));
+        postgisError = Math.max(postgisError, Math.abs(theirs - bySearch(Geodesic.WGS84, pair)));
+      }
+    }
+    assertThat(postgisError).as("PostGIS is itself over a centimetre off").isGreaterThan(0.01);
   }
 
   @Test
@@ -114,6 +156,28 @@ class GeodesyTest {
         .isTrue();
   }
 
+  /** Edges of up to so many metres, each with a place up to so many from its start. */
+  private List<Nearby> nearby(double longest, double farthest) {
+    List<Nearby> pairs = new ArrayList<>();
+    for (int round = 0; round < 500; round++) {
+      Coordinate from = anywhere();
+      Coordinate to = step(from, random.nextDouble(360), random.nextDouble(longest));
+      pairs.add(new Nearby(from, to, step(from, random.nextDouble(360), random.nextDouble(farthest))));
+    }
+    return pairs;
+  }
+
+  private static double distanceIn(Connection postgis, Nearby pair) throws SQLException {
+    try (PreparedStatement query =
+        postgis.prepareStatement("SELECT ST_Distance(ST_GeogFromWKB(?), ST_GeogFromWKB(?))")) {
+      query.setBytes(1, new WKBWriter().write(pair.edge()));
+      query.setBytes(2, new WKBWriter().write(pair.point()));
+      ResultSet answer = query.executeQuery();
+      assertThat(answer.next()).isTrue();
+      return answer.getDouble(1);
+    }
+  }
+
   /** Often near a pole or the antimeridian. */
   private Coordinate anywhere() {
     double longitude =
@@ -149,9 +213,9 @@ class GeodesyTest {
   }
 
   /** Metres on the ellipsoid to the place on an edge that is nearest on the given surface. */
-  private static double bySearch(
-      Geodesic surface, Coordinate from, Coordinate to, Coordinate place) {
-    GeodesicLine line = surface.InverseLine(from.y, from.x, to.y, to.x);
+  private static double bySearch(Geodesic surface, Nearby pair) {
+    Coordinate place = pair.place;
+    GeodesicLine line = surface.InverseLine(pair.from.y, pair.from.x, pair.to.y, pair.to.x);
     DoubleUnaryOperator apart =
         along -> {
           GeodesicData at = line.Position(along);
