@@ -31,3 +31,7 @@ later [given to the fewest workers](scheduling.md#fewer-tasks) as well.
 
 With unequal hosts the rule of three hosts wins over equal storage: the only worker of a third host holds
 a replica of every tile.
+
+**A new worker** at first got backups only from workers that were 5% above the mean, and in a larger cluster nobody is. With
+`PlacementTest`'s sample, the 33rd worker stored 0.37 of its share, and the 9th 0.63. Now a worker under three quarters of the mean
+takes third replicas from everybody above the mean: 0.99 and 0.98. The move grew from 0.54 and 0.76 of a share to 1.22 and 1.11.

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -22,6 +23,9 @@ import java.util.stream.IntStream;
 final class Backups {
   /** A worker takes no more halo above this multiple of the mean stored weight. */
   private static final double MOST_STORED = 1.05;
+
+  /** A worker below this multiple, such as a new one, takes patches from all above the mean. */
+  private static final double LEAST_STORED = 0.75;
 
   /** A scattered patch weighs at most about this part of what one worker reads. */
   private static final double PATCH = 1.0 / 8;
@@ -81,7 +85,10 @@ final class Backups {
       backups.widenHalos();
     }
     for (int rank = 1; rank < backups.copies; rank++) {
-      backups.scatter(rank, shared);
+      backups.scatter(rank, shared, MOST_STORED);
+    }
+    if (Arrays.stream(backups.stored).anyMatch(weight -> weight < backups.ofMean(LEAST_STORED))) {
+      backups.scatter(backups.copies - 1, shared, 1);
     }
     return backups.replicas;
   }
@@ -142,13 +149,16 @@ final class Backups {
   /**
    * Deals patches of tiles, along the curve, to whoever stores least: the tiles with no replica of
    * this rank, and those that an overfull worker holds outside its halo.
+   *
+   * @param full the multiple of the mean stored weight above which a worker is overfull
    */
-  private void scatter(int rank, List<Int2DoubleMap> shared) {
+  private void scatter(int rank, List<Int2DoubleMap> shared, double full) {
     int taker = NOBODY;
     double patch = 0;
     for (int tile = 0; tile < readers.length; tile++) {
       int holder = rank < replicas.get(tile).size() ? replicas.get(tile).getInt(rank) : NOBODY;
-      if (holder != NOBODY && (!overfull(holder) || shared.get(tile).containsKey(holder))) {
+      if (holder != NOBODY
+          && (stored[holder] <= ofMean(full) || shared.get(tile).containsKey(holder))) {
         continue;
       }
       if (taker == NOBODY || patch >= PATCH * share || !allowed(tile, rank, taker)) {
@@ -174,12 +184,12 @@ final class Backups {
     return least;
   }
 
-  private boolean overfull(int worker) {
-    return stored[worker] > MOST_STORED * copies * share;
+  private double ofMean(double multiple) {
+    return multiple * copies * share;
   }
 
   private boolean hasRoom(int worker, int tile) {
-    return stored[worker] + graph.weight(tile) <= MOST_STORED * copies * share;
+    return stored[worker] + graph.weight(tile) <= ofMean(MOST_STORED);
   }
 
   /** Whether the constraints can still be met if the worker becomes the replica of this rank. */

@@ -162,7 +162,8 @@ class GeodesyTest {
     for (int round = 0; round < 500; round++) {
       Coordinate from = anywhere();
       Coordinate to = step(from, random.nextDouble(360), random.nextDouble(longest));
-      pairs.add(new Nearby(from, to, step(from, random.nextDouble(360), random.nextDouble(farthest))));
+      pairs.add(
+          new Nearby(from, to, step(from, random.nextDouble(360), random.nextDouble(farthest))));
     }
     return pairs;
   }

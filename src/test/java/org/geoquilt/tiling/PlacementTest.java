@@ -99,11 +99,11 @@ class PlacementTest {
 
   /**
    * Among many workers, none is too busy even if the new one gets nothing, so the lower bounds are
-   * what show that it is used. There it gets few backups, since the others are not overfull.
+   * what show that it is used.
    */
   @ParameterizedTest
-  @CsvSource({"8,9,1,0.6", "8,9,3,0.6", "8,9,9,0.6", "3,4,1,0.6", "32,33,1,0.5"})
-  void aNewWorkerCostsAtMostTwiceItsShare(int before, int after, int hostCount, double least) {
+  @CsvSource({"8,9,1", "8,9,3", "8,9,9", "3,4,1", "32,33,1"})
+  void aNewWorkerCostsAtMostTwiceItsShare(int before, int after, int hostCount) {
     Layout old =
         Placement.plan(Layout.UNPLACED, Sample.NONE, SKEWED, Clouds.hosts(before, hostCount), 0);
     Layout grown = Placement.plan(old, SKEWED, Sample.NONE, Clouds.hosts(after, hostCount), 0);
@@ -111,7 +111,7 @@ class PlacementTest {
     assertSound(grown, Clouds.hosts(after, hostCount));
     assertThat(busiest(grown, 1)).isLessThan(1.05);
     assertThat(busiest(grown, 3)).isLessThanOrEqualTo(1.05);
-    assertThat(grown.weightCopiedFrom(old)).isBetween(least * share, 2 * share);
+    assertThat(grown.weightCopiedFrom(old)).isBetween(0.6 * share, 2 * share);
     double readByNewWorker =
         grown.tiles().stream()
             .filter(tile -> !old.workers().contains(tile.replicas().getFirst()))
