@@ -7,14 +7,16 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.geoquilt.bench.atlas.Atlas;
+import org.geoquilt.bench.client.AtlasFeed;
 import org.geoquilt.bench.client.Audit;
-import org.geoquilt.bench.client.BulkLoader;
 import org.geoquilt.bench.client.Loader;
 import org.geoquilt.bench.client.Solo;
 import org.geoquilt.bench.operator.GroupingBenchmark;
 import org.geoquilt.bench.operator.LargeQueriesBenchmark;
 import org.geoquilt.bench.operator.TightLoopBenchmark;
 import org.geoquilt.bench.placement.PlacementBenchmark;
+import org.geoquilt.files.load.BulkLoad;
+import org.geoquilt.files.load.Feed;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -83,15 +85,19 @@ final class BenchCommand implements Callable<Integer> {
   }
 
   @Command(description = "The same for a large cluster: run it on each of several machines.")
-  void bulk(
+  int bulk(
       @Mixin ServerOption target,
       @Mixin AtlasOptions data,
       @Mixin MachineOptions share,
       @Option(names = "--writers", defaultValue = "4", description = "Of sightings, on each.")
-          int writers)
+          int writers,
+      @Option(names = "--label", defaultValue = "atlas", description = "Under which it resumes.")
+          String label)
       throws IOException, SQLException, InterruptedException {
-    new BulkLoader(target.server(), data.atlas(), share.machines, writers, System.out)
-        .load(share.machine);
+    BulkLoad.Crew crew = new BulkLoad.Crew(label, share.machine, share.machines);
+    new Loader(target.server(), data.atlas(), writers).createMissingTables();
+    Feed feed = new AtlasFeed(data.atlas(), crew, writers);
+    return new LoadReport(label, "Atlas").of(LoadCommand.runInBulk(crew, feed, target.server()));
   }
 
   @Command(description = "Check totals and sampled windows, at any scale, on regenerated rows.")

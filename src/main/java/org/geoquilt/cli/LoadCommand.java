@@ -10,7 +10,11 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import org.geoquilt.bench.client.Server;
 import org.geoquilt.data.Shapes;
+import org.geoquilt.files.load.BulkLoad;
+import org.geoquilt.files.load.Feed;
+import org.geoquilt.files.load.FileFeed;
 import org.geoquilt.files.load.FileLoad;
 import org.geoquilt.files.read.Hints;
 import org.geoquilt.files.read.InputFile;
@@ -33,9 +37,12 @@ import picocli.CommandLine.Parameters;
       "2:The command line is wrong.",
       "3:Not known whether it was loaded; run it again with the same --label."
     },
-    footer = "%nExample:%n  ./geoquilt load sightings 2025.csv 2026.csv --rejects bad.csv")
+    footer = {
+      "%nExamples:%n  ./geoquilt load sightings 2025.csv 2026.csv --rejects bad.csv",
+      "  ./geoquilt load sightings here/*.csv --writers 6 --label may --machine 2 --machines 8"
+    })
 final class LoadCommand implements Callable<Integer> {
-  private static final int IN_DOUBT = 3;
+  private static final String APPLICATION = "geoquilt load";
 
   @Parameters(index = "0", paramLabel = "TABLE", description = "Created, or else added to.")
   String table;
@@ -88,28 +95,74 @@ final class LoadCommand implements Callable<Integer> {
       description = "Do nothing if a load of this name has been committed.")
   String label;
 
+  @Option(
+      names = "--writers",
+      description =
+          "Connections, among which the files are dealt. With several, or several machines, a load"
+              + " that was cut short resumes under its --label.")
+  int writers = 1;
+
+  @Mixin MachineOptions share;
   @Mixin ServerOption target;
 
   @Override
-  public Integer call() throws IOException, SQLException {
+  public Integer call() throws IOException, SQLException, InterruptedException {
     FileLoad load = load();
+    LoadReport report = new LoadReport(load.label(), table);
+    if (writers != 1 || share.machines != 1 || share.machine != 1) {
+      return loadInBulk(load, report);
+    }
     FileLoad.Outcome outcome;
-    try (Connection connection = target.server().open("geoquilt load");
+    try (Connection connection = target.server().open(APPLICATION);
         RowBar progress = new RowBar()) {
       outcome = load.run(connection, progress);
     }
-    switch (outcome) {
-      case FileLoad.Loaded loaded -> report(loaded);
-      case FileLoad.Repeated _ ->
-          System.out.println(label + " was loaded before; nothing changed.");
-      case FileLoad.InDoubt(String reason) -> {
-        System.err.printf(
-            "geoquilt: it is not known whether the load was committed (%s)%nRun it again with --label %s: it will be loaded exactly once.%n",
-            reason, load.label());
-        return IN_DOUBT;
-      }
+    if (outcome instanceof FileLoad.Loaded loaded) {
+      report.created(loaded.created());
     }
-    return 0;
+    int code = report.of(outcome);
+    if (outcome instanceof FileLoad.Loaded loaded) {
+      report.setAside(loaded.rejected(), Objects.toString(rejects, null));
+    }
+    return code;
+  }
+
+  private int loadInBulk(FileLoad load, LoadReport report)
+      throws IOException, SQLException, InterruptedException {
+    BulkLoad.Crew crew = new BulkLoad.Crew(load.label(), share.machine, share.machines);
+    if (writers < 1) {
+      throw new IllegalArgumentException("--writers must be at least 1");
+    } else if (replace) {
+      throw new IllegalArgumentException("--replace takes one writer on one machine");
+    } else if (label == null && share.machines > 1) {
+      throw new IllegalArgumentException("give all the machines the same --label");
+    }
+    FileFeed feed;
+    try (Connection connection = target.server().open(APPLICATION);
+        RowBar progress = new RowBar()) {
+      if (share.machines == 1) {
+        report.created(load.createTable(connection, progress));
+      }
+      feed = load.feed(connection, writers, share.machines);
+    }
+    FileLoad.Outcome outcome = runInBulk(crew, feed, target.server());
+    int code = report.of(outcome);
+    if (outcome instanceof FileLoad.Loaded) {
+      report.setAside(feed.rejected(), rejects == null ? null : rejects + ".*");
+    }
+    return code;
+  }
+
+  static FileLoad.Outcome runInBulk(BulkLoad.Crew crew, Feed feed, Server server)
+      throws IOException, SQLException, InterruptedException {
+    try (TallyLines lines = new TallyLines()) {
+      BulkLoad load =
+          new BulkLoad(crew, feed, number -> server.open(number, APPLICATION), lines.tally());
+      System.err.printf(
+          "If this is cut short, resume it with --label %s, or give up with %s%n",
+          crew.label(), load.givingUp());
+      return load.run();
+    }
   }
 
   private FileLoad load() throws IOException {
@@ -130,15 +183,5 @@ final class LoadCommand implements Callable<Integer> {
     return name.matches("\".+\"")
         ? name.substring(1, name.length() - 1)
         : name.toLowerCase(Locale.ROOT);
-  }
-
-  private void report(FileLoad.Loaded loaded) {
-    if (!loaded.created().isEmpty()) {
-      System.out.printf("Created %s (%s).%n", table, String.join(", ", loaded.created()));
-    }
-    System.out.printf("Loaded %s into %s.%n", RowBar.rows(loaded.rows()), table);
-    if (rejects != null) {
-      System.out.printf("Set %s aside in %s.%n", RowBar.rows(loaded.rejected()), rejects);
-    }
   }
 }

@@ -20,7 +20,7 @@ record Procedures(Services services, Settings settings, Runnable checkpoint) {
     transaction.access().confirm();
     ControlClient control = services.control();
     List<String> arguments = call.arguments();
-    switch (call.procedure() + "/" + arguments.size()) {
+    switch (signature(call)) {
       case "system.rebalance/0" -> control.rebalance(checkpoint);
       case "system.drain/1" -> control.drain(arguments.getFirst(), checkpoint);
       case "system.undrain/1" -> control.undrain(arguments.getFirst(), checkpoint);
@@ -32,11 +32,9 @@ record Procedures(Services services, Settings settings, Runnable checkpoint) {
         Load load = transaction.load("CALL");
         control.reserve(load.id(), load.expected());
       }
-      case "system.append/2" -> {
+      case "system.append/pairs" -> {
         transaction.requireUnused("system.append", inBlock);
-        services
-            .loader()
-            .append(arguments.getFirst(), arguments.getLast(), settings.takeLoadLabel());
+        services.loader().append(arguments, settings.takeLoadLabel());
       }
       case "system.advance/2" -> {
         transaction.load("CALL");
@@ -48,10 +46,16 @@ record Procedures(Services services, Settings settings, Runnable checkpoint) {
               SqlState.UNDEFINED_FUNCTION,
               "procedure " + call.procedure() + " does not exist with these arguments",
               "The schema system has rebalance(), drain(worker), undrain(worker),"
-                  + " throttle(mebibytes_per_second), expect(factor), reserve(), append(source, target)"
+                  + " throttle(mebibytes_per_second), expect(factor), reserve(), append(source, target, ...)"
                   + " and advance(table, serial).",
               null);
     }
+  }
+
+  private static String signature(Statement.Call call) {
+    int count = call.arguments().size();
+    boolean pairs = call.procedure().equals("system.append") && count > 0 && count % 2 == 0;
+    return call.procedure() + "/" + (pairs ? "pairs" : count);
   }
 
   private static double number(String name, String text) {

@@ -55,6 +55,10 @@ public final class Atlas {
     land = new Land(scale, seed);
   }
 
+  public long seed() {
+    return land.seed;
+  }
+
   public double scale() {
     return land.scale;
   }
@@ -67,6 +71,11 @@ public final class Atlas {
       case BURNS -> Math.round(2e6 * land.scale);
       case RESERVES -> Math.round(3e5 * land.scale);
     };
+  }
+
+  /** One of some equal parts of a table, counted from 0. */
+  public Ids ids(AtlasTable table, long part, long parts) {
+    return new Ids(ids(table) * part / parts, ids(table) * (part + 1) / parts, 1);
   }
 
   /** The geometry of the row with this id, if there is one. */
@@ -82,8 +91,7 @@ public final class Atlas {
   public void writeCsv(
       AtlasTable table, long part, long parts, OutputStream out, LongConsumer progress)
       throws IOException {
-    Ids ids = new Ids(ids(table) * part / parts, ids(table) * (part + 1) / parts, 1);
-    writeCsv(table, ids, out, progress);
+    writeCsv(table, ids(table, part, parts), out, progress);
   }
 
   /** The same, for any ids. */

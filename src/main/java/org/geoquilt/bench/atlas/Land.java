@@ -30,7 +30,7 @@ final class Land {
   final double width;
   final double height;
 
-  private final long seed;
+  final long seed;
   private final BitSet urban = new BitSet();
   private final int[] cityCells;
 

@@ -7,6 +7,8 @@ import java.util.function.LongConsumer;
 import org.geoquilt.bench.atlas.Atlas;
 import org.geoquilt.bench.atlas.AtlasTable;
 import org.geoquilt.bench.atlas.Texts;
+import org.geoquilt.data.SqlState;
+import org.geoquilt.files.Threads;
 
 /**
  * Creates and fills the four tables.
@@ -31,9 +33,17 @@ public record Loader(Server server, Atlas atlas, int writers) {
     out.printf("%-10s %8.1f s%n", "indexes", Waits.secondsSince(started));
   }
 
+  /** Several machines may do this at once. */
   public void createMissingTables() throws SQLException {
-    execute(
-        Texts.schema().stream().map(sql -> sql.replace("TABLE", "TABLE IF NOT EXISTS")).toList());
+    for (String sql : Texts.schema()) {
+      try {
+        execute(List.of(sql));
+      } catch (SQLException e) {
+        if (!SqlState.DUPLICATE_TABLE.code().equals(e.getSQLState())) {
+          throw e;
+        }
+      }
+    }
   }
 
   /**

@@ -11,6 +11,7 @@ import org.geoquilt.bench.atlas.Atlas;
 import org.geoquilt.bench.atlas.AtlasQuery;
 import org.geoquilt.bench.atlas.AtlasTable;
 import org.geoquilt.bench.atlas.Parameters;
+import org.geoquilt.files.Threads;
 
 /** One run of the main job: analysts with no think time, while new rows arrive. */
 public final class Mix {

@@ -70,7 +70,12 @@ public record Server(
 
   /** A plain JDBC connection to the first gateway that answers. */
   public Connection open(String application) throws SQLException {
-    return open(0, application, new Properties());
+    return open(0, application);
+  }
+
+  /** The same, beginning with the gateway of some number. */
+  public Connection open(int number, String application) throws SQLException {
+    return open(number, application, new Properties());
   }
 
   private Connection open(int number, String application, Properties properties)

@@ -1,5 +1,7 @@
 package org.geoquilt.cluster.load;
 
+import com.google.common.collect.Lists;
+import java.util.List;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
@@ -12,20 +14,36 @@ import org.geoquilt.data.SqlState;
  * knows its part and not its table, and row ids are unique across tables.
  */
 record Append(String source, String target) {
+  /** From names that are a source and its target by turns. */
+  static List<Append> pairs(List<String> names) {
+    return Lists.partition(names, 2).stream()
+        .map(pair -> new Append(pair.get(0), pair.get(1)))
+        .toList();
+  }
+
+  /** Applies each to the latest snapshot, if its source has as many rows as in the one seen. */
+  static Snapshot applyAll(List<Append> appends, Snapshot seen, Snapshot latest) {
+    Snapshot next = latest;
+    for (Append append : appends) {
+      next = append.applyTo(next, append.rows(seen));
+    }
+    return next;
+  }
+
   /** Fails with 40001 unless the source still has so many rows. */
   Snapshot applyTo(Snapshot snapshot, long rows) {
     Table from = table(snapshot, source);
     Table to = table(snapshot, target);
-    if (from.id() == to.id() || !from.columns().equals(to.columns())) {
-      throw new SqlException(
-          SqlState.DATATYPE_MISMATCH,
-          "\"%s\" must be another table with the same columns as \"%s\"".formatted(source, target));
-    }
     if (to.columns().stream().anyMatch(Column::serial)
         || !to.rules().isEmpty()
         || from.view().isPresent()) {
       throw SqlException.unsupported(
           "appending to a table that has a serial column or a constraint");
+    }
+    if (from.id() == to.id() || !from.columns().equals(to.columns())) {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH,
+          "\"%s\" must be another table with the same columns as \"%s\"".formatted(source, target));
     }
     if (from.rows() != rows) {
       throw new SqlException(

@@ -1,6 +1,7 @@
 package org.geoquilt.cluster.load;
 
 import java.nio.file.Path;
+import java.util.List;
 import org.geoquilt.catalog.Catalog;
 import org.geoquilt.catalog.Change;
 import org.geoquilt.catalog.Lease;
@@ -32,16 +33,20 @@ public final class Loader {
   }
 
   /**
-   * Commits an {@link Append} as a load of its own, unless its label, which may be null, has been
-   * committed before. It is how many writers make one atomic load.
+   * Commits {@link Append}s as one load, unless its label, which may be null, has been committed
+   * before. It is how many writers make one atomic load.
+   *
+   * @param tables each source, followed by its target
    */
-  public void append(String source, String target, String label) {
-    Append append = new Append(source, target);
+  public void append(List<String> tables, String label) {
+    List<Append> appends = Append.pairs(tables);
     try (Pin pin = catalog.pin();
         Lease lease = catalog.openLoad(label)) {
       if (catalog.load(label).isEmpty()) {
-        long rows = append.rows(pin.snapshot());
-        catalog.commit(lease, label, rows, head -> new Change(append.applyTo(head, rows)));
+        Snapshot seen = pin.snapshot();
+        long rows = appends.stream().mapToLong(append -> append.rows(seen)).sum();
+        catalog.commit(
+            lease, label, rows, head -> new Change(Append.applyAll(appends, seen, head)));
       }
     }
   }

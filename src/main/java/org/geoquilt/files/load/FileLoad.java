@@ -6,7 +6,6 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.List;
 import java.util.Objects;
 import org.geoquilt.data.Column;
@@ -65,11 +64,40 @@ public record FileLoad(
     }
     progress.begin("Loading", total);
     try (BadRows bad = new BadRows(rejects)) {
-      long rows = new Sender(target, columns, bad, progress).send(this);
-      List<String> created =
-          columns.stream().map(each -> each.name() + " " + Target.written(each)).toList();
-      return commit(connection, new Loaded(rows, bad.publish(), creates ? created : List.of()));
+      long rows = new Sender(target, columns, bad, progress::row).send(this, files);
+      return commit(
+          connection, new Loaded(rows, bad.publish(), creates ? described(columns) : List.of()));
     }
+  }
+
+  /**
+   * Creates the table, empty, if there is none.
+   *
+   * @return its columns if it was created, as in {@link Loaded}
+   */
+  public List<String> createTable(Connection connection, Progress progress) throws SQLException {
+    Target target = new Target(connection, table);
+    if (!target.columns().isEmpty()) {
+      return List.of();
+    }
+    progress.begin("Reading", Progress.UNKNOWN_TOTAL);
+    List<Column> columns = new Survey(files, progress).columns(srid);
+    target.create(columns);
+    return described(columns);
+  }
+
+  /** The same rows as one machine's part of a {@link BulkLoad}, into a table that exists. */
+  public FileFeed feed(Connection connection, int writers, int machines) throws SQLException {
+    List<Column> columns = new Target(connection, table).columns();
+    if (columns.isEmpty()) {
+      throw new IllegalArgumentException(
+          "create the table " + table + " first: one machine's files may not show all its types");
+    }
+    return new FileFeed(this, columns, writers, machines);
+  }
+
+  private static List<String> described(List<Column> columns) {
+    return columns.stream().map(each -> each.name() + " " + Target.written(each)).toList();
   }
 
   private boolean isCommitted(Connection connection) throws SQLException {
@@ -84,9 +112,7 @@ public record FileLoad(
   }
 
   private void begin(Connection connection) throws SQLException {
-    try (Statement statement = connection.createStatement()) {
-      statement.execute("SET geoquilt.load_label = " + statement.enquoteLiteral(label));
-    }
+    new Statements(connection).label(label);
     connection.setAutoCommit(false);
   }
 

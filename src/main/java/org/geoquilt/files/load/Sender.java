@@ -8,14 +8,13 @@ import java.sql.SQLException;
 import java.util.List;
 import org.geoquilt.data.Column;
 import org.geoquilt.data.SqlException;
-import org.geoquilt.files.Progress;
 import org.geoquilt.files.read.InputFile;
 import org.geoquilt.files.read.Row;
 import org.geoquilt.files.read.RowVisitor;
 import org.postgresql.copy.PGCopyOutputStream;
 
-/** Sends the good rows of all the files as one COPY. */
-record Sender(Target target, List<Column> columns, BadRows bad, Progress progress) {
+/** Sends the good rows of some files as one COPY. */
+record Sender(Target target, List<Column> columns, BadRows bad, Runnable onRow) {
   private static final QuoteStrategy ALL_BUT_NULL =
       new QuoteStrategy() {
         @Override
@@ -30,15 +29,29 @@ record Sender(Target target, List<Column> columns, BadRows bad, Progress progres
       };
 
   /** How many rows the gateway took. */
-  long send(FileLoad load) throws IOException, SQLException {
+  long send(FileLoad load, List<InputFile> files) throws IOException, SQLException {
     PGCopyOutputStream copy = target.copy(columns);
-    // Never closed, since that would end the COPY as if it were complete.
-    CsvWriter csv = CsvWriter.builder().quoteStrategy(ALL_BUT_NULL).build(copy);
-    for (InputFile file : load.files()) {
+    CsvWriter csv = writer(copy);
+    for (InputFile file : files) {
       file.read(visitor(file, new RowFitter(columns, load.srid(), load.makeValid()), csv));
     }
     csv.flush();
     return copy.endCopy();
+  }
+
+  /** Sends rows that have been fitted already. */
+  static void send(Target target, List<Column> columns, List<String[]> rows)
+      throws IOException, SQLException {
+    PGCopyOutputStream copy = target.copy(columns);
+    CsvWriter csv = writer(copy);
+    rows.forEach(csv::writeRecord);
+    csv.flush();
+    copy.endCopy();
+  }
+
+  /** Never to be closed, since that would end the COPY as if it were complete. */
+  private static CsvWriter writer(PGCopyOutputStream copy) {
+    return CsvWriter.builder().quoteStrategy(ALL_BUT_NULL).build(copy);
   }
 
   private RowVisitor visitor(InputFile file, RowFitter fitter, CsvWriter csv) {
@@ -50,7 +63,7 @@ record Sender(Target target, List<Column> columns, BadRows bad, Progress progres
 
       @Override
       public void row(Row row) {
-        progress.row();
+        onRow.run();
         try {
           csv.writeRecord(fitter.fit(row));
         } catch (SqlException e) {

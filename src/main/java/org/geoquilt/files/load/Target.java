@@ -4,7 +4,6 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,7 +17,7 @@ import org.geoquilt.data.Type;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.PGCopyOutputStream;
 
-/** The table that is loaded, in an open transaction. */
+/** The table that is loaded. */
 record Target(Connection connection, String name) {
   private static final String COLUMNS =
       """
@@ -61,10 +60,17 @@ record Target(Connection connection, String name) {
   }
 
   void create(List<Column> columns) throws SQLException {
-    execute(
-        columns.stream()
-            .map(column -> Quoting.name(column.name()) + " " + written(column))
-            .collect(Collectors.joining(", ", "CREATE TABLE " + Quoting.name(name) + " (", ")")));
+    new Statements(connection)
+        .execute(
+            columns.stream()
+                .map(
+                    column ->
+                        Quoting.name(column.name())
+                            + " "
+                            + written(column)
+                            + (column.notNull() ? " NOT NULL" : ""))
+                .collect(
+                    Collectors.joining(", ", "CREATE TABLE " + Quoting.name(name) + " (", ")")));
   }
 
   static String written(Column column) {
@@ -74,7 +80,7 @@ record Target(Connection connection, String name) {
   }
 
   void truncate() throws SQLException {
-    execute("TRUNCATE " + Quoting.name(name));
+    new Statements(connection).execute("TRUNCATE " + Quoting.name(name));
   }
 
   /** Takes CSV, in which only NULL has no quotes. */
@@ -87,11 +93,5 @@ record Target(Connection connection, String name) {
         connection.unwrap(PGConnection.class),
         "COPY %s (%s) FROM STDIN (FORMAT csv)".formatted(Quoting.name(name), names),
         BUFFER_BYTES);
-  }
-
-  private void execute(String sql) throws SQLException {
-    try (Statement statement = connection.createStatement()) {
-      statement.execute(sql);
-    }
   }
 }

@@ -8,6 +8,10 @@ import java.io.PrintStream;
 import java.sql.SQLException;
 import java.util.List;
 import org.geoquilt.bench.atlas.Atlas;
+import org.geoquilt.files.Threads;
+import org.geoquilt.files.load.BulkLoad;
+import org.geoquilt.files.load.Feed;
+import org.geoquilt.files.load.Tally;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.session.Analyst;
 import org.junit.jupiter.api.Test;
@@ -26,7 +30,14 @@ class BulkLoadTest {
               "geoquilt",
               "geoquilt",
               TestCluster.PASSWORD);
-      Threads.run(2, machine -> new BulkLoader(server, ATLAS, 2, 2, out).load(machine + 1));
+      Threads.run(
+          2,
+          machine -> {
+            BulkLoad.Crew crew = new BulkLoad.Crew("atlas", machine + 1, 2);
+            new Loader(server, ATLAS, 2).createMissingTables();
+            Feed feed = new AtlasFeed(ATLAS, crew, 2);
+            new BulkLoad(crew, feed, _ -> cluster.connect(), new Tally(out::println)).run();
+          });
       assertThat(new Solo(server, out).check(ATLAS.scale())).as(printed.toString(UTF_8)).isEmpty();
       assertThat(new Audit(ATLAS, 2, 2, out).run(server, 3)).as(printed.toString(UTF_8)).isTrue();
       assertThat(new Audit(new Atlas(ATLAS.scale(), 2), 2, 2, out).run(server, 1)).isFalse();

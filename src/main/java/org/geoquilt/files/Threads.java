@@ -1,5 +1,8 @@
-package org.geoquilt.bench.client;
+package org.geoquilt.files;
 
+import com.google.common.base.Throwables;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,17 +12,17 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
 /** Runs clients side by side. */
-final class Threads {
+public final class Threads {
   /** What the client of one number does. */
-  interface Work {
-    void run(int number) throws SQLException, InterruptedException;
+  public interface Work {
+    void run(int number) throws IOException, SQLException, InterruptedException;
   }
 
   private Threads() {}
 
   /** Waits for all of them, then throws the first one's failure, if any failed. */
-  static void run(int count, Work work) throws SQLException, InterruptedException {
-    try (ExecutorService pool = Executors.newFixedThreadPool(count)) {
+  public static void run(int count, Work work) throws SQLException, InterruptedException {
+    try (ExecutorService pool = Executors.newFixedThreadPool(Math.max(1, count))) {
       List<Future<?>> running = new ArrayList<>();
       for (int i = 0; i < count; i++) {
         int number = i;
@@ -34,6 +37,10 @@ final class Threads {
         one.get();
       }
     } catch (ExecutionException e) {
+      Throwables.throwIfUnchecked(e.getCause());
+      if (e.getCause() instanceof IOException failure) {
+        throw new UncheckedIOException(failure);
+      }
       throw e.getCause() instanceof SQLException failure ? failure : new SQLException(e.getCause());
     }
   }

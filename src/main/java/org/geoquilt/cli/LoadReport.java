@@ -1,0 +1,39 @@
+package org.geoquilt.cli;
+
+import java.util.List;
+import org.geoquilt.files.load.FileLoad;
+
+/** Tells a person what became of a load. */
+record LoadReport(String label, String table) {
+  private static final int IN_DOUBT = 3;
+
+  void created(List<String> columns) {
+    if (!columns.isEmpty()) {
+      System.out.printf("Created %s (%s).%n", table, String.join(", ", columns));
+    }
+  }
+
+  /** The files are null if none were asked for. */
+  void setAside(long rows, String files) {
+    if (files != null) {
+      System.out.printf("Set %s aside in %s.%n", RowBar.rows(rows), files);
+    }
+  }
+
+  /** Returns the exit code. */
+  int of(FileLoad.Outcome outcome) {
+    switch (outcome) {
+      case FileLoad.Loaded loaded ->
+          System.out.printf("Loaded %s into %s.%n", RowBar.rows(loaded.rows()), table);
+      case FileLoad.Repeated _ ->
+          System.out.println(label + " was loaded before; nothing changed.");
+      case FileLoad.InDoubt(String reason) -> {
+        System.err.printf(
+            "geoquilt: it is not known whether the load was committed (%s)%nRun it again with --label %s: it will be loaded exactly once.%n",
+            reason, label);
+        return IN_DOUBT;
+      }
+    }
+    return 0;
+  }
+}

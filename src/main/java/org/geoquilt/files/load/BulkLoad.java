@@ -1,0 +1,245 @@
+package org.geoquilt.files.load;
+
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
+import org.geoquilt.data.SqlException;
+import org.geoquilt.data.SqlState;
+import org.geoquilt.files.Threads;
+
+/**
+ * One machine's part in an atomic load from many writers. Each machine reserves room for its own
+ * rows. When all have, their writers fill the {@link Staging} tables, and the first machine
+ * publishes those. The machines meet only in the {@link Ledger}. Every step is a load under a label
+ * of its own, so a machine that starts again does just what is left.
+ */
+public final class BulkLoad {
+  private static final Duration GLANCE = Duration.ofMillis(500);
+
+  /** How long a machine waits for another that shows no sign of life. */
+  private static final Duration PATIENCE = Duration.ofMinutes(15);
+
+  /** Connects to the gateway of some number, or to the next one that answers. */
+  public interface Connections {
+    Connection open(int number) throws SQLException;
+  }
+
+  /** Who takes part: this is the {@code machine}-th, from 1, of all that use the label. */
+  public record Crew(String label, int machine, int machines) {
+    public Crew {
+      if (machine < 1 || machine > machines) {
+        throw new IllegalArgumentException("--machine must be from 1 to --machines");
+      }
+    }
+  }
+
+  private final Crew crew;
+  private final Feed feed;
+  private final List<Feed.Share> shares;
+  private final Staging staging;
+  private final Gateways gateways;
+  private final Tally tally;
+
+  /** The feed's tables must exist. */
+  public BulkLoad(Crew crew, Feed feed, Connections connections, Tally tally) {
+    this.crew = crew;
+    this.feed = feed;
+    this.tally = tally;
+    shares = feed.shares();
+    staging = new Staging(crew.label, shares.stream().map(Feed.Share::table).distinct().toList());
+    gateways = new Gateways(connections, tally);
+  }
+
+  /**
+   * Returns when the rows of all the machines are visible, or it cannot be told whether they are.
+   */
+  public FileLoad.Outcome run() throws IOException, SQLException, InterruptedException {
+    try {
+      Ledger before = ledger();
+      if (before.published().isPresent()) {
+        return new FileLoad.Repeated();
+      }
+      return new FileLoad.Loaded(load(before), 0, List.of());
+    } catch (SQLException e) {
+      return new FileLoad.InDoubt(Gateways.passingCause(e).orElseThrow(() -> e).getMessage());
+    }
+  }
+
+  /** The statement that throws away what a load that failed has stored. */
+  public String givingUp() {
+    return staging.dropping();
+  }
+
+  private long load(Ledger before) throws IOException, SQLException, InterruptedException {
+    try (Reserving reserving = new Reserving(gateways, before.presentLabel(crew.machine))) {
+      long rows = reserve(reserving, before);
+      await("to be ready", Ledger::isReady);
+      long id = gateways.attempt(0, this::createStaging);
+      write(id, rows);
+      Ledger ledger = await("to write", (now, machine) -> now.hasAllShares(machine, id));
+      if (crew.machine == 1) {
+        publish(ledger, id);
+      }
+      long published = await("to publish", (_, machine) -> machine != 1).published().orElseThrow();
+      gateways.attempt(0, this::dropStaging);
+      return published;
+    }
+  }
+
+  /** Returns how many rows this machine has yet to send, or 0 if that is not known. */
+  private long reserve(Reserving reserving, Ledger before)
+      throws IOException, SQLException, InterruptedException {
+    int workers = reserving.begin();
+    Feed.Forecast forecast = new Feed.Forecast(List.of(), 0);
+    // While other machines hold reservations, the rows that they have stored would count twice.
+    if (crew.machines == 1 || !before.isReady(crew.machine)) {
+      tally.begin("sampling");
+      List<Ledger.Slot> unsent = unsent(gateways.attempt(0, staging::id));
+      forecast = feed.forecast(unsent.stream().map(this::share).toList(), workers, tally::add);
+    }
+    tally.begin("placing tiles");
+    reserving.place(forecast.specimens());
+    // Publishing no rows shows, before any are sent, that the targets can take them.
+    Staging trial = new Staging(before.readyLabel(crew.machine), staging.targets());
+    gateways.attempt(0, connection -> tryOut(trial, connection));
+    return forecast.rows();
+  }
+
+  private static Void tryOut(Staging trial, Connection connection) throws SQLException {
+    trial.create(connection);
+    try {
+      trial.publish(connection);
+    } finally {
+      trial.drop(connection);
+    }
+    return null;
+  }
+
+  private long createStaging(Connection connection) throws SQLException {
+    staging.create(connection);
+    return staging.id(connection);
+  }
+
+  /** A machine that started again just as the rows were published has made them anew. */
+  private Void dropStaging(Connection connection) throws SQLException {
+    if (staging.id(connection) != 0) {
+      staging.drop(connection);
+    }
+    return null;
+  }
+
+  private List<Ledger.Slot> unsent(long id) throws IOException, SQLException, InterruptedException {
+    List<Ledger.Slot> slots =
+        IntStream.range(0, shares.size()).mapToObj(number -> slot(number, id)).toList();
+    Ledger ledger = ledger();
+    ledger.requireAgreement(id, slots);
+    return slots.stream()
+        .filter(slot -> ledger.published().isEmpty() && !ledger.has(slot))
+        .toList();
+  }
+
+  private Ledger.Slot slot(int number, long id) {
+    Feed.Share share = shares.get(number);
+    String digest = Staging.digest(share.table() + "\0" + share.content());
+    return new Ledger.Slot(crew.machine, crew.machines, number + 1, shares.size(), digest, id);
+  }
+
+  private Feed.Share share(Ledger.Slot slot) {
+    return shares.get(slot.number() - 1);
+  }
+
+  private void write(long id, long rows) throws IOException, SQLException, InterruptedException {
+    List<Ledger.Slot> unsent = unsent(id);
+    tally.begin("writing", rows, unsent.size());
+    Threads.run(
+        unsent.size(),
+        number -> {
+          Ledger.Slot slot = unsent.get(number);
+          gateways.attempt(crew.machine + number, connection -> send(slot, connection));
+          tally.shareStored();
+        });
+  }
+
+  private Void send(Ledger.Slot slot, Connection connection) throws IOException, SQLException {
+    if (Ledger.read(connection, crew.label, crew.machines).has(slot)) {
+      return null;
+    }
+    new Statements(connection).label(slot.label(crew.label));
+    Feed.Share share = share(slot);
+    AtomicLong unconfirmed = new AtomicLong();
+    try {
+      share
+          .rows()
+          .copy(
+              connection,
+              staging.of(share.table()),
+              rows -> {
+                unconfirmed.addAndGet(rows);
+                tally.add(rows);
+              });
+      unconfirmed.set(0);
+      return null;
+    } finally {
+      tally.add(-unconfirmed.get());
+    }
+  }
+
+  /** The count also finds a share that was sent again after its label had been forgotten. */
+  private void publish(Ledger ledger, long id)
+      throws IOException, SQLException, InterruptedException {
+    tally.begin("publishing");
+    ledger.requireAgreement(id, List.of());
+    gateways.attempt(
+        0,
+        connection -> {
+          if (Ledger.read(connection, crew.label, crew.machines).published().isEmpty()) {
+            requireRows(ledger.storedRows(id), staging.rows(connection));
+            staging.publish(connection);
+          }
+          return null;
+        });
+  }
+
+  private static void requireRows(long sent, long staged) {
+    if (sent != staged) {
+      throw new SqlException(
+          SqlState.DATA_CORRUPTED,
+          "the writers sent %d rows, but %d are waiting to be published".formatted(sent, staged));
+    }
+  }
+
+  /** Waits until every machine has done something, or all is published. */
+  private Ledger await(String what, BiPredicate<Ledger, Integer> done)
+      throws IOException, SQLException, InterruptedException {
+    for (long lastSign = System.nanoTime(); ; Thread.sleep(GLANCE)) {
+      Ledger ledger = ledger();
+      List<Integer> late =
+          IntStream.rangeClosed(1, crew.machines)
+              .boxed()
+              .filter(machine -> !done.test(ledger, machine))
+              .toList();
+      if (late.isEmpty() || ledger.published().isPresent()) {
+        return ledger;
+      }
+      List<Integer> silent = late.stream().filter(each -> !ledger.isAtWork(each)).toList();
+      String absent = silent.isEmpty() ? "" : "; not running: " + silent;
+      tally.begin("waiting for machines " + late + " " + what + absent);
+      if (silent.isEmpty()) {
+        lastSign = System.nanoTime();
+      } else if (System.nanoTime() - lastSign > PATIENCE.toNanos()) {
+        throw new SQLException(
+            "no sign of machines " + silent + " for " + PATIENCE.toMinutes() + " minutes",
+            SqlState.TRANSACTION_RESOLUTION_UNKNOWN.code());
+      }
+    }
+  }
+
+  private Ledger ledger() throws IOException, SQLException, InterruptedException {
+    return gateways.attempt(0, connection -> Ledger.read(connection, crew.label, crew.machines));
+  }
+}
