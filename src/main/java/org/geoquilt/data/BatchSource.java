@@ -50,6 +50,28 @@ public interface BatchSource extends AutoCloseable {
         });
   }
 
+  /** The batches of this source, then another's. Closing the result closes both. */
+  default BatchSource followedBy(BatchSource second) {
+    BatchSource first = this;
+    return new BatchSource() {
+      private boolean firstEnded;
+
+      @Override
+      public Batch next() {
+        Batch batch = firstEnded ? null : first.next();
+        firstEnded = batch == null;
+        return firstEnded ? second.next() : batch;
+      }
+
+      @Override
+      public void close() {
+        try (second) {
+          first.close();
+        }
+      }
+    };
+  }
+
   private BatchSource through(BatchSource reader) {
     BatchSource source = this;
     return new BatchSource() {

@@ -1,5 +1,6 @@
 package org.geoquilt.geometry;
 
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.locationtech.jts.geom.Geometry;
@@ -12,6 +13,7 @@ import org.locationtech.jts.geom.Geometry;
  * @param span the greatest width or height of any of their boxes
  * @param bulge in degrees, the farthest that any of them strays from its planar self when its edges
  *     are read as geodesics
+ * @param widest some of the shapes, widest first
  */
 public record GeometrySummary(
     Box extent,
@@ -22,16 +24,18 @@ public record GeometrySummary(
     double area,
     double span,
     double bulge,
-    Set<Integer> srids) {
+    Set<Integer> srids,
+    List<WideShape> widest) {
   public static final GeometrySummary NONE =
-      new GeometrySummary(Box.EMPTY, false, false, 0, 0, 0, 0, 0, Set.of());
+      new GeometrySummary(Box.EMPTY, false, false, 0, 0, 0, 0, 0, Set.of(), List.of());
 
   /** Of one row, whose geometry may be null. */
   public static GeometrySummary of(Geometry geometry, Presence presence) {
     Box box = presence.box();
     return switch (presence.form()) {
       case PLACELESS ->
-          new GeometrySummary(Box.EMPTY, false, geometry != null, 0, 0, 0, 0, 0, Set.of());
+          new GeometrySummary(
+              Box.EMPTY, false, geometry != null, 0, 0, 0, 0, 0, Set.of(), List.of());
       case POINT -> ofPoints(box, geometry.getSRID());
       case ORDINARY, GIANT ->
           new GeometrySummary(
@@ -41,15 +45,16 @@ public record GeometrySummary(
               1,
               presence.form() == Form.GIANT ? 1 : 0,
               geometry.getArea(),
-              Math.nextUp(Math.max(box.maxX() - box.minX(), box.maxY() - box.minY())),
+              Math.nextUp(WideShape.spanOf(box)),
               Geodesy.bulge(geometry),
-              Set.of(geometry.getSRID()));
+              Set.of(geometry.getSRID()),
+              List.of(new WideShape(presence.homeKey(), WideShape.spanOf(box))));
     };
   }
 
   /** Of any number of points. */
   public static GeometrySummary ofPoints(Box extent, int srid) {
-    return new GeometrySummary(extent, true, false, 0, 0, 0, 0, 0, Set.of(srid));
+    return new GeometrySummary(extent, true, false, 0, 0, 0, 0, 0, Set.of(srid), List.of());
   }
 
   /** How many of the shapes lie over a typical place in their extent. */
@@ -65,8 +70,9 @@ public record GeometrySummary(
       both = new TreeSet<>(srids);
       both.addAll(other.srids);
     }
+    Box around = extent.union(other.extent);
     return new GeometrySummary(
-        extent.union(other.extent),
+        around,
         hasPoints || other.hasPoints,
         hasEmpties || other.hasEmpties,
         shapes + other.shapes,
@@ -74,6 +80,7 @@ public record GeometrySummary(
         area + other.area,
         Math.max(span, other.span),
         Math.max(bulge, other.bulge),
-        both);
+        both,
+        WideShape.merge(widest, other.widest, around));
   }
 }

@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import org.geoquilt.data.Batch;
 import org.geoquilt.data.BatchSource;
 import org.geoquilt.data.HeapSize;
@@ -38,7 +37,7 @@ final class BranchPartner implements PartnerLayer {
   private record Lists(Fanout fanout, Batch outputs) {}
 
   private final SegmentLayer layer;
-  private final UnaryOperator<BatchSource> links;
+  private final ListedRows links;
   private final Projection outputs;
   private final List<Type> types;
   private final Reservation memory;
@@ -50,14 +49,9 @@ final class BranchPartner implements PartnerLayer {
 
   private boolean anyUnlisted;
 
-  /**
-   * Prepares a piece.
-   *
-   * @param links joins and filters the scan's batches, keeping their first column
-   */
   BranchPartner(
       SegmentLayer layer,
-      UnaryOperator<BatchSource> links,
+      ListedRows links,
       Projection outputs,
       List<Type> types,
       Reservation memory) {
@@ -113,7 +107,7 @@ final class BranchPartner implements PartnerLayer {
   }
 
   private void followLinks(int[] rows) {
-    try (BatchSource joined = follow(rows)) {
+    try (BatchSource joined = links.follow(rows)) {
       if (!keepLists(joined)) {
         for (Batch batch = joined.next(); batch != null; batch = joined.next()) {
           markUnlisted(origins(batch));
@@ -125,10 +119,6 @@ final class BranchPartner implements PartnerLayer {
         layer.drop(row);
       }
     }
-  }
-
-  private BatchSource follow(int[] rows) {
-    return links.apply(BatchSource.of(List.of(piece().batch(rows))));
   }
 
   /** The row of this piece that each joined row came from. */
@@ -203,7 +193,7 @@ final class BranchPartner implements PartnerLayer {
             .distinct()
             .toArray();
     Fanout finders = new Fanout(slotsAmong(unlisted, rows), unlisted.length);
-    BatchSource joined = follow(unlisted);
+    BatchSource joined = links.follow(unlisted);
     return Iterators.concat(
         new AbstractIterator<Iterator<Pairs>>() {
           @Override

@@ -68,7 +68,7 @@ final class OpenPartner implements AutoCloseable {
               ? new LeafPartner(layer, outputs)
               : new BranchPartner(
                   layer,
-                  rows -> follow(rows, stored.filter()),
+                  new ListedRows(piece, stored.listed(), rows -> follow(rows, stored.filter())),
                   outputs,
                   stored.types(),
                   reserve()));

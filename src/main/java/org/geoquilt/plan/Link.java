@@ -52,8 +52,11 @@ public record Link(
     return new Link(kind, moved, predicate, partner, residual.renumber(position), atReferencePoint);
   }
 
+  public Link withPartner(Partner other) {
+    return new Link(kind, probe, predicate, other, residual, atReferencePoint);
+  }
+
   Link mapComputed(UnaryOperator<Plan> rewrite) {
-    return new Link(
-        kind, probe, predicate, partner.mapComputed(rewrite), residual, atReferencePoint);
+    return withPartner(partner.mapComputed(rewrite));
   }
 }

@@ -3,9 +3,11 @@ package org.geoquilt.plan;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.geoquilt.data.Batch;
 import org.geoquilt.data.Type;
 import org.geoquilt.expression.Expr;
 import org.geoquilt.geometry.GeometrySummary;
+import org.geoquilt.geometry.KeyRanges;
 
 /** The side of a {@link Link} that is searched. */
 public sealed interface Partner {
@@ -33,8 +35,21 @@ public sealed interface Partner {
    * @param filter reads, as the outputs do, the scan's columns and those that the links add
    */
   record Stored(
-      Scan scan, GeometrySummary geometry, List<Link> links, Expr filter, List<Expr> outputs)
+      Scan scan,
+      GeometrySummary geometry,
+      List<Link> links,
+      Expr filter,
+      List<Expr> outputs,
+      Listed listed)
       implements Partner {
+    public Stored withLinks(List<Link> others) {
+      return new Stored(scan, geometry, others, filter, outputs, listed);
+    }
+
+    public Stored withListed(Listed other) {
+      return new Stored(scan, geometry, links, filter, outputs, other);
+    }
+
     @Override
     public Plan asPlan() {
       Plan joined = scan;
@@ -52,9 +67,18 @@ public sealed interface Partner {
 
     @Override
     public Partner mapComputed(UnaryOperator<Plan> rewrite) {
-      List<Link> rewritten = links.stream().map(link -> link.mapComputed(rewrite)).toList();
-      return new Stored(scan, geometry, rewritten, filter, outputs);
+      return withLinks(links.stream().map(link -> link.mapComputed(rewrite)).toList());
     }
+  }
+
+  /**
+   * What some rows of a stored partner give after its links and its filter, found beforehand.
+   *
+   * @param homes the rows are all that have these home keys
+   * @param rows a row's id and the columns that the links add, as often as it has output
+   */
+  record Listed(KeyRanges homes, Batch rows) {
+    public static final Listed NONE = new Listed(KeyRanges.NONE, new Batch(0, List.of()));
   }
 
   /** Any relation, which each task needs whole and indexes in memory. */

@@ -149,10 +149,16 @@ final class Quilt {
 
     private BatchSource openOther(
         Plan plan, TaskContext context, Function<Plan, BatchSource> opener) {
-      return plan instanceof Gather gather
-          ? delegate(
-              Pruning.ranges(gather.inputs().getFirst(), snapshot), gather.inputs().getFirst())
+      return plan instanceof Gather(Plan task)
+          ? gather(task)
           : SpatialOperators.open(plan, context, opener);
+    }
+
+    /** As if for clusters of different sizes, so that no rows are listed, or some, or all. */
+    private BatchSource gather(Plan task) {
+      int size = List.of(1, 12, 1000).get(random.nextInt(3));
+      return delegate(
+          Pruning.ranges(task, snapshot), new SharedLists(snapshot, this, size).addTo(task));
     }
 
     @Override

@@ -21,6 +21,7 @@ import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.join.Pruning;
+import org.geoquilt.join.SharedLists;
 import org.geoquilt.join.SpatialOperators;
 import org.geoquilt.join.Tables;
 import org.geoquilt.operator.Operators;
@@ -101,8 +102,15 @@ abstract class QueryScope implements TaskContext, AutoCloseable {
   private BatchSource openExtension(
       Plan plan, TaskContext context, Function<Plan, BatchSource> opener) {
     return plan instanceof Gather(Plan task)
-        ? delegate(Pruning.ranges(task, snapshot()), task)
+        ? gather(task)
         : SpatialOperators.open(plan, context, opener);
+  }
+
+  private BatchSource gather(Plan task) {
+    KeyRanges ranges = Pruning.ranges(task, snapshot());
+    long tiles = layout().touching(ranges).size();
+    int workers = (int) Math.ceilDiv(workers() * tiles, layout().tiles().size());
+    return delegate(ranges, new SharedLists(snapshot(), this, workers).addTo(task));
   }
 
   @Override

@@ -130,7 +130,8 @@ final class Branch {
         anchor.geometry(),
         links,
         Expr.and(filters),
-        outputs.stream().map(this::bind).toList());
+        outputs.stream().map(this::bind).toList(),
+        Partner.Listed.NONE);
   }
 
   /**
