@@ -153,7 +153,8 @@ final class LocalCluster {
   private void launch(ClusterShape shape, Request request, Startup startup)
       throws IOException, InterruptedException {
     Machine machine = Machine.current();
-    List<String> gateway = machine.coordinator(shape.ensemble().size()).gatewayOptions();
+    List<String> gateway =
+        machine.coordinator(shape.ensemble().size(), shape.workerPorts().size()).gatewayOptions();
     List<String> worker =
         machine
             .worker(shape.workerPorts().size())

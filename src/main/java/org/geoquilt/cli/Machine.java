@@ -75,8 +75,10 @@ record Machine(int processors, long memory, long threadLimit) {
     return new JvmSize(heap(memory * HEAP_SHARE * 0.7 / workers), threads);
   }
 
-  JvmSize coordinator(int coordinators) {
-    double share = Math.max(2 * LEAST_HEAP, memory * HEAP_SHARE * 0.3 / coordinators);
+  /** Its heap does grow to the limit, so the limit is a share of what the workers leave. */
+  JvmSize coordinator(int coordinators, int workers) {
+    long left = memory - workers * WORKER_MEMORY;
+    double share = Math.max(2 * LEAST_HEAP, left * HEAP_SHARE * 0.3 / coordinators);
     return new JvmSize(heap(share), processors);
   }
 

@@ -66,7 +66,7 @@ public final class Gateway {
         new QueryDriver(
             node.name(),
             node.client(),
-            new CatalogDirectory(catalog),
+            CatalogDirectory.forGateway(catalog),
             MemoryBudget.ofNode(node.path("spill")));
     driver.serveOn(node.server());
     ControlClient control =

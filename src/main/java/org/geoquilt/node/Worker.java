@@ -30,7 +30,7 @@ public final class Worker {
             node.name(),
             store,
             node.client(),
-            new CatalogDirectory(node.catalog()),
+            CatalogDirectory.forWorker(node.catalog()),
             MemoryBudget.ofNode(node.path("spill")),
             Runtime.getRuntime().availableProcessors());
     tasks.serveOn(node.server());

@@ -44,7 +44,7 @@ public final class ReplicaChoice {
   private final Cache<Question, Division> recent =
       CacheBuilder.newBuilder().maximumSize(16).concurrencyLevel(1).build();
   private final Layout layout;
-
+  private final Set<String> names;
   private final List<String> workers;
 
   /** For each tile, its replicas as positions in {@link #workers}, the preferred first. */
@@ -52,15 +52,15 @@ public final class ReplicaChoice {
 
   private ReplicaChoice(Layout layout) {
     this.layout = layout;
-
-    String[] names = layout.workers().stream().sorted().toArray(String[]::new);
-    workers = List.of(names);
+    names = Set.copyOf(layout.workers());
+    String[] sorted = names.stream().sorted().toArray(String[]::new);
+    workers = List.of(sorted);
     replicas = new int[layout.tiles().size()][];
     Arrays.setAll(
         replicas,
         tile ->
             layout.tiles().get(tile).replicas().stream()
-                .mapToInt(name -> Arrays.binarySearch(names, name))
+                .mapToInt(name -> Arrays.binarySearch(sorted, name))
                 .toArray());
   }
 
@@ -82,14 +82,19 @@ public final class ReplicaChoice {
       Set<String> usable,
       Map<String, KeyRanges> excluded,
       Terms terms) {
-    ReplicaChoice choice = LATEST.getIfPresent(layout);
-    if (choice == null) {
-      choice = new ReplicaChoice(layout);
-      LATEST.put(layout, choice);
-    }
+    ReplicaChoice choice = of(layout);
     return excluded.isEmpty() && choice.spansMostTiles(ranges)
         ? choice.divideAgain(new Question(ranges, Set.copyOf(usable), terms))
         : choice.divide(ranges, usable, excluded, terms);
+  }
+
+  /** The same as {@link Layout#workers}, without walking the tiles each time. */
+  public static Set<String> workersOf(Layout layout) {
+    return of(layout).names;
+  }
+
+  private static ReplicaChoice of(Layout layout) {
+    return LATEST.asMap().computeIfAbsent(layout, ReplicaChoice::new);
   }
 
   private boolean spansMostTiles(KeyRanges ranges) {

@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import org.geoquilt.catalog.Catalog;
 import org.geoquilt.catalog.Member;
 import org.geoquilt.tiling.Layout;
+import org.geoquilt.tiling.ReplicaChoice;
 
 /**
  * The directory that the catalog gives. A query that has its snapshot does not need the catalog, so
@@ -66,9 +67,23 @@ public final class CatalogDirectory implements Directory {
   private final Catalog catalog;
   private final Reading<Layout> layout;
   private final Reading<List<Member>> members;
+  private final boolean readsMembers;
 
-  public CatalogDirectory(Catalog catalog) {
+  public static Directory forGateway(Catalog catalog) {
+    return new CatalogDirectory(catalog, true);
+  }
+
+  /**
+   * It takes every worker in the layout for alive. If each of a thousand read all the members, that
+   * would be two million reads; and it finds out by itself about the few that it deals with.
+   */
+  public static Directory forWorker(Catalog catalog) {
+    return new CatalogDirectory(catalog, false);
+  }
+
+  private CatalogDirectory(Catalog catalog, boolean readsMembers) {
     this.catalog = catalog;
+    this.readsMembers = readsMembers;
     layout = new Reading<>(Layout.UNPLACED, catalog::refreshLayout);
     members = new Reading<>(List.of(), catalog.members()::all);
   }
@@ -93,7 +108,7 @@ public final class CatalogDirectory implements Directory {
 
   @Override
   public Set<String> liveWorkers() {
-    return live(true);
+    return readsMembers ? live(true) : ReplicaChoice.workersOf(layout());
   }
 
   @Override

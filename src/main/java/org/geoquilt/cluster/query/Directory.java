@@ -17,7 +17,7 @@ public interface Directory {
   /** The layout of a pinned version; the one last seen if the catalog does not answer soon. */
   Layout layoutAt(long version);
 
-  /** The workers that were alive when last seen. Cheap. */
+  /** The workers that are not known to be down. Cheap. */
   Set<String> liveWorkers();
 
   /** The nodes that are alive and serve clients. */

@@ -1,10 +1,12 @@
 package org.geoquilt.cluster.query;
 
 import com.google.common.collect.Sets;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Which workers to give work to, judged against the median worker. When all are equally busy none
@@ -20,9 +22,16 @@ record Outlook(Set<String> usable, Map<String, Double> speeds, Set<String> laggi
 
   private static final double LAGGING_FACTOR = 3;
 
-  /** From the pressure on each usable worker. */
-  static Outlook of(Map<String, Pressure> pressures) {
-    Pressure median = Pressure.median(pressures.values());
+  /** From the pressure on some of the usable workers, and what to assume of the others. */
+  static Outlook of(Set<String> usable, Map<String, Pressure> pressures, Pressure assumed) {
+    int others = usable.size() - pressures.size();
+    Pressure median =
+        others > pressures.size()
+            ? assumed
+            : Pressure.median(
+                Stream.concat(
+                        pressures.values().stream(), Collections.nCopies(others, assumed).stream())
+                    .toList());
     Map<String, Double> speeds = new HashMap<>();
     Set<String> lagging = new HashSet<>();
     pressures.forEach(
@@ -35,18 +44,18 @@ record Outlook(Set<String> usable, Map<String, Double> speeds, Set<String> laggi
             lagging.add(worker);
           }
         });
-    return new Outlook(Set.copyOf(pressures.keySet()), speeds, lagging);
+    return new Outlook(usable, speeds, lagging);
   }
 
   /** With only the workers that are a class above this one: usable if it is not, else healthy. */
   Outlook betterThan(String worker) {
     return usable.contains(worker)
-        ? new Outlook(Set.copyOf(Sets.difference(usable, lagging)), speeds, Set.of())
+        ? new Outlook(Sets.difference(usable, lagging), speeds, Set.of())
         : this;
   }
 
   Outlook without(String worker) {
-    return new Outlook(Set.copyOf(Sets.difference(usable, Set.of(worker))), speeds, lagging);
+    return new Outlook(Sets.difference(usable, Set.of(worker)), speeds, lagging);
   }
 
   boolean isHealthy(String worker) {

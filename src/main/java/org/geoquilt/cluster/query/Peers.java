@@ -1,11 +1,12 @@
 package org.geoquilt.cluster.query;
 
+import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.geoquilt.cluster.rpc.Nothing;
 import org.geoquilt.cluster.rpc.RpcClient;
@@ -16,24 +17,11 @@ import org.geoquilt.data.SqlException;
  * How the workers have lately treated this node. The catalog takes many seconds to notice a death,
  * and never notices a worker that is slow, or cut off from this node alone. So a worker is asked
  * for a sign of life when it has been quiet while somebody waits for it, or is being avoided. A
- * busy cluster sends no such requests, and nor does an idle one. Thread-safe.
+ * busy cluster sends no such requests, and nor does an idle one. Its costs grow with the workers
+ * that this node deals with, not with the cluster. Thread-safe.
  */
 final class Peers {
-  private static final long QUIET_NANOS = Duration.ofMillis(300).toNanos();
   private static final long OUTLOOK_NANOS = Duration.ofMillis(100).toNanos();
-
-  /** A worker that gives no sign of life for this long is suspect. */
-  private static final Duration ANSWER_LIMIT = Duration.ofSeconds(1);
-
-  /** What a worker said longer ago than this no longer counts. */
-  private static final long MEMORY_NANOS = Duration.ofSeconds(2).toNanos();
-
-  private static final class Peer {
-    final AtomicBoolean beingAsked = new AtomicBoolean();
-    volatile long lastContact = System.nanoTime();
-    volatile Pressure pressure;
-    volatile boolean suspect;
-  }
 
   private record Dated(Outlook outlook, long made) {}
 
@@ -51,19 +39,15 @@ final class Peers {
   }
 
   void heardFrom(String worker, Pressure pressure) {
-    Peer peer = peer(worker);
-    peer.pressure = pressure;
-    note(peer, false);
+    outdateIf(peer(worker).endedTask(pressure, System.nanoTime()));
   }
 
   void couldNotReach(String worker) {
-    note(peer(worker), true);
+    outdateIf(peer(worker).failed(System.nanoTime()));
   }
 
-  private void note(Peer peer, boolean suspect) {
-    peer.lastContact = System.nanoTime();
-    if (peer.suspect != suspect) {
-      peer.suspect = suspect;
+  private void outdateIf(boolean changed) {
+    if (changed) {
       latest = null;
     }
   }
@@ -71,19 +55,19 @@ final class Peers {
   /** Asks the worker for a sign of life, in the background, unless it has just given one. */
   void watch(String worker) {
     Peer peer = peer(worker);
-    if (System.nanoTime() - peer.lastContact > QUIET_NANOS
-        && peer.beingAsked.compareAndSet(false, true)) {
+    if (peer.beginAsking(System.nanoTime())) {
       Thread.startVirtualThread(() -> ask(worker, peer));
     }
   }
 
   private void ask(String worker, Peer peer) {
     try {
-      heardFrom(worker, rpc.call(worker, WorkerStatus.ASK, new Nothing(), ANSWER_LIMIT).pressure());
+      WorkerStatus status = rpc.call(worker, WorkerStatus.ASK, new Nothing(), Patience.MOST);
+      outdateIf(peer.answered(status.pressure(), System.nanoTime()));
     } catch (RpcException | SqlException _) {
       couldNotReach(worker);
     } finally {
-      peer.beingAsked.set(false);
+      peer.endAsking();
     }
   }
 
@@ -91,31 +75,33 @@ final class Peers {
     Dated dated = latest;
     long now = System.nanoTime();
     if (dated == null || now - dated.made > OUTLOOK_NANOS) {
-      dated = new Dated(survey(directory.liveWorkers(), now), now);
+      dated = new Dated(survey(directory.liveWorkers()), now);
       latest = dated;
     }
     return dated.outlook;
   }
 
-  private Outlook survey(Set<String> live, long now) {
-    Pressure unknown = assumed.get();
-    Map<String, Pressure> pressures = HashMap.newHashMap(live.size());
-    for (String worker : live) {
-      Peer peer = peer(worker);
-      if (peer.suspect) {
-        watch(worker);
-      } else {
-        Pressure last = peer.pressure;
-        pressures.put(
-            worker, last == null || now - peer.lastContact > MEMORY_NANOS ? unknown : last);
-      }
-    }
-    Outlook outlook = Outlook.of(pressures);
+  private Outlook survey(Set<String> live) {
+    long now = System.nanoTime();
+    long patience = Patience.nanos(peers.values().stream().flatMapToLong(peer -> peer.delay(now)));
+    Set<String> suspects = new HashSet<>();
+    Map<String, Pressure> news = new HashMap<>();
+    peers.forEach(
+        (worker, peer) -> {
+          if (live.contains(worker) && peer.isSuspect(now, patience)) {
+            suspects.add(worker);
+          } else if (live.contains(worker)) {
+            peer.pressure(now).ifPresent(pressure -> news.put(worker, pressure));
+          }
+        });
+    Set<String> usable = suspects.isEmpty() ? live : Sets.difference(live, suspects);
+    Outlook outlook = Outlook.of(usable, news, assumed.get());
+    suspects.forEach(this::watch);
     outlook.lagging().forEach(this::watch);
     return outlook;
   }
 
   private Peer peer(String worker) {
-    return peers.computeIfAbsent(worker, _ -> new Peer());
+    return peers.computeIfAbsent(worker, _ -> new Peer(System.nanoTime()));
   }
 }

@@ -146,9 +146,18 @@ final class WorkerScope extends QueryScope {
   Snapshot snapshot() {
     if (snapshot == null) {
       List<Table> all = task.tables().keySet().stream().map(this::decodedTable).toList();
-      snapshot = new Snapshot(task.snapshot(), all, dispatcher().directory().layout());
+      snapshot = new Snapshot(task.snapshot(), all, placedLayout());
     }
     return snapshot;
+  }
+
+  /**
+   * Without one, a giant's keys could not be divided, and all its workers would be asked at once.
+   */
+  private Layout placedLayout() {
+    Directory directory = dispatcher().directory();
+    Layout known = directory.layout();
+    return known.equals(Layout.UNPLACED) ? await(directory::refreshLayout) : known;
   }
 
   @Override

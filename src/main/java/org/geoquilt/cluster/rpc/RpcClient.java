@@ -30,7 +30,9 @@ import org.geoquilt.security.Certificates;
  * peer.
  */
 public final class RpcClient implements AutoCloseable {
-  private static final int IDLE_MINUTES = 10;
+  /** By then an idle link's pings have cost about as much as connecting again would. */
+  private static final int IDLE_MINUTES = 1;
+
   private static final int CONNECT_TIMEOUT_MILLIS = 5000;
 
   private final Function<String, Optional<String>> addresses;

@@ -3,13 +3,14 @@ package org.geoquilt.cluster.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class OutlookTest {
   @Test
   void nobodyLagsWhenAllAreBusy() {
     Outlook outlook =
-        Outlook.of(
+        knowingAll(
             Map.of(
                 "a", new Pressure(400, 2), "b", new Pressure(380, 2), "c", new Pressure(420, 2)));
     assertThat(outlook.lagging()).isEmpty();
@@ -20,7 +21,7 @@ class OutlookTest {
   void aBacklogShedsWorkAndSlownessIsHedged() {
     Pressure usual = new Pressure(10, 1);
     Outlook outlook =
-        Outlook.of(
+        knowingAll(
             Map.of(
                 "a", usual,
                 "b", usual,
@@ -30,5 +31,17 @@ class OutlookTest {
     assertThat(outlook.lagging()).containsExactly("slow");
     assertThat(outlook.speeds()).containsOnlyKeys("backlogged", "slow");
     assertThat(outlook.speeds().get("slow")).isLessThan(0.15);
+  }
+
+  @Test
+  void thoseWithoutNewsSetTheStandardWhenTheyAreMost() {
+    Map<String, Pressure> news = Map.of("a", new Pressure(0, 10));
+    Set<String> usable = Set.of("a", "b", "c");
+    assertThat(Outlook.of(usable, news, Pressure.NONE).lagging()).containsExactly("a");
+    assertThat(Outlook.of(usable, news, new Pressure(0, 10)).lagging()).isEmpty();
+  }
+
+  private static Outlook knowingAll(Map<String, Pressure> pressures) {
+    return Outlook.of(pressures.keySet(), pressures, Pressure.NONE);
   }
 }

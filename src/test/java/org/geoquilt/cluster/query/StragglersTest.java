@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class StragglersTest {
@@ -11,7 +12,8 @@ class StragglersTest {
 
   @Test
   void onlyTheLastFewOfManyCanBeStuck() {
-    Stragglers stragglers = new Stragglers(Outlook.of(Map.of()), false, SECOND);
+    Stragglers stragglers =
+        new Stragglers(Outlook.of(Set.of(), Map.of(), Pressure.NONE), false, SECOND);
     assertThat(stragglers.isStuck(4 * SECOND, 2, 398)).isTrue();
     assertThat(stragglers.isStuck(2 * SECOND, 2, 398)).isFalse();
     assertThat(stragglers.isStuck(4 * SECOND, 100, 300)).isFalse();
