@@ -24,6 +24,11 @@ public record Member(
     COORDINATOR
   }
 
+  /** For one who cannot reach it, whatever the catalog says. */
+  public Member asDown() {
+    return new Member(name, role, address, host, incarnation, false, draining, revision);
+  }
+
   /** As {@code system.workers} shows it. */
   public String state() {
     return !up ? "down" : draining ? "draining" : "up";

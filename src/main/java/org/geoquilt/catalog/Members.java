@@ -68,6 +68,11 @@ public final class Members {
     return all().stream().filter(member -> member.role() == Member.Role.WORKER).toList();
   }
 
+  /** The names of the workers that are up. */
+  public List<String> workersUp() {
+    return workers().stream().filter(Member::up).map(Member::name).toList();
+  }
+
   /** Reads only this member, so a worker that talks to a few peers should prefer it. */
   public Optional<Member> named(String name) {
     Member last = known.get(name);

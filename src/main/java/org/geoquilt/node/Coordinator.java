@@ -11,7 +11,6 @@ import org.geoquilt.catalog.ledger.Ensemble;
 import org.geoquilt.catalog.ledger.ZooKeeperLedger;
 import org.geoquilt.cluster.control.ControlSettings;
 import org.geoquilt.cluster.control.Controller;
-import org.geoquilt.cluster.load.RemoteReplicas;
 import org.geoquilt.monitoring.ClusterMetrics;
 import org.geoquilt.security.Verifier;
 import org.geoquilt.session.Services;
@@ -79,8 +78,7 @@ public final class Coordinator {
                 node.name(),
                 node.catalog(),
                 node.server(),
-                node.client(),
-                new RemoteReplicas(node.client()),
+                node.routes(),
                 new ControlSettings(node.catalog()::minTiles, options.patience)));
     new ClusterMetrics(node.catalog(), services.control(), controller::isLeading)
         .addTo(node.metrics());

@@ -11,7 +11,6 @@ import org.geoquilt.catalog.Catalog;
 import org.geoquilt.catalog.Member;
 import org.geoquilt.cluster.control.ControlClient;
 import org.geoquilt.cluster.load.Loader;
-import org.geoquilt.cluster.load.RemoteReplicas;
 import org.geoquilt.cluster.query.CatalogDirectory;
 import org.geoquilt.cluster.query.QueryDriver;
 import org.geoquilt.cluster.rehearsal.Rehearsal;
@@ -69,8 +68,7 @@ public final class Gateway {
             CatalogDirectory.forGateway(catalog),
             MemoryBudget.ofNode(node.path("spill")));
     driver.serveOn(node.server());
-    ControlClient control =
-        new ControlClient(catalog, node.client(), new RemoteReplicas(node.client()));
+    ControlClient control = new ControlClient(catalog, node.client());
     Loader loader = new Loader(catalog, node.client(), control, node.path("scratch"));
     GatewayMetrics metrics = new GatewayMetrics(node.metrics());
     driver.reportTo(metrics::queryEnded);

@@ -12,11 +12,13 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.geoquilt.catalog.Catalog;
 import org.geoquilt.catalog.Member;
 import org.geoquilt.catalog.ledger.Ledger;
 import org.geoquilt.catalog.ledger.ZooKeeperLedger;
 import org.geoquilt.cluster.rpc.PageServer;
+import org.geoquilt.cluster.rpc.Routes;
 import org.geoquilt.cluster.rpc.RpcClient;
 import org.geoquilt.cluster.rpc.RpcServer;
 import org.geoquilt.data.SqlException;
@@ -43,11 +45,18 @@ public final class Node implements AutoCloseable {
   private volatile Consumer<Duration> finish = _ -> {};
   private final Monitor monitor;
   private volatile Catalog catalog;
+  private final Function<Member, String> addressOf;
   private RpcClient client;
 
   /** Locks the directory and takes the port, but serves nothing yet. */
   public Node(NodeOptions options) {
+    this(options, Member::address);
+  }
+
+  /** The same, on a network where the function says where this node finds each other one. */
+  Node(NodeOptions options, Function<Member, String> addressOf) {
     this.options = options;
+    this.addressOf = addressOf;
     directory = own(new NodeDirectory(options.directory()));
     monitor = new Monitor(options.directory(), this::hindrance);
     try {
@@ -83,6 +92,11 @@ public final class Node implements AutoCloseable {
   /** Null until the node has connected. */
   public RpcClient client() {
     return client;
+  }
+
+  /** For a service that must reach its peers even if a link is dead. Workers relay. */
+  public Routes routes() {
+    return new Routes(client, catalog.members()::workersUp);
   }
 
   Metrics metrics() {
@@ -138,8 +152,7 @@ public final class Node implements AutoCloseable {
     client =
         own(
             new RpcClient(
-                peer -> catalog.members().named(peer).map(Member::address),
-                options.certificates()));
+                peer -> catalog.members().named(peer).map(addressOf), options.certificates()));
     directory.report(NodeStatus.WAITING + "the catalog at " + options.catalog());
     persevere(
         () -> {

@@ -2,6 +2,7 @@ package org.geoquilt.node;
 
 import org.geoquilt.catalog.Member;
 import org.geoquilt.catalog.Pin;
+import org.geoquilt.cluster.control.Controller;
 import org.geoquilt.cluster.control.Survey;
 import org.geoquilt.cluster.load.SegmentService;
 import org.geoquilt.cluster.query.CatalogDirectory;
@@ -35,7 +36,9 @@ public final class Worker {
             Runtime.getRuntime().availableProcessors());
     tasks.serveOn(node.server());
     measure(node.metrics(), store, tasks);
-    node.own(new SegmentService(store, node.server(), node.client(), tasks::isBusy));
+    node.own(new SegmentService(store, node.server(), node.routes(), tasks::isBusy));
+    SegmentService.relay(node.server(), node.client());
+    Controller.relay(node.server(), node.client());
     node.finishesBy(node.server()::finish);
     membership.join(Member.Role.WORKER, store.incarnation());
     node.own(new Rehearsal(tasks)).schedule(store, node.path("rehearsal"));

@@ -144,12 +144,16 @@ public final class Store implements AutoCloseable {
    * The bytes count only if this returns.
    */
   public void export(long part, KeyRanges ranges, OutputStream out) {
+    export(part, ranges, out, () -> {});
+  }
+
+  private void export(long part, KeyRanges ranges, OutputStream out, Runnable pause) {
     try (Lease lease = lease()) {
       List<StoredSegment> segments = lease.segments(part);
       KeyRanges coverage = ranges.intersection(Holdings.coverage(segments));
       if (!coverage.isEmpty()) {
         List<SegmentFile> sources = segments.stream().map(StoredSegment::segment).toList();
-        SegmentMerge.write(part, coverage, sources, List.of(), directory.scratch(), out);
+        SegmentMerge.write(part, coverage, sources, List.of(), directory.scratch(), out, pause);
         lease.confirm();
       }
     } catch (IOException e) {
@@ -185,28 +189,27 @@ public final class Store implements AutoCloseable {
   }
 
   /**
-   * Cuts a part down to some ranges, which may be none. Does not, if a promise has been given for a
-   * later catalog version than the one on which this was decided.
+   * Cuts a part down to some ranges, which may be none, unless that is too little gain for {@link
+   * Surplus}. Does not, if a promise has been given for a later catalog version than the one on
+   * which this was decided. Calls {@code pause} every few thousand rows.
    */
-  public void trim(long part, KeyRanges kept, long version) {
+  public void trim(long part, KeyRanges kept, long version, Runnable pause) {
     try (Lease lease = lease()) {
-      List<StoredSegment> excess =
-          lease.segments(part).stream()
-              .filter(stored -> !kept.contains(stored.segment().coverage()))
-              .toList();
-      if (kept.intersects(Holdings.coverage(excess))) {
-        add(part, out -> export(part, kept, out));
+      List<StoredSegment> excess = Surplus.worthRemoving(lease.segments(part), kept);
+      if (kept.intersects(Holdings.coverage(excess)) && !isVoid(version)) {
+        add(part, out -> export(part, kept, out, pause));
       }
       List<StoredSegment> removed;
       synchronized (this) {
-        removed =
-            version < promisedVersion
-                ? List.of()
-                : excess.stream().filter(holdings::remove).toList();
+        removed = isVoid(version) ? List.of() : excess.stream().filter(holdings::remove).toList();
       }
       removed.forEach(Store::retire);
     }
     directory.deleteQuarantined(part);
+  }
+
+  private synchronized boolean isVoid(long version) {
+    return version < promisedVersion;
   }
 
   /** Checks every block of every segment once, calling {@code pause} after each 64 KiB. */

@@ -46,6 +46,9 @@ public final class TestCluster implements AutoCloseable {
   private final Map<String, Node> running = new ConcurrentHashMap<>();
   private final Catalog catalog;
 
+  /** For each caller and the node it calls, the address that takes the place of that node's. */
+  private final Map<List<String>, String> diversions = new ConcurrentHashMap<>();
+
   /** With one coordinator. */
   public TestCluster(int workers) {
     this(1, workers);
@@ -97,7 +100,8 @@ public final class TestCluster implements AutoCloseable {
                 HostAndPort.fromParts(LOOPBACK, port),
                 "localhost",
                 ensemble.servers(),
-                Optional.empty()));
+                Optional.empty()),
+            peer -> diversions.getOrDefault(List.of(name, peer.name()), peer.address()));
     running.put(name, node);
     return CompletableFuture.runAsync(
         worker ? () -> Worker.start(node) : () -> startCoordinator(node, number, forceRecover),
@@ -121,6 +125,11 @@ public final class TestCluster implements AutoCloseable {
   /** Cuts the node's calls at once, and then stops it. Its directory stays. */
   public void kill(String name) {
     running.remove(name).close();
+  }
+
+  /** From now on, one node's new calls to another go to a port that does not answer. */
+  public void cut(String caller, String called, int deadPort) {
+    diversions.put(List.of(caller, called), LOOPBACK + ":" + deadPort);
   }
 
   public Node node(String name) {

@@ -77,7 +77,7 @@ class StoreTest {
     Path stranger = Files.writeString(directory.resolve("1.index"), "of a later release");
     restart();
     assertThat(held(FIRST)).isEqualTo(KeyRanges.NONE);
-    store.trim(1, KeyRanges.NONE, Long.MAX_VALUE);
+    store.trim(1, KeyRanges.NONE, Long.MAX_VALUE, () -> {});
     assertThat(file).hasBinaryContent(newer);
     assertThat(stranger).exists();
 
@@ -108,13 +108,13 @@ class StoreTest {
     KeyRanges kept = RandomRows.ranges(random);
     try (Lease lease = store.lease()) {
       TableView before = lease.view(List.of(FIRST));
-      store.trim(1, kept, 0);
+      store.trim(1, kept, 0, () -> {});
       rows.check(before.rows().getFirst().segment());
       lease.confirm();
     }
     assertThat(held(FIRST)).isEqualTo(kept);
     checkOnlySegment(rows, FIRST);
-    store.trim(1, KeyRanges.NONE, 0);
+    store.trim(1, KeyRanges.NONE, 0, () -> {});
     assertThat(files()).isEmpty();
   }
 
@@ -122,7 +122,7 @@ class StoreTest {
   void anOrderFromBeforeTheLastInventoryIsIgnored() {
     add(rows, 1, KeyRanges.ALL);
     store.inventory(5);
-    store.trim(1, KeyRanges.NONE, 4);
+    store.trim(1, KeyRanges.NONE, 4, () -> {});
     assertThat(held(FIRST)).isEqualTo(KeyRanges.ALL);
   }
 

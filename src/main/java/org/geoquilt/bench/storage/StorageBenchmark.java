@@ -47,7 +47,7 @@ public final class StorageBenchmark {
       try (var lease = store.lease()) {
         timeReading(store, parts, lease.view(parts).rows().getFirst().segment());
       }
-      store.trim(1, KeyRanges.NONE, 0);
+      store.trim(1, KeyRanges.NONE, 0, () -> {});
     }
   }
 

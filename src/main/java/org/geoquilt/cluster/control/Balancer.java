@@ -1,15 +1,10 @@
 package org.geoquilt.cluster.control;
 
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
 import org.geoquilt.catalog.Catalog;
-import org.geoquilt.catalog.Member;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.tiling.Drift;
@@ -43,9 +38,10 @@ final class Balancer {
   private final Fleet fleet;
   private final Mover mover;
   private final Scales scales;
-  private final ControlSettings settings;
+  private final Attendance attendance;
+  private final IntSupplier minTiles;
   private final LongSupplier nanos;
-  private final Map<String, Long> downSince = new HashMap<>();
+
   private Situation settled;
   private Roster lastRoster;
   private long nextLookAt;
@@ -55,13 +51,15 @@ final class Balancer {
       Fleet fleet,
       Mover mover,
       Scales scales,
-      ControlSettings settings,
+      Attendance attendance,
+      IntSupplier minTiles,
       LongSupplier nanos) {
     this.catalog = catalog;
     this.fleet = fleet;
     this.mover = mover;
     this.scales = scales;
-    this.settings = settings;
+    this.attendance = attendance;
+    this.minTiles = minTiles;
     this.nanos = nanos;
     nextLookAt = nanos.getAsLong();
   }
@@ -69,15 +67,14 @@ final class Balancer {
   /** Rebalances if the workers or the rows have changed enough. It is cheap when they have not. */
   void watch() {
     Snapshot snapshot = look();
-    Roster roster = roster(snapshot, awaited());
+    Roster roster = attendance.patientRoster(snapshot.layout());
     long started = nanos.getAsLong();
     if (!roster.equals(lastRoster)) {
       lastRoster = roster;
       nextLookAt = started + (snapshot.parts().isEmpty() ? 0 : PAUSE.toNanos());
     }
     Situation situation =
-        new Situation(
-            snapshot.parts(), roster, scales.anyAnnounced(), settings.minTiles().getAsInt());
+        new Situation(snapshot.parts(), roster, scales.anyAnnounced(), minTiles.getAsInt());
     if (situation.equals(settled) || roster.hosts().isEmpty() || started - nextLookAt < 0) {
       return;
     }
@@ -85,8 +82,7 @@ final class Balancer {
         && Reservation.standing(catalog).isPresent()) {
       return;
     }
-    boolean done = weigh(snapshot).map(rows -> correct(snapshot, rows, situation)).orElse(false);
-    settled = done ? situation : null;
+    settled = correct(snapshot, weigh(snapshot), situation) ? situation : null;
     long ended = nanos.getAsLong();
     nextLookAt =
         ended + Math.clamp(REST_RATIO * (ended - started), PAUSE.toNanos(), LONGEST_REST.toNanos());
@@ -96,7 +92,7 @@ final class Balancer {
     Layout layout = snapshot.layout();
     Roster roster = situation.roster;
     Pace pace = Pace.throttled(catalog, Math.max(2, roster.hosts().size() / WORKERS_PER_FETCHER));
-    return switch (Drift.of(layout, rows, roster.hosts(), settings.minTiles().getAsInt())) {
+    return switch (Drift.of(layout, rows, roster.hosts(), minTiles.getAsInt())) {
       case NONE -> true;
       case WEIGHTS -> situation.loading || mover.move(layout.reweighed(rows), pace);
       case PLACEMENT -> {
@@ -110,37 +106,32 @@ final class Balancer {
   /** Makes room for rows that loads are about to write, if they would upset the layout. */
   void prepare(List<Announcement> announcements) {
     Snapshot snapshot = look();
-    Roster roster = roster(snapshot, awaited());
-    Optional<Sample> stored = weigh(snapshot);
+    Roster roster = attendance.patientRoster(snapshot.layout());
+    Sample stored = weigh(snapshot);
     announcements.forEach(load -> scales.announce(load.load(), load.rows()));
-    if (stored.isPresent() && !roster.hosts().isEmpty()) {
+    if (!roster.hosts().isEmpty()) {
       Sample incoming = Sample.merge(announcements.stream().map(Announcement::rows).toList());
-      Sample all = Sample.merge(List.of(stored.get(), incoming));
-      Drift drift =
-          Drift.of(snapshot.layout(), all, roster.hosts(), settings.minTiles().getAsInt());
+      Sample all = Sample.merge(List.of(stored, incoming));
+      Drift drift = Drift.of(snapshot.layout(), all, roster.hosts(), minTiles.getAsInt());
       if (drift == Drift.PLACEMENT) {
-        place(snapshot.layout(), stored.get(), incoming, roster, Pace.UNLIMITED);
+        place(snapshot.layout(), stored, incoming, roster, Pace.UNLIMITED);
       }
     }
     settled = null;
   }
 
-  /** Places the tiles on the workers that are up now, and says whether all of them got there. */
+  /** Places the tiles on the workers that answer now, and says whether all of them got there. */
   boolean rebalance() {
     catalog.pin().close();
-    catalog.members().doubt();
     Snapshot snapshot = look();
-    Roster roster = roster(snapshot, Set.of());
+    Roster roster = attendance.presentRoster(snapshot.layout());
     Pace pace = Pace.throttled(catalog, Math.max(2, roster.hosts().size() / 2));
     return !roster.hosts().isEmpty()
-        && weigh(snapshot)
-            .map(rows -> place(snapshot.layout(), rows, Sample.NONE, roster, pace))
-            .orElse(false);
+        && place(snapshot.layout(), weigh(snapshot), Sample.NONE, roster, pace);
   }
 
   private boolean place(Layout current, Sample stored, Sample incoming, Roster roster, Pace pace) {
-    Layout target =
-        Placement.plan(current, stored, incoming, roster.hosts(), settings.minTiles().getAsInt());
+    Layout target = Placement.plan(current, stored, incoming, roster.hosts(), minTiles.getAsInt());
     long started = nanos.getAsLong();
     boolean done = target.equals(current) || mover.move(target, pace);
     LOG.info(
@@ -161,25 +152,7 @@ final class Balancer {
     return catalog.latest();
   }
 
-  private Optional<Sample> weigh(Snapshot snapshot) {
-    return scales.weigh(snapshot, fleet.census(snapshot.version()));
-  }
-
-  private Roster roster(Snapshot snapshot, Set<String> awaited) {
-    return Roster.of(catalog.members().workers(), snapshot.layout().workers(), awaited);
-  }
-
-  private Set<String> awaited() {
-    long now = nanos.getAsLong();
-    for (Member worker : catalog.members().workers()) {
-      if (worker.up()) {
-        downSince.remove(worker.name());
-      } else {
-        downSince.putIfAbsent(worker.name(), now);
-      }
-    }
-    return downSince.keySet().stream()
-        .filter(worker -> now - downSince.get(worker) < settings.patience().toNanos())
-        .collect(Collectors.toSet());
+  private Sample weigh(Snapshot snapshot) {
+    return scales.weigh(snapshot, fleet.census());
   }
 }

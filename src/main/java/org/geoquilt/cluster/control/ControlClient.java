@@ -3,19 +3,19 @@ package org.geoquilt.cluster.control;
 import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import org.geoquilt.catalog.Catalog;
 import org.geoquilt.catalog.Member;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.control.Controller.Progress;
 import org.geoquilt.cluster.load.Preparation;
-import org.geoquilt.cluster.load.Replicas;
+import org.geoquilt.cluster.load.RemoteReplicas;
+import org.geoquilt.cluster.rpc.Routes;
 import org.geoquilt.cluster.rpc.RpcClient;
 import org.geoquilt.cluster.rpc.RpcException;
-import org.geoquilt.cluster.rpc.RpcMethod;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 import org.geoquilt.tiling.Placement;
@@ -45,12 +45,14 @@ public final class ControlClient implements Preparation {
 
   private final Catalog catalog;
   private final RpcClient client;
+  private final Routes routes;
   private final Fleet fleet;
 
-  public ControlClient(Catalog catalog, RpcClient client, Replicas replicas) {
+  public ControlClient(Catalog catalog, RpcClient client) {
     this.catalog = catalog;
     this.client = client;
-    fleet = new Fleet(catalog.members(), replicas);
+    routes = new Routes(client, catalog.members()::workersUp);
+    fleet = new Fleet(catalog.members(), new RemoteReplicas(routes));
   }
 
   /**
@@ -66,7 +68,7 @@ public final class ControlClient implements Preparation {
         && Reservation.standing(catalog).isEmpty()) {
       long share = (long) rows.weight() / Math.max(1, catalog.members().workers().size());
       Duration limit = PREPARE_LIMIT.plus(PREPARE_LIMIT_PER_POINT.multipliedBy(share));
-      ask(Controller.PREPARE, new Announcement(load, rows), limit);
+      announce(new Announcement(load, rows), limit);
     }
   }
 
@@ -75,8 +77,7 @@ public final class ControlClient implements Preparation {
    * as long as this load is open.
    */
   public void reserve(long load, Sample rows) {
-    Announcement announcement = new Announcement(load, rows);
-    if (ask(Controller.PREPARE, announcement, Fleet.WORK_LIMIT) != Progress.DONE) {
+    if (announce(new Announcement(load, rows), Fleet.WORK_LIMIT) != Progress.DONE) {
       throw noController();
     }
     Reservation.make(catalog, load);
@@ -127,11 +128,13 @@ public final class ControlClient implements Preparation {
 
   private Progress rebalanceOnce(Runnable checkpoint) {
     Controller.Ticket ticket = newTicket();
+    Duration limit = Controller.REBALANCE_WAIT.plus(Fleet.ANSWER_LIMIT);
     long lastHeard = System.nanoTime();
     while (System.nanoTime() - lastHeard < ELECTION_LIMIT.toNanos()) {
       checkpoint.run();
+      Controller.Ticket current = ticket;
       Progress progress =
-          ask(Controller.REBALANCE, ticket, Controller.REBALANCE_WAIT.plus(Fleet.ANSWER_LIMIT));
+          ask(controller -> routes.ask(controller, Controller.REBALANCE, current, limit));
       switch (progress) {
         case DONE, BLOCKED -> {
           return progress;
@@ -158,13 +161,18 @@ public final class ControlClient implements Preparation {
     return new Controller.Ticket(ThreadLocalRandom.current().nextLong());
   }
 
-  private <Q> Progress ask(
-      RpcMethod.Unary<Q, Controller.Answer> method, Q request, Duration limit) {
+  /** Only by the direct link, since an announcement must not arrive twice. */
+  private Progress announce(Announcement load, Duration limit) {
+    return ask(controller -> client.call(controller, Controller.PREPARE, load, limit));
+  }
+
+  private Progress ask(Function<String, Controller.Answer> call) {
     try {
-      Optional<String> controller = catalog.controller();
-      return controller.isEmpty()
-          ? Progress.DECLINED
-          : client.call(controller.get(), method, request, limit).progress();
+      return catalog
+          .controller()
+          .map(call)
+          .map(Controller.Answer::progress)
+          .orElse(Progress.DECLINED);
     } catch (RpcException _) {
       return Progress.DECLINED;
     }

@@ -14,7 +14,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import org.geoquilt.catalog.Catalog;
 import org.geoquilt.catalog.Lease;
-import org.geoquilt.cluster.load.Replicas;
+import org.geoquilt.cluster.load.RemoteReplicas;
+import org.geoquilt.cluster.rpc.Relay;
+import org.geoquilt.cluster.rpc.Routes;
 import org.geoquilt.cluster.rpc.RpcClient;
 import org.geoquilt.cluster.rpc.RpcMethod;
 import org.geoquilt.cluster.rpc.RpcServer;
@@ -49,7 +51,7 @@ public final class Controller implements AutoCloseable {
       new RpcMethod.Unary<>("control/Rebalance", Ticket.class, Answer.class);
 
   /** A rebalance that takes longer is answered with {@link Progress#WORKING}. */
-  static final Duration REBALANCE_WAIT = Duration.ofSeconds(2);
+  static final Duration REBALANCE_WAIT = Routes.PATIENCE.dividedBy(2);
 
   private static final Duration TICK = Duration.ofMillis(250);
   private static final Duration STOP_LIMIT = Duration.ofSeconds(5);
@@ -67,6 +69,7 @@ public final class Controller implements AutoCloseable {
   private final String name;
   private final Catalog catalog;
   private final Fleet fleet;
+  private final Attendance attendance;
   private final BiFunction<String, Survey.Request, Sample> surveys;
   private final ControlSettings settings;
   private final BlockingQueue<Request> requests = new ArrayBlockingQueue<>(MOST_REQUESTS);
@@ -76,24 +79,19 @@ public final class Controller implements AutoCloseable {
   private volatile boolean leading;
   private volatile boolean closed;
 
-  private Controller(
-      String name, Catalog catalog, RpcClient client, Replicas replicas, ControlSettings settings) {
+  private Controller(String name, Catalog catalog, Routes routes, ControlSettings settings) {
     this.name = name;
     this.catalog = catalog;
     this.settings = settings;
-    fleet = new Fleet(catalog.members(), replicas);
-    surveys = (worker, request) -> client.call(worker, Survey.METHOD, request, Fleet.WORK_LIMIT);
+    fleet = new Fleet(catalog.members(), new RemoteReplicas(routes));
+    attendance = new Attendance(catalog.members(), fleet, settings.patience(), System::nanoTime);
+    surveys = (worker, request) -> routes.call(worker, Survey.METHOD, request, Fleet.WORK_LIMIT);
   }
 
   /** Starts to stand for election as the member with this name, which serves on this server. */
   public static Controller start(
-      String name,
-      Catalog catalog,
-      RpcServer server,
-      RpcClient client,
-      Replicas replicas,
-      ControlSettings settings) {
-    Controller controller = new Controller(name, catalog, client, replicas, settings);
+      String name, Catalog catalog, RpcServer server, Routes routes, ControlSettings settings) {
+    Controller controller = new Controller(name, catalog, routes, settings);
     server.serve(PREPARE, load -> await(controller.submit(Optional.of(load)), Fleet.WORK_LIMIT));
     server.serve(REBALANCE, controller::rebalance);
     Compactor compactor = new Compactor(catalog, controller.fleet, System::nanoTime);
@@ -103,6 +101,12 @@ public final class Controller implements AutoCloseable {
     controller.repeat("repairer", () -> controller.ifLeading(repairer::step));
     controller.repeat("compactor", () -> controller.ifLeading(compactor::step));
     return controller;
+  }
+
+  /** Has a worker pass on calls from and to the controller, for those who have no link. */
+  public static void relay(RpcServer server, RpcClient client) {
+    Relay.offer(server, client, Survey.METHOD);
+    Relay.offer(server, client, REBALANCE);
   }
 
   public boolean isLeading() {
@@ -146,6 +150,7 @@ public final class Controller implements AutoCloseable {
   }
 
   private void campaign() {
+    attendance.take();
     if (catalog.controller().filter(other -> !other.equals(name)).isEmpty()) {
       catalog.tryLead(name).ifPresent(this::lead);
     }
@@ -156,7 +161,15 @@ public final class Controller implements AutoCloseable {
     try (Lease term = lease) {
       leading = true;
       Reconciler reconciler =
-          new Reconciler(catalog, term, fleet, surveys, settings, System::nanoTime);
+          new Reconciler(
+              catalog,
+              term,
+              fleet,
+              surveys,
+              attendance,
+              settings.minTiles(),
+              this::inBackground,
+              System::nanoTime);
       while (!closed && term.isHeld()) {
         attempt(reconciler::step);
         attempt(() -> serve(reconciler));

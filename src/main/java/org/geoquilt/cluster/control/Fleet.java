@@ -42,6 +42,8 @@ class Fleet {
 
   private final Members members;
   private final Replicas replicas;
+
+  /** Those that did not answer when last asked, with the doubtful censuses that are left. */
   private final Map<String, Integer> silent = new ConcurrentHashMap<>();
 
   Fleet(Members members, Replicas replicas) {
@@ -57,21 +59,30 @@ class Fleet {
   /** No discard that was decided before this catalog version acts on what is reported. */
   Census census(long version) {
     Map<Boolean, List<String>> up =
-        members.workers().stream()
-            .filter(Member::up)
-            .map(Member::name)
-            .collect(Collectors.partitioningBy(silent::containsKey));
+        members.workersUp().stream()
+            .collect(Collectors.partitioningBy(worker -> silent.getOrDefault(worker, 0) > 0));
     Function<String, Inventory> ask = worker -> replicas.inventory(worker, version);
     Map<String, Inventory> answers = new TreeMap<>(each(up.get(true), DOUBTFUL_LIMIT, ask));
     answers.putAll(each(up.get(false), ANSWER_LIMIT, ask));
-    up.get(true)
-        .forEach(
-            worker -> silent.computeIfPresent(worker, (_, left) -> left > 1 ? left - 1 : null));
+    up.get(true).forEach(worker -> silent.computeIfPresent(worker, (_, left) -> left - 1));
     up.get(false).stream()
         .filter(worker -> !answers.containsKey(worker))
         .forEach(worker -> silent.put(worker, DOUBTFUL_CENSUSES));
     silent.keySet().removeAll(answers.keySet());
     return new Census(answers);
+  }
+
+  /** Gives the workers that are up, but silent, two more chances to answer in the usual time. */
+  void callRoll() {
+    for (int chance = 0; chance < 2; chance++) {
+      silent.replaceAll((_, _) -> 0);
+      census();
+    }
+  }
+
+  /** Whether a worker is up, and answered when it was last asked. */
+  boolean isPresent(Member worker) {
+    return worker.up() && !silent.containsKey(worker.name());
   }
 
   /** Each worker makes its copies one after another, and only so many workers at once. */
@@ -97,12 +108,12 @@ class Fleet {
         each(merges.keySet(), WORK_LIMIT, worker -> replicas.merge(worker, merges.get(worker))));
   }
 
-  void discard(Map<String, Replicas.Discard> discards) {
+  void discard(String worker, Replicas.Discard order) {
     each(
-        discards.keySet(),
+        List.of(worker),
         WORK_LIMIT,
-        worker -> {
-          replicas.discard(worker, discards.get(worker));
+        _ -> {
+          replicas.discard(worker, order);
           return worker;
         });
   }

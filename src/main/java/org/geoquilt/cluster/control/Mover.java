@@ -43,8 +43,8 @@ final class Mover {
     boolean overtaken = true;
     try {
       for (int round = 0; round < ROUNDS && overtaken; round++) {
-        if (round == 1) {
-          RightOfWay.claim(catalog);
+        if (round > 0) {
+          RightOfWay.claim(catalog, round);
         }
         Snapshot copied = catalog.latest();
         Census census = fill(target, copied, Pace.UNLIMITED);

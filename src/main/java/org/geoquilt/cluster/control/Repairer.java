@@ -2,8 +2,6 @@ package org.geoquilt.cluster.control;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import org.geoquilt.catalog.Catalog;
@@ -20,15 +18,15 @@ final class Repairer {
 
   private final Catalog catalog;
   private final Fleet fleet;
-  private final Executor background;
+  private final Chores fetching;
   private final Routine routine;
-  private final Set<String> fetching = ConcurrentHashMap.newKeySet();
+
   private News handled;
 
   Repairer(Catalog catalog, Fleet fleet, Executor background, LongSupplier nanos) {
     this.catalog = catalog;
     this.fleet = fleet;
-    this.background = background;
+    fetching = new Chores(background);
     routine = new Routine(nanos);
   }
 
@@ -43,15 +41,6 @@ final class Repairer {
   }
 
   private void start(String worker, List<Replicas.Copy> copies) {
-    if (fetching.add(worker)) {
-      background.execute(
-          () -> {
-            try {
-              fleet.copy(Map.of(worker, copies), Pace.UNLIMITED);
-            } finally {
-              fetching.remove(worker);
-            }
-          });
-    }
+    fetching.start(worker, () -> fleet.copy(Map.of(worker, copies), Pace.UNLIMITED));
   }
 }

@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.control;
 
+import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import org.geoquilt.catalog.Catalog;
@@ -8,31 +9,38 @@ import org.geoquilt.catalog.Catalog;
  * Keeps a stream of loads from starving a move. A move flips only if no load has committed since it
  * last caught up. Once it has lost that race it claims the right of way, and loads wait a moment
  * before they commit. This is only courtesy: safety rests on the catalog's versions.
+ *
+ * @param pauses for how many a load waits at most, in case the controller has died with its claim
  */
-record RightOfWay(boolean claimed) {
-  private static final String NOTE = "right-of-way";
+record RightOfWay(long pauses) {
+  private static final String NOTE = "claimed-right-of-way";
   private static final Duration PAUSE = Duration.ofMillis(20);
 
-  /** A load waits two seconds at most, in case the controller has died with its claim. */
-  private static final int PAUSES = 100;
+  private static final Duration FIRST_CLAIM = Duration.ofSeconds(2);
+  private static final Duration FIRST_CLAIM_PER_WORKER = Duration.ofMillis(10);
+  private static final Duration LONGEST_CLAIM = Duration.ofSeconds(16);
 
-  static void claim(Catalog catalog) {
-    catalog.putNote(NOTE, new RightOfWay(true));
+  /** Catching up takes longer in a large or busy cluster, so each lost race doubles the claim. */
+  static void claim(Catalog catalog, int racesLost) {
+    Duration first =
+        FIRST_CLAIM.plus(FIRST_CLAIM_PER_WORKER.multipliedBy(catalog.members().workers().size()));
+    Duration claim = Comparators.min(first.multipliedBy(1L << (racesLost - 1)), LONGEST_CLAIM);
+    catalog.putNote(NOTE, new RightOfWay(claim.dividedBy(PAUSE)));
   }
 
   static void release(Catalog catalog) {
-    if (isClaimed(catalog)) {
-      catalog.putNote(NOTE, new RightOfWay(false));
+    if (claimed(catalog) > 0) {
+      catalog.putNote(NOTE, new RightOfWay(0));
     }
   }
 
   static void respect(Catalog catalog) {
-    for (int pause = 0; pause < PAUSES && isClaimed(catalog); pause++) {
+    for (int pause = 0; pause < claimed(catalog); pause++) {
       LockSupport.parkNanos(PAUSE.toNanos());
     }
   }
 
-  private static boolean isClaimed(Catalog catalog) {
-    return catalog.note(NOTE, RightOfWay.class).map(RightOfWay::claimed).orElse(false);
+  private static long claimed(Catalog catalog) {
+    return catalog.note(NOTE, RightOfWay.class).map(RightOfWay::pauses).orElse(0L);
   }
 }

@@ -1,17 +1,20 @@
 package org.geoquilt.cluster.control;
 
+import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.storage.PartRef;
+import org.geoquilt.tiling.Placement;
 import org.geoquilt.tiling.ReplicaChoice;
 import org.geoquilt.tiling.Sample;
 import org.geoquilt.tiling.Tile;
@@ -58,41 +61,42 @@ final class Scales {
     return !announced.isEmpty();
   }
 
-  /** The rows of the snapshot and those announced; nothing if a worker failed to answer. */
-  Optional<Sample> weigh(Snapshot snapshot, Census census) {
+  /** The rows of the snapshot and those announced. */
+  Sample weigh(Snapshot snapshot, Census census) {
     if (!snapshot.parts().equals(surveyedParts)) {
-      Optional<Sample> fresh =
-          snapshot.parts().isEmpty() ? Optional.of(Sample.NONE) : survey(snapshot, census);
-      if (fresh.isEmpty()) {
-        return fresh;
-      }
-      surveyed = fresh.get();
+      surveyed = snapshot.parts().isEmpty() ? Sample.NONE : survey(snapshot, census);
       surveyedParts = snapshot.parts();
     }
     List<Sample> samples = new ArrayList<>(announced.values());
     samples.add(surveyed);
-    return Optional.of(Sample.merge(samples));
+    return Sample.merge(samples);
   }
 
-  private Optional<Sample> survey(Snapshot snapshot, Census census) {
-    ReplicaChoice.Division division =
-        ReplicaChoice.divide(
-            snapshot.layout(),
-            KeyRanges.ALL,
-            census.inventories().keySet(),
-            census.lacking(snapshot.parts()));
-    Map<String, KeyRanges> shares = division.shares();
+  /**
+   * What one replica fails to weigh is asked of the next. If none can, the recorded weight stands.
+   */
+  private Sample survey(Snapshot snapshot, Census census) {
+    Set<String> usable = new HashSet<>(census.inventories().keySet());
+    Map<String, KeyRanges> lacking = census.lacking(snapshot.parts());
     List<List<PartRef>> tables = snapshot.tables().stream().map(Scales::rowParts).toList();
-    int detail = Math.clamp(TOTAL_DETAIL / Math.max(1, shares.size()), 1, MOST_DETAIL);
-    Map<String, Sample> answers =
-        fleet.each(
-            shares.keySet(),
-            SURVEY_LIMIT,
-            worker ->
-                surveys.apply(worker, new Survey.Request(tables, shares.get(worker), detail)));
-    List<Sample> samples = new ArrayList<>(answers.values());
-    samples.add(asRecorded(division.stranded()));
-    return answers.size() == shares.size() ? Optional.of(Sample.merge(samples)) : Optional.empty();
+    int detail = Math.clamp(TOTAL_DETAIL / Math.max(1, usable.size()), 1, MOST_DETAIL);
+    List<Sample> samples = new ArrayList<>();
+    KeyRanges left = KeyRanges.ALL;
+    for (int round = 0; round < Placement.REPLICAS && !left.isEmpty(); round++) {
+      Map<String, KeyRanges> shares =
+          ReplicaChoice.divide(snapshot.layout(), left, usable, lacking).shares();
+      Map<String, Sample> answers =
+          fleet.each(
+              shares.keySet(),
+              SURVEY_LIMIT,
+              worker ->
+                  surveys.apply(worker, new Survey.Request(tables, shares.get(worker), detail)));
+      samples.addAll(answers.values());
+      usable.removeAll(Sets.difference(shares.keySet(), answers.keySet()));
+      left = answers.keySet().stream().map(shares::get).reduce(left, KeyRanges::minus);
+    }
+    samples.add(asRecorded(snapshot.layout().touching(left)));
+    return Sample.merge(samples);
   }
 
   private static List<PartRef> rowParts(Table table) {

@@ -1,7 +1,8 @@
 package org.geoquilt.cluster.load;
 
 import java.time.Duration;
-import org.geoquilt.cluster.rpc.RpcClient;
+import java.util.function.Supplier;
+import org.geoquilt.cluster.rpc.Routes;
 import org.geoquilt.cluster.rpc.RpcException;
 import org.geoquilt.cluster.rpc.RpcMethod;
 import org.geoquilt.data.SqlException;
@@ -14,39 +15,40 @@ public final class RemoteReplicas implements Replicas {
   /** For calls that rewrite a worker's whole share. Pings end one with a dead worker far sooner. */
   private static final Duration REWRITE_LIMIT = Duration.ofMinutes(30);
 
-  private final RpcClient client;
+  private final Routes routes;
 
-  public RemoteReplicas(RpcClient client) {
-    this.client = client;
+  public RemoteReplicas(Routes routes) {
+    this.routes = routes;
   }
 
   @Override
   public Inventory inventory(String worker, long version) {
-    return call(worker, SegmentProtocol.LIST, new SegmentProtocol.AsOf(version), LIST_LIMIT);
+    SegmentProtocol.AsOf request = new SegmentProtocol.AsOf(version);
+    return explained(worker, () -> routes.ask(worker, SegmentProtocol.LIST, request, LIST_LIMIT));
   }
 
   @Override
   public Inventory copy(String worker, Copy copy, long bytesPerSecond) {
-    return call(
-        worker,
-        SegmentProtocol.COPY,
-        new SegmentProtocol.Fetch(copy, bytesPerSecond),
-        REWRITE_LIMIT);
+    return call(worker, SegmentProtocol.COPY, new SegmentProtocol.Fetch(copy, bytesPerSecond));
   }
 
   @Override
   public Inventory merge(String worker, Merge merge) {
-    return call(worker, SegmentProtocol.MERGE, merge, REWRITE_LIMIT);
+    return call(worker, SegmentProtocol.MERGE, merge);
   }
 
   @Override
   public void discard(String worker, Discard discard) {
-    call(worker, SegmentProtocol.DISCARD, discard, REWRITE_LIMIT);
+    call(worker, SegmentProtocol.DISCARD, discard);
   }
 
-  private <Q, A> A call(String worker, RpcMethod.Unary<Q, A> method, Q request, Duration limit) {
+  private <Q, A> A call(String worker, RpcMethod.Unary<Q, A> method, Q request) {
+    return explained(worker, () -> routes.call(worker, method, request, REWRITE_LIMIT));
+  }
+
+  private static <A> A explained(String worker, Supplier<A> call) {
     try {
-      return client.call(worker, method, request, limit);
+      return call.get();
     } catch (RpcException | SqlException e) {
       throw SegmentProtocol.explain(worker, e);
     }

@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.geoquilt.cluster.rpc.RpcClient;
+import org.geoquilt.cluster.rpc.RpcException;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 import org.geoquilt.storage.Inventory;
@@ -29,6 +30,7 @@ final class RpcCourier implements Courier {
   private static final int MAX_SHIPMENTS_AT_ONCE = 16;
 
   private static final Duration PROBE_LIMIT = Duration.ofSeconds(5);
+  private static final Duration RETRACT_LIMIT = Duration.ofMinutes(1);
 
   private final RpcClient client;
   private final AtomicBoolean sent = new AtomicBoolean();
@@ -122,8 +124,9 @@ final class RpcCourier implements Courier {
     Thread.startVirtualThread(
         () -> {
           try {
-            new RemoteReplicas(client).discard(worker, Replicas.Discard.ofAborted(parts));
-          } catch (SqlException e) {
+            client.call(
+                worker, SegmentProtocol.DISCARD, Replicas.Discard.ofAborted(parts), RETRACT_LIMIT);
+          } catch (RpcException | SqlException e) {
             LOG.debug("leaving parts {} on {} to clean-up", parts, worker, e);
           }
         });

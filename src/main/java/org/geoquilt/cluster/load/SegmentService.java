@@ -13,11 +13,15 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.cluster.rpc.IncomingCall;
 import org.geoquilt.cluster.rpc.Nothing;
+import org.geoquilt.cluster.rpc.Relay;
+import org.geoquilt.cluster.rpc.Routes;
 import org.geoquilt.cluster.rpc.RpcClient;
 import org.geoquilt.cluster.rpc.RpcException;
+import org.geoquilt.cluster.rpc.RpcMethod;
 import org.geoquilt.cluster.rpc.RpcServer;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
@@ -33,12 +37,18 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Work on files runs on platform threads, so that it never keeps a carrier from the calls of
  * queries. Each kind of work has its own: a copy waits for a peer's export, so if they shared
- * threads, two workers that copy from each other could wait forever.
+ * threads, two workers that copy from each other could wait forever. Nor does a repair queue behind
+ * a rewrite that nobody waits for.
  */
 public final class SegmentService implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentService.class);
   private static final int RECEIVING_THREADS = 16;
   private static final int REWRITING_THREADS = 2;
+
+  /** A move, a repair, and a merged part that follows its tiles. */
+  private static final int FETCHING_THREADS = 3;
+
+  private static final Duration PROBE_LIMIT = Duration.ofSeconds(5);
 
   /** A throttled move keeps one waiting for long, and a repair must not queue behind that. */
   private static final int EXPORTING_THREADS = 8;
@@ -49,16 +59,16 @@ public final class SegmentService implements AutoCloseable {
   private static final Duration PAUSE_BETWEEN_SCRUBS = Duration.ofSeconds(30);
 
   private final Store store;
-  private final RpcClient peers;
+  private final Routes peers;
   private final BooleanSupplier coresAreBusy;
   private final ExecutorService receivers = threads("receive-", RECEIVING_THREADS);
   private final ExecutorService exporters = threads("export-", EXPORTING_THREADS);
   private final ExecutorService rewriters = threads("rewrite-", REWRITING_THREADS);
+  private final ExecutorService fetchers = threads("fetch-", FETCHING_THREADS);
   private final Thread scrubber = Thread.ofVirtual().name("scrub").unstarted(this::scrub);
 
   /** Starts to serve the store, and to scrub it in the background. */
-  public SegmentService(
-      Store store, RpcServer server, RpcClient peers, BooleanSupplier coresAreBusy) {
+  public SegmentService(Store store, RpcServer server, Routes peers, BooleanSupplier coresAreBusy) {
     this.store = store;
     this.coresAreBusy = coresAreBusy;
     this.peers = peers;
@@ -66,10 +76,22 @@ public final class SegmentService implements AutoCloseable {
     server.serve(SegmentProtocol.EXPORT, (share, call) -> on(exporters, () -> export(share, call)));
     server.serve(SegmentProtocol.PROBE, this::probe);
     server.serve(SegmentProtocol.LIST, asOf -> store.inventory(asOf.version()));
-    server.serve(SegmentProtocol.COPY, fetch -> on(rewriters, () -> copy(fetch)));
+    server.serve(SegmentProtocol.COPY, fetch -> on(fetchers, () -> copy(fetch)));
     server.serve(SegmentProtocol.MERGE, merge -> on(rewriters, () -> merge(merge)));
     server.serve(SegmentProtocol.DISCARD, discard -> on(rewriters, () -> discard(discard)));
     scrubber.start();
+  }
+
+  /** Passes on the calls of those who have no link to another worker. */
+  public static void relay(RpcServer server, RpcClient client) {
+    Stream.<RpcMethod<?, ?>>of(
+            SegmentProtocol.EXPORT,
+            SegmentProtocol.PROBE,
+            SegmentProtocol.LIST,
+            SegmentProtocol.COPY,
+            SegmentProtocol.MERGE,
+            SegmentProtocol.DISCARD)
+        .forEach(method -> Relay.offer(server, client, method));
   }
 
   /** Its queue has at most one entry for each open call, and its threads end when idle. */
@@ -116,9 +138,8 @@ public final class SegmentService implements AutoCloseable {
       if (lacking.isEmpty()) {
         break;
       }
-      SegmentProtocol.Share share = new SegmentProtocol.Share(copy.part(), lacking);
-      try (var call = peers.open(peer, SegmentProtocol.EXPORT, share)) {
-        store.add(copy.part(), SegmentProtocol.receiving(() -> paced(call.next(), pace)));
+      try {
+        fetchFrom(peer, new SegmentProtocol.Share(copy.part(), lacking), pace);
       } catch (RpcException | SqlException e) {
         if (e instanceof SqlException known && known.state() == SqlState.DISK_FULL) {
           throw e;
@@ -127,6 +148,14 @@ public final class SegmentService implements AutoCloseable {
       }
     }
     return store.inventoryOf(copy.part());
+  }
+
+  /** The probe finds a way to the peer, and gives up on a silent one sooner than a stream would. */
+  private void fetchFrom(String peer, SegmentProtocol.Share share, RateLimiter pace) {
+    peers.ask(peer, SegmentProtocol.PROBE, new SegmentProtocol.Parts(List.of()), PROBE_LIMIT);
+    try (var call = peers.open(peer, SegmentProtocol.EXPORT, share)) {
+      store.add(share.part(), SegmentProtocol.receiving(() -> paced(call.next(), pace)));
+    }
   }
 
   private static SegmentProtocol.Chunk paced(SegmentProtocol.Chunk chunk, RateLimiter pace) {
@@ -142,8 +171,9 @@ public final class SegmentService implements AutoCloseable {
 
   /** Deletes before it trims, since trimming needs room. */
   private Nothing discard(Replicas.Discard discard) {
-    discard.deleted().forEach(part -> store.trim(part, KeyRanges.NONE, discard.version()));
-    discard.trimmed().forEach(part -> store.trim(part, discard.kept(), discard.version()));
+    GivingWay pause = new GivingWay(coresAreBusy);
+    discard.deleted().forEach(part -> store.trim(part, KeyRanges.NONE, discard.version(), pause));
+    discard.trimmed().forEach(part -> store.trim(part, discard.kept(), discard.version(), pause));
     return new Nothing();
   }
 
@@ -166,6 +196,6 @@ public final class SegmentService implements AutoCloseable {
   @Override
   public void close() {
     scrubber.interrupt();
-    List.of(receivers, exporters, rewriters).forEach(ExecutorService::shutdownNow);
+    List.of(receivers, exporters, rewriters, fetchers).forEach(ExecutorService::shutdownNow);
   }
 }

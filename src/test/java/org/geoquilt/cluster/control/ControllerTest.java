@@ -25,7 +25,6 @@ import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.load.Load;
 import org.geoquilt.cluster.load.Loader;
-import org.geoquilt.cluster.load.RemoteReplicas;
 import org.geoquilt.cluster.rpc.RpcClient;
 import org.geoquilt.data.Batch;
 import org.geoquilt.data.Column;
@@ -48,8 +47,7 @@ class ControllerTest {
   private final Catalog catalog = cluster.node("coordinator-1").catalog();
   private final RpcClient client =
       new RpcClient(name -> catalog.members().named(name).map(Member::address), Optional.empty());
-  private final ControlClient control =
-      new ControlClient(catalog, client, new RemoteReplicas(client));
+  private final ControlClient control = new ControlClient(catalog, client);
   private long table;
 
   @BeforeEach

@@ -23,6 +23,7 @@ import org.geoquilt.tiling.Sample;
  */
 public final class SimulatedController {
   private static final long TICK = 700;
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
 
   private final String name;
   private final World world;
@@ -83,9 +84,17 @@ public final class SimulatedController {
     Fleet fleet = new SimulatedFleet(catalog);
     try (Lease term = lease) {
       leading = true;
+      Attendance attendance = new Attendance(catalog.members(), fleet, PATIENCE, time::nanos);
       Reconciler reconciler =
           new Reconciler(
-              catalog, term, fleet, (_, _) -> Sample.NONE, new ControlSettings(0), time::nanos);
+              catalog,
+              term,
+              fleet,
+              (_, _) -> Sample.NONE,
+              attendance,
+              () -> 0,
+              Runnable::run,
+              time::nanos);
       Mover mover = new Mover(catalog, term, fleet);
       while (term.isHeld()) {
         attempt(reconciler::step);

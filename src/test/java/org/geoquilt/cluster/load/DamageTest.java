@@ -93,14 +93,14 @@ class DamageTest {
 
   @Test
   void aRestartedWorkerStillIgnoresAnOldDiscard() throws IOException {
-    Replicas replicas = new RemoteReplicas(cluster.node("worker-2").client());
+    Replicas replicas = new RemoteReplicas(cluster.node("worker-2").routes());
     long version = cluster.catalog().latest().version();
     Set<Long> parts = replicas.inventory("worker-1", version).coverage().keySet();
     cluster.kill("worker-1");
     cluster.start("worker-1");
     Path segment = segmentOf("worker-1");
 
-    new RemoteReplicas(cluster.node("worker-1").client())
+    new RemoteReplicas(cluster.node("worker-1").routes())
         .discard("worker-1", new Replicas.Discard(version - 1, Set.of(), parts, KeyRanges.NONE));
 
     assertThat(segment).exists();

@@ -24,6 +24,7 @@ import org.geoquilt.catalog.Registration;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.ledger.MemoryEnsemble;
 import org.geoquilt.cluster.control.ControlClient;
+import org.geoquilt.cluster.rpc.Routes;
 import org.geoquilt.cluster.rpc.RpcClient;
 import org.geoquilt.cluster.rpc.RpcServer;
 import org.geoquilt.data.Batch;
@@ -91,7 +92,11 @@ class LoadTest {
         new RpcServer(
             name, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), Optional.empty());
     workers.put(
-        name, new Worker(store, server, new SegmentService(store, server, client, () -> false)));
+        name,
+        new Worker(
+            store,
+            server,
+            new SegmentService(store, server, new Routes(client, List::of), () -> false)));
     String address = "localhost:" + server.port();
     catalog
         .members()
@@ -127,7 +132,7 @@ class LoadTest {
     KeyRanges wanted =
         catalog.latest().layout().rangesByWorker().get("w1").intersection(part.footprint());
     Inventory copied =
-        new RemoteReplicas(client)
+        new RemoteReplicas(new Routes(client, List::of))
             .copy(
                 "w1",
                 new Replicas.Copy(part.id(), wanted, List.of("gone", "w0", "w2")),
@@ -215,7 +220,7 @@ class LoadTest {
   }
 
   private Load begin() {
-    Preparation control = new ControlClient(catalog, client, new RemoteReplicas(client));
+    Preparation control = new ControlClient(catalog, client);
     return new Loader(catalog, client, control, directory).begin(catalog.latest(), null);
   }
 

@@ -24,7 +24,7 @@ final class Nemesis {
     }
     SimulatedWorker worker = any(world.workers());
     SimulatedWorker victim = world.referee().victim();
-    switch (random.nextInt(10)) {
+    switch (random.nextInt(11)) {
       case 0, 1 -> {
         worker.crash();
         bringBack(worker);
@@ -40,6 +40,10 @@ final class Nemesis {
       }
       case 6 -> any(world.links()).cut(outage());
       case 7, 8 -> any(world.links()).expire();
+      case 9 -> {
+        worker.setReachable(false);
+        time.after(outage(), () -> worker.setReachable(true));
+      }
       default -> time.jump(random.nextLong(random.nextInt(4) == 0 ? 30_000 : 2000));
     }
     world.referee().count("faults");

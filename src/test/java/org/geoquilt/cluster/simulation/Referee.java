@@ -194,24 +194,30 @@ final class Referee {
         "the rows differ from those that the committed loads left");
   }
 
-  /** Whether each worker holds all that the layout gives it, and nothing else. */
+  /**
+   * Whether each worker holds all that the layout gives it, and nothing else. One out of reach must
+   * be given nothing.
+   */
   boolean isTidy() {
     Map<String, KeyRanges> assigned = head.layout().rangesByWorker();
-    for (SimulatedWorker worker : workers.values()) {
-      KeyRanges keys = assigned.getOrDefault(worker.name(), KeyRanges.NONE);
-      Set<Long> strays = new HashSet<>(worker.disk().parts().keySet());
-      for (Part part : head.parts()) {
-        strays.remove(part.id());
-        KeyRanges has = worker.disk().share(part.id()).coverage().intersection(part.footprint());
-        if (!has.equals(keys.intersection(part.footprint()))) {
-          return false;
-        }
-      }
-      if (!strays.isEmpty()) {
+    return workers.values().stream()
+        .allMatch(
+            worker ->
+                worker.isReachable()
+                    ? holdsJust(worker.disk(), assigned.getOrDefault(worker.name(), KeyRanges.NONE))
+                    : !assigned.containsKey(worker.name()));
+  }
+
+  private boolean holdsJust(Disk disk, KeyRanges keys) {
+    Set<Long> strays = new HashSet<>(disk.parts().keySet());
+    for (Part part : head.parts()) {
+      strays.remove(part.id());
+      KeyRanges has = disk.share(part.id()).coverage().intersection(part.footprint());
+      if (!has.equals(keys.intersection(part.footprint()))) {
         return false;
       }
     }
-    return true;
+    return strays.isEmpty();
   }
 
   static void require(boolean promise, String broken) {

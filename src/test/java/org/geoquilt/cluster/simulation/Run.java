@@ -8,7 +8,8 @@ import org.geoquilt.cluster.control.SimulatedController;
 
 /**
  * One seed. Two clients write and one queries, while two controllers compete to move tiles and the
- * nemesis strikes. When the writers are done the faults stop, and the cluster must recover fully.
+ * nemesis strikes. When the writers are done the faults stop, and the cluster must recover fully,
+ * now and then without one worker that stays up but out of reach.
  */
 final class Run {
   private static final int WRITERS = 2;
@@ -79,6 +80,10 @@ final class Run {
   private void recover(Client client) {
     world.healNetwork();
     time.sleep(LONGEST_OUTAGE);
+    if (world.random().nextInt(8) == 0) {
+      world.referee().victim().setReachable(false);
+      world.referee().count("workers out of reach for good");
+    }
     awaitTidy();
     Referee.require(client.write(), "a healthy cluster refused a load");
     Referee.require(client.query(), "a healthy cluster failed a query");

@@ -30,6 +30,7 @@ public final class SimulatedWorker {
   private long promisedVersion;
   private boolean running = true;
   private boolean full;
+  private boolean reachable = true;
 
   SimulatedWorker(String name, MemoryEnsemble ensemble) {
     this.name = name;
@@ -80,15 +81,15 @@ public final class SimulatedWorker {
   }
 
   void trim(long part, KeyRanges kept, long version) {
-    if (running && version >= promisedVersion) {
+    if (running && reachable && version >= promisedVersion) {
       disk = disk.trimming(part, kept);
       undamaged.replaceAll((_, before) -> before.trimming(part, kept));
     }
   }
 
   private void requireRunning() {
-    if (!running) {
-      throw new SqlException(SqlState.UNAVAILABLE, name + " is down");
+    if (!running || !reachable) {
+      throw new SqlException(SqlState.UNAVAILABLE, name + " does not answer");
     }
   }
 
@@ -115,6 +116,15 @@ public final class SimulatedWorker {
       joinedAs = incarnation;
       catalog.members().join(new Registration(name, Member.Role.WORKER, name, name, incarnation));
     }
+  }
+
+  /** No call gets through, by any route, but it keeps its session with the catalog. */
+  void setReachable(boolean reachable) {
+    this.reachable = reachable;
+  }
+
+  boolean isReachable() {
+    return reachable;
   }
 
   void setFull(boolean full) {

@@ -21,6 +21,7 @@ class SimulationTest {
               "compactions",
               "layouts",
               "loads repeated",
+              "workers out of reach for good",
               "loads failed with 08007",
               "loads failed with 40001",
               "loads failed with 58000");

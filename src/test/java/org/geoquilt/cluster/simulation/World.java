@@ -139,7 +139,7 @@ public final class World implements Replicas {
   @Override
   public Inventory copy(String worker, Copy copy, long bytesPerSecond) {
     for (String peer : copy.peers()) {
-      if (!loses()) {
+      if (!loses() && worker(peer).isReachable()) {
         worker(worker)
             .store(copy.part(), worker(peer).disk().share(copy.part()).within(copy.ranges()));
       }

@@ -1,0 +1,67 @@
+package org.geoquilt.cluster.control;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import org.geoquilt.catalog.Member;
+import org.geoquilt.catalog.Members;
+import org.geoquilt.tiling.Layout;
+
+/**
+ * Knows for how long each worker has been absent: down, or up but out of reach by every route.
+ * Every coordinator keeps count, so that an election does not start the wait again. One thread
+ * only.
+ */
+final class Attendance {
+  private final Members members;
+  private final Fleet fleet;
+  private final Duration patience;
+  private final LongSupplier nanos;
+  private final Map<String, Long> absentSince = new HashMap<>();
+
+  Attendance(Members members, Fleet fleet, Duration patience, LongSupplier nanos) {
+    this.members = members;
+    this.fleet = fleet;
+    this.patience = patience;
+    this.nanos = nanos;
+  }
+
+  /** Notes who is absent now, and returns the workers, with the absent ones as down. */
+  List<Member> take() {
+    long now = nanos.getAsLong();
+    List<Member> workers =
+        members.workers().stream()
+            .map(worker -> fleet.isPresent(worker) ? worker : worker.asDown())
+            .toList();
+    for (Member worker : workers) {
+      if (worker.up()) {
+        absentSince.remove(worker.name());
+      } else {
+        absentSince.putIfAbsent(worker.name(), now);
+      }
+    }
+    return workers;
+  }
+
+  /** With the workers that have not been absent for long. */
+  Roster patientRoster(Layout layout) {
+    List<Member> workers = take();
+    long now = nanos.getAsLong();
+    Set<String> awaited =
+        absentSince.keySet().stream()
+            .filter(worker -> now - absentSince.get(worker) < patience.toNanos())
+            .collect(Collectors.toSet());
+    return Roster.of(workers, layout.workers(), awaited);
+  }
+
+  /** Of the workers that answer now. */
+  Roster presentRoster(Layout layout) {
+    members.doubt();
+    fleet.callRoll();
+    return Roster.of(take(), layout.workers(), Set.of());
+  }
+}
