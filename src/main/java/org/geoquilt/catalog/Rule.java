@@ -20,14 +20,23 @@ public sealed interface Rule {
   /** The SQL that computes a column from the row's others. */
   record Generated(String column, String value) implements Rule {}
 
+  /** INSERT and UPDATE may give this serial column no value: it is GENERATED ALWAYS. */
+  record Identity(String column) implements Rule {}
+
   /**
    * The rows are those of a query. A materialised view stores them, and any other has none.
    *
-   * @param uses the names of the tables and views that the query reads
+   * @param uses the stored names of the tables and views that the query reads
+   * @param readable false for a materialised view that has yet to be filled
    */
-  record View(String query, List<String> uses, boolean materialised) implements Rule {
+  record View(String query, List<String> uses, boolean materialised, boolean readable)
+      implements Rule {
     public View {
       uses = List.copyOf(uses);
+    }
+
+    public View filled() {
+      return new View(query, uses, materialised, true);
     }
   }
 }

@@ -25,6 +25,13 @@ public record Snapshot(long version, List<Table> tables, Layout layout) {
         version, tables.stream().filter(table -> table.id() != id).toList(), layout);
   }
 
+  /** The views that read the table or view of this name. */
+  public List<Table> viewsOn(String name) {
+    return tables.stream()
+        .filter(each -> each.view().filter(view -> view.uses().contains(name)).isPresent())
+        .toList();
+  }
+
   /** Of all tables. */
   public List<Part> parts() {
     return tables.stream().flatMap(table -> table.parts().stream()).toList();

@@ -61,16 +61,26 @@ public record Table(
 
   /** The columns that COPY means when it names none: those that are not generated. */
   public List<String> copiedColumns() {
-    List<String> generated =
-        rules(Rule.Generated.class).stream().map(Rule.Generated::column).toList();
-    return columns.stream()
-        .map(Column::name)
-        .filter(column -> !generated.contains(column))
-        .toList();
+    return columns.stream().map(Column::name).filter(column -> !generates(column)).toList();
+  }
+
+  /** Whether the column is computed from the others. */
+  public boolean generates(String column) {
+    return rules(Rule.Generated.class).stream().anyMatch(rule -> rule.column().equals(column));
   }
 
   public boolean storesRows() {
-    return view().map(Rule.View::materialised).orElse(true);
+    return view().map(view -> view.materialised() && view.readable()).orElse(true);
+  }
+
+  /** Whether it is a materialised view that was made WITH NO DATA and has not been filled. */
+  public boolean awaitsRows() {
+    return view().filter(view -> !view.readable()).isPresent();
+  }
+
+  /** A table has one counter, and so at most one such column. */
+  public Optional<Column> serial() {
+    return columns.stream().filter(Column::serial).findAny();
   }
 
   public Optional<Rule.View> view() {

@@ -25,6 +25,10 @@ public record Column(
     this(name, type, List.of(), false);
   }
 
+  public Column numbered(boolean isSerial) {
+    return new Column(name, type, modifiers, notNull, isSerial);
+  }
+
   /** Where the named columns are; "*" names all. */
   public static List<Integer> positions(List<Column> columns, List<String> names) {
     List<String> known = columns.stream().map(Column::name).toList();

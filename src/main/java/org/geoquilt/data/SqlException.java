@@ -22,6 +22,11 @@ public final class SqlException extends RuntimeException {
     return new SqlException(SqlState.FEATURE_NOT_SUPPORTED, what + " is not supported");
   }
 
+  /** The hint says what to do instead. */
+  public static SqlException unsupported(String what, String hint) {
+    return new SqlException(SqlState.FEATURE_NOT_SUPPORTED, what + " is not supported", hint, null);
+  }
+
   public SqlState state() {
     return state;
   }

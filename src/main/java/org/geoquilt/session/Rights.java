@@ -19,6 +19,7 @@ final class Rights {
           case Statement.Query _, Statement.CopyTo _, Statement.Declare _, Statement.Fetch _ ->
               Role.READER;
           case Statement.Definition _,
+              Statement.SetCounter _,
               Statement.Update _,
               Statement.Truncate _,
               Statement.Insert _,

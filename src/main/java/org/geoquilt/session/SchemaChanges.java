@@ -1,12 +1,8 @@
 package org.geoquilt.session;
 
-import java.util.Collection;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.geoquilt.catalog.Rule;
 import org.geoquilt.catalog.Sequences;
 import org.geoquilt.catalog.Table;
@@ -34,6 +30,7 @@ final class SchemaChanges {
   private final Writes writes;
   private final Sequences sequences;
   private final Client client;
+  private final DependentViews dependents;
   private boolean temporary;
 
   SchemaChanges(Scope scope, Writes writes, Sequences sequences, Client client) {
@@ -41,6 +38,7 @@ final class SchemaChanges {
     this.writes = writes;
     this.sequences = sequences;
     this.client = client;
+    dependents = new DependentViews(scope);
   }
 
   Result run(Statement.Definition statement) {
@@ -60,6 +58,7 @@ final class SchemaChanges {
       case Statement.Refresh refresh -> refresh(refresh.view());
       case Statement.AlterTable alter -> alter(alter);
       case Statement.DropTable drop -> drop(drop);
+      case Statement.DropIndex drop -> dropIndexes(drop.names());
       case Statement.Temporary(Statement.Definition creation) -> {
         temporary = true;
         yield run(creation);
@@ -80,7 +79,14 @@ final class SchemaChanges {
     if (columns.stream().anyMatch(c -> c.type() == Type.RECORD || c.type() == Type.RECORD_ARRAY)) {
       throw SqlException.unsupported("a column of records");
     }
-    return load.create(temporary ? scope.temporaries().storedName(name) : name, columns, rules);
+    return load.create(storedName(name), columns, rules);
+  }
+
+  private String storedName(String name) {
+    if (name.startsWith(Table.TEMPORARY)) {
+      throw SqlException.unsupported("a name that starts with " + Table.TEMPORARY);
+    }
+    return temporary ? scope.temporaries().storedName(name) : name;
   }
 
   private void requireValid(Table table) {
@@ -93,7 +99,9 @@ final class SchemaChanges {
         model.columns().stream()
             .map(c -> new Column(c.name(), c.type(), c.modifiers(), c.notNull()))
             .toList();
-    return like.withRules() && model.view().isEmpty() ? model : new Table(0, "", plain, List.of());
+    return like.withRules() && model.view().isEmpty()
+        ? TableDraft.like(model, like.table())
+        : new Table(0, "", plain, List.of());
   }
 
   private Result createAs(Statement.CreateTableAs create, String tag, boolean isView) {
@@ -101,23 +109,33 @@ final class SchemaChanges {
     if (!isFree(create.table(), create.ifNotExists())) {
       return new Result.Done(tag);
     }
+    List<Rule> rules = isView ? viewOf(create, true) : List.of();
+    if (!create.withData()) {
+      create(load, create.table(), Planner.describe(create, scope, List.of()).columns(), rules);
+      return new Result.Done(tag);
+    }
     PlannedQuery query = scope.plan(create);
-    Table table =
-        create(load, create.table(), query.columns(), isView ? viewOf(create, true) : List.of());
-    return new Result.Done(
-        create.withData() ? "SELECT " + writes.appendAll(load, table, query, _ -> {}) : tag);
+    Table table = create(load, create.table(), query.columns(), rules);
+    return new Result.Done("SELECT " + writes.appendAll(load, table, query, _ -> {}));
   }
 
   private List<Rule> viewOf(Statement.CreateTableAs rows, boolean materialised) {
-    List<String> uses = Planner.tablesOf(rows.query(), scope);
-    if (!temporary && uses.stream().map(scope::table).anyMatch(this::isTemporary)) {
+    List<String> uses =
+        Planner.tablesOf(rows.query(), scope).stream()
+            .map(name -> scope.storedName(scope.table(name)))
+            .toList();
+    if (temporary && materialised) {
+      throw SqlException.unsupported("a temporary materialized view");
+    }
+    if (!temporary && uses.stream().anyMatch(name -> name.startsWith(Table.TEMPORARY))) {
       throw SqlException.unsupported("a lasting view of a temporary table");
     }
-    return List.of(new Rule.View(Token.written(rows.query().tokens()), uses, materialised));
+    String query = Token.written(rows.query().tokens());
+    return List.of(new Rule.View(query, uses, materialised, rows.withData()));
   }
 
   private boolean isTemporary(Table table) {
-    return scope.temporaries().has(table, scope.transaction().definitions().tables());
+    return !scope.storedName(table).equals(table.name());
   }
 
   private Result createView(Statement.CreateView create) {
@@ -126,7 +144,10 @@ final class SchemaChanges {
     List<Column> columns = Planner.describe(create.rows(), scope, List.of()).columns();
     List<Rule> rules = viewOf(create.rows(), false);
     if (create.orReplace() && scope.snapshot().table(name).isPresent()) {
-      load.drop(ofKind("VIEW", name).id());
+      Table old = ofKind("VIEW", name);
+      requireSameLife(old);
+      dependents.requireReplaceable(old, columns);
+      load.drop(old.id());
     }
     if (isFree(name, false)) {
       create(load, name, columns, rules);
@@ -141,7 +162,7 @@ final class SchemaChanges {
     Table view = ofKind("MATERIALIZED VIEW", name);
     PlannedQuery rows = scope.planRefresh(view);
     load.truncate(view.id());
-    writes.appendAll(load, view, rows, _ -> {});
+    writes.appendAll(load, Writes.fill(load, view), rows, _ -> {});
     return new Result.Done("REFRESH MATERIALIZED VIEW");
   }
 
@@ -149,12 +170,14 @@ final class SchemaChanges {
     Load load = scope.transaction().load("ALTER TABLE");
     if (!alter.ifExists() || exists("TABLE", alter.table())) {
       Table table = scope.writable(alter.table());
+      temporary = isTemporary(table);
       TableDraft draft = new TableDraft(table);
       alter.changes().forEach(change -> change.accept(draft));
-      if (draft.breaksQueries()) {
-        requireUnused("alter", table.name(), List.of());
+      dependents.requireUnaffected(table, draft::mayBreak);
+      if (!draft.table().name().equals(table.name())) {
+        isFree(draft.table().name(), false);
       }
-      redefine(load, table, draft);
+      redefine(draft.retypes() ? scope.transaction().loadOfRows(alter.tag()) : load, table, draft);
     }
     if (alter.answer() == null) {
       return new Result.Done(alter.tag());
@@ -168,11 +191,14 @@ final class SchemaChanges {
   private void redefine(Load load, Table table, TableDraft draft) {
     Table altered = draft.table();
     Table holder = table;
-    boolean wasTemporary = isTemporary(table);
+
     if (draft.rewrites()) {
-      holder = create(load, table.name() + " (altered)", altered.columns(), altered.rules());
-      sequences.take(holder.id(), 0, sequences.last(table.id()));
-      PlannedQuery copy = scope.plan(draft.copy(table.name(), holder.name()));
+      String copyName = table.name() + " (altered)";
+      holder = create(load, copyName, altered.columns(), List.of());
+      if (!draft.countsAnew()) {
+        sequences.take(holder.id(), 0, sequences.last(table.id()));
+      }
+      PlannedQuery copy = scope.plan(draft.copy(copyName));
       if (!keepsEachRow(copy.plan())) {
         throw SqlException.unsupported(
             "a subquery, an aggregate or a set-returning function in ALTER TABLE");
@@ -183,10 +209,7 @@ final class SchemaChanges {
       load.noteChosenKeys(table.id());
     }
     requireValid(altered);
-    load.redefine(
-        holder
-            .definedAs(altered)
-            .named(wasTemporary ? scope.temporaries().storedName(altered.name()) : altered.name()));
+    load.redefine(holder.definedAs(altered).named(storedName(altered.name())));
   }
 
   private static boolean keepsEachRow(Plan plan) {
@@ -195,36 +218,24 @@ final class SchemaChanges {
 
   private Result drop(Statement.DropTable drop) {
     Load load = scope.transaction().load("DROP " + drop.kind());
-    Set<String> doomed = new LinkedHashSet<>();
-    for (String name : drop.tables()) {
-      if (!drop.ifExists() || exists(drop.kind(), name)) {
-        doomed.add(ofKind(drop.kind(), name).name());
-      }
-    }
-    for (int count = 0; drop.cascade() && count < doomed.size(); ) {
-      count = doomed.size();
-      doomed.addAll(doomed.stream().flatMap(this::viewsOn).toList());
-    }
-    doomed.forEach(name -> requireUnused("drop", name, doomed));
-    doomed.forEach(name -> load.drop(scope.table(name).id()));
+    List<Table> named =
+        drop.tables().stream()
+            .filter(name -> !drop.ifExists() || exists(drop.kind(), name))
+            .map(name -> ofKind(drop.kind(), name))
+            .toList();
+    dependents.droppedWith(named, drop.cascade()).forEach(load::drop);
     return new Result.Done("DROP " + drop.kind());
   }
 
-  private Stream<String> viewsOn(String name) {
-    return scope.snapshot().tables().stream()
-        .filter(each -> each.view().filter(view -> view.uses().contains(name)).isPresent())
-        .map(Table::name);
-  }
-
-  private void requireUnused(String verb, String name, Collection<String> exceptBy) {
-    List<String> views = viewsOn(name).filter(view -> !exceptBy.contains(view)).toList();
-    if (!views.isEmpty()) {
-      throw new SqlException(
-          SqlState.DEPENDENT_OBJECTS,
-          "cannot %s \"%s\" because other objects depend on it".formatted(verb, name),
-          "Drop these views first: " + String.join(", ", views) + ".",
-          null);
+  /** Only a unique index has left anything behind. */
+  private Result dropIndexes(List<String> names) {
+    for (Table table : scope.snapshot().tables()) {
+      if (table.rules(Rule.Key.class).stream().anyMatch(key -> names.contains(key.name()))) {
+        throw SqlException.unsupported(
+            "DROP INDEX of a key", "Use ALTER TABLE " + table.name() + " DROP CONSTRAINT.");
+      }
     }
+    return new Result.Done("DROP INDEX");
   }
 
   private Table ofKind(String kind, String name) {
@@ -255,12 +266,20 @@ final class SchemaChanges {
     if (scope.snapshot().table(name).isEmpty()) {
       return true;
     }
+    requireSameLife(scope.table(name));
     String taken = "relation \"" + name + "\" already exists";
-    // If it were skipped, what is meant for the temporary table would be done to the lasting one.
-    if (!mayBeTaken || (temporary && !isTemporary(scope.table(name)))) {
+    if (!mayBeTaken) {
       throw new SqlException(SqlState.DUPLICATE_TABLE, taken);
     }
     client.notice(Notice.of(taken + ", skipping"));
     return false;
+  }
+
+  /** PostgreSQL would keep both, and what is meant for one must not be done to the other. */
+  private void requireSameLife(Table namesake) {
+    if (temporary != isTemporary(namesake)) {
+      throw SqlException.unsupported(
+          "a temporary and a lasting table that are both named \"" + namesake.name() + "\"");
+    }
   }
 }

@@ -88,6 +88,11 @@ final class Scope implements Environment, AutoCloseable {
     return temporaries;
   }
 
+  /** The name that all sessions know it by, which for a temporary table is not this session's. */
+  String storedName(Table table) {
+    return transaction.definitions().table(table.id()).orElseThrow().name();
+  }
+
   /** A table, and not a view. */
   Table writable(String name) {
     Table table = table(name);

@@ -156,6 +156,10 @@ public final class Session implements AutoCloseable {
       case Statement.Definition definition ->
           new SchemaChanges(scope, writes, services.catalog().sequences(), client).run(definition);
       case Statement.Update update -> writes.update(update);
+      case Statement.SetCounter set -> {
+        writes.setCounter(set).ifPresent(client::notice);
+        yield Reads.query(set.query(), scope);
+      }
       case Statement.Truncate truncate -> writes.truncate(truncate);
       case Statement.Insert insert -> writes.insert(insert);
       case Statement.Delete delete -> writes.delete(delete);
@@ -207,6 +211,7 @@ public final class Session implements AutoCloseable {
   }
 
   private void discardAll() {
+    transaction.requireAlone("DISCARD ALL", status != TransactionStatus.IDLE);
     settings.resetAll();
     cursors.close(null);
     client.deallocate(null);

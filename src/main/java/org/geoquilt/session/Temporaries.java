@@ -28,10 +28,6 @@ final class Temporaries {
     return prefix + name;
   }
 
-  boolean has(Table table, List<Table> stored) {
-    return stored.stream().anyMatch(each -> each.id() == table.id() && isOwn(each));
-  }
-
   /** The tables as the session names them. Names have no schema here, so none may mean two. */
   Snapshot named(Snapshot stored) {
     if (!used) {

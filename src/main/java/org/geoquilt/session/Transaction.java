@@ -92,6 +92,10 @@ final class Transaction implements AutoCloseable {
   /** For a command that commits by itself, and so could not be rolled back with the rest. */
   void requireUnused(String command, boolean inBlock) {
     requireWritable(command);
+    requireAlone(command, inBlock);
+  }
+
+  void requireAlone(String command, boolean inBlock) {
     if (inBlock || load != null || userChanges != null) {
       throw new SqlException(
           SqlState.ACTIVE_TRANSACTION, command + " cannot run inside a transaction block");

@@ -1,6 +1,7 @@
 package org.geoquilt.session;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.geoquilt.catalog.Rule;
@@ -10,10 +11,13 @@ import org.geoquilt.cluster.load.Load;
 import org.geoquilt.data.Batch;
 import org.geoquilt.data.BatchSource;
 import org.geoquilt.data.Column;
+import org.geoquilt.data.SqlException;
+import org.geoquilt.data.SqlState;
 import org.geoquilt.session.copy.ColumnRules;
 import org.geoquilt.session.copy.CopyReader;
 import org.geoquilt.sql.PlannedQuery;
 import org.geoquilt.sql.RowRules;
+import org.geoquilt.sql.SequenceStatements;
 import org.geoquilt.sql.Statement;
 
 /**
@@ -33,7 +37,34 @@ final class Writes {
 
   Result truncate(Statement.Truncate truncate) {
     scope.transaction().truncate(truncate.tables(), name -> scope.writable(name).id());
+    if (truncate.restart()
+        && truncate.tables().stream().anyMatch(name -> scope.table(name).serial().isPresent())) {
+      throw SqlException.unsupported(
+          "RESTART IDENTITY", "A counter never goes back. Drop the table and create it again.");
+    }
     return new Result.Done("TRUNCATE TABLE");
+  }
+
+  /** Returns a notice if the counter is further on, where it stays. */
+  Optional<Notice> setCounter(Statement.SetCounter set) {
+    scope.transaction().load("setval()");
+    Table table =
+        scope.snapshot().tables().stream()
+            .filter(
+                each ->
+                    each.serial()
+                        .filter(
+                            column ->
+                                set.sequence()
+                                    .equals(SequenceStatements.nameOf(each.name(), column.name())))
+                        .isPresent())
+            .findAny()
+            .orElseThrow(
+                () -> SqlException.unsupported("a sequence that is not a serial column's own"));
+    long next = sequences.take(table.id(), 0, set.used());
+    return next - 1 == set.used()
+        ? Optional.empty()
+        : Optional.of(Notice.of("a counter never goes back, so the next number is " + next));
   }
 
   Result insert(Statement.Insert insert) {
@@ -66,13 +97,12 @@ final class Writes {
     Load load = scope.transaction().loadOfRows("UPDATE");
     Table table = scope.writable(update.table());
     List<Integer> all = positions(table);
-    List<Integer> serials = all.stream().filter(i -> table.columns().get(i).serial()).toList();
+
     RowRules rules = new RowRules(table, scope);
     Consumer<Batch> replace =
         rows -> {
           Batch changed = rows.select(all);
-          // Once added, a NULL has become a new number.
-          serials.forEach(column -> check(table, changed, column));
+          requireOwnNumbers(table, changed);
           load.delete(
               table.id(),
               rows.select(IntStream.range(all.size(), rows.columns().size()).boxed().toList()));
@@ -84,9 +114,14 @@ final class Writes {
   Result copy(Statement.CopyFrom copy) {
     Load load = scope.transaction().loadOfRows("COPY FROM");
     // A restore fills materialised views in this way.
-    boolean materialised =
-        scope.table(copy.table()).view().filter(Rule.View::materialised).isPresent();
-    Table table = materialised ? scope.table(copy.table()) : scope.writable(copy.table());
+    Table table =
+        scope.table(copy.table()).awaitsRows()
+            ? fill(load, scope.table(copy.table()))
+            : scope.writable(copy.table());
+    if (copy.columns().stream().anyMatch(table::generates)) {
+      throw new SqlException(
+          SqlState.INVALID_COLUMN_REFERENCE, "generated columns cannot be used in COPY");
+    }
     List<String> columns = copy.columns().isEmpty() ? table.copiedColumns() : copy.columns();
     CopyReader reader =
         new CopyReader(
@@ -99,12 +134,30 @@ final class Writes {
     return new Result.CopyIn(reader.columnCount(), data -> drain(reader.read(data), append));
   }
 
+  /** Lets a materialised view be read from now on. */
+  static Table fill(Load load, Table view) {
+    Table filled = view.withRules(List.of(view.view().orElseThrow().filled()));
+    load.redefine(filled);
+    return filled;
+  }
+
   /** Adds a query's rows, shows them as they are stored, and returns how many there were. */
   long appendAll(Load load, Table table, PlannedQuery query, Consumer<Batch> stored) {
     RowRules rules = new RowRules(table, scope);
+    boolean numbers = query.columns().stream().anyMatch(Column::serial);
     return drain(
         scope.start(query.plan()),
-        rows -> stored.accept(append(load, table, rules, rows, positions(table))));
+        rows -> {
+          if (!numbers) {
+            requireOwnNumbers(table, rows);
+          }
+          stored.accept(append(load, table, rules, rows, positions(table)));
+        });
+  }
+
+  /** From here on a NULL in the serial column asks for a number, so none may have been given. */
+  private static void requireOwnNumbers(Table table, Batch rows) {
+    table.serial().ifPresent(column -> check(table, rows, table.columns().indexOf(column)));
   }
 
   private static List<Integer> positions(Table table) {

@@ -13,6 +13,7 @@ import org.geoquilt.data.Type;
 import org.geoquilt.sql.syntax.TableName;
 import org.geoquilt.sql.syntax.Token;
 import org.geoquilt.sql.syntax.Tokens;
+import org.geoquilt.sql.unnesting.Plans;
 
 /** ALTER TABLE, and the other ways to write it. */
 final class Alterations {
@@ -21,7 +22,7 @@ final class Alterations {
   static Statement alter(Tokens tokens) {
     tokens.expect("alter");
     if (tokens.at("sequence")) {
-      return SchemaStatements.sequence("ALTER SEQUENCE", tokens);
+      return SequenceStatements.definition("ALTER SEQUENCE", tokens);
     }
     if (!tokens.accept("table")) {
       throw SqlException.unsupported("ALTER " + tokens.label().toUpperCase(Locale.ROOT));
@@ -31,8 +32,21 @@ final class Alterations {
     if (isTuning(tokens)) {
       return SchemaStatements.withoutEffect("ALTER TABLE", List.of(), tokens);
     }
-    return new Statement.AlterTable(
-        "ALTER TABLE", table, ifExists, tokens.list(new TableClauses(tokens)::alteration), null);
+    return new Statement.AlterTable("ALTER TABLE", table, ifExists, actions(tokens), null);
+  }
+
+  /** As in PostgreSQL, those that drop something come first, wherever they are written. */
+  private static List<Consumer<TableDraft>> actions(Tokens tokens) {
+    List<Consumer<TableDraft>> drops = new ArrayList<>();
+    List<Consumer<TableDraft>> others = new ArrayList<>();
+    do {
+      boolean dropping =
+          tokens.at("drop")
+              || (tokens.at("alter")
+                  && tokens.peek(tokens.peek(1).is("column") ? 3 : 2).is("drop"));
+      (dropping ? drops : others).add(new TableClauses(tokens).alteration());
+    } while (tokens.accept(","));
+    return Plans.concat(drops, others);
   }
 
   /** One action, about an owner or about how PostgreSQL stores the table. Neither exists here. */
@@ -55,8 +69,9 @@ final class Alterations {
     List<String> key = tokens.optionalNames();
     Consumer<TableDraft> add =
         draft -> {
-          draft.dropConstraint(ifNotExists ? name : null, true);
-          draft.addKey(name, key, false);
+          if (!ifNotExists || !draft.hasConstraint(name)) {
+            draft.addUniqueIndex(name, key);
+          }
         };
     return new Statement.AlterTable("CREATE INDEX", table, false, List.of(add), null);
   }

@@ -1,9 +1,7 @@
 package org.geoquilt.sql;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.geoquilt.catalog.Rule;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.Column;
@@ -14,14 +12,15 @@ import org.geoquilt.expression.Expr;
 import org.geoquilt.expression.Functions;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.sql.algebra.Algebra;
-import org.geoquilt.sql.syntax.Lexer;
-import org.geoquilt.sql.syntax.Token;
 import org.geoquilt.sql.translation.Relations;
 import org.geoquilt.sql.unnesting.Plans;
 
 /** Plans the rows that INSERT, UPDATE and DELETE add and remove. */
 record ChangePlanning(Planning planning) {
   PlannedQuery delete(Statement.Delete delete) {
+    if (delete.asJoin() != null) {
+      planning.algebra(delete.asJoin());
+    }
     int tiled = Column.tiledAmong(table(delete.table()).columns());
     return Planning.keep(
         planning.select(delete.query()), tiled < 0 ? List.of(0) : List.of(0, 1 + tiled));
@@ -31,6 +30,7 @@ record ChangePlanning(Planning planning) {
     Table table = table(update.table());
     int width = table.columns().size();
     List<Column> targets = targets(table, update.columns(), update.columns().size());
+    targets.forEach(column -> requireTakesValues(table, column));
     List<Column> selected =
         Plans.concat(Plans.concat(List.of(new Column("", Type.BIGINT)), table.columns()), targets);
     Algebra algebra = planning.algebra(update.query());
@@ -53,48 +53,46 @@ record ChangePlanning(Planning planning) {
     return Planning.keep(new PlannedQuery(rows, selected), positions);
   }
 
-  /** Puts each column's default in the place of the word DEFAULT in a list of VALUES. */
-  private static Statement.Query withDefaults(Statement.Insert insert, Table table) {
-    Map<String, String> presets = new HashMap<>();
-    table.rules(Rule.Default.class).forEach(rule -> presets.put(rule.column(), rule.value()));
+  PlannedQuery insert(Statement.Insert insert) {
+    Table table = table(insert.table());
     List<String> names =
         insert.columns().isEmpty()
             ? table.columns().stream().map(Column::name).toList()
             : insert.columns();
-    List<Token> tokens = new ArrayList<>();
-    int depth = 0;
-    int position = 0;
-    for (Token token : insert.query().tokens()) {
-      depth += token.is("(") || token.is("[") ? 1 : token.is(")") || token.is("]") ? -1 : 0;
-      position = depth == 0 ? 0 : position + (depth == 1 && token.is(",") ? 1 : 0);
-      if (token.is("default")
-          && depth > 1
-          && (tokens.getLast().is("(") || tokens.getLast().is(","))) {
-        throw SqlException.unsupported("DEFAULT in a list of VALUES that is in parentheses");
-      }
-      String preset =
-          token.is("default") && depth == 1 && position < names.size()
-              ? presets.get(names.get(position))
-              : null;
-      tokens.addAll(preset == null ? List.of(token) : Lexer.tokens(preset));
-    }
-    return new Statement.Query(tokens);
-  }
-
-  PlannedQuery insert(Statement.Insert insert) {
-    Table table = table(insert.table());
-    Algebra algebra = planning.algebra(withDefaults(insert, table));
+    DefaultValues defaults = new DefaultValues(insert.query(), table, names);
+    Algebra algebra = planning.algebra(defaults.query());
     List<Column> targets = targets(table, insert.columns(), algebra.names().size());
     Plan rows =
         new Relations(planning.bindings(), List.of())
             .converted(algebra.root(), (i, value) -> Functions.assign(value, targets.get(i)));
     List<Expr> given = Plans.columns(rows);
     List<Expr> values = new ArrayList<>();
+    List<Column> columns = new ArrayList<>();
     for (Column column : table.columns()) {
       int position = targets.indexOf(column);
       values.add(position < 0 ? preset(table, column) : given.get(position));
+      boolean supplied = position >= 0 && !defaults.inEveryRow(column.name());
+      columns.add(supplied ? supplied(table, column, defaults) : column);
     }
-    return new PlannedQuery(Plans.project(rows, values), table.columns());
+    return new PlannedQuery(Plans.project(rows, values), columns);
+  }
+
+  private static Column supplied(Table table, Column column, DefaultValues defaults) {
+    requireTakesValues(table, column);
+    if (column.serial() && defaults.inAnyRow(column.name())) {
+      throw SqlException.unsupported(
+          "DEFAULT for a serial column in only some of the rows", "Insert them separately.");
+    }
+    return column.numbered(false);
+  }
+
+  private static void requireTakesValues(Table table, Column column) {
+    if (table.generates(column.name())
+        || table.rules().contains(new Rule.Identity(column.name()))) {
+      throw new SqlException(
+          SqlState.GENERATED_ALWAYS,
+          "column \"" + column.name() + "\" is generated, and takes no value");
+    }
   }
 
   private Expr preset(Table table, Column column) {
@@ -110,13 +108,6 @@ record ChangePlanning(Planning planning) {
 
   private static List<Column> targets(Table table, List<String> names, int given) {
     SchemaStatements.checkColumns(names);
-    for (Rule.Generated rule : table.rules(Rule.Generated.class)) {
-      if (names.contains(rule.column())) {
-        throw new SqlException(
-            SqlState.GENERATED_ALWAYS,
-            "column \"" + rule.column() + "\" is generated, and takes no value");
-      }
-    }
     List<Column> targets =
         names.isEmpty()
             ? table.columns()

@@ -78,7 +78,7 @@ final class DataStatements {
     return names;
   }
 
-  /** The query selects each doomed row's id, then its columns. USING becomes EXISTS. */
+  /** USING becomes EXISTS, in which a name that both sides have would not be ambiguous. */
   static Statement delete(List<Token> with, Tokens tokens) {
     tokens.expect("delete", "from");
     String table = storedTable(tokens);
@@ -86,10 +86,22 @@ final class DataStatements {
     List<Token> select = selectRows(alias);
     select.addAll(Lexer.tokens("FROM public." + Quoting.name(table) + " " + alias));
     boolean using = tokens.accept("using");
-    select.addAll(Lexer.tokens(using ? "WHERE EXISTS (SELECT FROM" : ""));
-    select.addAll(remainder(tokens, using));
-    select.addAll(Lexer.tokens(using ? ")" : ""));
-    return new Statement.Delete(table, wholeQuery(Plans.concat(with, select)));
+    List<Token> rest = remainder(tokens, using);
+    List<Token> start = Plans.concat(with, select);
+    return using
+        ? new Statement.Delete(
+            table,
+            around(start, "WHERE EXISTS (SELECT FROM", rest, ")"),
+            around(start, ",", rest, ""))
+        : new Statement.Delete(table, around(start, "", rest, ""), null);
+  }
+
+  private static Statement.Query around(
+      List<Token> start, String before, List<Token> rest, String after) {
+    return wholeQuery(
+        Stream.of(start, Lexer.tokens(before), rest, Lexer.tokens(after))
+            .flatMap(List::stream)
+            .toList());
   }
 
   static Statement update(List<Token> with, Tokens tokens) {

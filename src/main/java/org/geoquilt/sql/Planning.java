@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import org.apache.calcite.sql.SqlNode;
-import org.geoquilt.catalog.Rule;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.Column;
 import org.geoquilt.data.SqlException;
@@ -32,7 +31,7 @@ record Planning(Environment environment, StatementBindings bindings) {
       case Statement.Delete delete -> new ChangePlanning(this).delete(delete);
       case Statement.Update update -> new ChangePlanning(this).update(update);
       case Statement.CreateTableAs create -> renamed(select(create.query()), create.columns());
-      case Statement.Query _, Statement.CopyTo _, Statement.Declare _ -> {
+      case Statement.Query _, Statement.CopyTo _, Statement.Declare _, Statement.SetCounter _ -> {
         PlannedQuery all = select(statement.query());
         yield keep(
             all,
@@ -49,9 +48,7 @@ record Planning(Environment environment, StatementBindings bindings) {
             ? environment.snapshot().table(copy.wholeTable())
             : Optional.empty();
     return !column.name().isEmpty()
-        && copied.stream()
-            .flatMap(table -> table.rules(Rule.Generated.class).stream())
-            .noneMatch(rule -> rule.column().equals(column.name()));
+        && copied.stream().noneMatch(table -> table.generates(column.name()));
   }
 
   Algebra algebra(Statement.Query query) {

@@ -3,8 +3,10 @@ package org.geoquilt.sql;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.geoquilt.catalog.Rule;
+import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.Batch;
 import org.geoquilt.data.Column;
@@ -41,19 +43,48 @@ public final class RowRules {
                     Evaluator.compile(
                         Functions.call(
                             "not", Planner.expression(condition, table.columns(), environment)))));
-        case Rule.Key _, Rule.View _ -> {}
+        case Rule.Key _, Rule.Identity _, Rule.View _ -> {}
       }
     }
   }
 
   /** Generated columns are computed side by side, so one would find no value in another. */
   private Expr formula(String sql, Environment environment) {
-    Expr formula = Planner.expression(sql, table.columns(), environment);
+    Expr formula = Planner.expression(sql, table.columns(), new Timeless(environment));
+    if (Functions.isVolatile(formula)) {
+      throw notImmutable();
+    }
     if (table.rules(Rule.Generated.class).stream()
         .anyMatch(rule -> formula.inputs().get(position(rule.column())))) {
       throw SqlException.unsupported("a generated column that reads a generated column");
     }
     return formula;
+  }
+
+  /** An alteration and a restore compute generated columns again, and must get the same values. */
+  private record Timeless(Environment session) implements Environment {
+    @Override
+    public Snapshot snapshot() {
+      return session.snapshot();
+    }
+
+    @Override
+    public Optional<VirtualTable> virtualTable(String schema, String name) {
+      return session.virtualTable(schema, name);
+    }
+
+    @Override
+    public Optional<Expr> call(String function, List<Expr> arguments) {
+      if (session.call(function, arguments).isPresent()) {
+        throw notImmutable();
+      }
+      return Optional.empty();
+    }
+  }
+
+  private static SqlException notImmutable() {
+    return new SqlException(
+        SqlState.INVALID_OBJECT_DEFINITION, "generation expression is not immutable");
   }
 
   private int position(String column) {

@@ -14,10 +14,6 @@ import org.geoquilt.sql.syntax.Tokens;
 
 /** CREATE, DROP, TRUNCATE and maintenance. A constraint that is not enforced is refused. */
 final class SchemaStatements {
-  /** The options of a sequence, if they are the usual ones. */
-  static final String FROM_ONE =
-      "(?!.*\\b(start|increment|restart|minvalue)( with| by)? (-|[02-9]|1\\d)).*";
-
   private static final int MAX_COLUMNS = 1600;
 
   private SchemaStatements() {}
@@ -35,7 +31,7 @@ final class SchemaStatements {
       return Alterations.uniqueIndex(tokens);
     }
     if (tokens.at("sequence")) {
-      return sequence("CREATE SEQUENCE", tokens);
+      return SequenceStatements.definition("CREATE SEQUENCE", tokens);
     }
     if (tokens.accept("schema", "if", "not", "exists", "public")) {
       return withoutEffect("CREATE SCHEMA", List.of(), tokens);
@@ -58,24 +54,19 @@ final class SchemaStatements {
     boolean materialised = tokens.accept("materialized");
     tokens.expect("view");
     if (createTable(tokens) instanceof Statement.CreateTableAs rows
-        && rows.query().parameterCount() == 0) {
+        && rows.query().parameterCount() == 0
+        && (materialised ? !orReplace : rows.withData())) {
       return new Statement.CreateView(rows, orReplace, materialised);
     }
-    throw new SqlException(SqlState.SYNTAX_ERROR, "a view needs AS and a query without parameters");
+    throw new SqlException(
+        SqlState.SYNTAX_ERROR,
+        "a view needs AS and a query, without parameters or the options of another kind of view");
   }
 
   static Statement refresh(Tokens tokens) {
     tokens.expect("refresh", "materialized", "view");
     tokens.accept("concurrently");
     return new Statement.Refresh(DataStatements.storedTable(tokens));
-  }
-
-  /** Dumps make one for each serial column, which here has its own counter. */
-  static Statement sequence(String tag, Tokens tokens) {
-    if (!Token.written(tokens.rest()).matches(FROM_ONE)) {
-      throw SqlException.unsupported("a sequence that does not count from 1 by 1");
-    }
-    return withoutEffect(tag, List.of(), tokens);
   }
 
   /** A query, or SELECT INTO, which is CREATE TABLE AS. */
@@ -158,7 +149,11 @@ final class SchemaStatements {
   static Statement drop(Tokens tokens) {
     tokens.expect("drop");
     if (tokens.accept("index")) {
-      return withoutEffect("DROP INDEX", List.of(), tokens);
+      tokens.accept("concurrently");
+      tokens.accept("if", "exists");
+      List<String> names = tables(tokens);
+      tokens.acceptAny("cascade", "restrict");
+      return new Statement.DropIndex(names);
     }
     if (!tokens.atAny("table", "view") && !tokens.at("materialized", "view")) {
       throw SqlException.unsupported("DROP " + tokens.label().toUpperCase(Locale.ROOT));
@@ -176,11 +171,10 @@ final class SchemaStatements {
     tokens.expect("truncate");
     tokens.accept("table");
     List<String> tables = tables(tokens);
-    if (tokens.acceptAny("restart", "continue")) {
-      tokens.expect("identity");
-    }
+    boolean restart =
+        !tokens.accept("continue", "identity") && tokens.accept("restart", "identity");
     tokens.acceptAny("cascade", "restrict");
-    return new Statement.Truncate(tables);
+    return new Statement.Truncate(tables, restart);
   }
 
   private static List<String> tables(Tokens tokens) {

@@ -164,9 +164,12 @@ final class SessionStatements {
       return new Statement.Deallocate(tokens.accept("all") ? null : tokens.name());
     }
     tokens.expect("discard");
-    if (tokens.atAny("plans", "sequences", "temp", "temporary")) {
-      String what = tokens.next().text().replace("temporary", "temp");
-      return new Statement.NoEffect("DISCARD " + what.toUpperCase(Locale.ROOT), List.of());
+    if (tokens.atAny("temp", "temporary")) {
+      throw SqlException.unsupported("DISCARD TEMP", "Drop the tables, or use DISCARD ALL.");
+    }
+    if (tokens.atAny("plans", "sequences")) {
+      String what = tokens.next().text().toUpperCase(Locale.ROOT);
+      return new Statement.NoEffect("DISCARD " + what, List.of());
     }
     tokens.expect("all");
     return new Statement.DiscardAll();

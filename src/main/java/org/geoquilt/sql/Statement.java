@@ -48,7 +48,15 @@ public sealed interface Statement {
   record Insert(String table, List<String> columns, Query query, List<String> returning)
       implements Plannable {}
 
-  record Delete(String table, Query query) implements Plannable {}
+  /**
+   * The query selects each doomed row's id and columns, once.
+   *
+   * @param asJoin null without USING; otherwise a query that is valid only if the statement is
+   */
+  record Delete(String table, Query query, Query asJoin) implements Plannable {}
+
+  /** A call of {@code setval}, and the query that gives its result. */
+  record SetCounter(String sequence, long used, Query query) implements Plannable {}
 
   /**
    * The query selects each row's id, its columns, and then the new values of these columns.
@@ -106,7 +114,9 @@ public sealed interface Statement {
   record DropTable(String kind, List<String> tables, boolean ifExists, boolean cascade)
       implements Definition {}
 
-  record Truncate(List<String> tables) implements Statement {}
+  record DropIndex(List<String> names) implements Definition {}
+
+  record Truncate(List<String> tables, boolean restart) implements Statement {}
 
   /**
    * SET, or RESET when the value is null.

@@ -118,7 +118,14 @@ final class StatementBindings implements Bindings {
   }
 
   private Relation stored(TableName name, Table table) {
-    if (!table.storesRows()) {
+    if (withRows && table.awaitsRows()) {
+      throw new SqlException(
+          SqlState.NOT_IN_PREREQUISITE_STATE,
+          "materialized view \"" + table.name() + "\" has not been populated",
+          "Use the REFRESH MATERIALIZED VIEW command.",
+          null);
+    }
+    if (table.view().filter(view -> !view.materialised()).isPresent()) {
       Plan rows = rowsOfView(table);
       return new Relation(table.columns(), () -> rows);
     }

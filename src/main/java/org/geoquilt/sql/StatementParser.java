@@ -63,6 +63,9 @@ public final class StatementParser {
   }
 
   private static Statement statement(Tokens tokens) {
+    if (SequenceStatements.callsSetval(tokens.rest())) {
+      return SequenceStatements.setval(tokens);
+    }
     List<Token> with = DataStatements.leadingWith(tokens);
     if (QueryGrammar.atQuery(tokens)) {
       return Alterations.atPostgisProcedure(tokens)

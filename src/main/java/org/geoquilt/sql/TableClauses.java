@@ -117,7 +117,7 @@ final class TableClauses {
       return draft -> draft.retype(column, type.resolve(), type.modifiers(), source);
     }
     if (tokens.accept("add", "generated")) {
-      return generated(column);
+      return identity(column);
     }
     boolean sets = !tokens.accept("drop") && tokens.accept("set");
     if (tokens.accept("not", "null")) {
@@ -161,7 +161,12 @@ final class TableClauses {
     if (tokens.accept("default")) {
       return preset(column, true);
     }
-    return tokens.accept("generated") ? generated(column) : constraint(column);
+    if (tokens.accept("generated", "always", "as", "(")) {
+      String value = expression();
+      tokens.expect(")", "stored");
+      return draft -> draft.generate(column, value);
+    }
+    return tokens.accept("generated") ? identity(column) : constraint(column);
   }
 
   /** There are no sequences apart from tables, so the next value of one makes a serial column. */
@@ -169,26 +174,20 @@ final class TableClauses {
     boolean counts = tokens.at("nextval", "(");
     String value = Token.written(tokens.consumedBy(new QueryGrammar(tokens, new Nodes())::term));
     if (counts) {
-      return draft -> draft.makeSerial(column);
+      String sequence = SequenceStatements.countedBy(value);
+      return draft -> draft.countWith(column, sequence);
     }
     Consumer<TableDraft> set = draft -> draft.setDefault(column, value);
     return isNew ? set.andThen(draft -> draft.fill(column, value)) : set;
   }
 
-  private Consumer<TableDraft> generated(String column) {
-    if (!tokens.accept("by", "default", "as")) {
-      tokens.expect("always", "as");
+  private Consumer<TableDraft> identity(String column) {
+    boolean always = !tokens.accept("by", "default") && tokens.accept("always");
+    tokens.expect("as", "identity");
+    if (tokens.at("(")) {
+      SequenceStatements.requireUsual(tokens.consumedBy(tokens::skip));
     }
-    if (tokens.accept("identity")) {
-      if (tokens.at("(")
-          && !Token.written(tokens.consumedBy(tokens::skip)).matches(SchemaStatements.FROM_ONE)) {
-        throw SqlException.unsupported("an identity that does not count from 1 by 1");
-      }
-      return draft -> draft.makeSerial(column);
-    }
-    String value = tokens.bracketed(this::expression);
-    tokens.expect("stored");
-    return draft -> draft.generate(column, value);
+    return draft -> draft.makeIdentity(column, always);
   }
 
   private boolean atConstraint() {

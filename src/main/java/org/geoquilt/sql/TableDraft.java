@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.geoquilt.catalog.Rule;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.Column;
@@ -13,7 +14,6 @@ import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 import org.geoquilt.data.Type;
 import org.geoquilt.sql.syntax.Lexer;
-import org.geoquilt.sql.syntax.Token;
 
 /** A table's definition while the clauses of CREATE TABLE or ALTER TABLE are applied to it. */
 public final class TableDraft {
@@ -21,21 +21,45 @@ public final class TableDraft {
   private final List<Rule> rules;
   private String name;
 
-  /** For each column, the SQL for its value over a row of the table as it was. */
+  /**
+   * For each column, the SQL for its value over a row of the table as it was; null for NULL or a
+   * new number.
+   */
   private final List<String> sources;
+
+  private final List<String> added = new ArrayList<>();
+  private final Table original;
 
   private boolean rewrites;
   private boolean changesColumns;
+  private boolean retypes;
 
   public TableDraft(Table table) {
+    original = table;
     name = table.name();
     columns = new ArrayList<>(table.columns());
     rules = new ArrayList<>(table.rules());
     sources = new ArrayList<>(columns.stream().map(c -> Quoting.name(c.name())).toList());
   }
 
+  /** A table with the model's columns and rules. Its keys are named after itself. */
+  public static Table like(Table model, String name) {
+    if (model.serial().isPresent()) {
+      throw SqlException.unsupported(
+          "LIKE INCLUDING ALL of a table that has a serial column",
+          "Two tables cannot share a counter. Write out the columns.");
+    }
+    TableDraft draft = new TableDraft(model.named(name));
+    draft.rules.removeIf(Rule.Key.class::isInstance);
+    model.rules(Rule.Key.class).forEach(key -> draft.addKey(null, key.columns(), key.primary()));
+    return draft.table();
+  }
+
   /** It has no id and no rows. */
   public Table table() {
+    if (columns.stream().filter(Column::serial).count() > 1) {
+      throw SqlException.unsupported("a second serial column in one table");
+    }
     SchemaStatements.checkColumns(columns.stream().map(Column::name).toList());
     return new Table(0, name, columns, List.of()).withRules(rules);
   }
@@ -45,16 +69,37 @@ public final class TableDraft {
     return rewrites;
   }
 
-  /** Whether a query that was written for the table may no longer mean the same. */
-  public boolean breaksQueries() {
-    return changesColumns;
+  /** Whether stored values may change, and so change again if the statement is repeated. */
+  public boolean retypes() {
+    return retypes;
   }
 
-  /** The rows of the altered table, from those that it has. */
-  public Statement.Insert copy(String from, String to) {
+  /** Whether a query that was written for the table may no longer mean the same. */
+  public boolean mayBreak(String query) {
+    boolean losesKey =
+        original.rules(Rule.Key.class).stream()
+            .anyMatch(key -> key.primary() && !rules.contains(key));
+    return changesColumns
+        || ColumnMentions.mayNotice(query, added)
+        || (losesKey && Lexer.tokens(query).stream().anyMatch(token -> token.is("group")));
+  }
+
+  /** Whether its serial column is a new one, which counts from 1. */
+  public boolean countsAnew() {
+    return table().serial().filter(column -> added.contains(column.name())).isPresent();
+  }
+
+  /** The rows of the altered table, from those that it has, for a copy that has no rules yet. */
+  public Statement.Insert copy(String to) {
+    List<Integer> given =
+        IntStream.range(0, columns.size()).filter(i -> sources.get(i) != null).boxed().toList();
     String query =
-        "SELECT %s FROM public.%s".formatted(String.join(", ", sources), Quoting.name(from));
-    return new Statement.Insert(to, List.of(), new Statement.Query(Lexer.tokens(query)), List.of());
+        "SELECT %s FROM public.%s"
+            .formatted(
+                String.join(", ", given.stream().map(sources::get).toList()),
+                Quoting.name(original.name()));
+    List<String> names = given.stream().map(i -> columns.get(i).name()).toList();
+    return new Statement.Insert(to, names, new Statement.Query(Lexer.tokens(query)), List.of());
   }
 
   void rename(String other) {
@@ -69,30 +114,38 @@ public final class TableDraft {
   void add(Column column) {
     Modifiers.of(column);
     columns.add(column);
-    sources.add("NULL");
+    SchemaStatements.checkColumns(columns.stream().map(Column::name).toList());
+    sources.add(null);
+    added.add(column.name());
     rewrites = true;
   }
 
   void drop(String column) {
     int position = position(column);
-    if (rules.stream()
-        .anyMatch(rule -> rule instanceof Rule.Generated how && mentions(how.value(), column))) {
-      throw new SqlException(
-          SqlState.DEPENDENT_OBJECTS, "a generated column depends on \"" + column + "\"");
-    }
+    requireNoFormulaReads(column, SqlState.DEPENDENT_OBJECTS);
     columns.remove(position);
     sources.remove(position);
     rules.removeIf(
         rule ->
             switch (rule) {
               case Rule.Key key -> key.columns().contains(column);
-              case Rule.Check check -> mentions(check.condition(), column);
+              case Rule.Check check -> ColumnMentions.reads(check.condition(), column);
               case Rule.Default preset -> preset.column().equals(column);
               case Rule.Generated generated -> generated.column().equals(column);
+              case Rule.Identity identity -> identity.column().equals(column);
               case Rule.View _ -> false;
             });
     rewrites = true;
     changesColumns = true;
+  }
+
+  private void requireNoFormulaReads(String column, SqlState otherwise) {
+    if (rules.stream()
+        .anyMatch(
+            rule ->
+                rule instanceof Rule.Generated how && ColumnMentions.reads(how.value(), column))) {
+      throw new SqlException(otherwise, "a generated column depends on \"" + column + "\"");
+    }
   }
 
   void rename(String column, String other) {
@@ -106,12 +159,15 @@ public final class TableDraft {
                   new Rule.Key(
                       key.name(), key.columns().stream().map(renamed).toList(), key.primary());
               case Rule.Check check ->
-                  new Rule.Check(check.name(), renameIn(check.condition(), column, other));
+                  new Rule.Check(
+                      check.name(), ColumnMentions.renamed(check.condition(), column, other));
               case Rule.Default preset ->
                   new Rule.Default(renamed.apply(preset.column()), preset.value());
               case Rule.Generated how ->
                   new Rule.Generated(
-                      renamed.apply(how.column()), renameIn(how.value(), column, other));
+                      renamed.apply(how.column()),
+                      ColumnMentions.renamed(how.value(), column, other));
+              case Rule.Identity identity -> new Rule.Identity(renamed.apply(identity.column()));
               case Rule.View view -> view;
             });
     changesColumns = true;
@@ -120,13 +176,19 @@ public final class TableDraft {
   /** The source may be null, for the column's own value. */
   void retype(String column, Type type, List<String> modifiers, String source) {
     Modifiers.of(type, modifiers);
-    change(
-        column,
-        old ->
-            new Column(column, type, modifiers, old.notNull(), old.serial() && type.isInteger()));
+    requireNoFormulaReads(column, SqlState.FEATURE_NOT_SUPPORTED);
+    if (column(column).serial() && !type.isInteger()) {
+      throw SqlException.unsupported(
+          "numbering a column that is not an integer", "Drop its default first.");
+    }
+    if (table().generates(column) && (source != null || type != column(column).type())) {
+      throw SqlException.unsupported("retyping a generated column", "Drop it and add it again.");
+    }
+    change(column, old -> new Column(column, type, modifiers, old.notNull(), old.serial()));
     if (source != null) {
       sources.set(position(column), source);
     }
+    retypes = true;
     rewrites = true;
     changesColumns = true;
   }
@@ -140,23 +202,50 @@ public final class TableDraft {
       throw new SqlException(
           SqlState.INVALID_TABLE_DEFINITION, "column \"" + column + "\" is in a primary key");
     }
+    if (!notNull && column(column).serial()) {
+      throw SqlException.unsupported("NULL in a serial column", "Drop its default first.");
+    }
     rewrites |= notNull && !column(column).notNull();
     change(column, old -> new Column(column, old.type(), old.modifiers(), notNull, old.serial()));
   }
 
-  void makeSerial(String column) {
-    if (!column(column).type().isInteger()) {
-      throw SqlException.unsupported("numbering a column that is not an integer");
+  /** Makes the next value of a sequence the column's default. */
+  void countWith(String column, String sequence) {
+    if (!sequence.equals(SequenceStatements.nameOf(name, column))) {
+      throw SqlException.unsupported(
+          "a sequence that is not the column's own",
+          "Make the column serial, or name the sequence %s."
+              .formatted(SequenceStatements.nameOf(name, column)));
+    }
+    makeSerial(column);
+  }
+
+  void makeIdentity(String column, boolean always) {
+    if (added.contains(column)) {
+      setNotNull(column, true);
+    }
+    makeSerial(column);
+    if (always) {
+      rules.add(new Rule.Identity(column));
+    }
+  }
+
+  private void makeSerial(String column) {
+    if (!column(column).type().isInteger() || !column(column).notNull()) {
+      throw SqlException.unsupported("numbering a column that is not an integer and NOT NULL");
     }
     // The copy moves the counter past the stored values, which the check of keys relies on.
     rewrites |= !column(column).serial();
-    setNotNull(column, true);
-    change(column, old -> new Column(column, old.type(), old.modifiers(), true, true));
+    setDefault(column, null);
+    change(column, old -> old.numbered(true));
   }
 
   /** A null value takes the default away. */
   void setDefault(String column, String value) {
-    change(column, old -> new Column(column, old.type(), old.modifiers(), old.notNull(), false));
+    if (table().generates(column) || rules.contains(new Rule.Identity(column))) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "column \"" + column + "\" is generated");
+    }
+    change(column, old -> old.numbered(false));
     rules.removeIf(rule -> rule instanceof Rule.Default old && old.column().equals(column));
     if (value != null) {
       rules.add(new Rule.Default(column, value));
@@ -180,25 +269,50 @@ public final class TableDraft {
           "multiple primary keys for table \"" + name + "\" are not allowed");
     }
     key.forEach(column -> setNotNull(column, column(column).notNull() || primary));
-    String usual = name + (primary ? "_pkey" : "_" + String.join("_", key) + "_key");
-    rules.add(new Rule.Key(constraint == null ? usual : constraint, key, primary));
+    String usual = primary ? "pkey" : String.join("_", key) + "_key";
+    rules.add(new Rule.Key(freeName(constraint, usual), key, primary));
+  }
+
+  void addUniqueIndex(String index, List<String> key) {
+    addKey(freeName(index, String.join("_", key) + "_idx"), key, false);
   }
 
   void addCheck(String constraint, String condition) {
     List<String> read =
-        columns.stream().map(Column::name).filter(each -> mentions(condition, each)).toList();
-    String usual = name + (read.size() == 1 ? "_" + read.getFirst() : "") + "_check";
-    rules.add(new Rule.Check(constraint == null ? usual : constraint, condition));
+        columns.stream()
+            .map(Column::name)
+            .filter(each -> ColumnMentions.reads(condition, each))
+            .toList();
+    String usual = read.size() == 1 ? read.getFirst() + "_check" : "check";
+    rules.add(new Rule.Check(freeName(constraint, usual), condition));
     rewrites = true;
   }
 
+  /** The given name, or else one that ends as usual, and then in a number if that is taken. */
+  private String freeName(String given, String usual) {
+    if (given != null && hasConstraint(given)) {
+      throw new SqlException(
+          SqlState.DUPLICATE_OBJECT,
+          "constraint \"%s\" for relation \"%s\" already exists".formatted(given, name));
+    }
+    String free = given == null ? name + "_" + usual : given;
+    for (int number = 1; hasConstraint(free); number++) {
+      free = name + "_" + usual + number;
+    }
+    return free;
+  }
+
+  boolean hasConstraint(String constraint) {
+    return rules.stream().anyMatch(rule -> isNamed(rule, constraint));
+  }
+
+  private static boolean isNamed(Rule rule, String constraint) {
+    return (rule instanceof Rule.Key key && key.name().equals(constraint))
+        || (rule instanceof Rule.Check check && check.name().equals(constraint));
+  }
+
   void dropConstraint(String constraint, boolean ifExists) {
-    boolean found =
-        rules.removeIf(
-            rule ->
-                (rule instanceof Rule.Key key && key.name().equals(constraint))
-                    || (rule instanceof Rule.Check check && check.name().equals(constraint)));
-    if (!found && !ifExists) {
+    if (!rules.removeIf(rule -> isNamed(rule, constraint)) && !ifExists) {
       throw new SqlException(
           SqlState.UNDEFINED_OBJECT,
           "constraint \"%s\" of relation \"%s\" does not exist".formatted(constraint, name));
@@ -215,25 +329,5 @@ public final class TableDraft {
 
   private void change(String column, UnaryOperator<Column> change) {
     columns.set(position(column), change.apply(column(column)));
-  }
-
-  private static boolean mentions(String sql, String column) {
-    return !renameIn(sql, column, column + "_").equals(Token.written(Lexer.tokens(sql)));
-  }
-
-  /** A function or a type may have the column's name too. */
-  private static String renameIn(String sql, String column, String other) {
-    List<Token> tokens = new ArrayList<>(Lexer.tokens(sql));
-    for (int i = 0; i < tokens.size(); i++) {
-      boolean isType = i > 0 && (tokens.get(i - 1).is("::") || tokens.get(i - 1).is("as"));
-      Token next = i + 1 < tokens.size() ? tokens.get(i + 1) : tokens.get(i);
-      if (tokens.get(i).names(column)
-          && !isType
-          && !next.is("(")
-          && next.kind() != Token.Kind.STRING) {
-        tokens.set(i, new Token(Token.Kind.QUOTED_NAME, other));
-      }
-    }
-    return Token.written(tokens);
   }
 }

@@ -30,7 +30,8 @@ class BackupTest {
         (DEFAULT, E'a\\tb\\n\\\\.', 1.5, '2024-02-29 10:00:00.125+02', '-2562047788:00:54.775807',
          '\\x00ff', ARRAY['x y', NULL], 0.1::float8 + 0.2, '{"a": 1}', 'POLYGON((0 0,1 0,1 1,0 0))',
          'SRID=3857;POINT Z (0.1 1e-300 3)'),
-        (DEFAULT, '\\N', 0, NULL, NULL, NULL, '{}', '-Infinity', NULL, NULL, NULL),
+        (DEFAULT, '\\N', 0, NULL, NULL, NULL, '{}', '-Infinity', NULL, NULL, NULL);
+      INSERT INTO "odd ""name's" VALUES
         (900, 'gone', 0, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL);
       DELETE FROM "odd ""name's" WHERE id = 900;
       CREATE TABLE points AS SELECT n, ST_MakePoint(n % 97, n / 7.0 % 80) AS geom
@@ -122,12 +123,13 @@ class BackupTest {
   }
 
   @Test
-  void viewsThatANewColumnHasBrokenDoNotSpoilTheRest() throws Exception {
+  void viewsThatNoLongerWorkDoNotSpoilTheRest() throws Exception {
     atSource.run(
         """
-        CREATE TABLE p AS SELECT 1 AS x; CREATE TABLE q AS SELECT 2 AS y;
-        CREATE VIEW pq AS SELECT x FROM p, q; CREATE VIEW outer_one AS TABLE pq;
-        CREATE MATERIALIZED VIEW all_q AS TABLE q; ALTER TABLE q ADD COLUMN x int
+        CREATE TABLE p AS SELECT 1 AS x; CREATE TABLE q AS SELECT 2 AS y; CREATE TABLE gone ();
+        CREATE VIEW pq AS SELECT x, 'gone'::regclass FROM p, q; CREATE VIEW outer_one AS TABLE pq;
+        CREATE MATERIALIZED VIEW all_q AS SELECT y FROM q WHERE 'gone'::regclass IS NOT NULL;
+        CREATE MATERIALIZED VIEW later AS TABLE q WITH NO DATA; DROP TABLE gone
         """);
     Manifest manifest = backUp("views", Desk.SILENT);
     atSource.run("DROP TABLE p, q CASCADE");
@@ -135,6 +137,7 @@ class BackupTest {
         Analyst analyst = new Analyst(other.connect())) {
       new Restore(analyst.connection(), directory.resolve("views")).run();
       assertThat(analyst.run("TABLE all_q")).containsExactly("2");
+      assertThat(analyst.failure("TABLE later")).isEqualTo("55000");
     }
     assertThat(manifest.definitions())
         .filteredOn(Manifest.Definition::broken)

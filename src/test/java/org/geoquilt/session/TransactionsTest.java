@@ -283,7 +283,7 @@ class TransactionsTest {
   @Test
   void aTemporaryTableIsNeverMistakenForALastingOne() throws SQLException {
     assertThat(ann.failure("CREATE TEMP TABLE IF NOT EXISTS plots (id int); TRUNCATE plots"))
-        .isEqualTo("42P07");
+        .isEqualTo("0A000");
     assertThat(bob.run(IDS)).containsExactly("1", "2");
 
     ann.run("CREATE TEMP TABLE copies (id int); CREATE TEMP TABLE IF NOT EXISTS copies (id int)");

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
-import org.geoquilt.data.Column;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 
@@ -34,9 +33,10 @@ record Append(String source, String target) {
   Snapshot applyTo(Snapshot snapshot, long rows) {
     Table from = table(snapshot, source);
     Table to = table(snapshot, target);
-    if (to.columns().stream().anyMatch(Column::serial)
-        || !to.rules().isEmpty()
-        || from.view().isPresent()) {
+    if (from.view().isPresent() || !snapshot.viewsOn(source).isEmpty()) {
+      throw SqlException.unsupported("appending a view, or a table that a view reads,");
+    }
+    if (to.serial().isPresent() || !to.rules().isEmpty()) {
       throw SqlException.unsupported(
           "appending to a table that has a serial column or a constraint");
     }

@@ -343,6 +343,7 @@ public final class Load implements AutoCloseable {
 
   private Snapshot after(Snapshot head) {
     Snapshot next = Edit.applyAll(edits.values(), head);
+    ViewConflicts.requireNone(next, Edit.applyAll(edits.values(), base), head);
     if (edits.values().stream().anyMatch(edit -> keys.needsSearch(edit, head))) {
       throw new KeysUnsearched();
     }

@@ -1,8 +1,10 @@
 package org.geoquilt.files.load;
 
+import com.google.common.primitives.Ints;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.geoquilt.data.Column;
 import org.geoquilt.data.Modifiers;
 import org.geoquilt.data.Shapes;
@@ -33,6 +35,8 @@ final class RowFitter {
   /** The column of each field of the latest heading. */
   private int[] targets;
 
+  private List<Integer> filled;
+
   /** Shapes go to {@code srid} if their column does not demand another. */
   RowFitter(List<Column> columns, int srid, boolean makeValid) {
     this.columns = columns;
@@ -57,6 +61,16 @@ final class RowFitter {
               : "no geometry found; name its columns with --wkt, or --longitude and --latitude");
     }
     targets = naming.of(fields).stream().mapToInt(this::position).toArray();
+    filled =
+        IntStream.range(0, columns.size())
+            .filter(at -> !columns.get(at).serial() || Ints.contains(targets, at))
+            .boxed()
+            .toList();
+  }
+
+  /** The columns that {@link #fit} fills: all but a serial one that the latest heading lacks. */
+  List<Column> filled() {
+    return filled.stream().map(columns::get).toList();
   }
 
   private int position(String name) {
@@ -73,7 +87,7 @@ final class RowFitter {
     for (int field = 0; field < targets.length; field++) {
       texts[targets[field]] = row.values().get(field);
     }
-    for (int at = 0; at < texts.length; at++) {
+    for (int at : filled) {
       Column column = columns.get(at);
       try {
         Object value =
@@ -89,7 +103,7 @@ final class RowFitter {
             e.state(), "column " + column.name() + ": " + e.getMessage(), null, e);
       }
     }
-    return texts;
+    return filled.stream().map(at -> texts[at]).toArray(String[]::new);
   }
 
   private Geometry placed(Geometry shape) {

@@ -1,9 +1,6 @@
 package org.geoquilt.files.load;
 
-import de.siegmar.fastcsv.writer.CsvWriter;
-import de.siegmar.fastcsv.writer.QuoteStrategy;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.sql.SQLException;
 import java.util.List;
 import org.geoquilt.data.Column;
@@ -11,65 +8,41 @@ import org.geoquilt.data.SqlException;
 import org.geoquilt.files.read.InputFile;
 import org.geoquilt.files.read.Row;
 import org.geoquilt.files.read.RowVisitor;
-import org.postgresql.copy.PGCopyOutputStream;
 
-/** Sends the good rows of some files as one COPY. */
+/** Sends the good rows of some files. */
 record Sender(Target target, List<Column> columns, BadRows bad, Runnable onRow) {
-  private static final QuoteStrategy ALL_BUT_NULL =
-      new QuoteStrategy() {
-        @Override
-        public boolean quoteEmpty(int line, int field) {
-          return true;
-        }
-
-        @Override
-        public boolean quoteValue(int line, int field, String value) {
-          return true;
-        }
-      };
-
   /** How many rows the gateway took. */
   long send(FileLoad load, List<InputFile> files) throws IOException, SQLException {
-    PGCopyOutputStream copy = target.copy(columns);
-    CsvWriter csv = writer(copy);
+    CsvCopy copy = new CsvCopy(target, columns);
     for (InputFile file : files) {
-      file.read(visitor(file, new RowFitter(columns, load.srid(), load.makeValid()), csv));
+      file.read(visitor(file, new RowFitter(columns, load.srid(), load.makeValid()), copy));
     }
-    csv.flush();
-    return copy.endCopy();
+    return copy.end();
   }
 
   /** Sends rows that have been fitted already. */
   static void send(Target target, List<Column> columns, List<String[]> rows)
       throws IOException, SQLException {
-    PGCopyOutputStream copy = target.copy(columns);
-    CsvWriter csv = writer(copy);
-    rows.forEach(csv::writeRecord);
-    csv.flush();
-    copy.endCopy();
+    CsvCopy copy = new CsvCopy(target, columns);
+    rows.forEach(copy::write);
+    copy.end();
   }
 
-  /** Never to be closed, since that would end the COPY as if it were complete. */
-  private static CsvWriter writer(PGCopyOutputStream copy) {
-    return CsvWriter.builder().quoteStrategy(ALL_BUT_NULL).build(copy);
-  }
-
-  private RowVisitor visitor(InputFile file, RowFitter fitter, CsvWriter csv) {
+  private RowVisitor visitor(InputFile file, RowFitter fitter, CsvCopy copy) {
     return new RowVisitor() {
       @Override
       public void heading(List<Column> fields, boolean located) {
         fitter.heading(fields, located);
+        copy.fill(fitter.filled());
       }
 
       @Override
       public void row(Row row) {
         onRow.run();
         try {
-          csv.writeRecord(fitter.fit(row));
+          copy.write(fitter.fit(row));
         } catch (SqlException e) {
           bad.add(file.path(), row, e);
-        } catch (UncheckedIOException e) {
-          throw new IllegalStateException("the load broke off, and nothing was loaded", e);
         }
       }
     };

@@ -21,23 +21,25 @@ import org.postgresql.copy.PGCopyOutputStream;
 record Target(Connection connection, String name) {
   private static final String COLUMNS =
       """
-      SELECT a.attname, format_type(a.atttypid, a.atttypmod), a.attnotnull AND a.attidentity = ''
+      SELECT a.attname, format_type(a.atttypid, a.atttypmod), a.attnotnull, a.attidentity <> ''
       FROM pg_attribute a
       JOIN pg_class c ON c.oid = a.attrelid
       JOIN pg_namespace n ON n.oid = c.relnamespace
-      WHERE n.nspname = 'public' AND c.relname = ? AND a.attnum > 0
+      WHERE n.nspname = 'public' AND c.relname = ? AND a.attnum > 0 AND a.attgenerated = ''
       ORDER BY a.attnum""";
   private static final Pattern MODIFIERS = Pattern.compile("\\((.*)\\)");
   private static final int BUFFER_BYTES = 1 << 16;
 
-  /** None if there is no such table. */
+  /** Those that take values; none if there is no such table. */
   List<Column> columns() throws SQLException {
     try (PreparedStatement query = connection.prepareStatement(COLUMNS)) {
       query.setString(1, name);
       List<Column> columns = new ArrayList<>();
       try (ResultSet rows = query.executeQuery()) {
         while (rows.next()) {
-          columns.add(column(rows.getString(1), rows.getString(2), rows.getBoolean(3)));
+          columns.add(
+              column(rows.getString(1), rows.getString(2), rows.getBoolean(3))
+                  .numbered(rows.getBoolean(4)));
         }
       }
       return columns;

@@ -48,7 +48,7 @@ record CatalogFunctions(Database database, List<Expr> arguments) {
           text(null);
       case "pg_table_size", "pg_relation_size", "pg_total_relation_size" ->
           new Constant(null, Type.BIGINT);
-      // A SERIAL column's counter is already past every value in it.
+      // Only its result: the statement has moved the counter, if there was any need.
       case "setval" -> Functions.cast(argument(1), Type.BIGINT);
       case "pg_size_pretty" ->
           argument(0) instanceof Constant size && size.value() == null ? text(null) : null;

@@ -59,7 +59,7 @@ public record Definitions(
       // The rows of a materialised view are kept even if its query cannot be.
       Table kept = broken && table.storesRows() ? table.withRules(List.of()) : table;
       rows.add(row(rows.size(), kind, table.name(), create(kept)));
-      if (table.columns().stream().anyMatch(Column::serial)) {
+      if (table.serial().isPresent()) {
         rows.add(row(rows.size(), "counter", table.name(), advance(table)));
       }
     }
@@ -67,7 +67,7 @@ public record Definitions(
     return rows.stream();
   }
 
-  /** A column that is added to a table can leave a view ambiguous, or with other columns. */
+  /** A view may name what is gone in ways that nothing guards, such as a cast to regclass. */
   private boolean gives(Rule.View view, Table table) {
     try {
       return types(planning.apply(view.query())).equals(types(table.columns()));
@@ -121,11 +121,12 @@ public record Definitions(
   }
 
   private static String column(Column column, Table table) {
-    String type =
-        column.serial() ? "serial" + CatalogType.length(column.type()) : CatalogType.format(column);
+    boolean always = table.rules().contains(new Rule.Identity(column.name()));
+    String numbering = " GENERATED " + (always ? "ALWAYS" : "BY DEFAULT") + " AS IDENTITY";
     return name(column.name())
         + " "
-        + type
+        + CatalogType.format(column)
+        + (column.serial() ? numbering : "")
         + (column.notNull() ? " NOT NULL" : "")
         + table.rules().stream()
             .flatMap(rule -> clause(rule, column.name()).stream())
@@ -148,7 +149,13 @@ public record Definitions(
               " DEFAULT " + preset.value();
           case Rule.Generated how when how.column().equals(column) ->
               " GENERATED ALWAYS AS (%s) STORED".formatted(how.value());
-          case Rule.Key _, Rule.Check _, Rule.Default _, Rule.Generated _, Rule.View _ -> null;
+          case Rule.Key _,
+              Rule.Check _,
+              Rule.Default _,
+              Rule.Generated _,
+              Rule.Identity _,
+              Rule.View _ ->
+              null;
         });
   }
 

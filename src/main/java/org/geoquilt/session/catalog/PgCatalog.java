@@ -5,6 +5,7 @@ import static org.geoquilt.session.catalog.View.row;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.geoquilt.catalog.Rule;
 import org.geoquilt.data.Column;
 import org.geoquilt.data.Type;
 import org.geoquilt.session.catalog.Relation.Attribute;
@@ -38,7 +39,7 @@ record PgCatalog(Database database) {
             attrelid oid, attname name, atttypid oid, attstattarget int4=-1, attlen int2,
             attnum int2, attndims int4=0, atttypmod int4, attstorage char=p, attcompression char=,
             attnotnull bool, atthasdef bool=f, atthasmissing bool=f, attidentity char,
-            attgenerated char=, attisdropped bool=f, attislocal bool=t, attinhcount int4=0,
+            attgenerated char, attisdropped bool=f, attislocal bool=t, attinhcount int4=0,
             attcollation oid=0, attacl _text=null, attoptions _text=null, attfdwoptions _text=null
             """,
             () -> Stream.concat(database.attributes(), rowIds()).map(PgCatalog::attribute)),
@@ -111,6 +112,11 @@ record PgCatalog(Database database) {
 
   private static Object[] attribute(Attribute attribute) {
     Column column = attribute.column();
+    List<Rule> rules = attribute.relation().rules();
+    boolean generated =
+        rules.stream()
+            .anyMatch(
+                rule -> rule instanceof Rule.Generated how && how.column().equals(column.name()));
     return row(
         attribute.relation().oid(),
         column.name(),
@@ -119,7 +125,8 @@ record PgCatalog(Database database) {
         attribute.number(),
         CatalogType.modifier(column),
         column.notNull(),
-        column.serial() ? "d" : "");
+        rules.contains(new Rule.Identity(column.name())) ? "a" : column.serial() ? "d" : "",
+        generated ? "s" : "");
   }
 
   private static Stream<Object[]> key(Relation table) {

@@ -49,9 +49,7 @@ final class ColumnParser {
   }
 
   void setNull(int row) {
-    if (!column.serial()) {
-      ColumnRules.check(column, null);
-    }
+    ColumnRules.check(column, null);
     if (unboxed) {
       nulls = nulls == null ? new boolean[Batch.TARGET_ROWS] : nulls;
       nulls[row] = true;

@@ -82,6 +82,7 @@ final class FromGrammar {
     boolean natural = tokens.accept("natural");
     JoinType type = joinType();
     if (natural) {
+      nodes.noteAllColumns();
       return join(left, true, type, relation(), JoinConditionType.NONE, null);
     }
     SqlNode right = joined(relation());
@@ -148,7 +149,11 @@ final class FromGrammar {
     }
     if (tokens.at("(")) {
       SqlNode join = tokens.bracketed(() -> joined(relation()));
-      return atAlias() ? aliased(Nodes.selectAll(join), null, false) : join;
+      if (!atAlias()) {
+        return join;
+      }
+      nodes.noteAllColumns();
+      return aliased(Nodes.selectAll(join), null, false);
     }
     return queries.calls().atCall() ? function() : table();
   }

@@ -1,6 +1,7 @@
 package org.geoquilt.sql.syntax;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,7 +28,9 @@ public final class Nodes {
   private final Map<Meaning, SqlOperator> operators = new HashMap<>();
   private final IdentityHashMap<SqlNode, Heading> headings = new IdentityHashMap<>();
   private final Set<TableName> tables = new LinkedHashSet<>();
+  private final Set<Integer> columnPositions = new HashSet<>();
   private int aliases;
+  private boolean takesAllColumns;
 
   /** What a column is called for want of an alias. A weak one gives way to an enclosing cast. */
   private record Heading(String text, boolean strong) {}
@@ -121,6 +124,22 @@ public final class Nodes {
   /** The names in the FROM clauses. Some may be those of queries in WITH. */
   public Set<TableName> tables() {
     return tables;
+  }
+
+  /** The positions of the tokens that name a column, and not a function, a type or a field. */
+  public Set<Integer> columnPositions() {
+    return columnPositions;
+  }
+
+  void noteAllColumns() {
+    takesAllColumns = true;
+  }
+
+  /**
+   * Whether a star, NATURAL or the like makes the query depend on columns that it does not name.
+   */
+  public boolean takesAllColumns() {
+    return takesAllColumns;
   }
 
   /** A name for a relation that the user did not name, and cannot. */

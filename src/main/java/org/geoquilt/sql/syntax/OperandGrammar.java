@@ -104,10 +104,12 @@ final class OperandGrammar {
     List<String> parts = new ArrayList<>(List.of(tokens.name()));
     while (tokens.accept(".")) {
       if (tokens.accept("*")) {
+        nodes.noteAllColumns();
         return Nodes.name(parts.getLast()).plusStar();
       }
       parts.add(tokens.label());
     }
+    nodes.columnPositions().add(tokens.position() - 1);
     // Every table has an alias, by default its own name, so a schema before that adds nothing.
     List<String> column = parts.subList(Math.max(0, parts.size() - 2), parts.size());
     return nodes.headed(parts.getLast(), new SqlIdentifier(column, Nodes.NOWHERE));

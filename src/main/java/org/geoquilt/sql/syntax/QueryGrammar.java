@@ -132,6 +132,7 @@ public final class QueryGrammar {
       return arrangedAgain || query instanceof SqlWith ? nodes.selectAllFrom(query) : query;
     }
     if (tokens.accept("table")) {
+      nodes.noteAllColumns();
       return Nodes.selectAll(relations.table());
     }
     if (tokens.accept("values")) {

@@ -64,6 +64,7 @@ final class SelectGrammar {
 
   private List<SqlNode> item() {
     if (tokens.accept("*")) {
+      nodes.noteAllColumns();
       return List.of(SqlIdentifier.star(NOWHERE));
     }
     SqlNode value = queries.expression();

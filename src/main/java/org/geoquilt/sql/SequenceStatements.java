@@ -1,0 +1,92 @@
+package org.geoquilt.sql;
+
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.geoquilt.data.SqlException;
+import org.geoquilt.data.TextForm;
+import org.geoquilt.data.Type;
+import org.geoquilt.sql.syntax.Lexer;
+import org.geoquilt.sql.syntax.TableName;
+import org.geoquilt.sql.syntax.Token;
+import org.geoquilt.sql.syntax.Tokens;
+
+/**
+ * There are no sequences apart from tables. What dumps and GDAL say about the sequence of a serial
+ * column is understood, if it has the name that PostgreSQL gives it, and all else is refused.
+ */
+public final class SequenceStatements {
+  private static final Pattern UNUSUAL_OPTION =
+      Pattern.compile(
+          "\\b(start|increment|minvalue)( with| by)? (-|[02-9]|1\\d)"
+              + "|\\brestart\\b|(?<!no )\\b(maxvalue|cycle)\\b");
+  private static final String SETVAL = "select (?:pg_catalog \\. )?setval \\( ";
+  private static final Pattern SET_TO_NUMBER =
+      Pattern.compile(SETVAL + "'([^']*)' , (\\d+)(?: , (true|false))? \\)");
+
+  /** This asks for nothing: a counter is always past every value of its column. */
+  private static final Pattern SET_TO_GREATEST =
+      Pattern.compile(
+          SETVAL
+              + "(?:'[^']*'|pg_get_serial_sequence \\([^()]*\\)) , "
+              + "(?:max \\( \\S+ \\) \\) from .*|\\( select max \\( \\S+ \\) from [^()]* \\) \\))");
+
+  private static final Pattern NEXT_VALUE =
+      Pattern.compile("nextval \\( '([^']*)'(?: :: regclass)? \\)");
+
+  private SequenceStatements() {}
+
+  /** What PostgreSQL calls the sequence of a serial column. */
+  public static String nameOf(String table, String column) {
+    return table + "_" + column + "_seq";
+  }
+
+  /** CREATE SEQUENCE or ALTER SEQUENCE. */
+  static Statement definition(String tag, Tokens tokens) {
+    requireUsual(tokens.rest());
+    return SchemaStatements.withoutEffect(tag, List.of(), tokens);
+  }
+
+  static void requireUsual(List<Token> options) {
+    if (UNUSUAL_OPTION.matcher(Token.written(options)).find()) {
+      throw SqlException.unsupported("a sequence that does anything but count from 1 by 1");
+    }
+  }
+
+  /** The sequence that a default counts with. */
+  static String countedBy(String preset) {
+    Matcher call = NEXT_VALUE.matcher(preset);
+    if (!call.matches()) {
+      throw SqlException.unsupported("computing with nextval");
+    }
+    return name(call.group(1));
+  }
+
+  static boolean callsSetval(List<Token> statement) {
+    for (int i = 1; i < statement.size(); i++) {
+      if (statement.get(i - 1).names("setval") && statement.get(i).is("(")) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  static Statement setval(Tokens tokens) {
+    String text = Token.written(tokens.rest());
+    Matcher call = SET_TO_NUMBER.matcher(text);
+    if (call.matches()) {
+      long number = (Long) TextForm.parse(Type.BIGINT, call.group(2));
+      long used = "false".equals(call.group(3)) ? number - 1 : number;
+      return new Statement.SetCounter(name(call.group(1)), used, DataStatements.query(tokens));
+    }
+    if (!SET_TO_GREATEST.matcher(text).matches()) {
+      throw SqlException.unsupported(
+          "this use of setval", "Write SELECT setval('table_column_seq', number).");
+    }
+    return DataStatements.query(tokens);
+  }
+
+  private static String name(String written) {
+    return DataStatements.stored(TableName.parse(new Tokens(Lexer.tokens(written))));
+  }
+}

@@ -1,0 +1,113 @@
+package org.geoquilt.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
+import org.geoquilt.node.TestCluster;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Where a definition cannot do what it would in PostgreSQL, it fails. */
+class DefinitionsTest {
+  private static final TestCluster CLUSTER = new TestCluster(1);
+
+  private Analyst ann;
+  private Analyst bob;
+
+  @BeforeEach
+  void connect() throws SQLException {
+    ann = new Analyst(CLUSTER.connect());
+    bob = new Analyst(CLUSTER.connect());
+    ann.run(
+        """
+        DROP TABLE IF EXISTS t, u CASCADE;
+        CREATE TABLE t (id serial PRIMARY KEY, a int, b int); INSERT INTO t (a, b) VALUES (1, 2);
+        CREATE TABLE u (c int)
+        """);
+  }
+
+  @AfterEach
+  void disconnect() throws SQLException {
+    ann.close();
+    bob.close();
+  }
+
+  @AfterAll
+  static void stop() {
+    CLUSTER.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TRUNCATE t RESTART IDENTITY",
+        "ALTER SEQUENCE t_id_seq RESTART WITH 1",
+        "ALTER TABLE t ADD other serial",
+        "ALTER TABLE t ALTER id TYPE text",
+        "ALTER TABLE t DROP CONSTRAINT t_pkey, ALTER id DROP NOT NULL",
+        "ALTER TABLE u ADD n int NOT NULL DEFAULT nextval('t_id_seq')",
+        "ALTER TABLE u ADD n int NOT NULL DEFAULT nextval('u_n_seq') * 10",
+        "INSERT INTO t VALUES (DEFAULT), (NULL)",
+        "SELECT setval('t_id_seq', max(id) + 100) FROM t",
+        "CREATE TABLE v (LIKE t INCLUDING ALL)",
+        "CREATE UNIQUE INDEX ON u (c); DROP INDEX u_c_idx",
+        "CREATE VIEW v AS SELECT DISTINCT * FROM u; ALTER TABLE u ADD d int",
+        "CREATE VIEW v AS SELECT id FROM t NATURAL JOIN u; ALTER TABLE u ADD b int",
+        "CREATE VIEW v AS SELECT id FROM t WHERE EXISTS (SELECT FROM u WHERE c = a); ALTER TABLE u ADD a int",
+        "CREATE VIEW v AS SELECT a FROM t GROUP BY id; ALTER TABLE t DROP CONSTRAINT t_pkey",
+        "CREATE VIEW v AS TABLE t; CREATE OR REPLACE TEMP VIEW v AS TABLE t",
+        "CREATE TEMP TABLE v (); CREATE TABLE IF NOT EXISTS v ()",
+        "CREATE TEMP TABLE v (); ALTER TABLE v RENAME TO t",
+        "ALTER TABLE u RENAME TO pg_temp_u",
+        "DISCARD TEMP"
+      })
+  void whatWouldMeanSomethingElseIsRefused(String sql) {
+    assertThat(ann.failure(sql)).isEqualTo("0A000");
+  }
+
+  @Test
+  void ofANewViewAndAChangeOfItsTableTheSecondToCommitFails() throws SQLException {
+    String swap =
+        "ALTER TABLE t RENAME a TO x; ALTER TABLE t RENAME b TO a; ALTER TABLE t RENAME x TO b";
+    ann.run("BEGIN; CREATE VIEW v AS SELECT a FROM t");
+    bob.run(swap);
+    assertThat(ann.failure("COMMIT")).isEqualTo("40001");
+
+    bob.run("BEGIN; " + swap);
+    ann.run("CREATE VIEW v AS SELECT a FROM t");
+    assertThat(bob.failure("COMMIT")).isEqualTo("40001");
+    assertThat(bob.run("TABLE v")).containsExactly("2");
+
+    bob.run("BEGIN; DROP TABLE u");
+    ann.run("CREATE VIEW w AS TABLE u");
+    assertThat(bob.failure("COMMIT")).isEqualTo("40001");
+  }
+
+  @Test
+  void aCascadeSparesTheViewsOfAnotherSessionsNamesake() throws SQLException {
+    ann.run("CREATE TEMP TABLE mine AS SELECT 1; CREATE TEMP VIEW seen AS TABLE mine");
+    bob.run("CREATE TEMP TABLE mine (); DROP TABLE mine CASCADE");
+    assertThat(ann.run("TABLE seen")).containsExactly("1");
+  }
+
+  @Test
+  void aLabelledRetypingHappensOnce() throws SQLException {
+    String sql = "SET geoquilt.load_label = 'once'; ALTER TABLE t ALTER a TYPE int USING a + 1";
+    ann.run(sql);
+    bob.run(sql);
+    assertThat(ann.run("SELECT a FROM t")).containsExactly("2");
+  }
+
+  @Test
+  void aCounterIsSetForwardsOnly() throws SQLException {
+    String next = "INSERT INTO t DEFAULT VALUES RETURNING id";
+    assertThat(ann.run("SELECT setval('t_id_seq', 50, false)")).containsExactly("50");
+    assertThat(ann.run(next)).containsExactly("50");
+    ann.run("SELECT setval('t_id_seq', 7)");
+    assertThat(ann.run(next)).containsExactly("51");
+  }
+}
