@@ -1,7 +1,9 @@
 package org.geoquilt.catalog;
 
+import java.util.List;
 import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.storage.Footprint;
 import org.geoquilt.storage.PartRef;
 
 /**
@@ -14,6 +16,23 @@ import org.geoquilt.storage.PartRef;
  */
 public record Part(
     long id, boolean tombstones, long rows, KeyRanges footprint, GeometrySummary geometry) {
+
+  /** What some parts become. Tombstones are applied, unless there is nothing else. */
+  public static Part merging(List<Part> sources, long id) {
+    List<Part> live = sources.stream().filter(part -> !part.tombstones()).toList();
+    List<Part> kept = live.isEmpty() ? sources : live;
+    return new Part(
+        id,
+        live.isEmpty(),
+        rows(kept) - (rows(sources) - rows(kept)),
+        Footprint.around(
+            kept.stream().map(Part::footprint).reduce(KeyRanges.NONE, KeyRanges::union)),
+        kept.stream().map(Part::geometry).reduce(GeometrySummary.NONE, GeometrySummary::merge));
+  }
+
+  private static long rows(List<Part> parts) {
+    return parts.stream().mapToLong(Part::rows).sum();
+  }
 
   public PartRef ref() {
     return new PartRef(id, tombstones, footprint);

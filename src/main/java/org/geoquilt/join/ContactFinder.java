@@ -7,7 +7,6 @@ import org.geoquilt.geometry.Form;
 import org.geoquilt.geometry.PointTree;
 import org.geoquilt.geometry.PointTree.Where;
 import org.geoquilt.geometry.Shape;
-import org.geoquilt.operator.TaskContext;
 import org.geoquilt.storage.Segment;
 
 /**
@@ -20,27 +19,30 @@ final class ContactFinder {
 
   private static final int SHAPES_A_STEP = 64;
 
-  private final StoredColumn probes;
+  private final Segment segment;
+  private final int[] rows;
   private final Segment shapes;
   private final Where where;
-  private final TaskContext context;
+  private final Runnable checkpoint;
   private final Contacts.Builder contacts;
   private final IntArrayList found = new IntArrayList();
   private int visited;
   private int pairs;
   private boolean hopeless;
 
-  ContactFinder(StoredColumn probes, Segment shapes, Where where, TaskContext context) {
-    this.probes = probes;
+  /** For some rows of a segment of probes. */
+  ContactFinder(Segment segment, int[] rows, Segment shapes, Where where, Runnable checkpoint) {
+    this.segment = segment;
+    this.rows = rows;
     this.shapes = shapes;
     this.where = where;
-    this.context = context;
-    contacts = new Contacts.Builder(probes.size());
+    this.checkpoint = checkpoint;
+    contacts = new Contacts.Builder(rows.length);
   }
 
   /** Null if outlines cannot settle some pair, or if there are too many. */
   Contacts find() {
-    if (probes.segment.onlyPoints()) {
+    if (segment.onlyPoints()) {
       findForPoints();
     } else {
       findForShapes();
@@ -49,7 +51,7 @@ final class ContactFinder {
   }
 
   private void findForPoints() {
-    PointTree points = probes.points();
+    PointTree points = StoredColumn.points(segment, rows);
     SegmentIndex.of(shapes)
         .search(
             shapes,
@@ -64,11 +66,10 @@ final class ContactFinder {
   }
 
   private void findForShapes() {
-    Segment segment = probes.segment;
-    Box[] boxes = new Box[probes.size()];
-    Shape[] outlines = new Shape[probes.size()];
+    Box[] boxes = new Box[rows.length];
+    Shape[] outlines = new Shape[rows.length];
     for (int probe = 0; probe < boxes.length; probe++) {
-      int row = probes.rows[probe];
+      int row = rows[probe];
       boxes[probe] =
           segment.form(row) == Form.ORDINARY ? SegmentIndex.box(segment, row) : Box.EMPTY;
       if (!boxes[probe].isEmpty()) {
@@ -99,7 +100,7 @@ final class ContactFinder {
   /** The shape of a row, unless the block has been given up. */
   private Shape start(int row, Box box) {
     if (++visited % SHAPES_A_STEP == 0) {
-      context.checkpoint();
+      checkpoint.run();
     }
     Shape shape = hopeless ? null : SegmentIndex.of(shapes).shape(shapes, row, box);
     hopeless = shape == null || (where != Where.ANYWHERE && !shape.isArea());

@@ -20,9 +20,10 @@ import org.geoquilt.storage.Segment;
  * into it, so it serves every query that joins them, on any snapshot.
  *
  * <p>It is built a block of probes at a time, once testing that block directly has cost about half
- * of what building would. All indexes share a fifth of the heap. When that is full, one that has
- * long been idle makes room; if none has, no more is built, so that they never evict each other in
- * turn. Threads race on the accounts, which at worst builds a block twice.
+ * of what building would, or {@linkplain IndexingAhead ahead}. All indexes share a fifth of the
+ * heap. When that is full, one that has long been idle makes room; if none has, no more is built,
+ * so that they never evict each other in turn. Threads race on the accounts, which at worst builds
+ * a block twice.
  */
 final class JoinIndex {
   private static final long MOST_BYTES = Runtime.getRuntime().maxMemory() / 5;
@@ -85,26 +86,42 @@ final class JoinIndex {
       return contacts;
     }
     int from = block << blockShift;
-    int rows = Math.min(1 << blockShift, probes.segment.rows() - from);
+    int rows = rowsOf(block, probes.segment);
     if (account == UNSEEN && !anyShapeNear(probes.segment, from, rows, shapes)) {
       blocks[block] = Contacts.NONE;
     } else if (account + wanted < rows / 2) {
       accounts[block] = account + wanted + Math.ceilDiv(rows, VISITS_A_BUILD);
     } else if (makeRoom()) {
-      build(
-          block,
-          new ContactFinder(probes.at(Rows.range(from, from + rows)), shapes, where, context));
+      build(block, probes.segment, shapes, context::checkpoint);
     } else {
       accounts[block] = 1;
     }
     return blocks[block];
   }
 
-  private void build(int block, ContactFinder finder) {
+  /** Builds a block that no query has paid for, if the indexes have room to spare. */
+  void buildAhead(int block, Segment probes, Segment shapes, Runnable checkpoint) {
+    if (blocks[block] != null || accounts[block] == UNAVAILABLE) {
+      return;
+    }
+    if (!anyShapeNear(probes, block << blockShift, rowsOf(block, probes), shapes)) {
+      blocks[block] = Contacts.NONE;
+    } else if (allBytes() < MOST_BYTES / 2) {
+      build(block, probes, shapes, checkpoint);
+    }
+  }
+
+  private int rowsOf(int block, Segment probes) {
+    return Math.min(1 << blockShift, probes.rows() - (block << blockShift));
+  }
+
+  private void build(int block, Segment probes, Segment shapes, Runnable checkpoint) {
+    int from = block << blockShift;
+    int[] rows = Rows.range(from, from + rowsOf(block, probes));
     // Others test the block directly meanwhile, and for good if it turns out not to be indexable.
     accounts[block] = UNAVAILABLE;
     try {
-      Contacts contacts = finder.find();
+      Contacts contacts = new ContactFinder(probes, rows, shapes, where, checkpoint).find();
       if (contacts != null) {
         bytes.addAndGet(contacts.bytes());
         blocks[block] = contacts;
@@ -127,11 +144,15 @@ final class JoinIndex {
         .any(block, run -> SegmentIndex.searchRun(shapes, run, block::intersects, (_, _) -> {}));
   }
 
+  static long allBytes() {
+    return new ArrayList<>(ALL).stream().mapToLong(index -> index.bytes.get()).sum();
+  }
+
   private static boolean makeRoom() {
-    List<JoinIndex> all = new ArrayList<>(ALL);
-    if (all.stream().mapToLong(index -> index.bytes.get()).sum() < MOST_BYTES) {
+    if (allBytes() < MOST_BYTES) {
       return true;
     }
+    List<JoinIndex> all = new ArrayList<>(ALL);
     long now = System.nanoTime();
     all.removeIf(index -> now - index.lastUsed < IDLE_NANOS || index.bytes.get() == 0);
     all.stream()

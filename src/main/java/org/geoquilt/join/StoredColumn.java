@@ -117,6 +117,10 @@ final class StoredColumn extends LazyVector {
 
   /** For the tiled column of a segment that has only points. */
   PointTree points() {
+    return points(segment, rows);
+  }
+
+  static PointTree points(Segment segment, int[] rows) {
     double[] x = new double[rows.length];
     double[] y = new double[rows.length];
     segment.readPoints(rows, x, y);

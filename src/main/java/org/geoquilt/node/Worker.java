@@ -7,6 +7,7 @@ import org.geoquilt.cluster.control.Survey;
 import org.geoquilt.cluster.load.SegmentService;
 import org.geoquilt.cluster.query.CatalogDirectory;
 import org.geoquilt.cluster.query.TaskService;
+import org.geoquilt.cluster.rehearsal.Foresight;
 import org.geoquilt.cluster.rehearsal.Rehearsal;
 import org.geoquilt.expression.Functions;
 import org.geoquilt.monitoring.Metrics;
@@ -36,12 +37,15 @@ public final class Worker {
             Runtime.getRuntime().availableProcessors());
     tasks.serveOn(node.server());
     measure(node.metrics(), store, tasks);
-    node.own(new SegmentService(store, node.server(), node.routes(), tasks::isBusy));
+    Foresight foresight = new Foresight(node.name(), store, node.catalog()::latest);
+    node.own(
+        new SegmentService(
+            store, node.server(), node.routes(), tasks::isBusy, foresight::afterMerging));
     SegmentService.relay(node.server(), node.client());
     Controller.relay(node.server(), node.client());
     node.finishesBy(node.server()::finish);
     membership.join(Member.Role.WORKER, store.incarnation());
-    node.own(new Rehearsal(tasks)).schedule(store, node.path("rehearsal"));
+    node.own(new Rehearsal(tasks)).schedule(store, node.path("rehearsal"), foresight);
   }
 
   /** A store forgets its promises when it stops, but none was for a version still to come. */

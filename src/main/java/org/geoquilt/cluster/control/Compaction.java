@@ -9,9 +9,6 @@ import java.util.Optional;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
-import org.geoquilt.geometry.GeometrySummary;
-import org.geoquilt.geometry.KeyRanges;
-import org.geoquilt.storage.Footprint;
 
 /**
  * Some parts of one table that should become one: all with rows, or all with tombstones, or else
@@ -120,15 +117,7 @@ record Compaction(long table, List<Part> sources) {
 
   /** The part that the sources become. */
   Part merged(long id) {
-    List<Part> live = sources.stream().filter(part -> !part.tombstones()).toList();
-    List<Part> kept = live.isEmpty() ? sources : live;
-    return new Part(
-        id,
-        live.isEmpty(),
-        rows(kept) - (rows(sources) - rows(kept)),
-        Footprint.around(
-            kept.stream().map(Part::footprint).reduce(KeyRanges.NONE, KeyRanges::union)),
-        kept.stream().map(Part::geometry).reduce(GeometrySummary.NONE, GeometrySummary::merge));
+    return Part.merging(sources, id);
   }
 
   /** With the merged part in place of the sources; nothing if any of them has gone meanwhile. */

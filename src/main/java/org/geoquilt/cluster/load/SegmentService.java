@@ -58,7 +58,13 @@ public final class SegmentService implements AutoCloseable {
 
   private static final Duration PAUSE_BETWEEN_SCRUBS = Duration.ofSeconds(30);
 
+  /** What is done with a merged segment before the controller hears of it. It must not fail. */
+  public interface AfterMerging {
+    void run(List<Part> sources, Part merged, Runnable pause);
+  }
+
   private final Store store;
+  private final AfterMerging afterMerging;
   private final Routes peers;
   private final BooleanSupplier coresAreBusy;
   private final ExecutorService receivers = threads("receive-", RECEIVING_THREADS);
@@ -68,7 +74,13 @@ public final class SegmentService implements AutoCloseable {
   private final Thread scrubber = Thread.ofVirtual().name("scrub").unstarted(this::scrub);
 
   /** Starts to serve the store, and to scrub it in the background. */
-  public SegmentService(Store store, RpcServer server, Routes peers, BooleanSupplier coresAreBusy) {
+  public SegmentService(
+      Store store,
+      RpcServer server,
+      Routes peers,
+      BooleanSupplier coresAreBusy,
+      AfterMerging afterMerging) {
+    this.afterMerging = afterMerging;
     this.store = store;
     this.coresAreBusy = coresAreBusy;
     this.peers = peers;
@@ -165,7 +177,9 @@ public final class SegmentService implements AutoCloseable {
 
   private Inventory merge(Replicas.Merge merge) {
     List<PartRef> parts = merge.parts().stream().map(Part::ref).toList();
-    store.merge(parts, merge.into(), merge.ranges(), new GivingWay(coresAreBusy));
+    GivingWay pause = new GivingWay(coresAreBusy);
+    store.merge(parts, merge.into(), merge.ranges(), pause);
+    afterMerging.run(merge.parts(), Part.merging(merge.parts(), merge.into()), pause);
     return store.inventoryOf(merge.into());
   }
 

@@ -52,16 +52,20 @@ public final class Rehearsal implements AutoCloseable {
     this.tasks = tasks;
   }
 
-  /** Returns at once. The directory is its own, and is gone afterwards. */
-  public void schedule(Store real, Path directory) {
+  /**
+   * Returns at once. The directory is its own, and is gone afterwards; then the worker's idle time
+   * goes to its foresight.
+   */
+  public void schedule(Store real, Path directory, Foresight foresight) {
     if (Runtime.getRuntime().maxMemory() >= LEAST_HEAP_BYTES) {
-      real.onceItHolds(LEAST_STORED_BYTES, () -> begin(directory));
+      real.onceItHolds(LEAST_STORED_BYTES, () -> begin(directory, foresight));
     }
   }
 
-  private synchronized void begin(Path directory) {
+  private synchronized void begin(Path directory, Foresight foresight) {
     if (!closed && !BEGUN.getAndSet(true)) {
-      thread = Thread.ofPlatform().daemon().name("rehearsal").start(() -> run(directory));
+      thread =
+          Thread.ofPlatform().daemon().name("rehearsal").start(() -> run(directory, foresight));
     }
   }
 
@@ -84,7 +88,7 @@ public final class Rehearsal implements AutoCloseable {
     map.tables().forEach(RecordCodec.of(Table.class)::encode);
   }
 
-  private void run(Path directory) {
+  private void run(Path directory, Foresight foresight) {
     try {
       try {
         for (int map = 0; map < MAPS && awaitIdleness(); map++) {
@@ -95,6 +99,7 @@ public final class Rehearsal implements AutoCloseable {
         delete(directory);
       }
       LOG.info("warmed up");
+      foresight.useIdleTime(tasks::cpu);
     } catch (IOException | InterruptedException | RuntimeException e) {
       LOG.info("stopped warming up: {}", e.toString());
     }

@@ -96,7 +96,8 @@ class LoadTest {
         new Worker(
             store,
             server,
-            new SegmentService(store, server, new Routes(client, List::of), () -> false)));
+            new SegmentService(
+                store, server, new Routes(client, List::of), () -> false, (_, _, _) -> {})));
     String address = "localhost:" + server.port();
     catalog
         .members()
