@@ -1,5 +1,7 @@
 package org.geoquilt.data;
 
+import java.util.Arrays;
+
 /** Arrays of row numbers, in which -1 stands for a row of NULLs. */
 public final class Rows {
   private Rows() {}
@@ -20,6 +22,15 @@ public final class Rows {
       differences = rows[i] ^ i;
     }
     return differences == 0;
+  }
+
+  /**
+   * Where the run of equal numbers that begins at {@code from} ends, at {@code to} at the latest.
+   * It compares them with themselves one place on, which the JVM does many at a time.
+   */
+  public static int runEnd(int[] numbers, int from, int to) {
+    int same = Arrays.mismatch(numbers, from, to - 1, numbers, from + 1, to);
+    return same < 0 ? to : from + same + 1;
   }
 
   public static int[] take(int[] source, int[] rows) {

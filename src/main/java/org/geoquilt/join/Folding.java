@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.geoquilt.data.Batch;
+import org.geoquilt.data.Rows;
 import org.geoquilt.data.Vector;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.plan.Fold;
@@ -134,16 +135,15 @@ final class Folding extends AbstractIterator<Batch> {
     return classCount;
   }
 
-  /** Compares the classes with themselves one place on, which the JVM does many at a time. */
+  /** Lists the stretches of rows that share a class, unless they are too short to pay. */
   private boolean findStretches(int count, int classCount) {
     IntArrayList ends = classes.stretchEnds;
     ends.clear();
     int most = count / LEAST_MEAN_STRETCH;
     // A class is seldom in fewer than four stretches.
     for (int from = 0; ends.size() < most && classCount <= 1 + most / 4; from = ends.topInt()) {
-      int same = Arrays.mismatch(classOfRow, from, count - 1, classOfRow, from + 1, count);
-      ends.add(same < 0 ? count : from + same + 1);
-      if (same < 0) {
+      ends.add(Rows.runEnd(classOfRow, from, count));
+      if (ends.topInt() == count) {
         return true;
       }
     }

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import org.geoquilt.data.Batch;
 import org.geoquilt.data.DictionaryVector;
 import org.geoquilt.data.LazyVector;
+import org.geoquilt.data.Rows;
 import org.geoquilt.data.Vector;
 
 /**
@@ -51,19 +52,13 @@ public final class Runs {
       int end = keys.size();
       for (int key = 0; key < ids.length; key++) {
         if (nextChange[key] == row) {
-          nextChange[key] = runEnd(ids[key], row);
+          nextChange[key] = Rows.runEnd(ids[key], row, ids[key].length);
         }
         end = Math.min(end, nextChange[key]);
       }
       row = end;
     }
     return starts.toIntArray();
-  }
-
-  /** Compares the ids with themselves one place on, which the JVM does many at a time. */
-  private static int runEnd(int[] ids, int start) {
-    int same = Arrays.mismatch(ids, start, ids.length - 1, ids, start + 1, ids.length);
-    return same < 0 ? ids.length : start + same + 1;
   }
 
   int count() {
