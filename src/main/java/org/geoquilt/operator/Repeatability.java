@@ -1,9 +1,9 @@
 package org.geoquilt.operator;
 
-import java.util.Set;
 import java.util.stream.Stream;
 import org.geoquilt.expression.Expr;
 import org.geoquilt.expression.Functions;
+import org.geoquilt.plan.AggregateSignature;
 import org.geoquilt.plan.Broadcast;
 import org.geoquilt.plan.Exchange;
 import org.geoquilt.plan.Filter;
@@ -28,9 +28,6 @@ import org.geoquilt.plan.Values;
  * Chance breaks that, and so does the order of rows, in which replicas differ.
  */
 final class Repeatability {
-  private static final Set<String> BLIND_TO_ORDER =
-      Set.of("count", Fold.WEIGHTED_COUNT, "sum", "avg", "min", "max", "bool_and", "bool_or");
-
   private Repeatability() {}
 
   static boolean holds(Plan task) {
@@ -50,7 +47,8 @@ final class Repeatability {
       case Join join -> areStable(Stream.of(join.condition()));
       case SpatialJoin join -> holdsOf(join.link());
       case FinalAggregate groups ->
-          groups.calls().stream().allMatch(call -> BLIND_TO_ORDER.contains(call.function()));
+          groups.calls().stream()
+              .allMatch(call -> AggregateSignature.isBlindToOrder(call.function()));
       default -> false;
     };
   }

@@ -53,6 +53,22 @@ public record AggregateSignature(List<Type> parameters, Type result) {
     return NAMES.contains(name) && (!name.startsWith("st_") || argumentCount == 1);
   }
 
+  /** Whether its result is sure to be the same in whatever order the rows come. */
+  public static boolean isBlindToOrder(String name) {
+    return switch (name) {
+      case "count", Fold.WEIGHTED_COUNT, "sum", "avg", "min", "max", "bool_and", "bool_or" -> true;
+      default -> false;
+    };
+  }
+
+  /** Whether its result is sure to be the same however often each row comes. */
+  public static boolean isBlindToRepeats(String name) {
+    return switch (name) {
+      case "min", "max", "bool_and", "bool_or", "every", "st_extent" -> true;
+      default -> false;
+    };
+  }
+
   /** Chooses the overload, or fails with SQLSTATE 42883. */
   public static AggregateSignature resolve(String name, List<Type> arguments) {
     AggregateSignature signature =

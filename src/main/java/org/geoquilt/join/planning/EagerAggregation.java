@@ -3,7 +3,6 @@ package org.geoquilt.join.planning;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Table;
@@ -13,6 +12,7 @@ import org.geoquilt.expression.Expr;
 import org.geoquilt.expression.Functions;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.AggregateCall;
+import org.geoquilt.plan.AggregateSignature;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Fold;
 import org.geoquilt.plan.Fold.Kind;
@@ -30,9 +30,6 @@ import org.geoquilt.plan.SpatialJoin;
  * then see one row for each place in which there are points, instead of one for each point.
  */
 final class EagerAggregation {
-  private static final Set<String> BLIND_TO_REPEATS =
-      Set.of("min", "max", "bool_and", "bool_or", "every", "st_extent");
-
   private final Scan scan;
   private final int geometry;
   private final List<Link> links;
@@ -124,7 +121,7 @@ final class EagerAggregation {
       return null;
     } else if (!call.arguments().stream().allMatch(this::ignoresPoints)) {
       return ofPointColumn(call);
-    } else if (call.distinct() || BLIND_TO_REPEATS.contains(call.function())) {
+    } else if (call.distinct() || AggregateSignature.isBlindToRepeats(call.function())) {
       return call;
     }
     return call.function().equals("count")
