@@ -3,11 +3,11 @@ package org.geoquilt.join.planning;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import org.geoquilt.data.Type;
 import org.geoquilt.expression.Expr;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.Link;
+import org.geoquilt.plan.Operand;
 import org.geoquilt.plan.Partner;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Scan;
@@ -101,9 +101,26 @@ final class Branch {
     }
   }
 
+  /** Continues with a link to a partner, whose outputs have the ids of the payload. */
+  void link(
+      JoinKind kind,
+      SpatialCondition condition,
+      Partner partner,
+      BitSet payload,
+      List<Expr> residual) {
+    boolean partnerWidens =
+        partner instanceof Partner.Computed computed && computed.operand().distance() != null;
+    Expr distance = partnerWidens ? condition.distanceFrom(ids()) : condition.distance();
+    Operand probe = new Operand(bind(condition.probe()), bind(distance));
+    Link link =
+        new Link(
+            kind, probe, condition.predicate(), partner, bind(Expr.and(residual), payload), false);
+    extend(new SpatialJoin(plan, link), kind, payload);
+  }
+
   /** Keeps the columns of these ids, in the order of the ids. */
-  void narrow(BitSet ids, List<Type> types) {
-    plan = project(ids.stream().<Expr>mapToObj(id -> new Expr.Input(id, types.get(id))).toList());
+  void narrow(BitSet ids, JoinGraph graph) {
+    plan = project(graph.columns(ids));
     layout.clear();
     ids.stream().forEach(layout::add);
   }
@@ -112,8 +129,17 @@ final class Branch {
     return Plans.project(plan, outputs.stream().map(this::bind).toList());
   }
 
+  /** As a partner whose rows are computed first, and sent to the probes. */
+  Partner.Computed asComputedPartner(SpatialCondition condition, List<Expr> outputs) {
+    List<Expr> sent = new ArrayList<>(outputs);
+    Operand operand = condition.appendOperand(ids(), sent);
+    Plan rows = project(sent);
+    return new Partner.Computed(
+        rows, operand, Plans.columns(rows.types().subList(0, outputs.size()), 0));
+  }
+
   /** As a partner, for a branch that is a stored table with only links and filters after it. */
-  Partner.Stored asPartner(List<Expr> outputs) {
+  Partner.Stored asStoredPartner(List<Expr> outputs) {
     List<Link> links = new ArrayList<>();
     List<Expr> filters = new ArrayList<>();
     Plan below = plan;

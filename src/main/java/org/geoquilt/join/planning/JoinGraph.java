@@ -29,6 +29,11 @@ final class JoinGraph {
     BitSet ids() {
       return Plans.range(firstId, firstId + plan.types().size());
     }
+
+    /** Whether it may be joined to rows that have these ids. */
+    boolean isReady(BitSet here) {
+      return Plans.readsOnly(Expr.and(conditions), Plans.union(here, ids()));
+    }
   }
 
   final List<Type> types = new ArrayList<>();
@@ -51,6 +56,11 @@ final class JoinGraph {
       case Join join -> join.kind() != JoinKind.RIGHT && join.kind() != JoinKind.FULL;
       default -> false;
     };
+  }
+
+  /** References to the columns of these ids, in the order of the ids. */
+  List<Expr> columns(BitSet ids) {
+    return ids.stream().<Expr>mapToObj(id -> new Expr.Input(id, types.get(id))).toList();
   }
 
   /** Adds a plan, and returns its columns. */

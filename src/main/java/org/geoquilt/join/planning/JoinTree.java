@@ -1,12 +1,10 @@
 package org.geoquilt.join.planning;
 
-import static org.geoquilt.join.planning.Plans.extract;
-import static org.geoquilt.join.planning.Plans.readsOnly;
+import static org.geoquilt.join.planning.Plans.union;
 import static org.geoquilt.join.planning.SpatialCondition.between;
 
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -17,11 +15,9 @@ import org.geoquilt.expression.Expr;
 import org.geoquilt.join.planning.JoinGraph.Attachment;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinKind;
-import org.geoquilt.plan.Link;
 import org.geoquilt.plan.Operand;
 import org.geoquilt.plan.Partner;
 import org.geoquilt.plan.Plan;
-import org.geoquilt.plan.SpatialJoin;
 import org.geoquilt.plan.Values;
 
 /**
@@ -41,23 +37,19 @@ final class JoinTree {
 
   private final JoinGraph graph;
   private final JoinPlanner planner;
-  private final List<Relation> relations;
-  private final List<Attachment> attachments;
-  private final List<Expr> conditions;
+  private final Unjoined unjoined;
   private double cost;
 
   JoinTree(JoinGraph graph, JoinPlanner planner) {
     this.graph = graph;
     this.planner = planner;
-    relations = new ArrayList<>(graph.relations);
-    attachments = new ArrayList<>(graph.attachments);
-    conditions = new ArrayList<>(graph.conditions);
+    unjoined = new Unjoined(graph);
   }
 
   Planned from(Relation root) {
     Branch trunk = grow(root, new BitSet(), 0);
     trunk.ownPairsAtReferencePoints();
-    while (!relations.isEmpty() || !attachments.isEmpty()) {
+    while (!unjoined.isEmpty()) {
       joinWithoutLink(trunk);
       followLinks(trunk, new BitSet());
     }
@@ -70,9 +62,9 @@ final class JoinTree {
    * @param outer the ids that the branches nearer the root have; their neighbours are left to them
    */
   private Branch grow(Relation anchor, BitSet outer, int depth) {
-    relations.remove(anchor);
+    unjoined.relations.remove(anchor);
     Branch branch = new Branch(anchor, depth);
-    List<Expr> own = extract(conditions, condition -> readsOnly(condition, anchor.ids()));
+    List<Expr> own = unjoined.takeConditionsOver(anchor.ids());
     List<SpatialCondition> windows =
         own.stream().flatMap(condition -> window(condition, anchor).stream()).toList();
     branch.filter(own.stream().filter(condition -> window(condition, anchor).isEmpty()).toList());
@@ -80,7 +72,7 @@ final class JoinTree {
       Partner constant =
           new Partner.Computed(
               ONE_ROW, new Operand(window.partner(), window.distance()), List.of());
-      link(branch, JoinKind.SEMI, window, constant, new BitSet(), List.of());
+      branch.link(JoinKind.SEMI, window, constant, new BitSet(), List.of());
     }
     if (branch.followsLinks()) {
       followLinks(branch, outer);
@@ -102,11 +94,11 @@ final class JoinTree {
   private void followLinks(Branch branch, BitSet outer) {
     while (true) {
       BitSet here = branch.ids();
-      branch.filter(extract(conditions, condition -> readsOnly(condition, here)));
+      branch.filter(unjoined.takeConditionsOver(here));
       Optional<Step> next =
           Stream.concat(
-                  relations.stream().flatMap(relation -> stepsTo(relation, branch, outer)),
-                  attachments.stream().flatMap(attachment -> stepsTo(attachment, branch)))
+                  unjoined.relations.stream().flatMap(relation -> stepsTo(relation, branch, outer)),
+                  unjoined.attachments.stream().flatMap(attachment -> stepsTo(attachment, branch)))
               .min(Comparator.comparingDouble(Step::rowsPerProbe).thenComparing(Step::name));
       if (next.isEmpty()) {
         return;
@@ -117,10 +109,10 @@ final class JoinTree {
 
   private Stream<Step> stepsTo(Relation relation, Branch branch, BitSet outer) {
     Checkpoint.pass();
-    if (between(conditions, outer, relation.ids()).findAny().isPresent()) {
+    if (between(unjoined.conditions, outer, relation.ids()).findAny().isPresent()) {
       return Stream.empty();
     }
-    return between(conditions, branch.ids(), relation.ids())
+    return between(unjoined.conditions, branch.ids(), relation.ids())
         .sorted(
             Comparator.comparing(
                     (SpatialCondition condition) -> !condition.searchesStored(relation))
@@ -142,49 +134,37 @@ final class JoinTree {
           default -> Double.POSITIVE_INFINITY;
         };
     return between(attachment.conditions(), branch.ids(), attachment.ids())
-        .filter(_ -> isReady(attachment, branch))
+        .filter(_ -> attachment.isReady(branch.ids()))
         .sorted(Comparator.comparing(SpatialCondition::reach))
         .limit(1)
         .map(condition -> new Step(rowsPerProbe, "", () -> follow(branch, condition, attachment)));
   }
 
-  private static boolean isReady(Attachment attachment, Branch branch) {
-    return readsOnly(Expr.and(attachment.conditions()), union(branch.ids(), attachment.ids()));
-  }
-
   private void follow(Branch branch, SpatialCondition condition, Relation relation, BitSet outer) {
-    conditions.remove(condition.condition());
+    unjoined.conditions.remove(condition.condition());
     Branch far = grow(relation, union(outer, branch.ids()), branch.depthOf(condition, relation));
     BitSet both = union(branch.ids(), far.ids());
-    List<Expr> residual = extract(conditions, other -> readsOnly(other, both));
-    BitSet payload = stillRead(residual, far.ids());
+    List<Expr> residual = unjoined.takeConditionsOver(both);
+    BitSet payload = unjoined.stillRead(residual, far.ids());
     Partner partner;
     if (condition.searchesStored(relation)
         && !Costs.favourBroadcast(branch.anchor, condition, relation)) {
-      partner = far.asPartner(columns(payload));
+      partner = far.asStoredPartner(graph.columns(payload));
       cost += Costs.ofSearch(branch.anchor, condition, relation);
     } else {
-      partner = computed(far, condition, payload);
+      partner = far.asComputedPartner(condition, graph.columns(payload));
       cost += Costs.ofBroadcast(relation.rows());
     }
-    link(branch, JoinKind.INNER, condition, partner, payload, residual);
-  }
-
-  private Partner computed(Branch far, SpatialCondition condition, BitSet payload) {
-    List<Expr> sent = new ArrayList<>(columns(payload));
-    Operand operand = append(condition, far.ids(), sent);
-    Plan rows = far.project(sent);
-    return new Partner.Computed(
-        rows, operand, Plans.columns(rows.types().subList(0, payload.cardinality()), 0));
+    branch.link(JoinKind.INNER, condition, partner, payload, residual);
   }
 
   private void follow(Branch branch, SpatialCondition condition, Attachment attachment) {
-    attachments.remove(attachment);
+    unjoined.attachments.remove(attachment);
     List<Expr> residual = new ArrayList<>(attachment.conditions());
     residual.remove(condition.condition());
-    BitSet payload = stillRead(residual, attachment.ids());
-    List<Expr> sent = new ArrayList<>(columns(payload));
-    Operand operand = append(condition, attachment.ids(), sent);
+    BitSet payload = unjoined.stillRead(residual, attachment.ids());
+    List<Expr> sent = new ArrayList<>(graph.columns(payload));
+    Operand operand = condition.appendOperand(attachment.ids(), sent);
     sent.replaceAll(column -> column.renumber(id -> id - attachment.firstId()));
     Plan rows = Plans.project(attachment.plan(), sent);
     Partner partner =
@@ -196,7 +176,7 @@ final class JoinTree {
       partner = new Partner.Computed(planner.order(rows), operand, outputs);
       cost += Costs.ofBroadcast(planner.estimates.rows(rows));
     }
-    link(branch, attachment.kind(), condition, partner, payload, residual);
+    branch.link(attachment.kind(), condition, partner, payload, residual);
   }
 
   /** The rows as a tree of links from the table that their geometry is stored by; else null. */
@@ -208,61 +188,24 @@ final class JoinTree {
         JoinTree tree = new JoinTree(inner, planner);
         int depth = Math.min(Branch.DEEPEST, branch.depthOf(condition, anchor));
         Branch far = tree.grow(anchor, new BitSet(), depth);
-        if (tree.relations.isEmpty()
-            && tree.attachments.isEmpty()
-            && !Costs.favourBroadcast(branch.anchor, condition, anchor)) {
+        if (tree.unjoined.isEmpty() && !Costs.favourBroadcast(branch.anchor, condition, anchor)) {
           cost += tree.cost + Costs.ofSearch(branch.anchor, condition, anchor);
-          return far.asPartner(inner.outputs.subList(0, geometryColumn));
+          return far.asStoredPartner(inner.outputs.subList(0, geometryColumn));
         }
       }
     }
     return null;
   }
 
-  /** Appends what a computed partner gives to the predicate to its columns, and refers to them. */
-  private static Operand append(SpatialCondition condition, BitSet partner, List<Expr> columns) {
-    Expr geometry = new Expr.Input(columns.size(), condition.partner().type());
-    columns.add(condition.partner());
-    if (!condition.hasDistanceFrom(partner)) {
-      return new Operand(
-          geometry, condition.distance() instanceof Expr.Constant ? condition.distance() : null);
-    }
-    columns.add(condition.distanceFrom(partner));
-    return new Operand(geometry, new Expr.Input(columns.size() - 1, condition.distance().type()));
-  }
-
-  private static void link(
-      Branch branch,
-      JoinKind kind,
-      SpatialCondition condition,
-      Partner partner,
-      BitSet payload,
-      List<Expr> residual) {
-    boolean partnerWidens =
-        partner instanceof Partner.Computed computed && computed.operand().distance() != null;
-    Operand probe =
-        new Operand(
-            branch.bind(condition.probe()),
-            branch.bind(
-                partnerWidens ? condition.distanceFrom(branch.ids()) : condition.distance()));
-    Link link =
-        new Link(
-            kind,
-            probe,
-            condition.predicate(),
-            partner,
-            branch.bind(Expr.and(residual), payload),
-            false);
-    branch.extend(new SpatialJoin(branch.plan(), link), kind, payload);
-  }
-
   /** Joins by equality or, failing that, by comparing every pair. */
   private void joinWithoutLink(Branch trunk) {
     Optional<Attachment> ready =
-        attachments.stream().filter(attachment -> isReady(attachment, trunk)).findFirst();
+        unjoined.attachments.stream()
+            .filter(attachment -> attachment.isReady(trunk.ids()))
+            .findFirst();
     if (ready.isPresent()) {
       Attachment attachment = ready.get();
-      attachments.remove(attachment);
+      unjoined.attachments.remove(attachment);
       cost += Costs.ofBroadcast(planner.estimates.rows(attachment.plan()));
       join(
           trunk,
@@ -275,96 +218,44 @@ final class JoinTree {
     joinBranch(trunk, growFar(trunk));
   }
 
-  /** The far end of a bridge from the trunk, or else the relation that does the least harm. */
   private Branch growFar(Branch trunk) {
     BitSet here = trunk.ids();
-    BitSet free = new BitSet();
-    relations.forEach(relation -> free.or(relation.ids()));
-    List<Relation> next =
-        Bridge.among(conditions)
-            .filter(bridge -> bridge.leads(here, free))
-            .map(
-                bridge ->
-                    relations.stream()
-                        .filter(each -> each.ids().intersects(bridge.far()))
-                        .sorted(Comparator.comparingDouble(each -> -each.rows()))
-                        .toList())
-            .min(
-                Comparator.<List<Relation>>comparingInt(List::size)
-                    .thenComparingDouble(far -> far.getFirst().rows()))
-            .orElseGet(() -> List.of(leastHarmful(here)));
+    List<Relation> next = unjoined.nextWithoutLink(here);
     Branch far = grow(next.getFirst(), here, 0);
     for (Relation relation : next) {
-      if (relations.contains(relation)) {
+      if (unjoined.relations.contains(relation)) {
         joinBranch(far, grow(relation, union(here, far.ids()), 0));
       }
     }
     return far;
   }
 
-  private Relation leastHarmful(BitSet here) {
-    return Collections.min(
-        relations,
-        Comparator.comparing(
-                (Relation next) ->
-                    Bridge.among(conditions)
-                        .noneMatch(bridge -> bridge.wantsTogether(here, next.ids())))
-            .thenComparing(next -> !isConnected(here, next))
-            .thenComparingDouble(Relation::rows));
-  }
-
   /** By a spatial condition if there is one, and otherwise by whatever there is. */
   private void joinBranch(Branch trunk, Branch far) {
     BitSet both = union(trunk.ids(), far.ids());
-    List<Expr> on = extract(conditions, condition -> readsOnly(condition, both));
+    List<Expr> on = unjoined.takeConditionsOver(both);
     Optional<SpatialCondition> spatial = between(on, trunk.ids(), far.ids()).findFirst();
     boolean bridged = Bridge.among(on).anyMatch(bridge -> bridge.leads(trunk.ids(), far.ids()));
     cost += Costs.ofBroadcast(far.anchor.rows()) * (bridged ? 1 : trunk.anchor.rows());
     if (spatial.isPresent()) {
       List<Expr> residual =
           on.stream().filter(other -> !other.equals(spatial.get().condition())).toList();
-      BitSet payload = stillRead(residual, far.ids());
-      link(
-          trunk,
+      BitSet payload = unjoined.stillRead(residual, far.ids());
+      trunk.link(
           JoinKind.INNER,
           spatial.get(),
-          computed(far, spatial.get(), payload),
+          far.asComputedPartner(spatial.get(), graph.columns(payload)),
           payload,
           residual);
     } else {
-      far.narrow(stillRead(on, far.ids()), graph.types);
+      far.narrow(unjoined.stillRead(on, far.ids()), graph);
       join(trunk, JoinKind.INNER, far.plan(), far.ids(), on);
     }
   }
 
   private void join(Branch trunk, JoinKind kind, Plan right, BitSet rightIds, List<Expr> on) {
-    trunk.narrow(stillRead(on, trunk.ids()), graph.types);
+    trunk.narrow(unjoined.stillRead(on, trunk.ids()), graph);
     trunk.extend(
         new Join(kind, trunk.plan(), right, trunk.bind(Expr.and(on), rightIds)), kind, rightIds);
-  }
-
-  private boolean isConnected(BitSet here, Relation relation) {
-    BitSet both = union(here, relation.ids());
-    return conditions.stream()
-        .anyMatch(condition -> readsOnly(condition, both) && !readsOnly(condition, relation.ids()));
-  }
-
-  /** Those of the ids that these conditions read, or anything that is still to come. */
-  private BitSet stillRead(List<Expr> now, BitSet ids) {
-    BitSet read =
-        union(Plans.inputs(now), union(Plans.inputs(conditions), Plans.inputs(graph.outputs)));
-    attachments.forEach(attachment -> read.or(Plans.inputs(attachment.conditions())));
-    read.and(ids);
-    return read;
-  }
-
-  private List<Expr> columns(BitSet ids) {
-    return ids.stream().<Expr>mapToObj(id -> new Expr.Input(id, graph.types.get(id))).toList();
-  }
-
-  private static BitSet union(BitSet some, BitSet others) {
-    BitSet both = (BitSet) some.clone();
-    both.or(others);
-    return both;
   }
 }

@@ -70,4 +70,10 @@ final class Plans {
     conditions.removeIf(test);
     return extracted;
   }
+
+  static BitSet union(BitSet some, BitSet others) {
+    BitSet both = (BitSet) some.clone();
+    both.or(others);
+    return both;
+  }
 }

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.geoquilt.data.Type;
 import org.geoquilt.expression.Expr;
+import org.geoquilt.plan.Operand;
 import org.geoquilt.plan.SpatialPredicate;
 import org.geoquilt.plan.SpatialPredicate.Reach;
 
@@ -166,6 +167,17 @@ record SpatialCondition(
 
   boolean hasDistanceFrom(BitSet columns) {
     return distance != null && distance.inputs().intersects(columns);
+  }
+
+  /** Appends what a computed partner gives to the predicate to its columns, and refers to them. */
+  Operand appendOperand(BitSet partnerIds, List<Expr> columns) {
+    Expr geometry = new Expr.Input(columns.size(), partner.type());
+    columns.add(partner);
+    if (!hasDistanceFrom(partnerIds)) {
+      return new Operand(geometry, distance instanceof Expr.Constant ? distance : null);
+    }
+    columns.add(distanceFrom(partnerIds));
+    return new Operand(geometry, new Expr.Input(columns.size() - 1, distance.type()));
   }
 
   /** Whether the relation, as the partner, can be searched where it is stored. */
