@@ -29,8 +29,8 @@ import org.geoquilt.plan.SpatialJoin;
  * <p>The lists only save work. Whichever rows are listed, and if none are, the answer is the same.
  */
 public final class SharedLists {
-  /** Fewer workers than this hold most of a shape themselves, among their replicas. */
-  private static final int LEAST_WORKERS = 12;
+  /** In a smaller cluster every worker has a replica of everything, and asks nobody. */
+  private static final int LEAST_WORKERS = 4;
 
   /** In a table with so few rows for each worker, most shapes lie on several. */
   private static final int FEW_ROWS_A_WORKER = 8;
