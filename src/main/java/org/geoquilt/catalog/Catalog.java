@@ -70,7 +70,16 @@ public final class Catalog implements AutoCloseable {
     return entries
         .value(Entries.TOP, Identity.class)
         .map(
-            top -> new Lineage(top.cluster, top.recoveries, versions.readHead().value().version()));
+            top -> {
+              // In this order: a start that is not listed comes at this version or a later one.
+              long version = versions.readHead().value().version();
+              return new Lineage(top.cluster, top.recoveries, version, Starts.read(entries));
+            });
+  }
+
+  /** For a coordinator, before it makes any version; see {@link Lineage.Start}. */
+  public void noteStart() {
+    Entries.insist(() -> Starts.tryToAdd(entries, versions.readHead()));
   }
 
   /**

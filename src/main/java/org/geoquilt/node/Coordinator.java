@@ -64,6 +64,7 @@ public final class Coordinator {
             node.options().certificates()),
         catalog -> {
           catalog.create();
+          catalog.noteStart();
           options.firstPassword.ifPresent(
               password -> catalog.users().found(() -> Verifier.of(password.get())));
           if (options.forceRecover) {

@@ -31,7 +31,7 @@ final class Membership {
   Membership(Node node, OptionalLong newestPart) {
     this.node = node;
     catalog = node.catalog();
-    seen = node.directory().lineage().orElse(null);
+    seen = node.directory().lineage().read().orElse(null);
     node.persevere(
         () -> {
           Optional.ofNullable(seen)
@@ -44,8 +44,9 @@ final class Membership {
   }
 
   /**
-   * The remembered lineage may be damaged, and is seconds old at best, so the rows testify too. A
-   * catalog that never knew them would have them deleted, or take them for other parts' rows.
+   * The remembered lineage may have been deleted, and is seconds old at best, so the rows testify
+   * too. A catalog that never knew them would have them deleted, or take them for other parts'
+   * rows.
    */
   private Optional<String> conflictWithRows(OptionalLong newestPart) {
     if (newestPart.isEmpty()) {
@@ -108,7 +109,7 @@ final class Membership {
       if (seen != null && seen.recoveries() != now.recoveries()) {
         catalog.forgetWhatWasSeen();
       }
-      node.directory().remember(now);
+      node.directory().lineage().write(now);
       seen = now;
     }
     return conflict;

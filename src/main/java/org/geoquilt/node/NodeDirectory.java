@@ -7,19 +7,13 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.google.common.hash.Hashing;
-import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.Arrays;
 import java.util.Objects;
-import java.util.Optional;
-import org.geoquilt.catalog.Lineage;
-import org.geoquilt.data.RecordCodec;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,7 +23,6 @@ import org.slf4j.LoggerFactory;
  */
 final class NodeDirectory implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeDirectory.class);
-  private static final String LINEAGE = "lineage";
 
   private final Path path;
   private final FileChannel lock;
@@ -68,30 +61,8 @@ final class NodeDirectory implements AutoCloseable {
     }
   }
 
-  /** The furthest that the catalog was seen to have come. A damaged record counts as none. */
-  Optional<Lineage> lineage() {
-    if (!Files.exists(resolve(LINEAGE))) {
-      return Optional.empty();
-    }
-    try {
-      byte[] stored = Files.readAllBytes(resolve(LINEAGE));
-      byte[] record = Arrays.copyOf(stored, Math.max(0, stored.length - Integer.BYTES));
-      if (record.length == 0 || !Arrays.equals(stored, withChecksum(record))) {
-        throw new IOException("it fails its checksum");
-      }
-      return Optional.of(RecordCodec.of(Lineage.class).decode(record));
-    } catch (IOException e) {
-      LOG.warn("starting as a new directory would, without {}: {}", resolve(LINEAGE), e.toString());
-      return Optional.empty();
-    }
-  }
-
-  void remember(Lineage lineage) {
-    write(LINEAGE, withChecksum(RecordCodec.of(Lineage.class).encode(lineage)));
-  }
-
-  private static byte[] withChecksum(byte[] record) {
-    return Bytes.concat(record, Hashing.crc32c().hashBytes(record).asBytes());
+  LineageFile lineage() {
+    return new LineageFile(path);
   }
 
   private void write(String name, byte[] content) {

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.geoquilt.node.TestCluster.await;
 
+import com.google.common.collect.Iterables;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -246,19 +248,28 @@ class GateTest {
   }
 
   @Test
-  void aWorkerWhoseLineageIsDamagedStillJoins() throws IOException {
+  void aWorkerWhoseLineageIsGoneStillJoins() throws IOException {
     cluster.start("worker-1");
     cluster.kill("worker-1");
-    damageLineage();
+    loseLineage();
     cluster.start("worker-1");
     assertThat(cluster.catalog().members().named("worker-1")).isPresent();
   }
 
-  private void damageLineage() throws IOException {
-    Path file = cluster.directory("worker-1").resolve("lineage");
-    byte[] lineage = Files.readAllBytes(file);
-    lineage[lineage.length / 2] ^= 1;
-    Files.write(file, lineage);
+  private void loseLineage() throws IOException {
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(cluster.directory("worker-1"), "lineage*")) {
+      Files.delete(Iterables.getOnlyElement(files));
+    }
+  }
+
+  private void damageAllButTheRows() throws IOException {
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(cluster.directory("worker-1"), Files::isRegularFile)) {
+      for (Path file : files) {
+        Files.writeString(file, "damaged");
+      }
+    }
   }
 
   private void loadARow() throws SQLException {
@@ -275,10 +286,10 @@ class GateTest {
   void aWorkerWithRowsButNoLineageJoinsItsOwnClusterAndNoNewOne() throws Exception {
     loadARow();
     cluster.kill("worker-1");
-    damageLineage();
+    loseLineage();
     cluster.start("worker-1");
     List.of("worker-1", ONE, TWO, THREE).forEach(cluster::kill);
-    damageLineage();
+    loseLineage();
     List.of(ONE, TWO, THREE).forEach(cluster::wipe);
     cluster.start(ONE, TWO, THREE);
     IntStream.range(0, 100).forEach(_ -> cluster.node(ONE).catalog().newId());
@@ -299,10 +310,50 @@ class GateTest {
     IntStream.range(0, 100).forEach(_ -> cluster.node(ONE).catalog().newId());
     loadARow();
     List.of("worker-1", ONE, TWO, THREE).forEach(cluster::kill);
-    damageLineage();
+    loseLineage();
     List.of(ONE, TWO, THREE).forEach(cluster::wipe);
     Files.move(cluster.directory("old"), cluster.directory(TWO));
     cluster.start(ONE, TWO, THREE);
+
+    assertThatThrownBy(() -> cluster.start("worker-1")).hasMessageContaining("went back");
+  }
+
+  @Test
+  void aDamagedWorkerRefusesAnotherClusterThatListsItsName() throws Exception {
+    loadARow();
+    List.of("worker-1", ONE, TWO, THREE).forEach(cluster::kill);
+    damageAllButTheRows();
+    Files.move(cluster.directory("worker-1"), cluster.directory("old"));
+    List.of(ONE, TWO, THREE).forEach(cluster::wipe);
+    cluster.start(ONE, TWO, THREE, "worker-1");
+    IntStream.range(0, 100).forEach(_ -> cluster.node(ONE).catalog().newId());
+    cluster.kill("worker-1");
+    cluster.wipe("worker-1");
+    Files.move(cluster.directory("old"), cluster.directory("worker-1"));
+
+    assertThatThrownBy(() -> cluster.start("worker-1")).hasMessageContaining("another cluster");
+  }
+
+  @Test
+  void aWorkerRefusesACatalogThatWentBackAndHasOvertakenItSince() throws Exception {
+    cluster.start("worker-1");
+    cluster.kill(TWO);
+    copy(cluster.directory(TWO), cluster.directory("old"));
+    cluster.start(TWO);
+    cluster.kill("worker-1");
+    loadARow();
+    cluster.kill("worker-1");
+    cluster.start("worker-1");
+    List.of("worker-1", ONE, TWO, THREE).forEach(cluster::kill);
+    List.of(ONE, TWO, THREE).forEach(cluster::wipe);
+    Files.move(cluster.directory("old"), cluster.directory(TWO));
+    cluster.start(ONE, TWO, THREE);
+    try (Connection connection = cluster.connect();
+        Statement statement = connection.createStatement()) {
+      for (int table = 0; table < 30; table++) {
+        statement.execute("CREATE TABLE later_" + table + " (n int)");
+      }
+    }
 
     assertThatThrownBy(() -> cluster.start("worker-1")).hasMessageContaining("went back");
   }
