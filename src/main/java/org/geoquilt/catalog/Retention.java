@@ -1,6 +1,10 @@
 package org.geoquilt.catalog;
 
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import org.geoquilt.tiling.Layout;
 
 /**
  * What clean-up must leave alone. A part is garbage for good if its id is below {@code firstOpenId}
@@ -12,5 +16,25 @@ import java.util.List;
 public record Retention(long firstOpenId, List<Snapshot> snapshots) {
   public Retention {
     snapshots = List.copyOf(snapshots);
+  }
+
+  /** A layout, and all the parts that existed while it did. */
+  public record Era(Layout layout, List<Part> parts) {}
+
+  /** The latest first, and in each the parts of later snapshots first. */
+  public List<Era> eras() {
+    List<Era> eras = new ArrayList<>();
+    Layout layout = snapshots.getLast().layout();
+    Set<Part> parts = new LinkedHashSet<>();
+    for (Snapshot snapshot : snapshots.reversed()) {
+      if (!snapshot.layout().equals(layout)) {
+        eras.add(new Era(layout, List.copyOf(parts)));
+        layout = snapshot.layout();
+        parts.clear();
+      }
+      parts.addAll(snapshot.parts());
+    }
+    eras.add(new Era(layout, List.copyOf(parts)));
+    return eras;
   }
 }

@@ -22,6 +22,7 @@ import org.geoquilt.data.Rows;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.geometry.Presence;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -116,6 +117,19 @@ class StoreTest {
     checkOnlySegment(rows, FIRST);
     store.trim(1, KeyRanges.NONE, 0, () -> {});
     assertThat(files()).isEmpty();
+  }
+
+  @Test
+  void aLargeSegmentIsRewrittenOnlyOnceItsSurplusIsWorthIt() {
+    RandomRows many = RandomRows.of(random, 80_000, 0, true);
+    add(many, 1, KeyRanges.ALL);
+    long[] keys = many.presences().stream().mapToLong(Presence::homeKey).sorted().toArray();
+
+    store.trim(1, KeyRanges.of(0, keys[78_000]), 0, () -> {});
+    assertThat(held(FIRST)).isEqualTo(KeyRanges.ALL);
+
+    store.trim(1, KeyRanges.of(0, keys[72_000]), 0, () -> {});
+    assertThat(held(FIRST)).isEqualTo(KeyRanges.of(0, keys[72_000]));
   }
 
   @Test

@@ -15,7 +15,6 @@ import org.geoquilt.cluster.load.Replicas.Discard;
 import org.geoquilt.geometry.Cell;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.storage.Inventory;
-import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
 
 /**
@@ -37,7 +36,7 @@ final class CleanUp {
             .flatMap(snapshot -> snapshot.parts().stream())
             .map(Part::id)
             .collect(Collectors.toSet());
-    Map<String, KeyRanges> assigned = everAssigned(retention.snapshots());
+    Map<String, KeyRanges> assigned = everAssigned(retention);
     KeyRanges endangered = endangered(latest, census);
     Map<String, Discard> discards = new TreeMap<>();
     for (Map.Entry<String, Inventory> worker : census.inventories().entrySet()) {
@@ -65,16 +64,12 @@ final class CleanUp {
         .collect(Collectors.toSet());
   }
 
-  private static Map<String, KeyRanges> everAssigned(List<Snapshot> snapshots) {
+  private static Map<String, KeyRanges> everAssigned(Retention retention) {
     Map<String, KeyRanges> assigned = new HashMap<>();
-    Layout previous = null;
-    for (Snapshot snapshot : snapshots) {
-      if (!snapshot.layout().equals(previous)) {
-        previous = snapshot.layout();
-        previous
-            .rangesByWorker()
-            .forEach((worker, ranges) -> assigned.merge(worker, ranges, KeyRanges::union));
-      }
+    for (Retention.Era era : retention.eras()) {
+      era.layout()
+          .rangesByWorker()
+          .forEach((worker, ranges) -> assigned.merge(worker, ranges, KeyRanges::union));
     }
     return assigned;
   }

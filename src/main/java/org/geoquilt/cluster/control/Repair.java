@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.geoquilt.catalog.Part;
+import org.geoquilt.catalog.Retention;
 import org.geoquilt.cluster.load.Replicas.Copy;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.storage.Inventory;
@@ -17,6 +18,18 @@ import org.geoquilt.tiling.Layout;
  */
 final class Repair {
   private Repair() {}
+
+  /** For all that may be pinned, the latest first. A query looks where its own layout says. */
+  static Map<String, List<Copy>> copies(Retention retention, Census census) {
+    Map<String, List<Copy>> copies = new TreeMap<>();
+    for (Retention.Era era : retention.eras()) {
+      copies(era.layout(), era.parts(), census)
+          .forEach(
+              (worker, more) ->
+                  copies.computeIfAbsent(worker, _ -> new ArrayList<>()).addAll(more));
+    }
+    return copies;
+  }
 
   /** For each worker that has something to fetch and somewhere to fetch it from, its copies. */
   static Map<String, List<Copy>> copies(Layout layout, List<Part> parts, Census census) {

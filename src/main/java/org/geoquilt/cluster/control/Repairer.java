@@ -21,7 +21,7 @@ final class Repairer {
   private final Chores fetching;
   private final Routine routine;
 
-  private News handled;
+  private News handled = new News(0, List.of());
 
   Repairer(Catalog catalog, Fleet fleet, Executor background, LongSupplier nanos) {
     this.catalog = catalog;
@@ -30,14 +30,19 @@ final class Repairer {
     routine = new Routine(nanos);
   }
 
-  /** Starts the repairs that are needed, and does not wait for them. */
+  /**
+   * Starts the repairs that are needed, and does not wait for them. Older snapshots are dearer to
+   * read, so a commit alone does not bring them up.
+   */
   void step() {
     Snapshot snapshot = catalog.latest();
     News news = new News(snapshot.version(), catalog.members().workers());
-    if (routine.isDue(news.workers.size()) || !news.equals(handled)) {
+    if (routine.isDue(news.workers.size()) || !news.workers.equals(handled.workers)) {
+      Repair.copies(catalog.retention(), fleet.census()).forEach(this::start);
+    } else if (news.version != handled.version) {
       Repair.copies(snapshot.layout(), snapshot.parts(), fleet.census()).forEach(this::start);
-      handled = news;
     }
+    handled = news;
   }
 
   private void start(String worker, List<Replicas.Copy> copies) {

@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
 import org.geoquilt.catalog.Catalog;
 import org.geoquilt.catalog.Member;
 import org.geoquilt.catalog.Part;
+import org.geoquilt.catalog.Pin;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.load.Load;
 import org.geoquilt.cluster.load.Loader;
@@ -154,6 +155,22 @@ class ControllerTest {
       IntStream.rangeClosed(1, 5).forEach(number -> control.drain("worker-" + number, () -> {}));
 
       assertThat(reader.run(join)).isEqualTo(writer.run(join));
+    }
+  }
+
+  @Test
+  void aPartThatOnlyAnOldSnapshotHasIsRepaired() {
+    cluster.kill("worker-1");
+    append(1, 20_000);
+    try (Pin pin = catalog.pin()) {
+      commit(load -> load.truncate(table));
+      cluster.start("worker-1");
+
+      Snapshot old = pin.snapshot();
+      await(
+          () ->
+              Arrays.stream(control.census().healthyReplicas(old.layout(), old.parts()))
+                  .allMatch(healthy -> healthy == 3));
     }
   }
 
