@@ -3,6 +3,7 @@ package org.geoquilt.session;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.geoquilt.catalog.Pin;
 import org.geoquilt.catalog.Snapshot;
@@ -117,13 +118,21 @@ final class Transaction implements AutoCloseable {
     return begun;
   }
 
-  /** If this takes the snapshot, nothing has seen it yet, so one that is doomed is exchanged. */
-  void truncate(List<String> tables, ToLongFunction<String> ids) {
+  /**
+   * If this takes the snapshot, nothing has seen it yet, so one that is doomed is exchanged. The
+   * last resort for rows that were compacted together with newer ones is to delete each.
+   */
+  void truncate(List<String> tables, ToLongFunction<String> ids, Consumer<String> deleteAll) {
     for (int spare = pin == null ? SPARE_SNAPSHOTS : 0; ; spare--) {
       Load begun = loadOfRows("TRUNCATE TABLE");
       boolean clear = true;
       for (String table : tables) {
-        clear &= begun.truncate(ids.applyAsLong(table));
+        long id = ids.applyAsLong(table);
+        if (spare == 0 && begun.isMixedWithNewerRows(id)) {
+          deleteAll.accept(table);
+        } else {
+          clear &= begun.truncate(id);
+        }
       }
       if (clear || spare == 0) {
         return;

@@ -36,7 +36,13 @@ final class Writes {
   }
 
   Result truncate(Statement.Truncate truncate) {
-    scope.transaction().truncate(truncate.tables(), name -> scope.writable(name).id());
+
+    scope
+        .transaction()
+        .truncate(
+            truncate.tables(),
+            name -> scope.writable(name).id(),
+            name -> delete(Statement.Delete.all(name)));
     if (truncate.restart()
         && truncate.tables().stream().anyMatch(name -> scope.table(name).serial().isPresent())) {
       throw SqlException.unsupported(

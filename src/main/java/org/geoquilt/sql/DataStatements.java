@@ -79,7 +79,7 @@ final class DataStatements {
   }
 
   /** USING becomes EXISTS, in which a name that both sides have would not be ambiguous. */
-  static Statement delete(List<Token> with, Tokens tokens) {
+  static Statement.Delete delete(List<Token> with, Tokens tokens) {
     tokens.expect("delete", "from");
     String table = storedTable(tokens);
     String alias = Quoting.name(tokens.accept("as") || tokens.atName() ? tokens.name() : table);

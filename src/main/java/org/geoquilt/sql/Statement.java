@@ -4,9 +4,12 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.geoquilt.catalog.Rule;
 import org.geoquilt.data.Column;
+import org.geoquilt.data.Quoting;
 import org.geoquilt.data.Type;
 import org.geoquilt.security.Role;
+import org.geoquilt.sql.syntax.Lexer;
 import org.geoquilt.sql.syntax.Token;
+import org.geoquilt.sql.syntax.Tokens;
 
 /** One SQL statement whose syntax is valid. Its names have not been looked up. */
 public sealed interface Statement {
@@ -53,7 +56,12 @@ public sealed interface Statement {
    *
    * @param asJoin null without USING; otherwise a query that is valid only if the statement is
    */
-  record Delete(String table, Query query, Query asJoin) implements Plannable {}
+  record Delete(String table, Query query, Query asJoin) implements Plannable {
+    public static Delete all(String table) {
+      return DataStatements.delete(
+          List.of(), new Tokens(Lexer.tokens("DELETE FROM public." + Quoting.name(table))));
+    }
+  }
 
   /** A call of {@code setval}, and the query that gives its result. */
   record SetCounter(String sequence, long used, Query query) implements Plannable {}

@@ -139,6 +139,20 @@ class TransactionsTest {
     assertThat(bob.run(IDS)).containsExactly("4");
   }
 
+  @Test
+  void aLateTruncationSparesRowsThatWereCompactedWithItsOwn() throws SQLException {
+    ann.run("BEGIN; INSERT INTO plots VALUES (5, NULL)");
+    bob.run("INSERT INTO plots VALUES (3, NULL)");
+    awaitOnePart("plots");
+    ann.run("TRUNCATE plots; INSERT INTO plots VALUES (6, NULL); TRUNCATE plots");
+    ann.run("INSERT INTO plots VALUES (7, NULL)");
+    assertThat(ann.run(IDS)).containsExactly("7");
+
+    ann.run("COMMIT");
+
+    assertThat(bob.run(IDS)).containsExactly("3", "7");
+  }
+
   private static void awaitOnePart(String table) {
     TestCluster.await(
         () ->

@@ -67,6 +67,11 @@ record Edit(Table table, Table defined, Kind kind, List<Part> added) {
         sameRows ? new Edit(table.withParts(current.parts()), defined, kind, added) : this);
   }
 
+  /** Whether a compaction, and no other load, stands in the way of a truncation. */
+  boolean isMixedIn(Table current) {
+    return current.deletions() == table.deletions() && appendedTo(current).isEmpty();
+  }
+
   /** The snapshot after the edits, or an error if another load has got in their way. */
   static Snapshot applyAll(Collection<Edit> edits, Snapshot snapshot) {
     for (Edit edit : edits) {

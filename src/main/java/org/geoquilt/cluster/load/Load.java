@@ -1,12 +1,12 @@
 package org.geoquilt.cluster.load;
 
+import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.geoquilt.catalog.Catalog;
 import org.geoquilt.catalog.Change;
 import org.geoquilt.catalog.Lease;
@@ -65,7 +65,10 @@ public final class Load implements AutoCloseable {
   private final Delivery delivery;
   private final Spools spools;
   private final Map<Long, Edit> edits = new TreeMap<>();
-  private final Set<Long> truncated = new TreeSet<>();
+
+  /** The tables that are kept from compaction, each with the snapshot from which on. */
+  private final Map<Long, Snapshot> frozen = new TreeMap<>();
+
   private final KeyWatch keys = new KeyWatch();
 
   /** Opened before any part takes its id, which keeps clean-up away from them. */
@@ -150,15 +153,32 @@ public final class Load implements AutoCloseable {
    */
   public boolean truncate(long table) {
     spools.abandon(table);
-    Edit edit = edit(table).truncated();
+    Edit before = edit(table);
+    Edit edit = before.truncated();
     put(edit);
-    if (edit.kind() == Edit.Kind.CREATE || !truncated.add(table)) {
+    if (before.kind() != Edit.Kind.KEEP) {
       return true;
     }
-    Optional<Edit> following =
-        catalog.freeze(lease, truncated).table(table).flatMap(edit::following);
+    Optional<Edit> following = freeze(table).flatMap(edit::following);
     following.ifPresent(this::put);
     return following.isPresent();
+  }
+
+  /**
+   * Whether the table's rows may share a part with newer ones, so that a truncation would fail
+   * where deleting them one by one would not. The answer stays true.
+   */
+  public boolean isMixedWithNewerRows(long table) {
+    Edit edit = edit(table);
+    return edit.kind() == Edit.Kind.KEEP && freeze(table).filter(edit::isMixedIn).isPresent();
+  }
+
+  private Optional<Table> freeze(long table) {
+    if (!frozen.containsKey(table)) {
+      frozen.put(
+          table, catalog.freeze(lease, Set.copyOf(Sets.union(frozen.keySet(), Set.of(table)))));
+    }
+    return frozen.get(table).table(table);
   }
 
   /** Adds valid rows, with all the table's columns. */
