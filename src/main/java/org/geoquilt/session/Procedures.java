@@ -1,5 +1,6 @@
 package org.geoquilt.session;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Doubles;
 import java.util.List;
 import org.geoquilt.cluster.control.ControlClient;
@@ -34,6 +35,7 @@ record Procedures(Services services, Settings settings, Runnable checkpoint) {
       }
       case "system.append/pairs" -> {
         transaction.requireUnused("system.append", inBlock);
+        control.awaitMerged(Lists.partition(arguments, 2).stream().map(List::getFirst).toList(), checkpoint);
         services.loader().append(arguments, settings.takeLoadLabel());
       }
       case "system.advance/2" -> {

@@ -41,6 +41,9 @@ final class RowBuffer {
   private final BlobBuffer[] blobs;
   private int rows;
 
+  /** While it holds, the high corners of the boxes are not kept, since they will not be written. */
+  private boolean onlyPoints = true;
+
   RowBuffer(Schema schema) {
     this.schema = schema;
     numbers = new NumberBuffer[Fields.numberCount(schema.types().size())];
@@ -53,13 +56,18 @@ final class RowBuffer {
   void addRow(long rowId, Presence presence, Geometry geometry) {
     boolean placeless = presence.form() == Form.PLACELESS;
     Box box = presence.box();
+    if (onlyPoints && presence.form().compareTo(Form.POINT) > 0) {
+      keepHighCorners();
+    }
     numbers[ROW_ID].add(rowId);
     numbers[FORM].add(presence.form().ordinal());
     numbers[HOME_KEY].add(presence.homeKey());
     numbers[MIN_X].addDouble(placeless ? Double.NaN : box.minX());
     numbers[MIN_Y].addDouble(placeless ? Double.NaN : box.minY());
-    numbers[MAX_X].addDouble(placeless ? Double.NaN : box.maxX());
-    numbers[MAX_Y].addDouble(placeless ? Double.NaN : box.maxY());
+    if (!onlyPoints) {
+      numbers[MAX_X].addDouble(placeless ? Double.NaN : box.maxX());
+      numbers[MAX_Y].addDouble(placeless ? Double.NaN : box.maxY());
+    }
     if (geometry == null) {
       numbers[SRID].skip();
     } else {
@@ -76,6 +84,14 @@ final class RowBuffer {
       blobs[Fields.FOOTPRINT].set(rows, footprint);
     }
     rows++;
+  }
+
+  private void keepHighCorners() {
+    onlyPoints = false;
+    for (int row = 0; row < rows; row++) {
+      numbers[MAX_X].add(numbers[MIN_X].get(row));
+      numbers[MAX_Y].add(numbers[MIN_Y].get(row));
+    }
   }
 
   /** Gives the rows that were last started their other columns. */

@@ -1,5 +1,6 @@
 package org.geoquilt.storage;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -30,6 +31,7 @@ public final class Store implements AutoCloseable {
   private final SegmentDirectory directory;
   private final long incarnation = new SecureRandom().nextLong();
   private final Holdings holdings = new Holdings();
+  private final AtomicInteger writing = new AtomicInteger();
 
   /** Discards that were decided before this catalog version are ignored. */
   private long promisedVersion = Long.MIN_VALUE;
@@ -120,7 +122,17 @@ public final class Store implements AutoCloseable {
 
   /** Stores a segment durably. It replaces those of its part that cover nothing else. */
   public void add(long part, Content content) {
-    directory.create(part, content).ifPresent(this::publish);
+    writing.incrementAndGet();
+    try {
+      directory.create(part, content).ifPresent(this::publish);
+    } finally {
+      writing.decrementAndGet();
+    }
+  }
+
+  /** Whether a segment is being received, merged or trimmed. */
+  public boolean isWriting() {
+    return writing.get() > 0;
   }
 
   private void publish(StoredSegment added) {

@@ -84,6 +84,13 @@ record Compaction(long table, List<Part> sources) {
     return part.rows() >= BULKY_ROWS_PER_WORKER * workers;
   }
 
+  /** Whether a merge is due that queries would notice. */
+  static boolean isBulkyAndInPieces(Table table, int workers) {
+    return choose(table, QUIET, workers)
+        .filter(next -> rows(next.sources) >= BULKY_ROWS_PER_WORKER * workers)
+        .isPresent();
+  }
+
   /** Whether a load's parts are about to merge with a bulky one that came while the load ran. */
   static boolean joinsRivals(List<Part> added, Snapshot base, Snapshot now, int workers) {
     return now.tables().stream()

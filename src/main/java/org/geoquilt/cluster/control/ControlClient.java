@@ -92,7 +92,7 @@ public final class ControlClient implements Preparation {
   @Override
   public void awaitMerging(List<Part> added, Snapshot base, Duration loadTook) {
     long deadline =
-        System.nanoTime() + Comparators.min(loadTook.dividedBy(2), MERGE_LIMIT).toNanos();
+        System.nanoTime() + Comparators.min(loadTook, MERGE_LIMIT).toNanos();
     try {
       int workers = Math.max(1, catalog.members().workers().size());
       if (added.stream().anyMatch(part -> Compaction.isBulky(part, workers))
@@ -104,6 +104,23 @@ public final class ControlClient implements Preparation {
       }
     } catch (SqlException _) {
       // The load has committed, and its client must hear of nothing else.
+    }
+  }
+
+  /**
+   * Lets the parts of large tables merge before readers get to see them, for a minute at most.
+   *
+   * @param checkpoint called often; it throws to stop waiting
+   */
+  public void awaitMerged(List<String> tables, Runnable checkpoint) {
+    long deadline = System.nanoTime() + MERGE_LIMIT.toNanos();
+    int workers = Math.max(1, catalog.members().workers().size());
+    while (System.nanoTime() - deadline < 0
+        && catalog.latest().tables().stream()
+            .filter(table -> tables.contains(table.name()))
+            .anyMatch(table -> Compaction.isBulkyAndInPieces(table, workers))) {
+      checkpoint.run();
+      LockSupport.parkNanos(PAUSE.toNanos());
     }
   }
 

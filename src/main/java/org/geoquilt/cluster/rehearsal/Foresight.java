@@ -32,6 +32,7 @@ public final class Foresight {
   private static final int LAST_LOOK = 64;
 
   private static final Duration GLANCE = Duration.ofSeconds(1);
+  private static final Duration NOTABLE_TIME = Duration.ofMillis(500);
   private static final Logger LOG = LoggerFactory.getLogger(Foresight.class);
 
   private final String worker;
@@ -78,8 +79,9 @@ public final class Foresight {
     }
   }
 
-  private static void requireIdleness(Supplier<Duration> work, Duration before) {
-    if (!work.get().equals(before) || Thread.currentThread().isInterrupted()) {
+  /** While segments are being written, the parts that are there may not last. */
+  private void requireIdleness(Supplier<Duration> work, Duration before) {
+    if (!work.get().equals(before) || store.isWriting() || Thread.currentThread().isInterrupted()) {
       throw new CancellationException();
     }
   }
@@ -111,7 +113,6 @@ public final class Foresight {
   private void build(
       LikelyJoins joins, BiPredicate<Part, Part> wanted, KeyRanges homes, Runnable checkpoint) {
     long started = System.nanoTime();
-    long bytes = IndexingAhead.bytes();
     try (Lease lease = store.lease()) {
       for (Part part : joins.parts()) {
         List<Segment> partners =
@@ -125,10 +126,11 @@ public final class Foresight {
       }
       lease.confirm();
     }
-    if (IndexingAhead.bytes() > bytes) {
+    Duration took = Duration.ofNanos(System.nanoTime() - started);
+    if (took.compareTo(NOTABLE_TIME) > 0) {
       LOG.info(
           "indexed ahead for {} ms; join indexes take {} KiB",
-          Duration.ofNanos(System.nanoTime() - started).toMillis(),
+          took.toMillis(),
           IndexingAhead.bytes() >> 10);
     }
   }

@@ -76,19 +76,21 @@ public final class BulkLoad {
   }
 
   private long load(Ledger before) throws IOException, SQLException, InterruptedException {
+    long id;
+    Ledger written;
     try (Reserving reserving = new Reserving(gateways, before.presentLabel(crew.machine))) {
       long rows = reserve(reserving, before);
       await("to be ready", Ledger::isReady);
-      long id = gateways.attempt(0, this::createStaging);
+      id = gateways.attempt(0, this::createStaging);
       write(id, rows);
-      Ledger ledger = await("to write", (now, machine) -> now.hasAllShares(machine, id));
-      if (crew.machine == 1) {
-        publish(ledger, id);
-      }
-      long published = await("to publish", (_, machine) -> machine != 1).published().orElseThrow();
-      gateways.attempt(0, this::dropStaging);
-      return published;
+      written = await("to write", (now, machine) -> now.hasAllShares(machine, id));
     }
+    if (crew.machine == 1) {
+      publish(written, id);
+    }
+    long published = await("to publish", (_, machine) -> machine != 1).published().orElseThrow();
+    gateways.attempt(0, this::dropStaging);
+    return published;
   }
 
   /** Returns how many rows this machine has yet to send, or 0 if that is not known. */
@@ -192,7 +194,7 @@ public final class BulkLoad {
   /** The count also finds a share that was sent again after its label had been forgotten. */
   private void publish(Ledger ledger, long id)
       throws IOException, SQLException, InterruptedException {
-    tally.begin("publishing");
+    tally.begin("merging and publishing");
     ledger.requireAgreement(id, List.of());
     gateways.attempt(
         0,
@@ -227,7 +229,7 @@ public final class BulkLoad {
         return ledger;
       }
       List<Integer> silent = late.stream().filter(each -> !ledger.isAtWork(each)).toList();
-      String absent = silent.isEmpty() ? "" : "; not running: " + silent;
+      String absent = silent.isEmpty() ? "" : "; no sign of " + silent;
       tally.begin("waiting for machines " + late + " " + what + absent);
       if (silent.isEmpty()) {
         lastSign = System.nanoTime();
