@@ -35,7 +35,8 @@ record Procedures(Services services, Settings settings, Runnable checkpoint) {
       }
       case "system.append/pairs" -> {
         transaction.requireUnused("system.append", inBlock);
-        control.awaitMerged(Lists.partition(arguments, 2).stream().map(List::getFirst).toList(), checkpoint);
+        control.awaitMerged(
+            Lists.partition(arguments, 2).stream().map(List::getFirst).toList(), checkpoint);
         services.loader().append(arguments, settings.takeLoadLabel());
       }
       case "system.advance/2" -> {

@@ -1,6 +1,5 @@
 package org.geoquilt.storage;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.geometry.KeyRanges;

@@ -41,7 +41,7 @@ record Compaction(long table, List<Part> sources) {
   /** Indexing this many rows on each worker again costs less than joining two parts often. */
   private static final long TINY_ROWS_PER_WORKER = 64;
 
-  /** Parts with this many rows on each worker stay as they were written. */
+  /** Queries would notice the merging of parts with this many rows on each worker. */
   private static final long BULKY_ROWS_PER_WORKER = 1 << 17;
 
   /** The rows on each worker that a second of quiet pays for rewriting. */
@@ -74,7 +74,6 @@ record Compaction(long table, List<Part> sources) {
       return Optional.of(new Compaction(table.id(), table.parts()));
     }
     return List.of(rows, tombstones).stream()
-        .map(parts -> parts.stream().filter(part -> !isBulky(part, workers)).toList())
         .map(parts -> smallestTier(parts, small, settled, workers))
         .filter(tier -> tier.size() >= (quiet ? 2 : BUSY_PARTS))
         .findFirst()

@@ -91,8 +91,7 @@ public final class ControlClient implements Preparation {
 
   @Override
   public void awaitMerging(List<Part> added, Snapshot base, Duration loadTook) {
-    long deadline =
-        System.nanoTime() + Comparators.min(loadTook, MERGE_LIMIT).toNanos();
+    long deadline = System.nanoTime() + Comparators.min(loadTook, MERGE_LIMIT).toNanos();
     try {
       int workers = Math.max(1, catalog.members().workers().size());
       if (added.stream().anyMatch(part -> Compaction.isBulky(part, workers))
