@@ -35,10 +35,6 @@ public final class Ewkb {
     return read(ByteBuffer.wrap(bytes));
   }
 
-  public static Geometry read(byte[] bytes, int from, int to) {
-    return read(ByteBuffer.wrap(bytes, from, to - from));
-  }
-
   /** Reads one geometry and advances past it. The buffer's byte order is left as it was. */
   public static Geometry read(ByteBuffer in) {
     return EwkbReader.read(in);

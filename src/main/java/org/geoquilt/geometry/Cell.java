@@ -60,10 +60,6 @@ public record Cell(int level, long firstKey) {
     return firstKey + keys(level);
   }
 
-  public Cell parent() {
-    return around(firstKey, level - 1);
-  }
-
   /** The children, in key order. */
   public List<Cell> children() {
     return List.of(child(0), child(1), child(2), child(3));

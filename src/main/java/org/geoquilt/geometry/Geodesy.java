@@ -47,11 +47,6 @@ public final class Geodesy {
     return new GeodesicShape(geometry, earth);
   }
 
-  /** Infinite if either is empty. */
-  public static double distance(Geometry a, Geometry b) {
-    return prepare(a).distance(prepare(b));
-  }
-
   /** The square metres of all polygons. */
   public static double area(Geometry geometry, Geodesic earth) {
     double area = 0;

@@ -42,10 +42,6 @@ public final class Outline {
     box = cell.intersection(shapeBox);
   }
 
-  public Box box() {
-    return box;
-  }
-
   public Cell cell() {
     return fragment.cell();
   }

@@ -1,5 +1,6 @@
 package org.geoquilt.data;
 
+import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -104,7 +105,7 @@ class ValueFormsTest {
         Ewkb.write(
             (Geometry)
                 (i % 2 == 0
-                    ? Ewkb.read(bytes, 0, length)
+                    ? Ewkb.read(ByteBuffer.wrap(bytes, 0, length))
                     : TextForm.parse(Type.GEOMETRY, bytes, 0, length)));
       } catch (SqlException e) {
         refused++;

@@ -45,7 +45,7 @@ class GeodesyTest {
     }
 
     double distance() {
-      return Geodesy.distance(edge(), point());
+      return Geodesy.prepare(edge()).distance(Geodesy.prepare(point()));
     }
   }
 

@@ -37,7 +37,8 @@ class GridTest {
       double x = ordinate();
       double y = ordinate();
       Cell cell = Cell.around(Grid.key(x, y, i), random.nextInt(1, Grid.SPATIAL_LEVELS + 1));
-      assertThat(cell.parent().children().stream().filter(child -> child.box().contains(x, y)))
+      Cell parent = Cell.around(cell.firstKey(), cell.level() - 1);
+      assertThat(parent.children().stream().filter(child -> child.box().contains(x, y)))
           .containsExactly(cell);
     }
   }

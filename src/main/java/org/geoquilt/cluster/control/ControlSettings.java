@@ -12,8 +12,4 @@ import java.util.function.IntSupplier;
 public record ControlSettings(IntSupplier minTiles, Duration patience) {
   /** Longer than a restart or a long pause, since rebuilding copies all that the worker held. */
   public static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(90);
-
-  public ControlSettings(int minTiles) {
-    this(() -> minTiles, DEFAULT_PATIENCE);
-  }
 }
