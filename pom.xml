@@ -12,6 +12,8 @@
     <!-- The launcher builds elsewhere, so that it never disturbs a build by hand. -->
     <output>${project.basedir}/target</output>
     <maven.compiler.release>25</maven.compiler.release>
+    <!-- The help of a command names its parameters. -->
+    <maven.compiler.parameters>true</maven.compiler.parameters>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Tests that need PostGIS and other programs; `./geoquilt test` has an option for them. -->
     <excludedGroups>peers</excludedGroups>

@@ -43,7 +43,11 @@ Nine clients, three on each gateway, repeated four queries with known answers an
 
 A coordinator that was replaced under its name at a new address was ready after 27 s, which is about how long Java remembers a name.
 Calls to an old address that stays silent, rather than refusing, look the name up again; that is reasoned and not tested.
-The systemd unit passes `systemd-analyze verify`, and was not run under systemd.
+
+Later (b76312d), the instructions for several machines were followed to the letter in four `systemd-nspawn` containers under systemd 252, from the
+release archive and with TLS. The loop in operations.md restarted four workers and three coordinators in 90 s, while the fourth machine's gateway served the mix and
+inserts: none of 11,935 queries failed, and each of 580 inserts was there once. A killed worker came back by itself; a coordinator was replaced and
+a worker removed; and a backup, restored from three workers into six, gave the same ten answers.
 
 ## Versions
 

@@ -84,7 +84,7 @@ final class BenchCommand implements Callable<Integer> {
     }
   }
 
-  @Command(description = "The same for a large cluster: run it on each of several machines.")
+  @Command(description = "Load a large cluster: run it on each of several machines.")
   int bulk(
       @Mixin ServerOption target,
       @Mixin AtlasOptions data,

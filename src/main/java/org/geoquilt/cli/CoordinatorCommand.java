@@ -13,6 +13,7 @@ import org.geoquilt.node.Node;
 import org.geoquilt.security.Accounts;
 import org.geoquilt.security.Secrets;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -23,7 +24,11 @@ import picocli.CommandLine.Option;
       "It takes the port of its entry in --coordinators, and the next three."
     })
 final class CoordinatorCommand extends NodeCommand {
-  @Option(names = "--number", required = true, description = "Its place in the list, from 1.")
+  @Option(
+      names = "--number",
+      required = true,
+      showDefaultValue = Visibility.NEVER,
+      description = "Its place in the list, from 1.")
   int number;
 
   @Mixin ClientPorts ports;

@@ -16,8 +16,6 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "geoquilt",
     description = "A distributed engine for exact multi-way spatial joins.",
-    footer =
-        "%n`./geoquilt test [--peers]` runs the tests, and `./geoquilt release` makes the release archive.",
     scope = ScopeType.INHERIT,
     showDefaultValues = true,
     sortOptions = false,
@@ -56,6 +54,12 @@ public final class Main {
   public static void main(String[] arguments) {
     CommandLine commands = new CommandLine(new Main());
     commands.getCommandSpec().version(Monitor.RELEASE);
+    // In the annotation, every command would inherit it.
+    commands
+        .getCommandSpec()
+        .usageMessage()
+        .footer(
+            "%n`./geoquilt test [--peers]` runs the tests, and `./geoquilt release` makes the release archive.");
     System.exit(
         commands
             .registerConverter(HostAndPort.class, HostAndPort::fromString)

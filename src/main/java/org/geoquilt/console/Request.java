@@ -110,7 +110,10 @@ record Request(HttpExchange exchange) {
     headers.set("X-Content-Type-Options", "nosniff");
     headers.set("Cross-Origin-Resource-Policy", "same-origin");
     headers.set("Cache-Control", "no-store");
-    exchange.sendResponseHeaders(status, 0);
-    return exchange.getResponseBody();
+    // The server would log a warning for each HEAD that is offered a body, and anybody can send
+    // one.
+    boolean bodiless = method().equals("HEAD");
+    exchange.sendResponseHeaders(status, bodiless ? -1 : 0);
+    return bodiless ? OutputStream.nullOutputStream() : exchange.getResponseBody();
   }
 }
