@@ -6,10 +6,18 @@ import picocli.CommandLine.Option;
 
 /** The option that names a cluster on this machine. */
 final class ClusterOption {
-  @Option(names = "--dir", description = "Where the cluster keeps everything.")
-  Path directory = Path.of(System.getProperty("user.home"), ".geoquilt");
+  @Option(names = "--dir", paramLabel = "DIR", description = "Where the cluster keeps everything. Default: ~/.geoquilt")
+  private Path given;
+
+  boolean isGiven() {
+    return given != null;
+  }
+
+  Path directory() {
+    return isGiven() ? given : Path.of(System.getProperty("user.home"), ".geoquilt");
+  }
 
   LocalCluster cluster() throws IOException {
-    return new LocalCluster(directory, System.out);
+    return new LocalCluster(directory(), System.out);
   }
 }

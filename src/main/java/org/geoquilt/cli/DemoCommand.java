@@ -30,7 +30,7 @@ final class DemoCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, SQLException, InterruptedException {
     Atlas atlas = data.atlas();
-    System.out.println("Starting a cluster in " + target.directory + " ...");
+    System.out.println("Starting a cluster in " + target.directory() + " ...");
     LocalCluster cluster = target.cluster();
     ClusterShape shape =
         cluster.up(
@@ -44,7 +44,7 @@ final class DemoCommand implements Callable<Integer> {
       showJoin(client);
     }
     System.out.printf("%nThe console:  %s", cluster.keys().describeConsole(shape));
-    String where = " --dir " + target.directory;
+    String where = " --dir " + target.directory();
     System.out.printf(
         "%nTo connect:   . %s && psql%n              or %s%nTo measure:   %s%nTo stop:      %s%n",
         cluster.keys().environmentFile(),

@@ -46,12 +46,12 @@ final class PasswordCommand implements Callable<Integer> {
       ClusterShape shape =
           cluster
               .shape()
-              .orElseThrow(() -> new IllegalStateException("no cluster in " + target.directory));
+              .orElseThrow(() -> new IllegalStateException("no cluster in " + target.directory()));
       readmit(shape.ensemble().servers(), cluster.keys().certificates(), password);
       Secrets.save(cluster.keys().passwordFile(), password + "\n");
       cluster.keys().export(shape);
     } else {
-      Files.createDirectories(target.directory);
+      Files.createDirectories(target.directory());
       readmit(servers, tls.certificates(), password);
       Secrets.save(cluster.keys().passwordFile(), password + "\n");
     }

@@ -1,5 +1,6 @@
 package org.geoquilt.cli;
 
+import java.util.Map;
 import java.io.IOException;
 import org.geoquilt.bench.client.Server;
 import picocli.CommandLine.Mixin;
@@ -23,13 +24,16 @@ final class ServerOption {
                 () ->
                     new IllegalStateException(
                         "no cluster in "
-                            + target.directory
+                            + target.directory()
                             + "; run `./geoquilt demo`, or set PGHOST"));
     return Server.of(cluster.keys().variables(shape));
   }
 
   boolean isByVariables() {
-    boolean named = System.getenv("PGHOST") != null || System.getenv("PGPORT") != null;
-    return named && target.directory.equals(new ClusterOption().directory);
+    return isNamedIn(System.getenv());
+  }
+
+  boolean isNamedIn(Map<String, String> variables) {
+    return (variables.containsKey("PGHOST") || variables.containsKey("PGPORT")) && !target.isGiven();
   }
 }

@@ -68,7 +68,7 @@ final class StatusCommand implements Callable<Integer> {
       NodeStatus status =
           process == null
               ? null
-              : NodeStatus.read(target.directory.resolve(node), process.pid())
+              : NodeStatus.read(target.directory().resolve(node), process.pid())
                   .orElse(new NodeStatus(process.pid(), NodeStatus.STARTING));
       System.out.printf(
           ROW,
