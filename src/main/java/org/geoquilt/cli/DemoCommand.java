@@ -60,6 +60,9 @@ final class DemoCommand implements Callable<Integer> {
       long rows = client.number("SELECT count(*) FROM " + table.sqlName());
       if (rows > 0) {
         System.out.printf("%-10s has %,d rows already%n", table.sqlName(), rows);
+      } else if (!RowBar.isWatched()) {
+        loader.fill(table, _ -> {});
+        System.out.printf("%-10s loaded%n", table.sqlName());
       } else {
         try (ProgressBar bar = RowBar.start(table.sqlName(), loader.atlas().ids(table))) {
           loader.fill(table, bar::stepBy);
