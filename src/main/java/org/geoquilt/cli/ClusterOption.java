@@ -6,7 +6,10 @@ import picocli.CommandLine.Option;
 
 /** The option that names a cluster on this machine. */
 final class ClusterOption {
-  @Option(names = "--dir", paramLabel = "DIR", description = "Where the cluster keeps everything. Default: ~/.geoquilt")
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      description = "Where the cluster keeps everything. Default: ~/.geoquilt")
   private Path given;
 
   boolean isGiven() {

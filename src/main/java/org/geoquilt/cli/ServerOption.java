@@ -1,7 +1,7 @@
 package org.geoquilt.cli;
 
-import java.util.Map;
 import java.io.IOException;
+import java.util.Map;
 import org.geoquilt.bench.client.Server;
 import picocli.CommandLine.Mixin;
 
@@ -34,6 +34,7 @@ final class ServerOption {
   }
 
   boolean isNamedIn(Map<String, String> variables) {
-    return (variables.containsKey("PGHOST") || variables.containsKey("PGPORT")) && !target.isGiven();
+    return (variables.containsKey("PGHOST") || variables.containsKey("PGPORT"))
+        && !target.isGiven();
   }
 }

@@ -64,7 +64,7 @@ final class Comparison extends Evaluator {
     }
     library
         .define("not", BOOLEAN)
-        .compiles(BOOLEAN, (_, operands) -> new RangeTest(operands.getFirst(), 0, 0));
+        .compiles(BOOLEAN, (_, operands) -> new RangeCheck(operands.getFirst(), 0, 0));
   }
 
   private static boolean comparable(Type left, Type right) {
@@ -107,7 +107,7 @@ final class Comparison extends Evaluator {
       return null;
     }
     long strictness = (outcomes & EQUAL) == 0 ? 1 : 0;
-    return new RangeTest(
+    return new RangeCheck(
         value,
         (outcomes & LESS) != 0 ? Long.MIN_VALUE : limit + strictness,
         (outcomes & GREATER) != 0 ? Long.MAX_VALUE : limit - strictness);

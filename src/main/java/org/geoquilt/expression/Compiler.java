@@ -45,17 +45,17 @@ final class Compiler {
 
   private Evaluator call(Expr.Call call) {
     if (call.function().equals("in")) {
-      return new Membership(call, any(call.arguments().getFirst()));
+      return new InList(call, any(call.arguments().getFirst()));
     }
     List<Evaluator> arguments = call.arguments().stream().map(this::any).toList();
     Type type = call.type();
     return switch (call.function()) {
-      case "and" -> new Connective(false, RangeTest.merge(arguments));
+      case "and" -> new Connective(false, RangeCheck.merge(arguments));
       case "or" -> new Connective(true, arguments);
       case "case" -> Conditional.ofCase(type, arguments);
       case "coalesce" -> Conditional.ofCoalesce(type, arguments);
-      case "is_null" -> new NullTest(arguments.getFirst(), true);
-      case "is_not_null" -> new NullTest(arguments.getFirst(), false);
+      case "is_null" -> new NullCheck(arguments.getFirst(), true);
+      case "is_not_null" -> new NullCheck(arguments.getFirst(), false);
       case "is_not_distinct_from" -> RowByRow.total(call, arguments, Compiler::notDistinct);
       case "greatest" -> RowByRow.total(call, arguments, row -> extreme(row, 1));
       case "least" -> RowByRow.total(call, arguments, row -> extreme(row, -1));

@@ -50,7 +50,7 @@ final class ShapeProcessing {
         "st_boundary",
         shape -> shape instanceof Puntal ? emptyLike(shape) : shape.getBoundary());
 
-    unary(library, "st_makevalid", Repair::of);
+    unary(library, "st_makevalid", ShapeRepair::of);
     unary(library, "st_unaryunion", shape -> shape.isEmpty() ? shape : Overlays.union(shape));
     unary(library, "st_linemerge", ShapeProcessing::mergeLines);
 

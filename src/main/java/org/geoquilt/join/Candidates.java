@@ -29,7 +29,7 @@ final class Candidates {
   /** Items between two checkpoints; each takes about a microsecond. */
   private static final int ITEMS_A_STEP = 512;
 
-  private final PairTest test;
+  private final PairCheck test;
   private final boolean sameSrid;
   private final Probes probes;
   private final PartnerLayer partner;
@@ -42,7 +42,7 @@ final class Candidates {
    *
    * @param sameSrid if not, every pair is evaluated, which raises the error that PostGIS would
    */
-  Candidates(PairTest test, boolean sameSrid, Probes probes, PartnerLayer partner) {
+  Candidates(PairCheck test, boolean sameSrid, Probes probes, PartnerLayer partner) {
     this.test = test;
     this.sameSrid = sameSrid;
     this.probes = probes;

@@ -22,7 +22,7 @@ import org.geoquilt.storage.Segment;
 /** A {@link Link} at work in one task. */
 final class OpenLink implements AutoCloseable {
   final Link plan;
-  final PairTest test;
+  final PairCheck test;
   final TaskContext context;
 
   /** Null if the partner is computed. */
@@ -41,7 +41,7 @@ final class OpenLink implements AutoCloseable {
     this.plan = plan;
     this.task = task;
     context = task.context;
-    test = new PairTest(plan.predicate());
+    test = new PairCheck(plan.predicate());
     probing = new Probing(this);
     join = new PairJoin(plan.kind(), plan.partner().types(), plan.residual(), context::checkpoint);
     stored = plan.partner() instanceof Partner.Stored table ? table : null;

@@ -7,12 +7,12 @@ import org.geoquilt.data.LongVector;
 import org.geoquilt.data.Vector;
 
 /** Whether a long lies in a closed range: a comparison with a constant, or BETWEEN in one pass. */
-final class RangeTest extends Evaluator {
+final class RangeCheck extends Evaluator {
   private final Evaluator operand;
   private final long low;
   private final long high;
 
-  RangeTest(Evaluator operand, long low, long high) {
+  RangeCheck(Evaluator operand, long low, long high) {
     this.operand = operand;
     this.low = low;
     this.high = high;
@@ -23,14 +23,14 @@ final class RangeTest extends Evaluator {
     List<Evaluator> merged = new ArrayList<>();
     for (Evaluator term : terms) {
       if (!merged.isEmpty()
-          && merged.getLast() instanceof RangeTest previous
-          && term instanceof RangeTest next
+          && merged.getLast() instanceof RangeCheck previous
+          && term instanceof RangeCheck next
           && previous.operand instanceof ColumnValue column
           && next.operand instanceof ColumnValue other
           && column.index() == other.index()) {
         merged.set(
             merged.size() - 1,
-            new RangeTest(
+            new RangeCheck(
                 column, Math.max(previous.low, next.low), Math.min(previous.high, next.high)));
       } else {
         merged.add(term);

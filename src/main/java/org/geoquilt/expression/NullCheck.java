@@ -5,11 +5,11 @@ import org.geoquilt.data.LongVector;
 import org.geoquilt.data.Vector;
 
 /** IS NULL and IS NOT NULL. */
-final class NullTest extends Evaluator {
+final class NullCheck extends Evaluator {
   private final Evaluator operand;
   private final boolean wanted;
 
-  NullTest(Evaluator operand, boolean wanted) {
+  NullCheck(Evaluator operand, boolean wanted) {
     this.operand = operand;
     this.wanted = wanted;
   }

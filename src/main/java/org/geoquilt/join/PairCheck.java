@@ -15,7 +15,7 @@ import org.geoquilt.plan.SpatialPredicate.Reach;
  * Decides a spatial predicate. Contact is found on outlines, with no geometry decoded, and often
  * settles it. For the rest, the predicate is evaluated like any other expression.
  */
-final class PairTest {
+final class PairCheck {
   private static final Set<String> FIRST_HOLDS_SECOND =
       Set.of("st_contains", "st_containsproperly", "st_covers");
   private static final Set<String> SECOND_HOLDS_FIRST = Set.of("st_within", "st_coveredby");
@@ -25,7 +25,7 @@ final class PairTest {
   private final boolean probeFirst;
   private Evaluator evaluator;
 
-  PairTest(SpatialPredicate predicate) {
+  PairCheck(SpatialPredicate predicate) {
     this.predicate = predicate;
     function = predicate.test().function();
     probeFirst = predicate.test().arguments().getFirst().inputs().get(SpatialPredicate.PROBE);

@@ -15,8 +15,8 @@ import org.locationtech.jts.operation.overlayng.OverlayNG;
  * alternate between inside and outside, and edges that bound none remain as lines. JTS's own repair
  * would unite overlapping parts and drop spikes.
  */
-final class Repair {
-  private Repair() {}
+final class ShapeRepair {
+  private ShapeRepair() {}
 
   static Geometry of(Geometry shape) {
     if (shape.isValid()) {
@@ -24,7 +24,7 @@ final class Repair {
     }
     if (ShapeKind.of(shape) == ShapeKind.GEOMETRYCOLLECTION) {
       return ShapeKind.GEOMETRYCOLLECTION.collect(
-          shape.getFactory(), Shapes.parts(shape).stream().map(Repair::of).toList());
+          shape.getFactory(), Shapes.parts(shape).stream().map(ShapeRepair::of).toList());
     }
     if (!(shape instanceof Polygonal)) {
       GeometryFixer fixer = new GeometryFixer(shape);

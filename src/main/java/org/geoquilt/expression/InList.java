@@ -11,14 +11,14 @@ import org.geoquilt.data.Type;
 import org.geoquilt.data.Vector;
 
 /** {@code x IN (constants)}, by one look-up. */
-final class Membership extends Evaluator {
+final class InList extends Evaluator {
   private final Evaluator operand;
   private final Type type;
   private final LongSet longs = new LongOpenHashSet();
   private final Set<Object> keys = new HashSet<>();
   private boolean listsNull;
 
-  Membership(Expr.Call call, Evaluator operand) {
+  InList(Expr.Call call, Evaluator operand) {
     this.operand = operand;
     this.type = call.arguments().getFirst().type();
     for (Expr choice : call.arguments().subList(1, call.arguments().size())) {
