@@ -10,17 +10,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import net.sf.geographiclib.GeodesicData;
 import org.geoquilt.data.Dimensions;
-import org.geoquilt.data.Headroom;
-import org.geoquilt.data.HeapSize;
 import org.geoquilt.data.ShapeKind;
 import org.geoquilt.data.Shapes;
-import org.geoquilt.geometry.Geodesy;
 import org.locationtech.jts.algorithm.Orientation;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.CoordinateSequence;
-import org.locationtech.jts.geom.CoordinateXYZM;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryCollection;
 import org.locationtech.jts.geom.LinearRing;
@@ -28,8 +23,6 @@ import org.locationtech.jts.geom.Polygon;
 
 /** Functions that move, reorder or add to a shape's vertices, and keep its structure. */
 final class ShapeEditing {
-  /** The most vertices that one line may be cut into, so that one call cannot fill a heap. */
-  private static final double MAX_VERTICES = 1 << 20;
 
   private ShapeEditing() {}
 
@@ -80,7 +73,7 @@ final class ShapeEditing {
                     : rotate(row, ShapeAccessors.point(row.shape(2)).getCoordinate()));
     library
         .define("st_segmentize", GEOGRAPHY, DOUBLE)
-        .returns(GEOGRAPHY, row -> segmentize(row.shape(0), row.real(1), true));
+        .returns(GEOGRAPHY, row -> Segmenting.of(row.shape(0), row.real(1), true));
     library
         .define("st_affine", GEOMETRY, DOUBLE, DOUBLE, DOUBLE, DOUBLE, DOUBLE, DOUBLE)
         .returns(
@@ -89,7 +82,7 @@ final class ShapeEditing {
                 affine(row.shape(0), IntStream.rangeClosed(1, 6).mapToDouble(row::real).toArray()));
     library
         .define("st_segmentize", GEOMETRY, DOUBLE)
-        .returns(GEOMETRY, row -> segmentize(row.shape(0), row.real(1), false));
+        .returns(GEOMETRY, row -> Segmenting.of(row.shape(0), row.real(1), false));
   }
 
   private static void define(Library library, String names, UnaryOperator<Geometry> function) {
@@ -165,69 +158,6 @@ final class ShapeEditing {
   private static Geometry withParts(Geometry collection, List<Geometry> parts) {
     return Dimensions.of(collection)
         .mark(ShapeKind.of(collection).collect(collection.getFactory(), parts));
-  }
-
-  private static Geometry segmentize(Geometry shape, double longest, boolean onSphere) {
-    double length = onSphere ? Geodesy.length(shape, Geodesy.SPHERE) : shape.getLength();
-    if (!(longest > 0 && length / longest <= MAX_VERTICES)) {
-      throw Arguments.invalid(
-          "ST_Segmentize: the length must be positive, and give at most a million segments");
-    }
-    Headroom.require(2 * HeapSize.VERTEX_BYTES * (long) (shape.getLength() / longest));
-    Dimensions dimensions = Dimensions.of(shape);
-    return Shapes.rebuild(
-        shape,
-        shape.getSRID(),
-        path ->
-            ShapeConstructors.vertices(
-                onSphere
-                    ? halve(path.toCoordinateArray(), longest)
-                    : cut(path.toCoordinateArray(), longest),
-                dimensions));
-  }
-
-  /** Each edge in equal pieces. */
-  private static List<Coordinate> cut(Coordinate[] path, double longest) {
-    List<Coordinate> vertices = new ArrayList<>();
-    for (Coordinate to : path) {
-      Coordinate from = vertices.isEmpty() ? to : vertices.getLast();
-      double pieces = Math.ceil(from.distance(to) / longest);
-      for (int piece = 1; piece < pieces; piece++) {
-
-        vertices.add(
-            new CoordinateXYZM(
-                from.x + (to.x - from.x) * piece / pieces,
-                from.y + (to.y - from.y) * piece / pieces,
-                from.getZ() + (to.getZ() - from.getZ()) * piece / pieces,
-                from.getM() + (to.getM() - from.getM()) * piece / pieces));
-      }
-      vertices.add(to);
-    }
-    return vertices;
-  }
-
-  /** Each great-circle arc in equal pieces, whose number is a power of two. */
-  private static List<Coordinate> halve(Coordinate[] path, double longestMetres) {
-    List<Coordinate> vertices = new ArrayList<>();
-    for (Coordinate to : path) {
-      Coordinate from = vertices.isEmpty() ? to : vertices.getLast();
-      GeodesicData arc = Geodesy.SPHERE.Inverse(from.y, from.x, to.y, to.x);
-      int pieces = 1;
-      while (arc.s12 / pieces > longestMetres) {
-        pieces *= 2;
-      }
-      for (int piece = 1; piece < pieces; piece++) {
-        GeodesicData at = Geodesy.SPHERE.Direct(from.y, from.x, arc.azi1, arc.s12 * piece / pieces);
-        vertices.add(
-            new CoordinateXYZM(
-                at.lon2,
-                at.lat2,
-                from.getZ() + (to.getZ() - from.getZ()) * piece / pieces,
-                from.getM() + (to.getM() - from.getM()) * piece / pieces));
-      }
-      vertices.add(to);
-    }
-    return vertices;
   }
 
   private static Geometry rotate(Arguments row, Coordinate centre) {
