@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import org.geoquilt.data.SqlException;
 import org.geoquilt.tiling.Layout;
 
 /** Every table, and where its rows are, at one version of the catalog. */
@@ -43,6 +44,11 @@ public record Snapshot(long version, List<Table> tables, Layout layout) {
 
   public Optional<Table> table(String name) {
     return tables.stream().filter(table -> table.name().equals(name)).findFirst();
+  }
+
+  /** Fails with SQLSTATE 42P01 if there is none. */
+  public Table requireTable(String name) {
+    return table(name).orElseThrow(() -> SqlException.noSuchTable(name));
   }
 
   public Optional<Table> table(long id) {

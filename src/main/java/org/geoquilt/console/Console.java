@@ -9,7 +9,6 @@ import java.util.Optional;
 import org.geoquilt.catalog.Pin;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.SqlException;
-import org.geoquilt.data.SqlState;
 import org.geoquilt.security.Certificates;
 import org.geoquilt.security.Role;
 import org.geoquilt.security.Secrets;
@@ -129,7 +128,7 @@ public final class Console implements AutoCloseable {
             .views().stream()
                 .filter(view -> view.name().equals(name))
                 .findFirst()
-                .orElseThrow(() -> noTable("system." + name))
+                .orElseThrow(() -> SqlException.noSuchTable("system." + name))
                 .table();
     Cells cells = new Cells(table.columns());
     return new Listing(cells.headings(), cells.of(table.rows().get()));
@@ -141,7 +140,7 @@ public final class Console implements AutoCloseable {
     MapTile tile = new MapTile(request.number("z"), request.number("x"), request.number("y"));
     Layer layer;
     try (Pin pin = access.pin()) {
-      layer = Layer.of(pin.snapshot().table(name).orElseThrow(() -> noTable(name)));
+      layer = Layer.of(pin.snapshot().requireTable(name));
     }
     request.answer(VectorTile.MEDIA_TYPE, new Drawing(visit, layer, tile).draw());
   }
@@ -149,10 +148,6 @@ public final class Console implements AutoCloseable {
   private static void run(Request request, Visit visit) throws IOException {
     String sql = request.text();
     new Run(visit, request.stream("application/x-ndjson")).execute(sql);
-  }
-
-  private static SqlException noTable(String name) {
-    return new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist");
   }
 
   /** Stops listening, and cancels what the browsers have started. */

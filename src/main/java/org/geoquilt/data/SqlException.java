@@ -27,6 +27,10 @@ public final class SqlException extends RuntimeException {
     return new SqlException(SqlState.FEATURE_NOT_SUPPORTED, what + " is not supported", hint, null);
   }
 
+  public static SqlException noSuchTable(String name) {
+    return new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist");
+  }
+
   public SqlState state() {
     return state;
   }

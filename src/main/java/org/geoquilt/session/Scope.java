@@ -15,7 +15,6 @@ import org.geoquilt.data.Batch;
 import org.geoquilt.data.BatchSource;
 import org.geoquilt.data.Column;
 import org.geoquilt.data.SqlException;
-import org.geoquilt.data.SqlState;
 import org.geoquilt.expression.Expr;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Scan;
@@ -103,12 +102,7 @@ final class Scope implements Environment, AutoCloseable {
   }
 
   Table table(String name) {
-    return snapshot()
-        .table(name)
-        .orElseThrow(
-            () ->
-                new SqlException(
-                    SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist"));
+    return snapshot().requireTable(name);
   }
 
   @Override

@@ -132,11 +132,6 @@ record ChangePlanning(Planning planning) {
   }
 
   private Table table(String name) {
-    String missing = "relation \"" + name + "\" does not exist";
-    return planning
-        .environment()
-        .snapshot()
-        .table(name)
-        .orElseThrow(() -> new SqlException(SqlState.UNDEFINED_TABLE, missing));
+    return planning.environment().snapshot().requireTable(name);
   }
 }

@@ -31,8 +31,8 @@ record Append(String source, String target) {
 
   /** Fails with 40001 unless the source still has so many rows. */
   Snapshot applyTo(Snapshot snapshot, long rows) {
-    Table from = table(snapshot, source);
-    Table to = table(snapshot, target);
+    Table from = snapshot.requireTable(source);
+    Table to = snapshot.requireTable(target);
     if (from.view().isPresent() || !snapshot.viewsOn(source).isEmpty()) {
       throw SqlException.unsupported("appending a view, or a table that a view reads,");
     }
@@ -60,15 +60,6 @@ record Append(String source, String target) {
 
   /** How many rows the target gains. */
   long rows(Snapshot snapshot) {
-    return table(snapshot, source).rows();
-  }
-
-  private static Table table(Snapshot snapshot, String name) {
-    return snapshot
-        .table(name)
-        .orElseThrow(
-            () ->
-                new SqlException(
-                    SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist"));
+    return snapshot.requireTable(source).rows();
   }
 }

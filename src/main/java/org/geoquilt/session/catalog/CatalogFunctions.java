@@ -144,7 +144,7 @@ record CatalogFunctions(Database database, List<Expr> arguments) {
       }
     }
     if (mustExist) {
-      throw new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + text + "\" does not exist");
+      throw SqlException.noSuchTable(text);
     }
     return new Constant(null, Type.OID);
   }
