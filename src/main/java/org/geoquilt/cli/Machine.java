@@ -22,7 +22,7 @@ record Machine(int processors, long memory, long threadLimit) {
   private static final long WORKER_THREADS = 25;
   private static final long COORDINATOR_THREADS = 150;
 
-  /** Heaps get this share of memory. Segments are mapped, so the rest is their cache. */
+  /** Heaps get this share of memory. The rest caches segments. */
   private static final double HEAP_SHARE = 0.5;
 
   /** Heaps are limits, not reservations, so a crowded machine may promise more than it has. */

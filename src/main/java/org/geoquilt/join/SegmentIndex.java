@@ -135,12 +135,12 @@ final class SegmentIndex {
     } else if (form == Form.POINT) {
       return Shape.of((Geometry) segment.read(segment.tiledColumn(), new int[] {row}).get(0));
     }
-    MemorySegment wkb = segment.wkb(row);
-    Shape shape = wkb.byteSize() < LEAST_BYTES_TO_KEEP ? null : shapes.getIfPresent(row);
-    Fragment whole = shape == null ? Chains.of(wkb) : null;
+    boolean worthKeeping = segment.shapeBytes(row) >= LEAST_BYTES_TO_KEEP;
+    Shape shape = worthKeeping ? shapes.getIfPresent(row) : null;
+    Fragment whole = shape == null ? Chains.of(segment.wkb(row)) : null;
     if (whole != null) {
       shape = Shape.of(List.of(whole), box);
-      if (wkb.byteSize() >= LEAST_BYTES_TO_KEEP) {
+      if (worthKeeping) {
         shapes.put(row, shape);
       }
     }

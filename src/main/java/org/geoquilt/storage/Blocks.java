@@ -1,5 +1,13 @@
 package org.geoquilt.storage;
 
+import com.google.common.util.concurrent.Striped;
+import java.io.UncheckedIOException;
+import java.lang.invoke.VarHandle;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.locks.Lock;
+import java.util.stream.Stream;
+import org.geoquilt.data.Headroom;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_CHAR_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_DOUBLE_UNALIGNED;
@@ -25,8 +33,8 @@ import org.geoquilt.data.SqlState;
  * Trailer := BodyBytes:i64 FooterCrc:i32 Magic:i32    the CRC32C covers Footer and BodyBytes
  * </pre>
  *
- * <p>A block is checked before it is first read, and then carries a mark until {@link #forget}.
- * Threads race on the marks, which at worst checks a block twice.
+ * <p>The body is read only from {@link Page}s, and a block becomes one only by passing its checksum.
+ * Thread-safe.
  */
 final class Blocks {
   static final ValueLayout.OfChar CHAR = JAVA_CHAR_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
@@ -43,32 +51,42 @@ final class Blocks {
   static final int BLOCK_BYTES = 1 << 16;
   static final int TRAILER_BYTES = 16;
   private static final int BLOCK_SHIFT = Integer.numberOfTrailingZeros(BLOCK_BYTES);
-  private static final int COPY_BYTES = 1 << 12;
+  private static final int IN_BLOCK = BLOCK_BYTES - 1;
 
-  private final MemorySegment bytes;
+  /** Threads that miss the same block wait for one read of it. */
+  private static final Striped<Lock> LOADING = Striped.lock(256);
+
+  private final BlockSource source;
   private final String name;
   private final long bodyBytes;
   private final int[] checksums;
-  private final boolean[] verified;
+  private final byte[] descriptor;
+
+  /** For each block its latest page, which may have been evicted since; or null. */
+  private final Page[] pages;
+
   private volatile boolean corrupt;
 
   /** Checks the trailer, the footer and the first block. */
-  Blocks(MemorySegment bytes, String name) {
-    this.bytes = bytes;
+  Blocks(BlockSource source, String name) {
+    this.source = source;
     this.name = name;
     requireKnownVersion();
     bodyBytes = verifyFooter();
     checksums = new int[Math.toIntExact(Math.ceilDiv(bodyBytes, BLOCK_BYTES))];
-    MemorySegment.copy(bytes, INT, bodyBytes, checksums, 0, checksums.length);
-    verified = new boolean[checksums.length];
-    verify(0);
+    MemorySegment footer = readFooter();
+    MemorySegment.copy(footer, INT, 0, checksums, 0, checksums.length);
+    descriptor = footer.asSlice((long) Integer.BYTES * checksums.length).toArray(JAVA_BYTE);
+    pages = new Page[checksums.length];
+    verifyStored(0, new byte[length(0)]);
   }
 
   /** Before any checksum: another version may keep those elsewhere, and would seem damaged. */
   private void requireKnownVersion() {
-    if (bytes.byteSize() >= Long.BYTES && bytes.get(INT, 0) == MAGIC) {
-      int version = bytes.get(INT, Integer.BYTES);
-      if (version != VERSION) {
+    if (source.size() >= Long.BYTES) {
+      MemorySegment head = read(0, Long.BYTES);
+      int version = head.get(INT, Integer.BYTES);
+      if (head.get(INT, 0) == MAGIC && version != VERSION) {
         throw unknown("format version " + version + ", not " + VERSION);
       }
     }
@@ -86,59 +104,144 @@ final class Blocks {
     return from >= 0 && length >= 0 && from <= bodyBytes && length <= bodyBytes - Long.BYTES - from;
   }
 
-  /** Checks the trailer and the footer, and returns the length of the body. */
-  long verifyFooter() {
-    long trailer = bytes.byteSize() - TRAILER_BYTES;
-    if (trailer < 0 || bytes.get(INT, trailer + Long.BYTES + Integer.BYTES) != MAGIC) {
+  /** Checks the trailer and the footer, of any length, and returns the length of the body. */
+  private long verifyFooter() {
+    long end = source.size() - TRAILER_BYTES;
+    MemorySegment trailer = end < 0 ? null : read(end, TRAILER_BYTES);
+    if (trailer == null || trailer.get(INT, Long.BYTES + Integer.BYTES) != MAGIC) {
       throw corruption("it is cut short");
     }
-    long length = bytes.get(LONG, trailer);
+    long length = trailer.get(LONG, 0);
     if (length <= 0
-        || length > trailer
-        || Integer.BYTES * Math.ceilDiv(length, BLOCK_BYTES) > trailer - length
-        || checksum(length, trailer + Long.BYTES) != bytes.get(INT, trailer + Long.BYTES)) {
+        || length > end
+        || Integer.BYTES * Math.ceilDiv(length, BLOCK_BYTES) > end - length
+        || storedChecksum(length, end + Long.BYTES) != trailer.get(INT, Long.BYTES)) {
       throw corruption("its footer fails its checksum");
     }
     return length;
   }
 
-  /** All the bytes. Read only what has just been verified. */
-  MemorySegment bytes() {
-    return bytes;
+  private int storedChecksum(long from, long to) {
+    CRC32C checksum = new CRC32C();
+    for (long at = from; at < to; at += BLOCK_BYTES) {
+      checksum.update(read(at, (int) Math.min(BLOCK_BYTES, to - at)).asByteBuffer());
+    }
+    return (int) checksum.getValue();
+  }
+
+  /** Its length can be trusted by now, but a second read of it must be checked again. */
+  private MemorySegment readFooter() {
+    MemorySegment rest = read(bodyBytes, Math.toIntExact(source.size() - bodyBytes));
+    long trailer = rest.byteSize() - TRAILER_BYTES;
+    if (checksum(rest.asSlice(0, trailer + Long.BYTES)) != rest.get(INT, trailer + Long.BYTES)) {
+      throw corruption("its footer fails its checksum");
+    }
+    return rest.asSlice(0, trailer);
   }
 
   byte[] descriptor() {
-    long start = bodyBytes + (long) Integer.BYTES * checksums.length;
-    return bytes.asSlice(start, bytes.byteSize() - TRAILER_BYTES - start).toArray(JAVA_BYTE);
+    return descriptor;
   }
 
-  /** Verifies the block with this byte. */
-  void verify(long position) {
+  /** The word at a position that is a multiple of eight. */
+  long word(long position) {
     int block = (int) (position >>> BLOCK_SHIFT);
-    if (!verified[block]) {
-      check(block);
-    }
-  }
-
-  /** Verifies every block that has a byte in [from, to). */
-  void verify(long from, long to) {
-    for (long at = from & -BLOCK_BYTES; at < to; at += BLOCK_BYTES) {
-      verify(at);
-    }
-  }
-
-  /** Takes the marks off, so that each block is checked again before it is next read. */
-  void forget() {
-    Arrays.fill(verified, false);
-  }
-
-  /** Checks the blocks that have been read since they last lost their marks. */
-  void checkAndForgetMarked() {
-    for (int block = 0; block < verified.length; block++) {
-      if (verified[block]) {
-        check(block);
-        verified[block] = false;
+    Page page = pages[block];
+    while (true) {
+      if (page != null) {
+        long word = page.bytes.get(LONG, position & IN_BLOCK);
+        if (page.wasPresent()) {
+          return word;
+        }
       }
+      page = load(block, page);
+    }
+  }
+
+  /** Copies values to an array of their type, from a position that is a multiple of their size. */
+  void copy(long position, ValueLayout type, Object array, int at, int count) {
+    int shift = Long.numberOfTrailingZeros(type.byteSize());
+    while (count > 0) {
+      int block = (int) (position >>> BLOCK_SHIFT);
+      int inBlock = (int) position & IN_BLOCK;
+      int taken = Math.min(count, (BLOCK_BYTES - inBlock) >> shift);
+      Page page = pages[block];
+      if (page != null) {
+        MemorySegment.copy(page.bytes, type, inBlock, array, at, taken);
+      }
+      if (page != null && page.wasPresent()) {
+        position += (long) taken << shift;
+        at += taken;
+        count -= taken;
+      } else {
+        load(block, page);
+      }
+    }
+  }
+
+  /** The bytes [from, to), which stay as they are for as long as the segment can be read. */
+  MemorySegment slice(long from, long to) {
+    Optional<MemorySegment> inPlace = source.inPlace();
+    if (inPlace.isEmpty()) {
+      return MemorySegment.ofArray(bytes(from, to));
+    }
+    for (int block = (int) (from >>> BLOCK_SHIFT); start(block) < to; block++) {
+      if (pages[block] == null) {
+        load(block, null);
+      }
+    }
+    return inPlace.get().asSlice(from, to - from);
+  }
+
+  /** A copy of the bytes [from, to). */
+  byte[] bytes(long from, long to) {
+    Headroom.require(to - from);
+    byte[] bytes = new byte[Math.toIntExact(to - from)];
+    copy(from, JAVA_BYTE, bytes, 0, bytes.length);
+    return bytes;
+  }
+
+  /** A newer page of the block than the one that the caller found wanting. */
+  @SuppressWarnings("ReferenceEquality") // That very page.
+  private Page load(int block, Page stale) {
+    Lock lock = LOADING.getAt(Math.floorMod(hashCode() + block, LOADING.size()));
+    lock.lock();
+    try {
+      if (pages[block] == stale) {
+        Page page = source.page(start(block), length(block), bytes -> verify(block, bytes));
+        VarHandle.releaseFence();
+        pages[block] = page;
+      }
+      return pages[block];
+    } catch (UncheckedIOException e) {
+      throw unreadable(e);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** The latest page of each block that has had one. */
+  Stream<Page> pages() {
+    return Arrays.stream(pages).filter(Objects::nonNull);
+  }
+
+  /** Checks the whole file as it is stored now, pausing after each block. Makes no page. */
+  void verifyStored(Runnable pause) {
+    verifyFooter();
+    byte[] buffer = new byte[BLOCK_BYTES];
+    for (int block = 0; block < checksums.length; block++) {
+      verifyStored(block, buffer);
+      pause.run();
+    }
+  }
+
+  private void verifyStored(int block, byte[] buffer) {
+    verify(block, read(start(block), MemorySegment.ofArray(buffer).asSlice(0, length(block))));
+  }
+
+  private void verify(int block, MemorySegment bytes) {
+    if (checksum(bytes) != checksums[block]) {
+      throw corruption("block " + block + " fails its checksum");
     }
   }
 
@@ -147,37 +250,35 @@ final class Blocks {
     return corrupt;
   }
 
-  /** Checks a block, marked or not. */
-  void check(int block) {
-    long start = (long) block << BLOCK_SHIFT;
-    if (checksum(start, Math.min(start + BLOCK_BYTES, bodyBytes)) != checksums[block]) {
-      verified[block] = false;
-      throw corruption("block " + block + " fails its checksum");
-    }
-    verified[block] = true;
+  private static long start(int block) {
+    return (long) block << BLOCK_SHIFT;
   }
 
-  int count() {
-    return checksums.length;
+  private int length(int block) {
+    return (int) Math.min(BLOCK_BYTES, bodyBytes - start(block));
   }
 
-  /**
-   * Goes through the heap: the JVM survives a copy from a mapping whose file has been cut short,
-   * but not a checksum of it.
-   */
-  private int checksum(long from, long to) {
-    CRC32C checksum = new CRC32C();
-    byte[] copy = new byte[COPY_BYTES];
+  private MemorySegment read(long position, int length) {
+    return read(position, MemorySegment.ofArray(new byte[length]));
+  }
+
+  private MemorySegment read(long position, MemorySegment into) {
     try {
-      for (long at = from; at < to; at += COPY_BYTES) {
-        int length = (int) Math.min(COPY_BYTES, to - at);
-        MemorySegment.copy(bytes, JAVA_BYTE, at, copy, 0, length);
-        checksum.update(copy, 0, length);
-      }
-    } catch (InternalError unreadable) {
-      throw corruption("it cannot be read");
+      source.read(position, into);
+      return into;
+    } catch (UncheckedIOException e) {
+      throw unreadable(e);
     }
+  }
+
+  private static int checksum(MemorySegment bytes) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes.asByteBuffer());
     return (int) checksum.getValue();
+  }
+
+  private SqlException unreadable(UncheckedIOException e) {
+    return corruption("it cannot be read (" + e.getCause().getMessage() + ")");
   }
 
   /** Condemns the file, and returns the error to throw. */

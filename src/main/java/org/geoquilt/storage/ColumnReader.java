@@ -70,7 +70,7 @@ final class ColumnReader {
     for (int i = 0; i < rows.length; i++) {
       if (isNull == null || !isNull[i]) {
         read[i] =
-            i > 0 && rows[i] == rows[i - 1] ? read[i - 1] : decode(objects.get(rows[i]), headroom);
+            i > 0 && rows[i] == rows[i - 1] ? read[i - 1] : decode(objects.copy(rows[i]), headroom);
       }
     }
     return new ObjectVector(read);
@@ -92,9 +92,8 @@ final class ColumnReader {
     return new ObjectVector(entries);
   }
 
-  private Object decode(MemorySegment stored, Headroom headroom) {
-    headroom.took(stored.byteSize());
-    byte[] bytes = stored.toArray(JAVA_BYTE);
+  private Object decode(byte[] bytes, Headroom headroom) {
+    headroom.took(bytes.length);
     return BinaryForm.read(type, bytes, 0, bytes.length);
   }
 }

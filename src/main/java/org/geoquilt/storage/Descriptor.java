@@ -82,6 +82,7 @@ record Descriptor(
         && schema.tiled() < schema.types().size()
         && numbers.stream().allMatch(packing -> packing.liesIn(blocks, rows))
         && blobs.stream().allMatch(packing -> packing.liesIn(blocks, rows))
+        && runBounds % Long.BYTES == 0
         && blocks.holds(runBounds, 4L * Float.BYTES * runs())
         && runKeys.liesIn(blocks, runs());
   }

@@ -11,7 +11,7 @@ import org.geoquilt.geometry.KeyRanges;
 final class Holdings {
   private static final int MAX_VIEWS = 64;
 
-  /** A table's view, with the segments that must stay mapped for it. */
+  /** A table's view, with the segments that must stay open for it. */
   record Held(TableView view, List<StoredSegment> segments) {}
 
   private final Map<Long, List<StoredSegment>> byPart = new HashMap<>();

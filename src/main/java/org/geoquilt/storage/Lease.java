@@ -7,7 +7,7 @@ import java.util.function.Supplier;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 
-/** Keeps the segments that a task reads mapped, even if they are deleted meanwhile. Thread-safe. */
+/** Keeps the segments that a task reads open, even if they are deleted meanwhile. Thread-safe. */
 public final class Lease implements AutoCloseable {
   private final Store store;
   private final List<StoredSegment> segments = new ArrayList<>();
@@ -41,17 +41,6 @@ public final class Lease implements AutoCloseable {
         return result;
       }
       added.forEach(StoredSegment::release);
-    }
-  }
-
-  /**
-   * Fails with XX001 if a file changed while it was read. Whatever was computed from the views
-   * counts only once this has returned.
-   */
-  public synchronized void confirm() {
-    long diskReads = DiskReads.bytes();
-    if (store.quarantineUnless(stored -> stored.wasIntact(diskReads), segments) > 0) {
-      throw new SqlException(SqlState.DATA_CORRUPTED, "a segment was damaged while it was read");
     }
   }
 

@@ -2,7 +2,7 @@ package org.geoquilt.storage;
 
 import java.lang.foreign.MemorySegment;
 
-/** Strings of bytes in a mapped file. */
+/** Strings of bytes in a segment file. */
 final class PackedBlobs implements Blobs {
   private final Blocks blocks;
   private final BlobPacking packing;
@@ -23,6 +23,13 @@ final class PackedBlobs implements Blobs {
 
   @Override
   public MemorySegment get(int row) {
+    int entry = entryOf(row);
+    long from = start(entry);
+    return blocks.slice(from, end(entry, from));
+  }
+
+  /** A row's bytes, as an array of the caller's own. */
+  byte[] copy(int row) {
     return entry(entryOf(row));
   }
 
@@ -57,13 +64,20 @@ final class PackedBlobs implements Blobs {
     return packing.entries();
   }
 
-  MemorySegment entry(int entry) {
-    long from = packing.offset() + starts.get(entry);
-    long to = packing.offset() + starts.get(entry + 1);
+  byte[] entry(int entry) {
+    long from = start(entry);
+    return blocks.bytes(from, end(entry, from));
+  }
+
+  private long start(int entry) {
+    return packing.offset() + starts.get(entry);
+  }
+
+  private long end(int entry, long from) {
+    long to = start(entry + 1);
     if (!blocks.holds(from, to - from)) {
       throw blocks.corruption("a value lies outside its body");
     }
-    blocks.verify(from, to);
-    return blocks.bytes().asSlice(from, to - from);
+    return to;
   }
 }

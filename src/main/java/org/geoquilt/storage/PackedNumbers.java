@@ -9,15 +9,14 @@ import java.util.Arrays;
 import java.util.Objects;
 
 /**
- * Numbers in a mapped file. These are the hot loops of every query: each verifies the blocks that
- * it will read, once, and then runs without a branch on the data. {@link #get} is their plain twin.
+ * Numbers in a segment file. These are the hot loops of every query: each copies the lanes that it
+ * needs to an array, and then runs without a branch on the data. {@link #get} is their plain twin.
  */
 final class PackedNumbers implements Numbers {
   /** Copying this much for each wanted row costs less than reading the rows one by one. */
   private static final int DENSE_BYTES_A_ROW = 16;
 
   private final Blocks blocks;
-  private final MemorySegment lanes;
   private final int size;
   private final long offset;
   private final long least;
@@ -29,7 +28,6 @@ final class PackedNumbers implements Numbers {
   PackedNumbers(Blocks blocks, Packing packing, int size) {
     this.blocks = blocks;
     this.size = size;
-    lanes = blocks.bytes().asSlice(packing.offset());
     offset = packing.offset();
     least = packing.least();
     greatest = packing.greatest();
@@ -50,17 +48,17 @@ final class PackedNumbers implements Numbers {
 
   @Override
   public long get(int row) {
-    blocks.verify(offset + position(Objects.checkIndex(row, size)));
-    return unverified(row);
+    long bit = (long) Objects.checkIndex(row, size) * bits;
+    return bits == 0 ? base : base + ((blocks.word(offset + (bit >>> 6 << 3)) >>> bit) & mask);
   }
 
   @Override
   public void copy(int from, int to, long[] values, int at) {
-    verify(from, to);
+    Objects.checkFromToIndex(from, to, size);
     if (bits == 0) {
       Arrays.fill(values, at, at + to - from, base);
     } else if (bits == Long.SIZE) {
-      MemorySegment.copy(lanes, LONG, position(from), values, at, to - from);
+      blocks.copy(position(from), LONG, values, at, to - from);
     } else {
       int first = from & -(Long.SIZE / bits);
       long[] words = words(first, to);
@@ -73,27 +71,25 @@ final class PackedNumbers implements Numbers {
   /** The numbers of these rows; any number for row -1. */
   long[] read(Picked picked) {
     long[] values = new long[picked.rows().length];
-    if (!verify(picked)) {
-      return values;
+    if (picked.highest() >= 0) {
+      read(picked.existing(), values.length, picked.lowest(), picked.highest() + 1, values);
     }
-    int[] rows = picked.existing();
-    read(rows, rows.length, picked.lowest(), picked.highest() + 1, values);
     return values;
   }
 
   /** The numbers of the first rows, of which there is at least one. */
   void readAscending(int[] rows, int count, long[] values) {
-    verify(rows[0], rows[count - 1] + 1);
     read(rows, count, rows[0], rows[count - 1] + 1, values);
   }
 
-  /** For verified rows in [from, to). */
+  /** For rows in [from, to). */
   private void read(int[] rows, int count, int from, int to, long[] values) {
+    Objects.checkFromToIndex(from, to, size);
     if (bits == 0) {
       Arrays.fill(values, 0, count, base);
-    } else if (position(to - from) > (long) DENSE_BYTES_A_ROW * count) {
+    } else if (isSparse(count, from, to)) {
       for (int i = 0; i < count; i++) {
-        values[i] = unverified(rows[i]);
+        values[i] = get(rows[i]);
       }
     } else if (bits == Character.SIZE) {
       pickChars(from, to, rows, count, values);
@@ -103,19 +99,23 @@ final class PackedNumbers implements Numbers {
     }
   }
 
+  private boolean isSparse(int count, int from, int to) {
+    return (long) (to - from) * bits > (long) Byte.SIZE * DENSE_BYTES_A_ROW * count;
+  }
+
   /** The width of most dates and small numbers, which needs no shifting. */
   private void pickChars(int from, int to, int[] rows, int count, long[] values) {
     char[] chars = new char[to - from];
-    MemorySegment.copy(lanes, CHAR, position(from), chars, 0, chars.length);
+    blocks.copy(position(from), CHAR, chars, 0, chars.length);
     for (int i = 0; i < count; i++) {
       values[i] = base + chars[rows[i] - from];
     }
   }
 
-  /** The lanes from a row that starts a word. An array is far quicker to read than a mapping. */
+  /** The lanes from a row that starts a word. */
   private long[] words(int first, int to) {
     long[] words = new long[Math.ceilDiv(to - first, Long.SIZE / bits)];
-    MemorySegment.copy(lanes, LONG, position(first), words, 0, words.length);
+    blocks.copy(position(first), LONG, words, 0, words.length);
     return words;
   }
 
@@ -132,32 +132,28 @@ final class PackedNumbers implements Numbers {
 
   /** The doubles of these rows; any number for row -1. */
   void readDoubles(Picked picked, double[] values) {
-    if (!verify(picked)) {
+    int count = picked.rows().length;
+    if (bits == Long.SIZE && picked.consecutive()) {
+      Objects.checkFromIndexSize(picked.lowest(), count, size);
+      blocks.copy(position(picked.lowest()), DOUBLE, values, 0, count);
       return;
     }
-    int[] rows = picked.existing();
-    if (bits < Long.SIZE) {
-      for (int i = 0; i < rows.length; i++) {
-        values[i] = Double.longBitsToDouble(unverified(rows[i]));
-      }
-    } else if (picked.consecutive()) {
-      MemorySegment.copy(lanes, DOUBLE, position(rows[0]), values, 0, rows.length);
-    } else {
-      readWholeDoubles(rows, values);
-    }
-  }
-
-  private void readWholeDoubles(int[] rows, double[] values) {
-    for (int i = 0; i < rows.length; i++) {
-      values[i] = lanes.get(DOUBLE, (long) Double.BYTES * rows[i]);
+    long[] read = read(picked);
+    for (int i = 0; i < count; i++) {
+      values[i] = Double.longBitsToDouble(read[i]);
     }
   }
 
   /** Writes the doubles of [from, to) to every {@code stride}th place, from {@code first}. */
   void readDoubles(int from, int to, double[] values, int first, int stride) {
-    verify(from, to);
-    for (int row = from; row < to; row++) {
-      values[first + (row - from) * stride] = Double.longBitsToDouble(unverified(row));
+    if (to - from == 1) {
+      values[first] = getDouble(from);
+      return;
+    }
+    long[] read = new long[to - from];
+    copy(from, to, read, 0);
+    for (int i = 0; i < read.length; i++) {
+      values[first + i * stride] = Double.longBitsToDouble(read[i]);
     }
   }
 
@@ -167,7 +163,7 @@ final class PackedNumbers implements Numbers {
       return 0;
     }
     if (bits > 1 && bits < Long.SIZE) {
-      verify(from, to);
+      Objects.checkFromToIndex(from, to, size);
       return selectLanes(
           Math.max(low, least) - base, Math.min(high, greatest) - base, from, to, kept);
     }
@@ -211,12 +207,13 @@ final class PackedNumbers implements Numbers {
     if (low <= least && high >= greatest) {
       return count;
     }
-    verify(rows[0], rows[count - 1] + 1);
+    long[] values = new long[count];
+    readAscending(rows, count, values);
     long span = high - low;
     int kept = 0;
     for (int i = 0; i < count; i++) {
       int row = rows[i];
-      long distance = unverified(row) - low;
+      long distance = values[i] - low;
       // The borrow of the unsigned subtraction span - distance.
       long outside =
           ((~span & distance) | (~(span ^ distance) & (span - distance))) >>> (Long.SIZE - 1);
@@ -226,36 +223,8 @@ final class PackedNumbers implements Numbers {
     return kept;
   }
 
-  /** Among the lanes. */
+  /** In the file. */
   private long position(int row) {
-    return ((long) row * bits) >>> 3;
-  }
-
-  private long unverified(int row) {
-    long bit = (long) row * bits;
-    return base + ((lanes.get(LONG, bit >>> 3) >>> (bit & 7)) & mask);
-  }
-
-  private void verify(int from, int to) {
-    Objects.checkFromToIndex(from, to, size);
-    if (from < to) {
-      blocks.verify(offset + position(from), offset + position(to - 1) + 1);
-    }
-  }
-
-  /** Verifies the blocks of these rows, and says whether there is any row but -1. */
-  private boolean verify(Picked picked) {
-    if (picked.highest() < 0) {
-      return false;
-    }
-    long bytesSpanned = position(picked.highest()) - position(picked.lowest());
-    if (bytesSpanned / Blocks.BLOCK_BYTES <= picked.rows().length) {
-      verify(picked.lowest(), picked.highest() + 1);
-    } else {
-      for (int row : picked.existing()) {
-        verify(row, row + 1);
-      }
-    }
-    return true;
+    return offset + (((long) row * bits) >>> 3);
   }
 }

@@ -105,7 +105,7 @@ final class PresentRows {
     return ranges.intersects(new Box(box[0], box[1], box[2], box[3]));
   }
 
-  MemorySegment fragments() {
+  private MemorySegment fragments() {
     return segment.fields().blob(Fields.FRAGMENTS).get(row);
   }
 

@@ -77,7 +77,7 @@ public interface Segment {
   /** Four floats for each run of {@link #RUN_ROWS} rows: a box around theirs, rounded outwards. */
   float[] runBounds();
 
-  /** The little-endian EWKB of an {@link Form#ORDINARY} row, in place. */
+  /** The little-endian EWKB of an {@link Form#ORDINARY} row. */
   MemorySegment wkb(int row);
 
   /**

@@ -31,9 +31,11 @@ final class SegmentDirectory {
   private static final String CORRUPT = ".corrupt";
 
   private final Path directory;
+  private final BufferPool pool;
   private final AtomicLong unreadable = new AtomicLong();
 
-  SegmentDirectory(Path directory) {
+  SegmentDirectory(Path directory, BufferPool pool) {
+    this.pool = pool;
     this.directory = directory.toAbsolutePath();
   }
 
@@ -64,7 +66,7 @@ final class SegmentDirectory {
 
   private Optional<StoredSegment> reopen(Path file) throws IOException {
     try {
-      return Optional.of(new StoredSegment(file));
+      return Optional.of(new StoredSegment(file, pool));
     } catch (SqlException e) {
       switch (e.state()) {
         case DATA_CORRUPTED -> quarantine(file);
@@ -94,7 +96,7 @@ final class SegmentDirectory {
       verify(partial, part);
       Files.move(partial, finished, StandardCopyOption.ATOMIC_MOVE);
       sync(directory);
-      return Optional.of(new StoredSegment(finished));
+      return Optional.of(new StoredSegment(finished, pool));
     } catch (IOException e) {
       delete(finished);
       throw DiskErrors.of("write a segment", directory, e);
@@ -103,8 +105,8 @@ final class SegmentDirectory {
     }
   }
 
-  private static void verify(Path file, long part) throws IOException {
-    StoredSegment written = new StoredSegment(file);
+  private void verify(Path file, long part) throws IOException {
+    StoredSegment written = new StoredSegment(file, pool);
     try {
       if (written.segment().part() != part) {
         throw written.segment().blocks().corruption("it is not of part " + part);

@@ -32,7 +32,7 @@ import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.KeyRanges;
 import org.locationtech.jts.geom.Geometry;
 
-/** A segment, read in place from the bytes of its file. See {@link Blocks} for the format. */
+/** A segment, read from the bytes of its file. See {@link Blocks} for the format. */
 final class SegmentFile implements Segment {
   private static final Form[] FORMS = Form.values();
 
@@ -47,7 +47,11 @@ final class SegmentFile implements Segment {
   private volatile SoftReference<float[]> runBounds = new SoftReference<>(null);
 
   SegmentFile(MemorySegment bytes, String name) {
-    blocks = new Blocks(bytes, name);
+    this(new BlockSource.InMemory(bytes), name);
+  }
+
+  SegmentFile(BlockSource source, String name) {
+    blocks = new Blocks(source, name);
     descriptor = Descriptor.of(blocks);
     int rows = descriptor.rows();
     numbers = new PackedNumbers[descriptor.numbers().size()];
@@ -222,11 +226,8 @@ final class SegmentFile implements Segment {
   }
 
   private Geometry geometry(int row) {
-    if (!blobs[SHAPE].isBlank()) {
-      MemorySegment shape = wkb(row);
-      if (shape.byteSize() > 0) {
-        return Ewkb.read(shape.toArray(JAVA_BYTE));
-      }
+    if (!blobs[SHAPE].isBlank() && shapeBytes(row) > 0) {
+      return Ewkb.read(blobs[SHAPE].copy(row));
     }
     return form(row) != Form.POINT
         ? null
@@ -294,9 +295,7 @@ final class SegmentFile implements Segment {
     float[] bounds = runBounds.get();
     if (bounds == null) {
       bounds = new float[4 * descriptor.runs()];
-      long offset = descriptor.runBounds();
-      blocks.verify(offset, offset + (long) Float.BYTES * bounds.length);
-      MemorySegment.copy(blocks.bytes(), FLOAT, offset, bounds, 0, bounds.length);
+      blocks.copy(descriptor.runBounds(), FLOAT, bounds, 0, bounds.length);
       runBounds = new SoftReference<>(bounds);
     }
     return bounds;

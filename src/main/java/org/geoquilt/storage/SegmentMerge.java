@@ -1,5 +1,7 @@
 package org.geoquilt.storage;
 
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -22,7 +24,7 @@ final class SegmentMerge {
   private final PresentRows[] cursors;
   private final int firstTombstones;
   private final IntHeapPriorityQueue queue = new IntHeapPriorityQueue(this::compare);
-  private final Map<Integer, List<MemorySegment>> otherFragments = new HashMap<>();
+  private final Map<Integer, LongList> otherCopies = new HashMap<>();
 
   private SegmentMerge(List<SegmentFile> rows, List<SegmentFile> tombstones, KeyRanges coverage) {
     sources = rows;
@@ -87,7 +89,7 @@ final class SegmentMerge {
         advanceFirst();
       }
       if (deleted) {
-        otherFragments.remove(selected);
+        otherCopies.remove(selected);
       } else {
         order.writeLong(entry);
         selected = Math.incrementExact(selected);
@@ -97,7 +99,7 @@ final class SegmentMerge {
       }
     }
     return new Selection(
-        sources.stream().map(SegmentFile::fields).toList(), order.finish(), otherFragments);
+        sources.stream().map(SegmentFile::fields).toList(), order.finish(), otherCopies);
   }
 
   /** Copies differ only for a giant. Returns the one to write: one that is whole, if any is. */
@@ -106,14 +108,10 @@ final class SegmentMerge {
     if (copy.segment().form(copy.row()) != Form.GIANT) {
       return entry;
     }
-    List<MemorySegment> others = otherFragments.computeIfAbsent(selected, _ -> new ArrayList<>());
-    if (!copy.segment().coverage().contains(copy.homeKey())) {
-      others.add(copy.fragments());
-      return entry;
-    }
-    Fields replaced = sources.get((int) (entry >>> Integer.SIZE)).fields();
-    others.add(replaced.blob(Fields.FRAGMENTS).get((int) entry));
-    return Selection.entry(source, copy.row());
+    long another = Selection.entry(source, copy.row());
+    boolean whole = copy.segment().coverage().contains(copy.homeKey());
+    otherCopies.computeIfAbsent(selected, _ -> new LongArrayList()).add(whole ? entry : another);
+    return whole ? another : entry;
   }
 
   private void advanceFirst() {

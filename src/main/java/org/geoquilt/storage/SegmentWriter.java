@@ -91,7 +91,7 @@ final class SegmentWriter {
       return List.of();
     }
     List<MemorySegment> copies = new ArrayList<>(List.of(own));
-    copies.addAll(selection.otherFragments().getOrDefault(row, List.of()));
+    copies.addAll(selection.otherFragments(row));
     return FragmentBytes.within(copies, coverage);
   }
 

@@ -1,5 +1,6 @@
 package org.geoquilt.storage;
 
+import it.unimi.dsi.fastutil.longs.LongList;
 import static org.geoquilt.storage.Blocks.LONG;
 
 import java.lang.foreign.MemorySegment;
@@ -11,10 +12,10 @@ import java.util.Map;
  * The rows of a segment that is about to be written, in their order, as references to sources.
  *
  * @param order for each row an {@link #entry}
- * @param otherFragments for a giant that is in several sources, what the others have of it
+ * @param otherCopies for a giant that is in several sources, the entries of the others
  */
 record Selection(
-    List<Fields> sources, MemorySegment order, Map<Integer, List<MemorySegment>> otherFragments) {
+    List<Fields> sources, MemorySegment order, Map<Integer, LongList> otherCopies) {
 
   private static final long MOST_ROWS_READ_FOR_EACH = 4;
 
@@ -92,6 +93,17 @@ record Selection(
     for (int i = from; i < to; i++) {
       entries[i] = read[shifts[(int) (entries[i] >>> Integer.SIZE)] + (int) entries[i]];
     }
+  }
+
+  /** What the other sources have of the giant in this row. */
+  List<MemorySegment> otherFragments(int row) {
+    return otherCopies
+        .getOrDefault(row, LongList.of())
+        .longStream()
+        .mapToObj(
+            entry ->
+                sources.get((int) (entry >>> Integer.SIZE)).blob(Fields.FRAGMENTS).get((int) entry))
+        .toList();
   }
 
   Blobs blob(int field) {

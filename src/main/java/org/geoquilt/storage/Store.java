@@ -46,7 +46,11 @@ public final class Store implements AutoCloseable {
 
   /** Recovers the store in a directory that is its own, which may be empty, old or absent. */
   public static Store open(Path directory) {
-    return new Store(new SegmentDirectory(directory));
+    return open(directory, BufferPool.COMMON);
+  }
+
+  static Store open(Path directory, BufferPool pool) {
+    return new Store(new SegmentDirectory(directory, pool));
   }
 
   /** Drawn anew at each start, since nothing tells a disk from an old copy of itself. */
@@ -166,7 +170,6 @@ public final class Store implements AutoCloseable {
       if (!coverage.isEmpty()) {
         List<SegmentFile> sources = segments.stream().map(StoredSegment::segment).toList();
         SegmentMerge.write(part, coverage, sources, List.of(), directory.scratch(), out, pause);
-        lease.confirm();
       }
     } catch (IOException e) {
       throw DiskErrors.of("copy a segment", directory.scratch(), e);
@@ -186,12 +189,8 @@ public final class Store implements AutoCloseable {
       List<SegmentFile> rows = files(onlyTombstones ? view.tombstones() : view.rows());
       List<SegmentFile> tombstones = onlyTombstones ? List.of() : files(view.tombstones());
       if (!coverage.isEmpty()) {
-        add(
-            into,
-            out -> {
-              SegmentMerge.write(into, coverage, rows, tombstones, directory.scratch(), out, pause);
-              lease.confirm();
-            });
+        Path scratch = directory.scratch();
+        add(into, out -> SegmentMerge.write(into, coverage, rows, tombstones, scratch, out, pause));
       }
     }
   }
@@ -277,7 +276,7 @@ public final class Store implements AutoCloseable {
     stored.release();
   }
 
-  /** Unmaps the segments, each once no lease has it. */
+  /** Closes the segments, each once no lease has it. */
   @Override
   public void close() {
     List<StoredSegment> all;

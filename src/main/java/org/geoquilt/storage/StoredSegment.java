@@ -1,5 +1,6 @@
 package org.geoquilt.storage;
 
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -15,19 +16,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A segment file that is mapped for as long as its store or any lease refers to it.
+ * A segment file that is open for as long as its store or any lease refers to it.
  *
- * <p>Its bytes can go bad under the mapping in two ways. A program that writes to the file changes
- * its status time, which is looked at before and after every task. A disk may return other bytes
- * for an evicted page, so if this process has read from a disk, the marked blocks are checked again
- * before a task counts. Marks also lapse, in case another process brought such a page in.
+ * <p>No answer depends on noticing that the file has changed, since {@link PooledFile} serves only
+ * checked copies. Its status is looked at before every task all the same, so that a file that was
+ * overwritten or deleted stops counting as a replica at once, and not when the scrub gets to it.
  */
 final class StoredSegment {
-  /**
-   * Checking a block again costs about 5 microseconds, so this is under 1% of scanning it often.
-   */
-  private static final long MARK_NANOS = TimeUnit.SECONDS.toNanos(10);
-
   private static final Logger LOG = LoggerFactory.getLogger(StoredSegment.class);
 
   private record Stamp(Object file, long size, Object changed) {
@@ -37,26 +32,22 @@ final class StoredSegment {
     }
   }
 
-  private final Arena mapping;
+  private final PooledFile file;
   private final SegmentFile segment;
   private final AtomicInteger references = new AtomicInteger(1);
   private final Path path;
   private volatile Stamp stamp;
-  private volatile long markedSince = System.nanoTime();
-  private long diskReadsAccountedFor = DiskReads.bytes();
   private volatile boolean unwanted;
 
-  /** Maps the file, and checks its footer. The caller holds the one reference. */
-  @SuppressWarnings("MustBeClosedChecker") // The last release closes the arena.
-  StoredSegment(Path path) throws IOException {
+  /** Opens the file, and checks its footer. The caller holds the one reference. */
+  StoredSegment(Path path, BufferPool pool) throws IOException {
     this.path = path;
     stamp = Stamp.of(path);
-    mapping = Arena.ofShared();
-    try (FileChannel file = FileChannel.open(path)) {
-      MemorySegment bytes = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), mapping);
-      segment = new SegmentFile(bytes, path.toString());
-    } catch (IOException | RuntimeException e) {
-      mapping.close();
+    file = new PooledFile(path, stamp.size(), pool);
+    try {
+      segment = new SegmentFile(file, path.toString());
+    } catch (RuntimeException | Error e) {
+      file.close(Stream.empty());
       throw e;
     }
   }
@@ -73,13 +64,9 @@ final class StoredSegment {
     return stamp.size();
   }
 
-  /** Checks every block, marked or not, pausing after each. */
+  /** Checks every block as it is on the disk, pausing after each. */
   void verifyAll(Runnable pause) {
-    segment.blocks().verifyFooter();
-    for (int block = 0; block < segment.blocks().count(); block++) {
-      segment.blocks().check(block);
-      pause.run();
-    }
+    segment.blocks().verifyStored(pause);
   }
 
   /** Whether nothing suggests that the file differs from what was written. Costs one stat. */
@@ -88,11 +75,6 @@ final class StoredSegment {
       return false;
     }
     try {
-      if (System.nanoTime() - markedSince > MARK_NANOS) {
-        markedSince = System.nanoTime();
-        accountFor(DiskReads.bytes());
-        segment.blocks().forget();
-      }
       Stamp now = Stamp.of(path);
       if (!now.equals(stamp)) {
         verifyChanged(now);
@@ -101,23 +83,6 @@ final class StoredSegment {
     } catch (IOException | SqlException e) {
       LOG.warn("segment {} is damaged or gone: {}", path, e.toString());
       return false;
-    }
-  }
-
-  /** Whether all that has been read was right, given the present count of {@link DiskReads}. */
-  boolean wasIntact(long diskReads) {
-    try {
-      accountFor(diskReads);
-    } catch (SqlException corrupt) {
-      LOG.warn("{}", corrupt.getMessage());
-    }
-    return isIntact();
-  }
-
-  private synchronized void accountFor(long diskReads) {
-    if (diskReads > diskReadsAccountedFor) {
-      segment.blocks().checkAndForgetMarked();
-      diskReadsAccountedFor = diskReads;
     }
   }
 
@@ -143,7 +108,7 @@ final class StoredSegment {
     if (references.decrementAndGet() > 0) {
       return;
     }
-    mapping.close();
+    file.close(segment.blocks().pages());
     if (unwanted) {
       SegmentDirectory.delete(path);
     }

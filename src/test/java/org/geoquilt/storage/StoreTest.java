@@ -89,6 +89,7 @@ class StoreTest {
 
   @Test
   void mergingOverlappingSegmentsGivesEachRowOnceAndAppliesTombstones() {
+    restart(new BufferPool(8));
     KeyRanges some = RandomRows.ranges(random);
     RandomRows early = rows.only(row -> row < 900);
     add(early, 1, KeyRanges.ALL.minus(some));
@@ -111,7 +112,6 @@ class StoreTest {
       TableView before = lease.view(List.of(FIRST));
       store.trim(1, kept, 0, () -> {});
       rows.check(before.rows().getFirst().segment());
-      lease.confirm();
     }
     assertThat(held(FIRST)).isEqualTo(kept);
     checkOnlySegment(rows, FIRST);
@@ -159,38 +159,44 @@ class StoreTest {
   }
 
   @Test
-  void aWriteThatHidesItsTimeFailsTheTaskThatReadIt() throws IOException {
+  void aWriteThatHidesItsTimeNeverReachesATaskAndIsFoundByTheNext() throws IOException {
     add(rows, 1, KeyRanges.ALL);
     Path file = files().getFirst();
     try (Lease lease = store.lease()) {
-      rows.check(lease.view(List.of(FIRST)).rows().getFirst().segment());
+      Segment segment = lease.view(List.of(FIRST)).rows().getFirst().segment();
+      rows.check(segment);
       FileTime modified = Files.getLastModifiedTime(file);
       Object changed = Files.getAttribute(file, "unix:ctime");
       flip(file, 3L * Blocks.BLOCK_BYTES);
       do {
         Files.setLastModifiedTime(file, modified);
       } while (Files.getAttribute(file, "unix:ctime").equals(changed));
-      assertThatThrownBy(lease::confirm).isInstanceOf(SqlException.class);
+      rows.check(segment);
     }
+    assertThat(held(FIRST)).isEqualTo(KeyRanges.NONE);
   }
 
   @Test
-  void whatWasReadIsCheckedAgainOnceTheDiskHasBeenRead() throws IOException {
+  void aBlockThatGoesBadAfterItWasCheckedAndEvictedIsNeverServed() throws IOException {
+    restart(new BufferPool(2));
     add(rows, 1, KeyRanges.ALL);
-    Path path = files().getFirst();
-    try (FileChannel file = FileChannel.open(path, READ, WRITE);
-        Arena arena = Arena.ofConfined()) {
-      // Writing to a page that is already dirty leaves no trace, as a failing disk leaves none.
-      MemorySegment bytes = file.map(FileChannel.MapMode.READ_WRITE, 0, file.size(), arena);
-      long position = 3L * Blocks.BLOCK_BYTES;
-      byte right = bytes.get(JAVA_BYTE, position);
-      bytes.set(JAVA_BYTE, position, right);
-      StoredSegment stored = new StoredSegment(path);
-      stored.segment().blocks().verify(position);
-      bytes.set(JAVA_BYTE, position, (byte) ~right);
-      assertThat(stored.wasIntact(DiskReads.bytes() + 4096)).isFalse();
-      stored.release();
+    try (Lease lease = store.lease()) {
+      Segment segment = lease.view(List.of(FIRST)).rows().getFirst().segment();
+      rows.check(segment);
+      flip(files().getFirst(), 3L * Blocks.BLOCK_BYTES);
+      assertThatThrownBy(() -> rows.check(segment)).hasMessageContaining("checksum");
     }
+    assertThat(held(FIRST)).isEqualTo(KeyRanges.NONE);
+  }
+
+  @Test
+  void aReaderThatIsInterruptedDoesNotCloseTheFileForOthers() {
+    add(rows, 1, KeyRanges.ALL);
+    Thread.currentThread().interrupt();
+    checkOnlySegment(rows, FIRST);
+    assertThat(Thread.interrupted()).isTrue();
+    store.scrub(() -> {});
+    assertThat(held(FIRST)).isEqualTo(KeyRanges.ALL);
   }
 
   @Test
@@ -209,9 +215,7 @@ class StoreTest {
         FileChannel file = FileChannel.open(files().getFirst(), WRITE)) {
       Segment segment = lease.view(List.of(FIRST)).rows().getFirst().segment();
       file.truncate(100);
-      assertThatThrownBy(() -> rows.check(segment))
-          .isInstanceOfAny(SqlException.class, InternalError.class);
-      assertThatThrownBy(lease::confirm).isInstanceOf(SqlException.class);
+      assertThatThrownBy(() -> rows.check(segment)).isInstanceOf(SqlException.class);
     }
     assertThat(held(FIRST)).isEqualTo(KeyRanges.NONE);
   }
@@ -253,6 +257,11 @@ class StoreTest {
   private void restart() {
     store.close();
     open();
+  }
+
+  private void restart(BufferPool pool) {
+    store.close();
+    store = Store.open(directory, pool);
   }
 
   private KeyRanges held(PartRef... parts) {

@@ -130,12 +130,11 @@ public final class StorageBenchmark {
           return (long) x[0];
         });
     time(
-        "lease, view and confirm, once a batch",
+        "lease and view, once a batch",
         rows,
         (_, _) -> {
           try (var lease = store.lease()) {
             int pieces = lease.view(parts).rows().size();
-            lease.confirm();
             return pieces;
           }
         });

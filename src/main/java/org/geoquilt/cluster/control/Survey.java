@@ -95,7 +95,7 @@ public final class Survey {
     Form form = segment.form(row);
     if (form != Form.GIANT) {
       int vertices =
-          form == Form.ORDINARY ? (int) (segment.wkb(row).byteSize() / BYTES_PER_VERTEX) : 0;
+          form == Form.ORDINARY ? (int) (segment.shapeBytes(row) / BYTES_PER_VERTEX) : 0;
       sampler.add(presence(segment, row, List.of()), vertices, count);
     }
   }

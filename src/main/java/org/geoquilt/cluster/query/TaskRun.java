@@ -58,9 +58,6 @@ final class TaskRun {
         scope.checkpoint();
       }
       return new Reply.Complete();
-    } finally {
-      // Also after an error, which a damaged file may have caused.
-      scope.confirmReads();
     }
   }
 
@@ -90,8 +87,7 @@ final class TaskRun {
           error.state() == SqlState.DATA_CORRUPTED || error.state() == SqlState.IO_ERROR
               ? new Reply.Unable(error.getMessage())
               : new Reply.Failed(error.state(), error.getMessage(), error.hint());
-      // InternalError is how Java reports a mapped file that cannot be read.
-      case RpcException _, UncheckedIOException _, InternalError _ ->
+      case RpcException _, UncheckedIOException _ ->
           new Reply.Unable(failure.toString());
       case OutOfMemoryError _ ->
           new Reply.Failed(

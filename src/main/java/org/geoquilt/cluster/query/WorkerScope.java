@@ -86,11 +86,6 @@ final class WorkerScope extends QueryScope {
     return view;
   }
 
-  /** Throws if a file was damaged while the task read it. */
-  void confirmReads() {
-    lease.confirm();
-  }
-
   @Override
   public void close() {
     try (lease) {

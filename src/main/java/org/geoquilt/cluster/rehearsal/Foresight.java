@@ -124,7 +124,6 @@ public final class Foresight {
             .filter(probes -> probes.rows() >= LEAST_ROWS)
             .forEach(probes -> IndexingAhead.build(probes, partners, homes, checkpoint));
       }
-      lease.confirm();
     }
     Duration took = Duration.ofNanos(System.nanoTime() - started);
     if (took.compareTo(NOTABLE_TIME) > 0) {
