@@ -1,5 +1,8 @@
 package org.geoquilt.join;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.IntBuffer;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
@@ -17,12 +20,44 @@ final class Contacts {
   private final int[] starts;
   private final int[] shapes;
 
-  private Contacts(char[] lists, int[] starts, int[] shapes) {
-    int count = starts.length - 1;
-    narrowLists = count > 1 && count <= 1 << Byte.SIZE ? narrow(lists) : null;
-    wideLists = count > 1 << Byte.SIZE ? lists : null;
+  private Contacts(byte[] narrowLists, char[] wideLists, int[] starts, int[] shapes) {
+    this.narrowLists = narrowLists;
+    this.wideLists = wideLists;
     this.starts = starts;
     this.shapes = shapes;
+  }
+
+  private static Contacts of(char[] lists, int[] starts, int[] shapes) {
+    int count = starts.length - 1;
+    return new Contacts(
+        count > 1 && count <= 1 << Byte.SIZE ? narrow(lists) : null,
+        count > 1 << Byte.SIZE ? lists : null,
+        starts,
+        shapes);
+  }
+
+  /** For this process alone: the lengths of the four arrays, and then their values. */
+  byte[] encode() {
+    byte[] narrow = narrowLists == null ? new byte[0] : narrowLists;
+    char[] wide = wideLists == null ? new char[0] : wideLists;
+    ByteBuffer out = ByteBuffer.allocate(bytes()).order(ByteOrder.nativeOrder());
+    int[] lengths = {narrow.length, wide.length, starts.length, shapes.length};
+    int ints = out.asIntBuffer().put(lengths).put(starts).put(shapes).position();
+    out.position(Integer.BYTES * ints).put(narrow).asCharBuffer().put(wide);
+    return out.array();
+  }
+
+  static Contacts decode(byte[] encoded) {
+    ByteBuffer in = ByteBuffer.wrap(encoded).order(ByteOrder.nativeOrder());
+    IntBuffer ints = in.asIntBuffer();
+    byte[] narrow = new byte[ints.get()];
+    char[] wide = new char[ints.get()];
+    int[] starts = new int[ints.get()];
+    int[] shapes = new int[ints.get()];
+    ints.get(starts).get(shapes);
+    in.position(Integer.BYTES * ints.position()).get(narrow).asCharBuffer().get(wide);
+    return new Contacts(
+        narrow.length == 0 ? null : narrow, wide.length == 0 ? null : wide, starts, shapes);
   }
 
   private static byte[] narrow(char[] lists) {
@@ -201,7 +236,7 @@ final class Contacts {
         }
         lists[point] = (char) listOfNode[leaf];
       }
-      return new Contacts(lists, starts.toIntArray(), shapes.toIntArray());
+      return of(lists, starts.toIntArray(), shapes.toIntArray());
     }
   }
 }

@@ -42,6 +42,6 @@ public final class IndexingAhead {
 
   /** What all the join indexes of this process take. */
   public static long bytes() {
-    return JoinIndex.allBytes();
+    return IndexSpace.COMMON.total(JoinIndex::heapBytes);
   }
 }

@@ -1,5 +1,7 @@
 package org.geoquilt.join;
 
+import java.util.function.Consumer;
+import org.geoquilt.operator.memory.MemoryBudget;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,17 +22,11 @@ import org.geoquilt.storage.Segment;
  * into it, so it serves every query that joins them, on any snapshot.
  *
  * <p>It is built a block of probes at a time, once testing that block directly has cost about half
- * of what building would, or {@linkplain IndexingAhead ahead}. All indexes share a fifth of the
- * heap. When that is full, one that has long been idle makes room; if none has, no more is built,
- * so that they never evict each other in turn. Threads race on the accounts, which at worst builds
- * a block twice.
+ * of what building would, or {@linkplain IndexingAhead ahead}. A block is kept on the heap if the
+ * {@link IndexSpace} has room there, otherwise on disk; when that is full too, no more is built.
+ * Threads race on the accounts, which at worst builds a block twice.
  */
 final class JoinIndex {
-  private static final long MOST_BYTES = Runtime.getRuntime().maxMemory() / 5;
-  private static final long IDLE_NANOS = Duration.ofMinutes(1).toNanos();
-  private static final Set<JoinIndex> ALL =
-      Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
-
   static final int POINT_BLOCK_SHIFT = 12;
   private static final int SHAPE_BLOCK_SHIFT = 9;
 
@@ -44,12 +40,14 @@ final class JoinIndex {
   final int blockShift;
 
   private final Where where;
+  private final IndexSpace space;
   private final Contacts[] blocks;
 
   /** For each block, what direct tests have cost, in rows. */
   private final int[] accounts;
 
   private final AtomicLong bytes = new AtomicLong();
+  private volatile SpilledContacts spilled;
   private volatile long lastUsed = System.nanoTime();
 
   /**
@@ -57,12 +55,13 @@ final class JoinIndex {
    *
    * @param where for probes that are points; shapes are always tested for any contact
    */
-  JoinIndex(Segment probes, Where where) {
+  JoinIndex(Segment probes, Where where, IndexSpace space) {
     this.where = where;
+    this.space = space;
     blockShift = probes.onlyPoints() ? POINT_BLOCK_SHIFT : SHAPE_BLOCK_SHIFT;
     accounts = new int[Math.ceilDiv(probes.rows(), 1 << blockShift)];
     blocks = new Contacts[accounts.length];
-    ALL.add(this);
+    space.add(this);
   }
 
   /** An index at work in one task. */
@@ -81,6 +80,8 @@ final class JoinIndex {
   private Contacts block(
       int block, int wanted, StoredColumn probes, Segment shapes, TaskContext context) {
     Contacts contacts = blocks[block];
+    SpilledContacts file = spilled;
+    contacts = contacts == null && file != null ? file.get(block) : contacts;
     int account = accounts[block];
     if (contacts != null || account == UNAVAILABLE) {
       return contacts;
@@ -91,8 +92,10 @@ final class JoinIndex {
       blocks[block] = Contacts.NONE;
     } else if (account + wanted < rows / 2) {
       accounts[block] = account + wanted + Math.ceilDiv(rows, VISITS_A_BUILD);
-    } else if (makeRoom()) {
-      build(block, probes.segment, shapes, context::checkpoint);
+    } else if (((file == null || file.isOpen()) && space.makeRoomOnDisk())
+        || space.makeRoomOnHeap(0)) {
+      Consumer<Contacts> keep = built -> keep(block, built, context.memory());
+      return build(block, probes.segment, shapes, context::checkpoint, keep);
     } else {
       accounts[block] = 1;
     }
@@ -106,8 +109,8 @@ final class JoinIndex {
     }
     if (!anyShapeNear(probes, block << blockShift, rowsOf(block, probes), shapes)) {
       blocks[block] = Contacts.NONE;
-    } else if (allBytes() < MOST_BYTES / 2) {
-      build(block, probes, shapes, checkpoint);
+    } else if (space.hasHeapToSpare()) {
+      build(block, probes, shapes, checkpoint, built -> keepOnHeap(block, built));
     }
   }
 
@@ -115,7 +118,7 @@ final class JoinIndex {
     return Math.min(1 << blockShift, probes.rows() - (block << blockShift));
   }
 
-  private void build(int block, Segment probes, Segment shapes, Runnable checkpoint) {
+  private Contacts build(int block, Segment probes, Segment shapes, Runnable checkpoint, Consumer<Contacts> keep) {
     int from = block << blockShift;
     int[] rows = Rows.range(from, from + rowsOf(block, probes));
     // Others test the block directly meanwhile, and for good if it turns out not to be indexable.
@@ -123,14 +126,35 @@ final class JoinIndex {
     try {
       Contacts contacts = new ContactFinder(probes, rows, shapes, where, checkpoint).find();
       if (contacts != null) {
-        bytes.addAndGet(contacts.bytes());
-        blocks[block] = contacts;
+        keep.accept(contacts);
         accounts[block] = UNSEEN;
       }
+      return contacts;
     } catch (RuntimeException stopped) {
       accounts[block] = UNSEEN;
       throw stopped;
     }
+  }
+
+  private void keep(int block, Contacts contacts, MemoryBudget budget) {
+    SpilledContacts file = space.makeRoomOnHeap(contacts.bytes()) ? null : file(budget);
+    if (file != null && file.isOpen() && space.makeRoomOnDisk()) {
+      file.put(block, contacts);
+    } else {
+      keepOnHeap(block, contacts);
+    }
+  }
+
+  private void keepOnHeap(int block, Contacts contacts) {
+    bytes.addAndGet(contacts.bytes());
+    blocks[block] = contacts;
+  }
+
+  private synchronized SpilledContacts file(MemoryBudget budget) {
+    if (spilled == null) {
+      spilled = new SpilledContacts(blocks.length, budget);
+    }
+    return spilled;
   }
 
   private static boolean anyShapeNear(Segment probes, int from, int rows, Segment shapes) {
@@ -144,25 +168,26 @@ final class JoinIndex {
         .any(block, run -> SegmentIndex.searchRun(shapes, run, block::intersects, (_, _) -> {}));
   }
 
-  static long allBytes() {
-    return new ArrayList<>(ALL).stream().mapToLong(index -> index.bytes.get()).sum();
+  long heapBytes() {
+    return bytes.get();
   }
 
-  private static boolean makeRoom() {
-    if (allBytes() < MOST_BYTES) {
-      return true;
-    }
-    List<JoinIndex> all = new ArrayList<>(ALL);
-    long now = System.nanoTime();
-    all.removeIf(index -> now - index.lastUsed < IDLE_NANOS || index.bytes.get() == 0);
-    all.stream()
-        .max(Comparator.comparingLong(index -> now - index.lastUsed))
-        .ifPresent(JoinIndex::clear);
-    return !all.isEmpty();
+  long diskBytes() {
+    SpilledContacts file = spilled;
+    return file == null ? 0 : file.bytes();
   }
 
-  private void clear() {
+  /** On {@link System#nanoTime}'s scale. */
+  long lastUsed() {
+    return lastUsed;
+  }
+
+  synchronized void clear() {
     Arrays.fill(blocks, null);
     bytes.set(0);
+    if (spilled != null) {
+      spilled.close();
+      spilled = null;
+    }
   }
 }

@@ -1,19 +1,23 @@
 package org.geoquilt.join;
 
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
 import java.util.List;
 import org.geoquilt.geometry.KeyRanges;
 
 /** How much of a task's rows a scan has passed. It reads its pieces in order. */
 final class ScanProgress {
-  private final List<PieceScan> pieces;
-  private final KeyRanges homes;
+  /** Of each piece. Counting them reads its keys, so it is done once, and only if somebody asks. */
+  private final Supplier<int[]> rowsAtHome;
+
   private int begun;
   private Spans unread = new Spans();
   private int wanted;
 
   ScanProgress(List<PieceScan> pieces, KeyRanges homes) {
-    this.pieces = pieces;
-    this.homes = homes;
+    rowsAtHome =
+        Suppliers.memoize(
+            () -> pieces.stream().mapToInt(piece -> piece.atHome(homes).rows()).toArray());
   }
 
   /** The scan goes on to the next piece, and will use up these rows of it. */
@@ -28,8 +32,8 @@ final class ScanProgress {
   double fraction() {
     double all = 0;
     double read = 0;
-    for (int i = 0; i < pieces.size(); i++) {
-      int rows = pieces.get(i).atHome(homes).rows();
+    for (int i = 0; i < rowsAtHome.get().length; i++) {
+      int rows = rowsAtHome.get()[i];
       all += rows;
       read +=
           i >= begun

@@ -151,7 +151,7 @@ final class SegmentIndex {
   JoinIndex joinIndex(Segment probes, Segment others, Where where) {
     return joinIndexes
         .computeIfAbsent(others, _ -> new ConcurrentHashMap<>())
-        .computeIfAbsent(where, _ -> new JoinIndex(probes, where));
+        .computeIfAbsent(where, _ -> new JoinIndex(probes, where, IndexSpace.COMMON));
   }
 
   Geometry whole(int row, Supplier<Geometry> fetch) {

@@ -107,7 +107,11 @@ final class Quilt {
 
   /** Runs a distributed plan from a gateway, which holds nothing. */
   BatchSource run(Plan plan) {
-    return new Task(new Worker(KeyRanges.NONE, Map.of()), KeyRanges.NONE).open(plan);
+    return gateway().open(plan);
+  }
+
+  Task gateway() {
+    return new Task(new Worker(KeyRanges.NONE, Map.of()), KeyRanges.NONE);
   }
 
   private List<Task> tasks(KeyRanges ranges) {
@@ -128,12 +132,12 @@ final class Quilt {
     return tasks;
   }
 
-  private final class Task implements TaskContext {
+  final class Task implements TaskContext {
     private final Worker worker;
     private final KeyRanges ranges;
     private final MemoryBudget memory;
 
-    Task(Worker worker, KeyRanges ranges) {
+    private Task(Worker worker, KeyRanges ranges) {
       boolean isGateway = ranges.isEmpty();
       memory =
           MemoryBudget.ofNode(
