@@ -49,9 +49,9 @@ final class Blocks {
 
   static final int VERSION = 1;
   static final int BLOCK_BYTES = 1 << 16;
+  private static final int IN_BLOCK = BLOCK_BYTES - 1;
   static final int TRAILER_BYTES = 16;
   private static final int BLOCK_SHIFT = Integer.numberOfTrailingZeros(BLOCK_BYTES);
-  private static final int IN_BLOCK = BLOCK_BYTES - 1;
 
   /** Threads that miss the same block wait for one read of it. */
   private static final Striped<Lock> LOADING = Striped.lock(256);
@@ -143,40 +143,32 @@ final class Blocks {
     return descriptor;
   }
 
-  /** The word at a position that is a multiple of eight. */
-  long word(long position) {
+  /** The page with this byte. What is read from it counts only if it {@link Page#wasPresent}. */
+  Page page(long position) {
     int block = (int) (position >>> BLOCK_SHIFT);
     Page page = pages[block];
-    while (true) {
-      if (page != null) {
-        long word = page.bytes.get(LONG, position & IN_BLOCK);
-        if (page.wasPresent()) {
-          return word;
-        }
-      }
-      page = load(block, page);
+    return page != null && !page.isEvicted() ? page : load(block);
+  }
+
+  /** Copies values from an offset in a page to an array. It may be called again for the same. */
+  interface Copier {
+    void copy(MemorySegment page, long offset, int copiedBefore, int count);
+  }
+
+  /** Copies values of some size, from a position that is a multiple of it, a page at a time. */
+  void copy(long position, int valueBytes, int count, Copier copier) {
+    int shift = Integer.numberOfTrailingZeros(valueBytes);
+    for (int copied = 0; copied < count; ) {
+      long from = position + ((long) copied << shift);
+      int taken = Math.min(count - copied, (BLOCK_BYTES - ((int) from & IN_BLOCK)) >> shift);
+      Page page = page(from);
+      copier.copy(page.bytes, from & IN_BLOCK, copied, taken);
+      copied += page.wasPresent() ? taken : 0;
     }
   }
 
-  /** Copies values to an array of their type, from a position that is a multiple of their size. */
-  void copy(long position, ValueLayout type, Object array, int at, int count) {
-    int shift = Long.numberOfTrailingZeros(type.byteSize());
-    while (count > 0) {
-      int block = (int) (position >>> BLOCK_SHIFT);
-      int inBlock = (int) position & IN_BLOCK;
-      int taken = Math.min(count, (BLOCK_BYTES - inBlock) >> shift);
-      Page page = pages[block];
-      if (page != null) {
-        MemorySegment.copy(page.bytes, type, inBlock, array, at, taken);
-      }
-      if (page != null && page.wasPresent()) {
-        position += (long) taken << shift;
-        at += taken;
-        count -= taken;
-      } else {
-        load(block, page);
-      }
-    }
+  void copyWords(long position, long[] words, int at, int count) {
+    copy(position, Long.BYTES, count, (page, from, to, n) -> MemorySegment.copy(page, LONG, from, words, at + to, n));
   }
 
   /** The bytes [from, to), which stay as they are for as long as the segment can be read. */
@@ -185,10 +177,8 @@ final class Blocks {
     if (inPlace.isEmpty()) {
       return MemorySegment.ofArray(bytes(from, to));
     }
-    for (int block = (int) (from >>> BLOCK_SHIFT); start(block) < to; block++) {
-      if (pages[block] == null) {
-        load(block, null);
-      }
+    for (long at = from & -BLOCK_BYTES; at < to; at += BLOCK_BYTES) {
+      page(at);
     }
     return inPlace.get().asSlice(from, to - from);
   }
@@ -197,17 +187,15 @@ final class Blocks {
   byte[] bytes(long from, long to) {
     Headroom.require(to - from);
     byte[] bytes = new byte[Math.toIntExact(to - from)];
-    copy(from, JAVA_BYTE, bytes, 0, bytes.length);
+    copy(from, 1, bytes.length, (page, offset, at, n) -> MemorySegment.copy(page, JAVA_BYTE, offset, bytes, at, n));
     return bytes;
   }
 
-  /** A newer page of the block than the one that the caller found wanting. */
-  @SuppressWarnings("ReferenceEquality") // That very page.
-  private Page load(int block, Page stale) {
+  private Page load(int block) {
     Lock lock = LOADING.getAt(Math.floorMod(hashCode() + block, LOADING.size()));
     lock.lock();
     try {
-      if (pages[block] == stale) {
+      if (pages[block] == null || pages[block].isEvicted()) {
         Page page = source.page(start(block), length(block), bytes -> verify(block, bytes));
         VarHandle.releaseFence();
         pages[block] = page;

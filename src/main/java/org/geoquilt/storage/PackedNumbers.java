@@ -49,7 +49,22 @@ final class PackedNumbers implements Numbers {
   @Override
   public long get(int row) {
     long bit = (long) Objects.checkIndex(row, size) * bits;
-    return bits == 0 ? base : base + ((blocks.word(offset + (bit >>> 6 << 3)) >>> bit) & mask);
+    if (bits == 0) {
+      return base;
+    }
+    while (true) {
+      Page page = blocks.page(offset + (bit >>> 3));
+      long value = lane(page, bit);
+      if (page.wasPresent()) {
+        return value;
+      }
+    }
+  }
+
+  /** The number that starts at this bit of the lanes, which must lie in the page. */
+  private long lane(Page page, long bit) {
+    long word = page.bytes.get(LONG, (offset + (bit >>> 3)) & (Blocks.BLOCK_BYTES - Long.BYTES));
+    return base + ((word >>> bit) & mask);
   }
 
   @Override
@@ -58,7 +73,7 @@ final class PackedNumbers implements Numbers {
     if (bits == 0) {
       Arrays.fill(values, at, at + to - from, base);
     } else if (bits == Long.SIZE) {
-      blocks.copy(position(from), LONG, values, at, to - from);
+      blocks.copyWords(position(from), values, at, to - from);
     } else {
       int first = from & -(Long.SIZE / bits);
       long[] words = words(first, to);
@@ -88,8 +103,8 @@ final class PackedNumbers implements Numbers {
     if (bits == 0) {
       Arrays.fill(values, 0, count, base);
     } else if (isSparse(count, from, to)) {
-      for (int i = 0; i < count; i++) {
-        values[i] = get(rows[i]);
+      for (int i = 0; i < count; ) {
+        i = pickFromOnePage(rows, i, count, values);
       }
     } else if (bits == Character.SIZE) {
       pickChars(from, to, rows, count, values);
@@ -103,10 +118,21 @@ final class PackedNumbers implements Numbers {
     return (long) (to - from) * bits > (long) Byte.SIZE * DENSE_BYTES_A_ROW * count;
   }
 
+  /** Reads from rows[first] on while they lie in one block, and returns where to go on. */
+  private int pickFromOnePage(int[] rows, int first, int count, long[] values) {
+    long start = position(rows[first]);
+    Page page = blocks.page(start);
+    int i = first;
+    for (; i < count && (position(rows[i]) ^ start) < Blocks.BLOCK_BYTES; i++) {
+      values[i] = lane(page, (long) rows[i] * bits);
+    }
+    return page.wasPresent() ? i : first;
+  }
+
   /** The width of most dates and small numbers, which needs no shifting. */
   private void pickChars(int from, int to, int[] rows, int count, long[] values) {
     char[] chars = new char[to - from];
-    blocks.copy(position(from), CHAR, chars, 0, chars.length);
+    blocks.copy(position(from), Character.BYTES, chars.length, (page, start, at, n) -> MemorySegment.copy(page, CHAR, start, chars, at, n));
     for (int i = 0; i < count; i++) {
       values[i] = base + chars[rows[i] - from];
     }
@@ -115,7 +141,7 @@ final class PackedNumbers implements Numbers {
   /** The lanes from a row that starts a word. */
   private long[] words(int first, int to) {
     long[] words = new long[Math.ceilDiv(to - first, Long.SIZE / bits)];
-    blocks.copy(position(first), LONG, words, 0, words.length);
+    blocks.copyWords(position(first), words, 0, words.length);
     return words;
   }
 
@@ -135,7 +161,7 @@ final class PackedNumbers implements Numbers {
     int count = picked.rows().length;
     if (bits == Long.SIZE && picked.consecutive()) {
       Objects.checkFromIndexSize(picked.lowest(), count, size);
-      blocks.copy(position(picked.lowest()), DOUBLE, values, 0, count);
+      blocks.copy(position(picked.lowest()), Double.BYTES, count, (page, start, at, n) -> MemorySegment.copy(page, DOUBLE, start, values, at, n));
       return;
     }
     long[] read = read(picked);

@@ -22,6 +22,10 @@ final class Page {
     this.bytes = bytes;
   }
 
+  boolean isEvicted() {
+    return evicted;
+  }
+
   /** Whether all that this thread has read from the bytes so far was the block's. */
   boolean wasPresent() {
     VarHandle.acquireFence();

@@ -294,10 +294,15 @@ final class SegmentFile implements Segment {
   public float[] runBounds() {
     float[] bounds = runBounds.get();
     if (bounds == null) {
-      bounds = new float[4 * descriptor.runs()];
-      blocks.copy(descriptor.runBounds(), FLOAT, bounds, 0, bounds.length);
+      bounds = readRunBounds();
       runBounds = new SoftReference<>(bounds);
     }
+    return bounds;
+  }
+
+  private float[] readRunBounds() {
+    float[] bounds = new float[4 * descriptor.runs()];
+    blocks.copy(descriptor.runBounds(), Float.BYTES, bounds.length, (page, start, at, n) -> MemorySegment.copy(page, FLOAT, start, bounds, at, n));
     return bounds;
   }
 

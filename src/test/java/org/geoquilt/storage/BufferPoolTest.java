@@ -1,5 +1,6 @@
 package org.geoquilt.storage;
 
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -53,16 +54,16 @@ class BufferPoolTest {
   }
 
   private static void readAtRandom(Blocks blocks, Random random) {
+    PackedNumbers numbers = new PackedNumbers(blocks, new Packing(0, 0, Long.MAX_VALUE), WORDS);
     long[] words = new long[20_000];
     for (int round = 0; round < 1500; round++) {
       int first = random.nextInt(1, WORDS - words.length);
-      blocks.copy((long) Long.BYTES * first, Blocks.LONG, words, 0, words.length);
-      int wrong = 0;
-      for (int i = 0; i < words.length; i++) {
-        wrong += words[i] == first + i ? 0 : 1;
-        wrong += i % 16 != 0 || blocks.word((long) Long.BYTES * (first + i)) == first + i ? 0 : 1;
-      }
-      assertThat(wrong).isZero();
+      int[] sparse = IntStream.range(0, words.length / 16).map(i -> first + 16 * i).toArray();
+      numbers.copy(first, first + words.length, words, 0);
+      long[] picked = numbers.read(Picked.of(sparse));
+      assertThat(IntStream.range(0, words.length).allMatch(i -> words[i] == first + i)).isTrue();
+      assertThat(IntStream.range(0, sparse.length).allMatch(i -> picked[i] == sparse[i])).isTrue();
+      assertThat(Arrays.stream(sparse).allMatch(row -> numbers.get(row) == row)).isTrue();
     }
   }
 
