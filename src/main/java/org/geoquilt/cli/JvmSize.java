@@ -2,9 +2,19 @@ package org.geoquilt.cli;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.geoquilt.storage.BufferPool;
 
-/** The heap and the processors of one node, and the options of a JVM that keeps to them. */
-record JvmSize(Size heap, int threads) {
+/**
+ * The heap and the processors of one node, and the options of a JVM that keeps to them.
+ *
+ * @param share the node's part of its machine's memory, for the heap and all else
+ */
+record JvmSize(Size heap, int threads, Size share) {
+  /** What a busy JVM takes beside its heap, in MiB: code, classes, stacks and network buffers. */
+  private static final long BESIDE_HEAP = 192;
+
+  private static final long LEAST_BUFFERS = 16;
+
   /** A worker with no more heap than this is one of hundreds on its machine. */
   private static final long CROWDED_HEAP = 256;
 
@@ -25,18 +35,28 @@ record JvmSize(Size heap, int threads) {
   /** With the user's choices, either of which may be null. */
   JvmSize overridden(Size otherHeap, Integer otherThreads) {
     return new JvmSize(
-        otherHeap == null ? heap : otherHeap, otherThreads == null ? threads : otherThreads);
+        otherHeap == null ? heap : otherHeap, otherThreads == null ? threads : otherThreads, share);
   }
 
   /** A worker's objects die with their task, so the simplest collectors are also the cheapest. */
   List<String> workerOptions() {
     List<String> options = options(threads <= 2 ? "Serial" : "Parallel");
+    options.add("-D" + BufferPool.SIZE_PROPERTY + "=" + buffers().mebibytes());
     if (heap.mebibytes() <= CROWDED_HEAP) {
       options.addAll(List.of("-Xms16m", "-XX:ReservedCodeCacheSize=48m"));
     } else {
       options.add(startingHeap());
     }
     return options;
+  }
+
+  /**
+   * A worker's buffer pool: as much as its heap, but at most half of what the JVM leaves. The
+   * kernel's cache has the rest, and is the pool's second level.
+   */
+  Size buffers() {
+    long left = share.mebibytes() - heap.mebibytes() - BESIDE_HEAP;
+    return new Size(Math.max(LEAST_BUFFERS, Math.min(heap.mebibytes(), left / 2)));
   }
 
   /** A long pause here stalls every query, and ZooKeeper takes it for a crash. */

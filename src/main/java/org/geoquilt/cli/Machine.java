@@ -66,20 +66,21 @@ record Machine(int processors, long memory, long threadLimit) {
 
   /** For a node that has the machine to itself. */
   JvmSize whole() {
-    return new JvmSize(heap(memory * HEAP_SHARE), processors);
+    return new JvmSize(heap(memory * HEAP_SHARE), processors, new Size(memory));
   }
 
   /** Twice its share of the processors, since one query's work is never spread quite evenly. */
   JvmSize worker(int workers) {
     int threads = Math.min(processors, Math.ceilDiv(2 * processors, workers));
-    return new JvmSize(heap(memory * HEAP_SHARE * 0.7 / workers), threads);
+    return new JvmSize(
+        heap(memory * HEAP_SHARE * 0.7 / workers), threads, new Size(memory / workers));
   }
 
   /** Its heap does grow to the limit, so the limit is a share of what the workers leave. */
   JvmSize coordinator(int coordinators, int workers) {
     long left = memory - workers * WORKER_MEMORY;
     double share = Math.max(2 * LEAST_HEAP, left * HEAP_SHARE * 0.3 / coordinators);
-    return new JvmSize(heap(share), processors);
+    return new JvmSize(heap(share), processors, new Size(memory / coordinators));
   }
 
   private static Size heap(double mebibytes) {

@@ -1,20 +1,13 @@
 package org.geoquilt.join;
 
-import java.util.function.Consumer;
-import org.geoquilt.operator.memory.MemoryBudget;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.List;
-import java.util.Set;
-import java.util.WeakHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.geoquilt.data.Rows;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.PointTree.Where;
 import org.geoquilt.operator.TaskContext;
+import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.storage.Segment;
 
 /**
@@ -118,7 +111,8 @@ final class JoinIndex {
     return Math.min(1 << blockShift, probes.rows() - (block << blockShift));
   }
 
-  private Contacts build(int block, Segment probes, Segment shapes, Runnable checkpoint, Consumer<Contacts> keep) {
+  private Contacts build(
+      int block, Segment probes, Segment shapes, Runnable checkpoint, Consumer<Contacts> keep) {
     int from = block << blockShift;
     int[] rows = Rows.range(from, from + rowsOf(block, probes));
     // Others test the block directly meanwhile, and for good if it turns out not to be indexable.

@@ -1,8 +1,8 @@
 package org.geoquilt.join;
 
 import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
 import java.util.List;
+import java.util.function.Supplier;
 import org.geoquilt.geometry.KeyRanges;
 
 /** How much of a task's rows a scan has passed. It reads its pieces in order. */

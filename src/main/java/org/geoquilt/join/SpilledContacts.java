@@ -11,8 +11,8 @@ import org.slf4j.LoggerFactory;
  * The blocks of one {@link JoinIndex} that have no room on the heap. Reading one back takes a byte
  * or two a point, where testing it again would read sixteen, and the shapes.
  *
- * <p>They can all be worked out again, so a disk that is full or damaged fails no query: the file is
- * given up, and nothing more is put in it. Thread-safe.
+ * <p>They can all be worked out again, so a disk that is full or damaged fails no query: the file
+ * is given up, and nothing more is put in it. Thread-safe.
  */
 final class SpilledContacts {
   private static final Logger LOG = LoggerFactory.getLogger(SpilledContacts.class);

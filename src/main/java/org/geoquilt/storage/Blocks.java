@@ -1,13 +1,5 @@
 package org.geoquilt.storage;
 
-import com.google.common.util.concurrent.Striped;
-import java.io.UncheckedIOException;
-import java.lang.invoke.VarHandle;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.concurrent.locks.Lock;
-import java.util.stream.Stream;
-import org.geoquilt.data.Headroom;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_CHAR_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_DOUBLE_UNALIGNED;
@@ -15,11 +7,19 @@ import static java.lang.foreign.ValueLayout.JAVA_FLOAT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
+import com.google.common.util.concurrent.Striped;
+import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.locks.Lock;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import org.geoquilt.data.Headroom;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 
@@ -33,8 +33,8 @@ import org.geoquilt.data.SqlState;
  * Trailer := BodyBytes:i64 FooterCrc:i32 Magic:i32    the CRC32C covers Footer and BodyBytes
  * </pre>
  *
- * <p>The body is read only from {@link Page}s, and a block becomes one only by passing its checksum.
- * Thread-safe.
+ * <p>The body is read only from {@link Page}s, and a block becomes one only by passing its
+ * checksum. Thread-safe.
  */
 final class Blocks {
   static final ValueLayout.OfChar CHAR = JAVA_CHAR_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
@@ -168,7 +168,11 @@ final class Blocks {
   }
 
   void copyWords(long position, long[] words, int at, int count) {
-    copy(position, Long.BYTES, count, (page, from, to, n) -> MemorySegment.copy(page, LONG, from, words, at + to, n));
+    copy(
+        position,
+        Long.BYTES,
+        count,
+        (page, from, to, n) -> MemorySegment.copy(page, LONG, from, words, at + to, n));
   }
 
   /** The bytes [from, to), which stay as they are for as long as the segment can be read. */
@@ -187,7 +191,11 @@ final class Blocks {
   byte[] bytes(long from, long to) {
     Headroom.require(to - from);
     byte[] bytes = new byte[Math.toIntExact(to - from)];
-    copy(from, 1, bytes.length, (page, offset, at, n) -> MemorySegment.copy(page, JAVA_BYTE, offset, bytes, at, n));
+    copy(
+        from,
+        1,
+        bytes.length,
+        (page, offset, at, n) -> MemorySegment.copy(page, JAVA_BYTE, offset, bytes, at, n));
     return bytes;
   }
 

@@ -1,7 +1,5 @@
 package org.geoquilt.storage;
 
-import com.sun.management.OperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
@@ -15,23 +13,20 @@ import java.util.function.Consumer;
  * allocated when first needed, and kept. Thread-safe; no lock is held while a block is read.
  *
  * <p>Queries scan the same columns over and over. If those do not fit, evicting the least recently
- * used block would always evict the one that is needed soonest. So a new block is a
- * <em>guest</em>, which stays long enough for the scans that are now passing it. Only now and then
- * does one become a <em>resident</em>, in place of one that nobody has read for a whole round.
+ * used block would always evict the one that is needed soonest. So a new block is a <em>guest</em>,
+ * which stays long enough for the scans that are now passing it. Only now and then does one become
+ * a <em>resident</em>, in place of one that nobody has read for a whole round.
  */
-final class BufferPool {
-  /** What a JVM takes beside its heap: code, classes, stacks and network buffers. */
-  private static final long JVM_BYTES = 192L << 20;
+public final class BufferPool {
+  /** The system property with the size of a process's pool, in MiB. */
+  public static final String SIZE_PROPERTY = "geoquilt.buffers";
 
-  private static final long LEAST_BYTES = 16L << 20;
+  private static final int USUAL_MEBIBYTES = 64;
 
   /** Shared by all the stores of this process. */
   static final BufferPool COMMON =
       new BufferPool(
-          framesFor(
-              Runtime.getRuntime().maxMemory(),
-              ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
-                  .getTotalMemorySize()));
+          Integer.getInteger(SIZE_PROPERTY, USUAL_MEBIBYTES) * ((1 << 20) / Blocks.BLOCK_BYTES));
 
   private static final int FRAMES_A_GUEST = 4;
 
@@ -49,15 +44,6 @@ final class BufferPool {
   BufferPool(int mostFrames) {
     this.mostFrames = mostFrames;
     mostResidents = mostFrames - Math.ceilDiv(mostFrames, FRAMES_A_GUEST);
-  }
-
-  /**
-   * As much as the heap, but at most half of what the JVM leaves of its machine or container. The
-   * kernel's cache has the rest, and is the pool's second level.
-   */
-  static int framesFor(long heapBytes, long machineBytes) {
-    long bytes = Math.min(heapBytes, (machineBytes - heapBytes - JVM_BYTES) / 2);
-    return Math.toIntExact(Math.max(LEAST_BYTES, bytes) / Blocks.BLOCK_BYTES);
   }
 
   /** A page of the frame that {@code fill} has filled and checked. */

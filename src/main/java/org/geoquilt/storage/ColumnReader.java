@@ -1,9 +1,6 @@
 package org.geoquilt.storage;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-
 import com.google.common.base.Suppliers;
-import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.function.Supplier;
 import org.geoquilt.data.BinaryForm;

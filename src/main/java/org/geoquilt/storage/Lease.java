@@ -4,8 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.geoquilt.data.SqlException;
-import org.geoquilt.data.SqlState;
 
 /** Keeps the segments that a task reads open, even if they are deleted meanwhile. Thread-safe. */
 public final class Lease implements AutoCloseable {

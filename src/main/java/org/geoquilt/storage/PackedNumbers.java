@@ -132,7 +132,11 @@ final class PackedNumbers implements Numbers {
   /** The width of most dates and small numbers, which needs no shifting. */
   private void pickChars(int from, int to, int[] rows, int count, long[] values) {
     char[] chars = new char[to - from];
-    blocks.copy(position(from), Character.BYTES, chars.length, (page, start, at, n) -> MemorySegment.copy(page, CHAR, start, chars, at, n));
+    blocks.copy(
+        position(from),
+        Character.BYTES,
+        chars.length,
+        (page, start, at, n) -> MemorySegment.copy(page, CHAR, start, chars, at, n));
     for (int i = 0; i < count; i++) {
       values[i] = base + chars[rows[i] - from];
     }
@@ -161,7 +165,11 @@ final class PackedNumbers implements Numbers {
     int count = picked.rows().length;
     if (bits == Long.SIZE && picked.consecutive()) {
       Objects.checkFromIndexSize(picked.lowest(), count, size);
-      blocks.copy(position(picked.lowest()), Double.BYTES, count, (page, start, at, n) -> MemorySegment.copy(page, DOUBLE, start, values, at, n));
+      blocks.copy(
+          position(picked.lowest()),
+          Double.BYTES,
+          count,
+          (page, start, at, n) -> MemorySegment.copy(page, DOUBLE, start, values, at, n));
       return;
     }
     long[] read = read(picked);

@@ -22,7 +22,8 @@ record Packing(long offset, long least, long greatest) {
   }
 
   boolean liesIn(Blocks blocks, long count) {
-    return offset % Long.BYTES == 0 && blocks.holds(offset, Math.ceilDiv(count * bits(), Byte.SIZE));
+    return offset % Long.BYTES == 0
+        && blocks.holds(offset, Math.ceilDiv(count * bits(), Byte.SIZE));
   }
 
   /** Writes numbers that lie within the bounds, asking for each once and in order. */

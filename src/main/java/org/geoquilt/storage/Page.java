@@ -6,9 +6,9 @@ import java.lang.invoke.VarHandle;
 /**
  * One stay in memory of a block that has passed its checksum.
  *
- * <p>Nobody pins a page. A reader reads first, and then asks {@link #wasPresent}; if not, the memory
- * may have held another block, and it must read again from a new page. So reading takes no lock,
- * and a task that waits holds on to nothing.
+ * <p>Nobody pins a page. A reader reads first, and then asks {@link #wasPresent}; if not, the
+ * memory may have held another block, and it must read again from a new page. So reading takes no
+ * lock, and a task that waits holds on to nothing.
  */
 final class Page {
   final MemorySegment bytes;

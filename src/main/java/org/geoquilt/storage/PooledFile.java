@@ -1,6 +1,5 @@
 package org.geoquilt.storage;
 
-import java.util.stream.Stream;
 import static java.nio.file.StandardOpenOption.READ;
 
 import com.google.common.util.concurrent.MoreExecutors;
@@ -16,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * A file whose blocks are copied into a {@link BufferPool}. The copy is what is checked and what is

@@ -1,6 +1,5 @@
 package org.geoquilt.storage;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static org.geoquilt.storage.Blocks.FLOAT;
 import static org.geoquilt.storage.Blocks.LONG;
 import static org.geoquilt.storage.Fields.FORM;
@@ -302,7 +301,11 @@ final class SegmentFile implements Segment {
 
   private float[] readRunBounds() {
     float[] bounds = new float[4 * descriptor.runs()];
-    blocks.copy(descriptor.runBounds(), Float.BYTES, bounds.length, (page, start, at, n) -> MemorySegment.copy(page, FLOAT, start, bounds, at, n));
+    blocks.copy(
+        descriptor.runBounds(),
+        Float.BYTES,
+        bounds.length,
+        (page, start, at, n) -> MemorySegment.copy(page, FLOAT, start, bounds, at, n));
     return bounds;
   }
 

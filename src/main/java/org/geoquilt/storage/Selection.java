@@ -1,8 +1,8 @@
 package org.geoquilt.storage;
 
-import it.unimi.dsi.fastutil.longs.LongList;
 import static org.geoquilt.storage.Blocks.LONG;
 
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
@@ -14,8 +14,7 @@ import java.util.Map;
  * @param order for each row an {@link #entry}
  * @param otherCopies for a giant that is in several sources, the entries of the others
  */
-record Selection(
-    List<Fields> sources, MemorySegment order, Map<Integer, LongList> otherCopies) {
+record Selection(List<Fields> sources, MemorySegment order, Map<Integer, LongList> otherCopies) {
 
   private static final long MOST_ROWS_READ_FOR_EACH = 4;
 

@@ -1,16 +1,12 @@
 package org.geoquilt.storage;
 
-import java.util.stream.Stream;
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.geoquilt.data.SqlException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

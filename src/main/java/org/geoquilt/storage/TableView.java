@@ -4,8 +4,8 @@ import java.util.List;
 import org.geoquilt.geometry.KeyRanges;
 
 /**
- * What one node holds of one table at one snapshot. The segments stay open while the task that
- * was given the view runs.
+ * What one node holds of one table at one snapshot. The segments stay open while the task that was
+ * given the view runs.
  *
  * @param held the keys at which every part of the table is here; elsewhere rows are missing
  * @param rows the segments with the rows. Those of one part have disjoint ranges, inside {@code

@@ -1,6 +1,5 @@
 package org.geoquilt.storage;
 
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -8,6 +7,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.ExecutorService;
@@ -19,7 +19,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 class BufferPoolTest {
   private static final int WORDS = 40 * Blocks.BLOCK_BYTES / Long.BYTES;
-  private static final long MEBIBYTE = 1 << 20;
 
   @TempDir Path directory;
 
@@ -94,16 +93,5 @@ class BufferPoolTest {
       }
     }
     return misses;
-  }
-
-  @Test
-  void itIsAsLargeAsTheHeapUnlessTheMachineIsTooSmall() {
-    assertThat(mebibytes(1024, 4096)).isEqualTo(1024);
-    assertThat(mebibytes(1024, 1500)).isEqualTo(142);
-    assertThat(mebibytes(1024, 1024)).isEqualTo(16);
-  }
-
-  private static long mebibytes(long heap, long machine) {
-    return BufferPool.framesFor(heap * MEBIBYTE, machine * MEBIBYTE) * 64L / 1024;
   }
 }

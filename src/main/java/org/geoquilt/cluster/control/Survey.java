@@ -94,8 +94,7 @@ public final class Survey {
   private void weighWhole(Segment segment, int row, double count) {
     Form form = segment.form(row);
     if (form != Form.GIANT) {
-      int vertices =
-          form == Form.ORDINARY ? (int) (segment.shapeBytes(row) / BYTES_PER_VERTEX) : 0;
+      int vertices = form == Form.ORDINARY ? (int) (segment.shapeBytes(row) / BYTES_PER_VERTEX) : 0;
       sampler.add(presence(segment, row, List.of()), vertices, count);
     }
   }

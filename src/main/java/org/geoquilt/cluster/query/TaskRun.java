@@ -87,8 +87,7 @@ final class TaskRun {
           error.state() == SqlState.DATA_CORRUPTED || error.state() == SqlState.IO_ERROR
               ? new Reply.Unable(error.getMessage())
               : new Reply.Failed(error.state(), error.getMessage(), error.hint());
-      case RpcException _, UncheckedIOException _ ->
-          new Reply.Unable(failure.toString());
+      case RpcException _, UncheckedIOException _ -> new Reply.Unable(failure.toString());
       case OutOfMemoryError _ ->
           new Reply.Failed(
               SqlState.OUT_OF_MEMORY,

@@ -1,20 +1,11 @@
 package org.geoquilt.operator.memory;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.io.IOException;
-import java.io.RandomAccessFile;
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.zip.CRC32C;
 import org.geoquilt.data.Batch;
 import org.geoquilt.data.BatchSource;
 import org.geoquilt.data.RecordCodec;
-import org.geoquilt.data.SqlException;
-import org.geoquilt.data.SqlState;
 
 /** Numbered streams of batches in one {@link ScratchFile}, for any number of threads. */
 public final class SpillFile implements AutoCloseable {
