@@ -28,6 +28,8 @@ final class Library {
     MathFunctions.defineIn(library);
     NumericFunctions.defineIn(library);
     TextFunctions.defineIn(library);
+    TextFormatting.defineIn(library);
+    ByteFunctions.defineIn(library);
     PatternFunctions.defineIn(library);
     TimeFunctions.defineIn(library);
     ArrayFunctions.defineIn(library);

@@ -1,48 +1,36 @@
 package org.geoquilt.expression;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.geoquilt.data.Type.BIGINT;
 import static org.geoquilt.data.Type.BOOLEAN;
-import static org.geoquilt.data.Type.BYTEA;
 import static org.geoquilt.data.Type.INTEGER;
 import static org.geoquilt.data.Type.TEXT;
 import static org.geoquilt.data.Type.TEXT_ARRAY;
 import static org.geoquilt.data.Type.UNKNOWN;
 
 import com.google.common.base.Splitter;
-import com.google.common.hash.Hashing;
-import com.google.common.primitives.Bytes;
-import java.util.Base64;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.geoquilt.data.Headroom;
 import org.geoquilt.data.HeapSize;
-import org.geoquilt.data.Quoting;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 import org.geoquilt.data.TextForm;
 import org.geoquilt.data.Type;
 
-/** Functions of strings and bytes. Positions count code points, from 1. */
+/** Functions of strings. Positions count code points, from 1. */
 final class TextFunctions {
   /** The longest string that a function builds, so that one call cannot fill a node's heap. */
   private static final int MAX_LENGTH = 1 << 24;
 
   private static final int SHORT = 1 << 14;
 
-  private static final Pattern PLACEHOLDER = Pattern.compile("%(?:(\\d{1,4})\\$)?(.?)");
-
   private TextFunctions() {}
 
   static void defineIn(Library library) {
     defineConcatenation(library);
     defineSlices(library);
-    defineBytes(library);
     library
         .define("length char_length character_length", TEXT)
         .returns(INTEGER, row -> length(row.text(0)));
@@ -73,8 +61,6 @@ final class TextFunctions {
     library
         .define("repeat", TEXT, INTEGER)
         .returns(TEXT, row -> repeat(row.text(0), row.integer(1)));
-    library.define("quote_literal", TEXT).returns(TEXT, row -> quoteLiteral(row.text(0)));
-    library.define("quote_ident", TEXT).returns(TEXT, row -> quoteIdentifier(row.text(0)));
     library
         .define("to_hex", INTEGER)
         .returns(TEXT, row -> Integer.toHexString((int) row.integer(0)));
@@ -96,7 +82,6 @@ final class TextFunctions {
     library.defineVariadic("concat", TEXT, row -> join("", row, 0));
     library.defineVariadic(
         "concat_ws", TEXT, row -> row.get(0) == null ? null : join(row.printed(0), row, 1));
-    library.defineVariadic("format", TEXT, row -> row.get(0) == null ? null : format(row));
   }
 
   private static void defineSlices(Library library) {
@@ -138,49 +123,6 @@ final class TextFunctions {
         .define("string_to_array", TEXT, TEXT)
         .returns(
             TEXT_ARRAY, row -> row.text(0).isEmpty() ? List.of() : split(row.text(0), row.text(1)));
-  }
-
-  @SuppressWarnings("deprecation") // MD5 is what the SQL function is defined to compute.
-  private static void defineBytes(Library library) {
-    library
-        .define("octet_length", TEXT)
-        .returns(INTEGER, row -> row.text(0).getBytes(UTF_8).length);
-    library.define("octet_length length", BYTEA).returns(INTEGER, row -> row.bytes(0).length);
-    library
-        .define("md5", TEXT)
-        .returns(TEXT, row -> Hashing.md5().hashString(row.text(0), UTF_8).toString());
-    library
-        .define("md5", BYTEA)
-        .returns(TEXT, row -> Hashing.md5().hashBytes(row.bytes(0)).toString());
-    library
-        .define("sha256", BYTEA)
-        .returns(BYTEA, row -> Hashing.sha256().hashBytes(row.bytes(0)).asBytes());
-    library
-        .define("||", BYTEA, BYTEA)
-        .returns(BYTEA, row -> Bytes.concat(row.bytes(0), row.bytes(1)));
-    library
-        .define("encode", BYTEA, TEXT)
-        .returns(
-            TEXT,
-            row ->
-                isHex(row.text(1))
-                    ? HexFormat.of().formatHex(row.bytes(0))
-                    : Base64.getMimeEncoder(76, new byte[] {'\n'}).encodeToString(row.bytes(0)));
-    library
-        .define("decode", TEXT, TEXT)
-        .returns(
-            BYTEA,
-            row ->
-                isHex(row.text(1))
-                    ? HexFormat.of().parseHex(row.text(0))
-                    : Base64.getMimeDecoder().decode(row.text(0)));
-  }
-
-  private static boolean isHex(String encoding) {
-    if (!encoding.equalsIgnoreCase("hex") && !encoding.equalsIgnoreCase("base64")) {
-      throw SqlException.unsupported("the encoding \"" + encoding + "\"");
-    }
-    return encoding.equalsIgnoreCase("hex");
   }
 
   static String lower(String text) {
@@ -310,40 +252,5 @@ final class TextFunctions {
         .mapToObj(row::printed)
         .filter(Objects::nonNull)
         .collect(Collectors.joining(separator));
-  }
-
-  private static String format(Arguments row) {
-    Matcher placeholder = PLACEHOLDER.matcher(row.printed(0));
-    StringBuilder out = new StringBuilder();
-    int index = 0;
-    while (placeholder.find()) {
-      String text = "%";
-      if (!placeholder.group(2).equals("%")) {
-        index = placeholder.group(1) == null ? index + 1 : Integer.parseInt(placeholder.group(1));
-        if (index >= row.size()) {
-          throw Arguments.invalid("too few arguments for format()");
-        }
-        text = formatted(placeholder.group(2), row.printed(index));
-      }
-      placeholder.appendReplacement(out, Matcher.quoteReplacement(text));
-    }
-    return placeholder.appendTail(out).toString();
-  }
-
-  private static String formatted(String specifier, String value) {
-    return switch (specifier) {
-      case "s" -> Objects.requireNonNullElse(value, "");
-      case "I" -> quoteIdentifier(Objects.requireNonNullElse(value, ""));
-      case "L" -> value == null ? "NULL" : quoteLiteral(value);
-      default -> throw SqlException.unsupported("the format() specifier %" + specifier);
-    };
-  }
-
-  private static String quoteLiteral(String text) {
-    return (text.contains("\\") ? "E'" : "'") + text.replace("\\", "\\\\").replace("'", "''") + "'";
-  }
-
-  private static String quoteIdentifier(String name) {
-    return name.matches("[a-z_][a-z0-9_]*") ? name : Quoting.name(name);
   }
 }

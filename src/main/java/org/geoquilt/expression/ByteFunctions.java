@@ -1,0 +1,60 @@
+package org.geoquilt.expression;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.geoquilt.data.Type.BYTEA;
+import static org.geoquilt.data.Type.INTEGER;
+import static org.geoquilt.data.Type.TEXT;
+
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
+import java.util.Base64;
+import java.util.HexFormat;
+import org.geoquilt.data.SqlException;
+
+/** Functions of bytes: lengths, digests and encodings. */
+final class ByteFunctions {
+  private ByteFunctions() {}
+
+  @SuppressWarnings("deprecation") // MD5 is what the SQL function is defined to compute.
+  static void defineIn(Library library) {
+    library
+        .define("octet_length", TEXT)
+        .returns(INTEGER, row -> row.text(0).getBytes(UTF_8).length);
+    library.define("octet_length length", BYTEA).returns(INTEGER, row -> row.bytes(0).length);
+    library
+        .define("md5", TEXT)
+        .returns(TEXT, row -> Hashing.md5().hashString(row.text(0), UTF_8).toString());
+    library
+        .define("md5", BYTEA)
+        .returns(TEXT, row -> Hashing.md5().hashBytes(row.bytes(0)).toString());
+    library
+        .define("sha256", BYTEA)
+        .returns(BYTEA, row -> Hashing.sha256().hashBytes(row.bytes(0)).asBytes());
+    library
+        .define("||", BYTEA, BYTEA)
+        .returns(BYTEA, row -> Bytes.concat(row.bytes(0), row.bytes(1)));
+    library
+        .define("encode", BYTEA, TEXT)
+        .returns(
+            TEXT,
+            row ->
+                isHex(row.text(1))
+                    ? HexFormat.of().formatHex(row.bytes(0))
+                    : Base64.getMimeEncoder(76, new byte[] {'\n'}).encodeToString(row.bytes(0)));
+    library
+        .define("decode", TEXT, TEXT)
+        .returns(
+            BYTEA,
+            row ->
+                isHex(row.text(1))
+                    ? HexFormat.of().parseHex(row.text(0))
+                    : Base64.getMimeDecoder().decode(row.text(0)));
+  }
+
+  private static boolean isHex(String encoding) {
+    if (!encoding.equalsIgnoreCase("hex") && !encoding.equalsIgnoreCase("base64")) {
+      throw SqlException.unsupported("the encoding \"" + encoding + "\"");
+    }
+    return encoding.equalsIgnoreCase("hex");
+  }
+}

@@ -1,0 +1,57 @@
+package org.geoquilt.expression;
+
+import static org.geoquilt.data.Type.TEXT;
+
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.geoquilt.data.Quoting;
+import org.geoquilt.data.SqlException;
+
+/** {@code format}, and the quoting of names and values for SQL. */
+final class TextFormatting {
+  private static final Pattern PLACEHOLDER = Pattern.compile("%(?:(\\d{1,4})\\$)?(.?)");
+
+  private TextFormatting() {}
+
+  static void defineIn(Library library) {
+    library.defineVariadic("format", TEXT, row -> row.get(0) == null ? null : format(row));
+    library.define("quote_literal", TEXT).returns(TEXT, row -> quoteLiteral(row.text(0)));
+    library.define("quote_ident", TEXT).returns(TEXT, row -> quoteIdentifier(row.text(0)));
+  }
+
+  private static String format(Arguments row) {
+    Matcher placeholder = PLACEHOLDER.matcher(row.printed(0));
+    StringBuilder out = new StringBuilder();
+    int index = 0;
+    while (placeholder.find()) {
+      String text = "%";
+      if (!placeholder.group(2).equals("%")) {
+        index = placeholder.group(1) == null ? index + 1 : Integer.parseInt(placeholder.group(1));
+        if (index >= row.size()) {
+          throw Arguments.invalid("too few arguments for format()");
+        }
+        text = formatted(placeholder.group(2), row.printed(index));
+      }
+      placeholder.appendReplacement(out, Matcher.quoteReplacement(text));
+    }
+    return placeholder.appendTail(out).toString();
+  }
+
+  private static String formatted(String specifier, String value) {
+    return switch (specifier) {
+      case "s" -> Objects.requireNonNullElse(value, "");
+      case "I" -> quoteIdentifier(Objects.requireNonNullElse(value, ""));
+      case "L" -> value == null ? "NULL" : quoteLiteral(value);
+      default -> throw SqlException.unsupported("the format() specifier %" + specifier);
+    };
+  }
+
+  private static String quoteLiteral(String text) {
+    return (text.contains("\\") ? "E'" : "'") + text.replace("\\", "\\\\").replace("'", "''") + "'";
+  }
+
+  private static String quoteIdentifier(String name) {
+    return name.matches("[a-z_][a-z0-9_]*") ? name : Quoting.name(name);
+  }
+}
