@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.geoquilt.data.Quoting;
 import org.geoquilt.data.Shapes;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.session.Command;
@@ -46,7 +47,7 @@ record Drawing(Visit visit, Layer layer, MapTile tile) {
     String source =
         " FROM %s WHERE %s && ST_MakeEnvelope(%s, %s, %s, %s, %d)"
             .formatted(
-                Identifiers.quote(layer.name()),
+                Quoting.nameIfNeeded(layer.name()),
                 place.sql(),
                 own.minX(),
                 own.minY(),
@@ -72,7 +73,8 @@ record Drawing(Visit visit, Layer layer, MapTile tile) {
         + layer.attributes(MAX_ATTRIBUTES).stream()
             .map(
                 name ->
-                    ", left(%s::text, %d)".formatted(Identifiers.quote(name), MAX_ATTRIBUTE_LENGTH))
+                    ", left(%s::text, %d)"
+                        .formatted(Quoting.nameIfNeeded(name), MAX_ATTRIBUTE_LENGTH))
             .collect(joining());
   }
 

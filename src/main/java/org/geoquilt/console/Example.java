@@ -7,6 +7,7 @@ import java.math.MathContext;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.geoquilt.data.Quoting;
 import org.geoquilt.data.Shapes;
 import org.geoquilt.geometry.Box;
 
@@ -120,7 +121,7 @@ record Example(String title, String sql) {
         LIMIT 1000;\
         """
             .formatted(
-                Identifiers.quote(areas.attributes(1).getFirst()),
+                Quoting.nameIfNeeded(areas.attributes(1).getFirst()),
                 name(main),
                 name(areas),
                 shape(areas),
@@ -165,7 +166,7 @@ record Example(String title, String sql) {
   }
 
   private static String name(Layer table) {
-    return Identifiers.quote(table.name());
+    return Quoting.nameIfNeeded(table.name());
   }
 
   private static String shape(Layer table) {
@@ -174,7 +175,7 @@ record Example(String title, String sql) {
 
   private static String labels(Layer table) {
     return table.attributes(2).stream()
-        .map(c -> "a." + Identifiers.quote(c))
+        .map(c -> "a." + Quoting.nameIfNeeded(c))
         .collect(joining(", "));
   }
 }

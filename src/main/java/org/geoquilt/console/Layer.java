@@ -3,6 +3,7 @@ package org.geoquilt.console;
 import java.util.List;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.Column;
+import org.geoquilt.data.Quoting;
 import org.geoquilt.data.Shapes;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.geometry.Box;
@@ -28,7 +29,7 @@ record Layer(String name, long rows, List<Event.Heading> columns, Place place) {
 
     /** The column in SQL, as a geometry. */
     String sql() {
-      return Identifiers.quote(column.name())
+      return Quoting.nameIfNeeded(column.name())
           + (column.type().equals("geometry") ? "" : "::geometry");
     }
   }

@@ -1,13 +1,21 @@
 package org.geoquilt.data;
 
+import java.util.regex.Pattern;
+
 /** Puts any text into SQL, or into a log, so that it cannot be taken for what surrounds it. */
 public final class Quoting {
   private static final int LOGGED_CHARACTERS = 500;
+  private static final Pattern PLAIN_NAME = Pattern.compile("[a-z_][a-z0-9_]*");
 
   private Quoting() {}
 
   public static String name(String name) {
     return '"' + name.replace("\"", "\"\"") + '"';
+  }
+
+  /** With quotes only where they are needed, for people to read. */
+  public static String nameIfNeeded(String name) {
+    return PLAIN_NAME.matcher(name).matches() && Keywords.mayNameColumn(name) ? name : name(name);
   }
 
   public static String literal(String text) {

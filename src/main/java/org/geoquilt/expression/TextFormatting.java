@@ -17,7 +17,7 @@ final class TextFormatting {
   static void defineIn(Library library) {
     library.defineVariadic("format", TEXT, row -> row.get(0) == null ? null : format(row));
     library.define("quote_literal", TEXT).returns(TEXT, row -> quoteLiteral(row.text(0)));
-    library.define("quote_ident", TEXT).returns(TEXT, row -> quoteIdentifier(row.text(0)));
+    library.define("quote_ident", TEXT).returns(TEXT, row -> Quoting.nameIfNeeded(row.text(0)));
   }
 
   private static String format(Arguments row) {
@@ -41,17 +41,13 @@ final class TextFormatting {
   private static String formatted(String specifier, String value) {
     return switch (specifier) {
       case "s" -> Objects.requireNonNullElse(value, "");
-      case "I" -> quoteIdentifier(Objects.requireNonNullElse(value, ""));
+      case "I" -> Quoting.nameIfNeeded(Objects.requireNonNullElse(value, ""));
       case "L" -> value == null ? "NULL" : quoteLiteral(value);
       default -> throw SqlException.unsupported("the format() specifier %" + specifier);
     };
   }
 
   private static String quoteLiteral(String text) {
-    return (text.contains("\\") ? "E'" : "'") + text.replace("\\", "\\\\").replace("'", "''") + "'";
-  }
-
-  private static String quoteIdentifier(String name) {
-    return name.matches("[a-z_][a-z0-9_]*") ? name : Quoting.name(name);
+    return (text.contains("\\") ? "E" : "") + Quoting.literal(text.replace("\\", "\\\\"));
   }
 }

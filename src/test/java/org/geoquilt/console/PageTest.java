@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import org.geoquilt.data.Quoting;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -158,7 +159,7 @@ class PageTest {
 
   @Test
   void hostileNamesAndValuesStayText() {
-    run("SELECT * FROM " + Identifiers.quote(Sample.HOSTILE));
+    run("SELECT * FROM " + Quoting.nameIfNeeded(Sample.HOSTILE));
     browser.awaitText("#rows tbody", Sample.HOSTILE);
     awaitOnMap(Sample.HOSTILE);
     run("SELECT '%s'::int".formatted(Sample.HOSTILE.replace("'", "''")));

@@ -3,6 +3,7 @@ package org.geoquilt.console;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import org.geoquilt.data.Quoting;
 import org.geoquilt.node.TestCluster;
 
 /** A small cluster with tables to look at, one of them made by an attacker. */
@@ -32,7 +33,7 @@ final class Sample {
       INSERT INTO wells VALUES (1, 'POINT(10.5 50.5)'), (2, NULL);
       CREATE TABLE notes (note text)
       """
-          .formatted(Identifiers.quote(HOSTILE), TREES, HOSTILE.replace("'", "''"));
+          .formatted(Quoting.nameIfNeeded(HOSTILE), TREES, HOSTILE.replace("'", "''"));
 
   private Sample() {}
 

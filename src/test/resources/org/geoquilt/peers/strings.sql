@@ -4,6 +4,7 @@ $part := '' ;; 'b' ;; ',' ;; ' aS' ;; '𝔘'
 $count := -2 ;; 0 ;; 1 ;; 3 ;; 20
 $unary := length ;; char_length ;; octet_length ;; upper ;; lower ;; initcap ;; reverse ;; ascii ;; md5 ;; btrim ;; ltrim ;; rtrim ;; trim ;; quote_literal ;; quote_ident
 $unary($text)
+quote_ident('order') || format('%I %I', 'left', 'name')
 $binary := strpos ;; starts_with ;; btrim ;; ltrim ;; rtrim ;; string_to_array ;; concat
 $binary($text, $part)
 $counted := left ;; right ;; substr ;; lpad ;; rpad ;; repeat

@@ -6,6 +6,7 @@ import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
+import org.geoquilt.data.Keywords;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.sql.syntax.Meaning.Use;
 import org.geoquilt.sql.syntax.Token.Kind;

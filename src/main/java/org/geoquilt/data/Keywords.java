@@ -1,4 +1,4 @@
-package org.geoquilt.sql.syntax;
+package org.geoquilt.data;
 
 import java.util.Set;
 
@@ -42,15 +42,15 @@ public final class Keywords {
     return !RESERVED.contains(word) && !FUNCTION_ONLY.contains(word);
   }
 
-  static boolean mayNameFunction(String word) {
+  public static boolean mayNameFunction(String word) {
     return !RESERVED.contains(word);
   }
 
-  static boolean mayLabelWithoutAs(String word) {
+  public static boolean mayLabelWithoutAs(String word) {
     return !LABELS_THAT_NEED_AS.contains(word);
   }
 
-  static boolean isNiladicFunction(String word) {
+  public static boolean isNiladicFunction(String word) {
     return NILADIC.contains(word);
   }
 
