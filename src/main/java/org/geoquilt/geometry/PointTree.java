@@ -75,9 +75,18 @@ public final class PointTree {
     return y[point];
   }
 
-  /** Whether any point may be in the box. */
+  /** Whether any point is in the box. Where points are sparse, most of a leaf's box is empty. */
   public boolean mayTouch(Box box) {
-    return tree.touches(box);
+    return tree.any(box, leaf -> anyIn(box, first(0, leaf), end(0, leaf)));
+  }
+
+  private boolean anyIn(Box box, int from, int to) {
+    for (int point = from; point < to; point++) {
+      if (box.contains(x[point], y[point])) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Adds the points in the box, less some of those whose surroundings fail the test. */

@@ -48,7 +48,7 @@ public final class Foresight {
   /** Only where this worker is the preferred replica, since a load may be waiting. Never fails. */
   public void afterMerging(List<Part> sources, Part merged, Runnable pause) {
     try {
-      if (rowsHere(merged) >= LEAST_ROWS) {
+      if (store.bytes() >= Rehearsal.LEAST_STORED_BYTES && rowsHere(merged) >= LEAST_ROWS) {
         Snapshot snapshot = latest.get();
         build(
             LikelyJoins.afterMerging(snapshot.tables(), sources, merged),

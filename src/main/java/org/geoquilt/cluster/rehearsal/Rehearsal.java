@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Rehearsal implements AutoCloseable {
   /** With less than this, even slow code answers quickly. */
-  private static final long LEAST_STORED_BYTES = 8 << 20;
+  static final long LEAST_STORED_BYTES = 8 << 20;
 
   private static final long LEAST_HEAP_BYTES = 384 << 20;
 
