@@ -11,6 +11,16 @@ public abstract non-sealed class LazyVector implements Vector {
   /** Reads the values, as any kind of vector but a lazy one. */
   protected abstract Vector load();
 
+  /** Whether these are points that are stored as coordinates. */
+  public boolean isPoints() {
+    return false;
+  }
+
+  /** The x (0) or y (1) of such points; null if some row is not at one. */
+  public DoubleVector ordinates(int axis) {
+    return null;
+  }
+
   public final boolean isLoaded() {
     return loaded != null;
   }

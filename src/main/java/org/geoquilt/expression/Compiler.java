@@ -1,5 +1,6 @@
 package org.geoquilt.expression;
 
+import java.util.Set;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -11,6 +12,8 @@ import org.geoquilt.data.Type;
 
 /** Turns an expression into a tree of evaluators. */
 final class Compiler {
+  private static final Set<String> QUICK = Set.of("and", "+", "-", "*", "=", "<>", "<", "<=", ">", ">=");
+
   /** Whether a subtree may be evaluated per dictionary entry: not inside one that already is. */
   private final boolean perEntry;
 
@@ -33,7 +36,7 @@ final class Compiler {
         BitSet inputs = call.inputs();
         if (!perEntry
             || inputs.cardinality() != 1
-            || !handlesObjects(call)
+            || isQuick(call)
             || Functions.isVolatile(call)) {
           yield call(call);
         }
@@ -114,10 +117,11 @@ final class Compiler {
         && Casts.changesNothing(call.arguments().getFirst().type(), call.type());
   }
 
-  /** Loops over primitives are cheaper than remembering their results. */
-  private static boolean handlesObjects(Expr expr) {
-    return expr.type().storage() == Type.Storage.OBJECT
-        || (expr instanceof Expr.Call call
-            && call.arguments().stream().anyMatch(Compiler::handlesObjects));
+  /** Simple loops over primitives are cheaper than remembering their results. */
+  private static boolean isQuick(Expr expr) {
+    return expr.type().storage() != Type.Storage.OBJECT
+        && (!(expr instanceof Expr.Call call)
+            || ((QUICK.contains(call.function()) || isRelabelling(call))
+                && call.arguments().stream().allMatch(Compiler::isQuick)));
   }
 }

@@ -1,5 +1,8 @@
 package org.geoquilt.expression;
 
+import java.util.Arrays;
+import org.geoquilt.data.LongVector;
+import org.geoquilt.data.ObjectVector;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import org.geoquilt.data.Batch;
@@ -9,7 +12,7 @@ import org.geoquilt.data.Type;
 import org.geoquilt.data.Vector;
 
 /**
- * An expression of one column that, when the column comes as a dictionary, is evaluated once per
+ * An expression of one column that, when the column comes as a dictionary or as numbers that lie close together, is evaluated once per
  * entry. An entry is evaluated when a row first uses it, so unused entries cost nothing and raise
  * no error. Results are kept for as long as batches bring the same dictionary.
  */
@@ -31,12 +34,16 @@ final class PerEntry extends Evaluator {
   private final Evaluator column;
   private final Evaluator ofEntry;
   private final Type type;
+  private final NumberWindow window = new NumberWindow();
   private Vector dictionary;
 
   /** By id plus one, so that NULL comes first. Null until the dictionary is worth them. */
   private Object[] results;
 
   private byte[] states;
+
+ /** One for each table, so that whoever reads the results can work once per entry as well. */
+ private Vector resultsAsVector;
 
   /** {@code ofEntry} evaluates the expression on a batch that holds only the column. */
   PerEntry(Evaluator column, Evaluator ofEntry, Type type) {
@@ -48,10 +55,13 @@ final class PerEntry extends Evaluator {
   @Override
   public Vector evaluate(Batch batch, int[] rows) {
     Vector values = read(batch, rows);
-    if (!(values instanceof DictionaryVector entries && learn(entries))) {
+    if (!(asEntries(values) instanceof DictionaryVector entries && learn(entries))) {
       return ofEntry.evaluate(alone(values));
     }
     int[] ids = entries.ids();
+    if (type.storage() == Type.Storage.OBJECT) {
+      return new DictionaryVector(resultsAsVector, Arrays.stream(ids).map(id -> id + 1).toArray());
+    }
     Object[] taken = new Object[ids.length];
     for (int i = 0; i < ids.length; i++) {
       taken[i] = results[ids[i] + 1];
@@ -62,7 +72,7 @@ final class PerEntry extends Evaluator {
   @Override
   public int[] select(Batch batch, int[] rows) {
     Vector values = read(batch, rows);
-    if (!(values instanceof DictionaryVector entries && learn(entries))) {
+    if (!(asEntries(values) instanceof DictionaryVector entries && learn(entries))) {
       int[] positions = ofEntry.select(alone(values));
       return rowsAt(rows, positions, positions.length, null);
     }
@@ -78,7 +88,11 @@ final class PerEntry extends Evaluator {
 
   private Vector read(Batch batch, int[] rows) {
     Vector values = column.evaluate(batch, rows);
-    return values instanceof LazyVector lazy ? lazy.loaded() : values;
+    return values instanceof LazyVector lazy && !lazy.isPoints() ? lazy.loaded() : values;
+  }
+
+  private Vector asEntries(Vector values) {
+    return values instanceof LongVector numbers ? window.present(numbers) : values;
   }
 
   /** Evaluates the entries that these rows are the first to use; false if no table is kept. */
@@ -92,6 +106,7 @@ final class PerEntry extends Evaluator {
           size <= MAX_ENTRIES && (again || size <= MAX_ENTRIES_PER_ROW * values.size());
       results = worthIt ? new Object[size + 1] : null;
       states = worthIt ? new byte[size + 1] : null;
+ resultsAsVector = worthIt ? new ObjectVector(results) : null;
     }
     if (results != null) {
       evaluateUnseen(values.ids());

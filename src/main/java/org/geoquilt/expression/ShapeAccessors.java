@@ -76,8 +76,8 @@ final class ShapeAccessors {
   }
 
   private static void defineOrdinates(Library library) {
-    define(library, "st_x", DOUBLE, shape -> ordinate(shape, true, 0));
-    define(library, "st_y", DOUBLE, shape -> ordinate(shape, true, 1));
+    library.define("st_x", GEOMETRY).compiles(DOUBLE, planarOrdinate(0));
+    library.define("st_y", GEOMETRY).compiles(DOUBLE, planarOrdinate(1));
     define(library, "st_z", DOUBLE, shape -> ordinate(shape, Dimensions.of(shape).hasZ(), 2));
     define(
         library,
@@ -136,8 +136,14 @@ final class ShapeAccessors {
         .returns(GEOMETRY, row -> hole(row.shape(0), row.integer(1)));
   }
 
-  private static void define(
-      Library library, String names, Type result, Function<Geometry, Object> function) {
+  private static Overload.Implementation planarOrdinate(int axis) {
+    return (call, arguments) -> {
+      Evaluator plain = RowByRow.strict(call, arguments, row -> ordinate(row.shape(0), true, axis));
+      return arguments.getFirst() instanceof ColumnValue column ? new Ordinate(column, axis, plain) : plain;
+    };
+  }
+
+  private static void define(Library library, String names, Type result, Function<Geometry, Object> function) {
     library.define(names, GEOMETRY).returns(result, row -> function.apply(row.shape(0)));
   }
 

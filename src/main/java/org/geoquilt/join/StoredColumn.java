@@ -1,5 +1,6 @@
 package org.geoquilt.join;
 
+import org.geoquilt.data.DoubleVector;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.geoquilt.data.DictionaryVector;
 import org.geoquilt.data.LazyVector;
@@ -125,6 +126,21 @@ final class StoredColumn extends LazyVector {
     double[] y = new double[rows.length];
     segment.readPoints(rows, x, y);
     return new PointTree(x, y);
+  }
+
+  @Override
+  public boolean isPoints() {
+    return isTiled() && segment.onlyPoints();
+  }
+
+  @Override
+  public DoubleVector ordinates(int axis) {
+    if (boundsOfPoints() == null) {
+      return null;
+    }
+    double[][] ordinates = new double[2][rows.length];
+    segment.readPoints(rows, ordinates[0], ordinates[1]);
+    return new DoubleVector(ordinates[axis]);
   }
 
   @Override

@@ -97,6 +97,20 @@ class EvaluatorTest {
   }
 
   @Test
+  void numbersGiveTheSameWhetherOrNotTheyLieCloseTogether() {
+    Expr remainder = call("coalesce", call("%", A, number(7L)), number(-9L));
+    Evaluator evaluator = Evaluator.compile(Functions.cast(remainder, TEXT));
+    for (long first : List.of(0L, 100L, -3000L, 9000L, 1L << 40, Long.MIN_VALUE, 0L)) {
+      Object[] numbers = new Object[2000];
+      Arrays.setAll(numbers, row -> row % 50 == 0 ? null : first + random.nextInt(1500));
+      Vector results = evaluator.evaluate(new Batch(2000, List.of(Vector.of(BIGINT, numbers))));
+      for (int row = 0; row < numbers.length; row++) {
+        assertThat(results.get(row)).isEqualTo(String.valueOf(numbers[row] == null ? -9 : (Long) numbers[row] % 7));
+      }
+    }
+  }
+
+  @Test
   void overflowIsOfTheResultsOwnType() {
     Batch batch = new Batch(1, List.of(Vector.of(INTEGER, (long) Integer.MAX_VALUE)));
     Expr column = new Expr.Input(0, INTEGER);
