@@ -1,9 +1,9 @@
 package org.geoquilt.expression;
 
-import java.util.Set;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.geoquilt.data.Composite;
 import org.geoquilt.data.Modifiers;
@@ -12,7 +12,8 @@ import org.geoquilt.data.Type;
 
 /** Turns an expression into a tree of evaluators. */
 final class Compiler {
-  private static final Set<String> QUICK = Set.of("and", "+", "-", "*", "=", "<>", "<", "<=", ">", ">=");
+  private static final Set<String> QUICK =
+      Set.of("and", "+", "-", "*", "=", "<>", "<", "<=", ">", ">=");
 
   /** Whether a subtree may be evaluated per dictionary entry: not inside one that already is. */
   private final boolean perEntry;
@@ -34,10 +35,7 @@ final class Compiler {
       case Expr.Call call when isRelabelling(call) -> any(call.arguments().getFirst());
       case Expr.Call call -> {
         BitSet inputs = call.inputs();
-        if (!perEntry
-            || inputs.cardinality() != 1
-            || isQuick(call)
-            || Functions.isVolatile(call)) {
+        if (!perEntry || inputs.cardinality() != 1 || isQuick(call) || Functions.isVolatile(call)) {
           yield call(call);
         }
         Evaluator ofEntry = new Compiler(false).any(call.renumber(_ -> 0));

@@ -110,7 +110,9 @@ final class MathFunctions {
   }
 
   private static void unary(Library library, String names, DoubleUnaryOperator function) {
-    library.define(names, DOUBLE).compiles(DOUBLE, (_, arguments) -> new RealFunction(arguments.getFirst(), function));
+    library
+        .define(names, DOUBLE)
+        .compiles(DOUBLE, (_, arguments) -> new RealFunction(arguments.getFirst(), function));
   }
 
   private static long wrap(Type type, long value) {

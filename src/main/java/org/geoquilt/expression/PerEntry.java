@@ -1,20 +1,21 @@
 package org.geoquilt.expression;
 
-import java.util.Arrays;
-import org.geoquilt.data.LongVector;
-import org.geoquilt.data.ObjectVector;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.geoquilt.data.Batch;
 import org.geoquilt.data.DictionaryVector;
 import org.geoquilt.data.LazyVector;
+import org.geoquilt.data.LongVector;
+import org.geoquilt.data.ObjectVector;
 import org.geoquilt.data.Type;
 import org.geoquilt.data.Vector;
 
 /**
- * An expression of one column that, when the column comes as a dictionary or as numbers that lie close together, is evaluated once per
- * entry. An entry is evaluated when a row first uses it, so unused entries cost nothing and raise
- * no error. Results are kept for as long as batches bring the same dictionary.
+ * An expression of one column that, when the column comes as a dictionary or as numbers that lie
+ * close together, is evaluated once per entry. An entry is evaluated when a row first uses it, so
+ * unused entries cost nothing and raise no error. Results are kept for as long as batches bring the
+ * same dictionary.
  */
 final class PerEntry extends Evaluator {
   /** Results may be large objects, so only this many are kept. */
@@ -42,8 +43,8 @@ final class PerEntry extends Evaluator {
 
   private byte[] states;
 
- /** One for each table, so that whoever reads the results can work once per entry as well. */
- private Vector resultsAsVector;
+  /** One for each table, so that whoever reads the results can work once per entry as well. */
+  private Vector resultsAsVector;
 
   /** {@code ofEntry} evaluates the expression on a batch that holds only the column. */
   PerEntry(Evaluator column, Evaluator ofEntry, Type type) {
@@ -106,7 +107,7 @@ final class PerEntry extends Evaluator {
           size <= MAX_ENTRIES && (again || size <= MAX_ENTRIES_PER_ROW * values.size());
       results = worthIt ? new Object[size + 1] : null;
       states = worthIt ? new byte[size + 1] : null;
- resultsAsVector = worthIt ? new ObjectVector(results) : null;
+      resultsAsVector = worthIt ? new ObjectVector(results) : null;
     }
     if (results != null) {
       evaluateUnseen(values.ids());

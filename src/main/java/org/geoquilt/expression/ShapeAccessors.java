@@ -139,11 +139,14 @@ final class ShapeAccessors {
   private static Overload.Implementation planarOrdinate(int axis) {
     return (call, arguments) -> {
       Evaluator plain = RowByRow.strict(call, arguments, row -> ordinate(row.shape(0), true, axis));
-      return arguments.getFirst() instanceof ColumnValue column ? new Ordinate(column, axis, plain) : plain;
+      return arguments.getFirst() instanceof ColumnValue column
+          ? new Ordinate(column, axis, plain)
+          : plain;
     };
   }
 
-  private static void define(Library library, String names, Type result, Function<Geometry, Object> function) {
+  private static void define(
+      Library library, String names, Type result, Function<Geometry, Object> function) {
     library.define(names, GEOMETRY).returns(result, row -> function.apply(row.shape(0)));
   }
 

@@ -1,8 +1,8 @@
 package org.geoquilt.join;
 
-import org.geoquilt.data.DoubleVector;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.geoquilt.data.DictionaryVector;
+import org.geoquilt.data.DoubleVector;
 import org.geoquilt.data.LazyVector;
 import org.geoquilt.data.LongVector;
 import org.geoquilt.data.ObjectVector;

@@ -64,7 +64,15 @@ public record AggregateSignature(List<Type> parameters, Type result) {
   /** Whether its result is sure to be the same however often each row comes. */
   public static boolean isBlindToRepeats(String name) {
     return switch (name) {
-      case "min", "max", "bool_and", "bool_or", "every", "st_extent" -> true;
+      case "min", "max", "bool_and", "bool_or", "every", "st_extent", "any_value" -> true;
+      default -> false;
+    };
+  }
+
+  /** Whether its result is sure to be the same without the rows whose first argument is NULL. */
+  public static boolean skipsNulls(String name) {
+    return switch (name) {
+      case "count", "sum", "avg", "min", "max", "bool_and", "bool_or", "string_agg" -> true;
       default -> false;
     };
   }

@@ -105,7 +105,8 @@ class EvaluatorTest {
       Arrays.setAll(numbers, row -> row % 50 == 0 ? null : first + random.nextInt(1500));
       Vector results = evaluator.evaluate(new Batch(2000, List.of(Vector.of(BIGINT, numbers))));
       for (int row = 0; row < numbers.length; row++) {
-        assertThat(results.get(row)).isEqualTo(String.valueOf(numbers[row] == null ? -9 : (Long) numbers[row] % 7));
+        assertThat(results.get(row))
+            .isEqualTo(String.valueOf(numbers[row] == null ? -9 : (Long) numbers[row] % 7));
       }
     }
   }

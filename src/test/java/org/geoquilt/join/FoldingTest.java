@@ -47,12 +47,7 @@ class FoldingTest {
   private static boolean agreesAndFolds(long seed) {
     Random random = new Random(seed * 0x9E3779B97F4A7C15L);
     AwkwardShapes shapes = new AwkwardShapes(random);
-    Supplier<Geometry> areas =
-        () ->
-            Stream.generate(shapes::shape)
-                .filter(Polygonal.class::isInstance)
-                .findFirst()
-                .orElseThrow();
+    Supplier<Geometry> areas = () -> area(shapes);
     List<RandomTable> tables =
         List.of(
             new RandomTable(1, random, shapes::point, 9000),
@@ -78,6 +73,54 @@ class FoldingTest {
     return folds(folding);
   }
 
+  @Test
+  void aGroupedLeftJoinKeepsEveryLeftRow() {
+    LongStream.range(0, 40).parallel().forEach(FoldingTest::compareLeftJoins);
+  }
+
+  private static void compareLeftJoins(long seed) {
+    Random random = new Random(seed * 0x9E3779B97F4A7C15L);
+    AwkwardShapes shapes = new AwkwardShapes(random);
+    RandomTable points = new RandomTable(1, random, shapes::point, 9000);
+    RandomTable areas = new RandomTable(2, random, () -> area(shapes), 9);
+    Snapshot snapshot = new Snapshot(1, List.of(points.record(), areas.record()), Layout.UNPLACED);
+    Quilt quilt = new Quilt(random, snapshot, List.of(points, areas));
+    Expr meets =
+        call(
+            PREDICATES.get(random.nextInt(PREDICATES.size())),
+            new Expr.Input(GEOMETRY, Type.GEOMETRY),
+            new Expr.Input(3 + GEOMETRY, Type.GEOMETRY));
+    Plan joined = new Join(JoinKind.LEFT, areas.scan(), points.scan(), meets);
+    List<AggregateCall> calls = new ArrayList<>();
+    for (String function : List.of("count", "sum", "avg", "min")) {
+      calls.add(aggregate(joined, function, false, 3 + N));
+    }
+    calls.add(aggregate(joined, "count", false, 3 + GEOMETRY));
+    calls.add(aggregate(joined, "count", true, 0));
+    if (random.nextBoolean()) {
+      // These would count a row that was padded without need.
+      calls.add(
+          random.nextBoolean()
+              ? aggregate(joined, "count", false)
+              : aggregate(joined, "count", false, 0));
+    }
+    List<Integer> keys = List.of(random.nextBoolean() ? 0 : N);
+    Plan folding = JoinPlanner.plan(new Aggregate(joined, keys, calls), snapshot);
+    Plan plain =
+        JoinPlanner.plan(
+            new Aggregate(new Limit(joined, 0, Long.MAX_VALUE), keys, calls), snapshot);
+    assertThat(RandomJoinsTest.print(quilt.run(Distribution.plan(plain))))
+        .as("seed %d", seed)
+        .isEqualTo(RandomJoinsTest.print(quilt.run(Distribution.plan(folding))));
+  }
+
+  private static Geometry area(AwkwardShapes shapes) {
+    return Stream.generate(shapes::shape)
+        .filter(Polygonal.class::isInstance)
+        .findFirst()
+        .orElseThrow();
+  }
+
   /** A star or a chain from the points. */
   private static Plan joins(Random random, List<RandomTable> tables) {
     Plan plan = tables.getFirst().scan();
@@ -98,7 +141,7 @@ class FoldingTest {
 
   private static List<AggregateCall> calls(Plan joined) {
     List<AggregateCall> calls = new ArrayList<>(List.of(aggregate(joined, "count", false)));
-    for (String function : List.of("count", "sum", "min", "max")) {
+    for (String function : List.of("count", "sum", "avg", "min", "max")) {
       calls.add(aggregate(joined, function, false, N));
     }
     calls.add(aggregate(joined, "max", false, 0));

@@ -1,8 +1,11 @@
 package org.geoquilt.join.planning;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Table;
@@ -23,6 +26,7 @@ import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.SpatialJoin;
+import org.geoquilt.plan.Union;
 
 /**
  * Adds points up before they are joined, where a grouping cannot tell apart those that have the
@@ -39,7 +43,28 @@ final class EagerAggregation {
   private final List<Expr> columns;
 
   /** In the rewritten projection, these follow the columns. */
-  private final List<Total> totals = new ArrayList<>();
+  private final List<Carried> totals = new ArrayList<>();
+
+  /** A total, and which of the grouping's columns it is of; -1 if it counts rows. */
+  private record Carried(Total total, int column) {
+    static final Carried ROWS = new Carried(Total.ROWS, -1);
+
+    /** For a row that was not folded, and so stands for itself. */
+    Expr ofOne(List<Expr> row) {
+      Expr one = new Expr.Constant(1L, Type.BIGINT);
+      if (column < 0) {
+        return one;
+      }
+      Expr value = row.get(column);
+      return switch (total.kind()) {
+        case COUNT ->
+            Functions.call(
+                "case", Functions.call("is_null", value), new Expr.Constant(0L, Type.BIGINT), one);
+        case SUM -> Functions.cast(value, Type.BIGINT);
+        case MIN, MAX -> value;
+      };
+    }
+  }
 
   private EagerAggregation(
       Scan scan, int geometry, List<Link> links, Expr condition, List<Expr> columns) {
@@ -52,18 +77,27 @@ final class EagerAggregation {
 
   static Plan rewrite(Plan plan, Estimates estimates) {
     Plan below = plan.mapInputs(input -> rewrite(input, estimates));
-    return below instanceof Aggregate grouping
-        ? over(grouping.input(), estimates).flatMap(joins -> joins.fold(grouping)).orElse(below)
-        : below;
+    if (!(below instanceof Aggregate grouping)) {
+      return below;
+    }
+    List<Plan> branches = branches(grouping.input());
+    return over(branches.getFirst(), estimates)
+        .flatMap(joins -> joins.fold(grouping, branches.subList(1, branches.size())))
+        .orElse(below);
+  }
+
+  /** An outer join has become a union, whose first branch has the pairs. */
+  private static List<Plan> branches(Plan rows) {
+    Projected read = Projected.of(rows);
+    return read.input() instanceof Union(List<Plan> inputs)
+        ? inputs.stream().map(input -> Plans.project(input, read.columns())).toList()
+        : List.of(rows);
   }
 
   /** Nothing unless the plan is a projection of a filter of links from a table of points. */
-  private static Optional<EagerAggregation> over(Plan plan, Estimates estimates) {
-    List<Expr> columns = Plans.columns(plan.types(), 0);
-    while (plan instanceof Project(Plan input, List<Expr> below) && !Plans.isVolatile(plan)) {
-      columns = columns.stream().map(column -> Plans.through(below, column)).toList();
-      plan = input;
-    }
+  private static Optional<EagerAggregation> over(Plan rows, Estimates estimates) {
+    Projected read = Projected.of(rows);
+    Plan plan = read.input();
     Expr condition = Expr.TRUE;
     if (plan instanceof Filter filter) {
       condition = filter.condition();
@@ -80,20 +114,38 @@ final class EagerAggregation {
     Table table = estimates.table(scan);
     int geometry = scan.columns().indexOf(Column.tiledAmong(table.columns()));
     return table.geometry().hasPoints() && table.geometry().shapes() == 0 && geometry >= 0
-        ? Optional.of(new EagerAggregation(scan, geometry, links, condition, columns))
+        ? Optional.of(new EagerAggregation(scan, geometry, links, condition, read.columns()))
         : Optional.empty();
   }
 
-  private Optional<Plan> fold(Aggregate grouping) {
+  private Optional<Plan> fold(Aggregate grouping, List<Plan> otherBranches) {
     if (!links.stream().allMatch(this::treatsPointsAlike)
         || !ignoresPoints(condition)
         || !grouping.keys().stream().allMatch(this::ignoresPoints)) {
       return Optional.empty();
     }
-    List<AggregateCall> calls = grouping.calls().stream().map(this::overTotals).toList();
-    return calls.stream().anyMatch(call -> call == null)
-        ? Optional.empty()
-        : Optional.of(new Aggregate(joinedTotals(), grouping.keys(), calls));
+    List<List<AggregateCall>> parts = grouping.calls().stream().map(this::overTotals).toList();
+    if (parts.stream().anyMatch(List::isEmpty)) {
+      return Optional.empty();
+    }
+    List<Plan> branches =
+        Stream.concat(Stream.of(joinedTotals()), otherBranches.stream().map(this::withTotals))
+            .toList();
+    Plan rows = branches.size() == 1 ? branches.getFirst() : new Union(branches);
+    List<AggregateCall> calls = parts.stream().flatMap(List::stream).toList();
+    return Optional.of(withMeans(new Aggregate(rows, grouping.keys(), calls), parts));
+  }
+
+  /** A call in two parts is a mean: a sum and a count. */
+  private static Plan withMeans(Aggregate grouping, List<List<AggregateCall>> parts) {
+    Deque<Expr> given = new ArrayDeque<>(Plans.columns(grouping.types(), 0));
+    List<Expr> results = new ArrayList<>();
+    grouping.keys().forEach(_ -> results.add(given.remove()));
+    for (List<AggregateCall> part : parts) {
+      results.add(
+          part.size() == 1 ? given.remove() : Functions.call("/", given.remove(), given.remove()));
+    }
+    return Plans.project(grouping, results);
   }
 
   private boolean treatsPointsAlike(Link link) {
@@ -115,55 +167,92 @@ final class EagerAggregation {
         && !Functions.isVolatile(expression);
   }
 
-  /** The call that gives the same result from folded rows; null if none does. */
-  private AggregateCall overTotals(AggregateCall call) {
+  /** The calls that give the same result from folded rows; none if it cannot be had. */
+  private List<AggregateCall> overTotals(AggregateCall call) {
     if (!call.order().isEmpty() || (call.filter() >= 0 && !ignoresPoints(call.filter()))) {
-      return null;
+      return List.of();
     } else if (!call.arguments().stream().allMatch(this::ignoresPoints)) {
       return ofPointColumn(call);
     } else if (call.distinct() || AggregateSignature.isBlindToRepeats(call.function())) {
-      return call;
+      return List.of(call);
     }
     return call.function().equals("count")
-        ? calling(Fold.WEIGHTED_COUNT, Total.ROWS, call.arguments(), call)
-        : null;
+        ? List.of(
+            calling(
+                Fold.WEIGHTED_COUNT, Carried.ROWS, call.arguments(), call.filter(), Type.BIGINT))
+        : List.of();
   }
 
-  private AggregateCall ofPointColumn(AggregateCall call) {
+  private List<AggregateCall> ofPointColumn(AggregateCall call) {
+    int argument = call.arguments().getFirst();
     if (call.distinct()
-        || !(columns.get(call.arguments().getFirst()) instanceof Expr.Input(int column, Type type))
-        || type.storage() != Type.Storage.LONG
-        || column >= scan.columns().size()
-        || scan.columns().get(column) == Scan.ROW_ID) {
-      return null;
+        || !(columns.get(argument) instanceof Expr.Input(int column, Type type))
+        || column >= scan.columns().size()) {
+      return List.of();
+    } else if (call.function().equals("count") && isNeverNull(column)) {
+      Carried rows = new Carried(Total.ROWS, argument);
+      return List.of(calling(Fold.WEIGHTED_COUNT, rows, List.of(), call.filter(), Type.BIGINT));
+    } else if (type.storage() != Type.Storage.LONG || scan.columns().get(column) == Scan.ROW_ID) {
+      return List.of();
     }
+    BiFunction<Kind, Type, AggregateCall> of =
+        (kind, result) ->
+            calling(
+                combiner(kind),
+                new Carried(new Total(kind, column), argument),
+                List.of(),
+                call.filter(),
+                result);
+    boolean summable = type == Type.INTEGER || type == Type.SMALLINT;
     return switch (call.function()) {
-      case "count" -> calling(Fold.WEIGHTED_COUNT, new Total(Kind.COUNT, column), List.of(), call);
-      case "min" -> calling("min", new Total(Kind.MIN, column), List.of(), call);
-      case "max" -> calling("max", new Total(Kind.MAX, column), List.of(), call);
-      case "sum" ->
-          call.type() == Type.BIGINT
-              ? calling("sum", new Total(Kind.SUM, column), List.of(), call)
-              : null;
-      default -> null;
+      case "count" -> List.of(of.apply(Kind.COUNT, Type.BIGINT));
+      case "min" -> List.of(of.apply(Kind.MIN, type));
+      case "max" -> List.of(of.apply(Kind.MAX, type));
+      case "sum" -> summable ? List.of(of.apply(Kind.SUM, Type.BIGINT)) : List.of();
+      case "avg" ->
+          summable
+              ? List.of(of.apply(Kind.SUM, Type.NUMERIC), of.apply(Kind.COUNT, Type.BIGINT))
+              : List.of();
+      default -> List.of();
+    };
+  }
+
+  private boolean isNeverNull(int column) {
+    return scan.columns().get(column) == Scan.ROW_ID
+        || (column == geometry
+            && links.stream().anyMatch(link -> link.needsPartner() && link.probesWith(geometry)));
+  }
+
+  private static String combiner(Kind kind) {
+    return switch (kind) {
+      case COUNT -> Fold.WEIGHTED_COUNT;
+      case SUM -> "sum";
+      case MIN -> "min";
+      case MAX -> "max";
     };
   }
 
   private AggregateCall calling(
-      String function, Total total, List<Integer> more, AggregateCall original) {
+      String function, Carried total, List<Integer> more, int filter, Type result) {
     if (!totals.contains(total)) {
       totals.add(total);
     }
     int position = columns.size() + totals.indexOf(total);
     List<Integer> arguments = Stream.concat(Stream.of(position), more.stream()).toList();
-    return new AggregateCall(
-        function, arguments, false, original.filter(), List.of(), original.type());
+    return new AggregateCall(function, arguments, false, filter, List.of(), result);
+  }
+
+  private Plan withTotals(Plan unfolded) {
+    List<Expr> row = Plans.columns(unfolded.types(), 0);
+    return new Project(
+        unfolded,
+        Stream.concat(row.stream(), totals.stream().map(total -> total.ofOne(row))).toList());
   }
 
   private Plan joinedTotals() {
     int width = scan.types().size();
     IntUnaryOperator moved = column -> column < width ? column : column + totals.size();
-    Fold fold = new Fold(scan, geometry, List.copyOf(totals));
+    Fold fold = new Fold(scan, geometry, totals.stream().map(Carried::total).toList());
     Plan joined = fold;
     for (Link link : links) {
       joined = new SpatialJoin(joined, link.renumber(moved));

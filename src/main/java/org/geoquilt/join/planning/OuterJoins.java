@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.geoquilt.data.Type;
 import org.geoquilt.expression.Expr;
+import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.Limit;
@@ -25,6 +26,9 @@ record OuterJoins(Estimates estimates) {
   private static final double LOPSIDED = 2;
 
   Plan rewrite(Plan plan) {
+    if (plan instanceof Aggregate grouping && needsNoAntiJoin(grouping)) {
+      return grouping.mapInputs(this::paddingAll);
+    }
     Plan rewritten = plan.mapInputs(this::rewrite);
     return rewritten instanceof Join join && !searchable(join).isEmpty()
         ? rewrite(join)
@@ -47,20 +51,45 @@ record OuterJoins(Estimates estimates) {
   }
 
   private Plan left(Join join) {
-    boolean split =
-        estimates.largestTable(join.right()) > LOPSIDED * estimates.largestTable(join.left())
-            && searchable(join).stream().anyMatch(condition -> condition.reach() == Reach.CONTACT)
-            && isRepeatable(join);
-    return split
+    return isWorthSplitting(join)
         ? new Union(List.of(FilterPushdown.apply(as(JoinKind.INNER, join)), unmatched(join)))
         : FilterPushdown.apply(join);
   }
 
-  /** The left rows with no partner, padded with NULLs. */
+  private boolean isWorthSplitting(Join join) {
+    return estimates.largestTable(join.right()) > LOPSIDED * estimates.largestTable(join.left())
+        && searchable(join).stream().anyMatch(condition -> condition.reach() == Reach.CONTACT)
+        && isRepeatable(join);
+  }
+
+  private boolean needsNoAntiJoin(Aggregate grouping) {
+    Projected read = Projected.of(grouping.input());
+    return read.input() instanceof Join join
+        && join.kind() == JoinKind.LEFT
+        && isWorthSplitting(join)
+        && new GroupedLeftJoin(read.columns(), Plans.range(0, join.left().types().size()))
+            .ignoresSurplusPadding(grouping);
+  }
+
+  /** For projections of a left join: its pairs, and every left row once more with no partner. */
+  private Plan paddingAll(Plan plan) {
+    if (!(plan instanceof Join written)) {
+      return plan.mapInputs(this::paddingAll);
+    }
+    Join join = (Join) written.mapInputs(this::rewrite);
+    return new Union(
+        List.of(FilterPushdown.apply(as(JoinKind.INNER, join)), padded(join.left(), join)));
+  }
+
   private static Plan unmatched(Join join) {
+    return padded(FilterPushdown.apply(as(JoinKind.ANTI, join)), join);
+  }
+
+  /** Some of the join's left rows, with NULLs for its right columns. */
+  private static Plan padded(Plan rows, Join join) {
     List<Expr> columns = new ArrayList<>(Plans.columns(join.left().types(), 0));
     join.right().types().forEach(type -> columns.add(new Expr.Constant(null, type)));
-    return new Project(FilterPushdown.apply(as(JoinKind.ANTI, join)), columns);
+    return new Project(rows, columns);
   }
 
   private static Join as(JoinKind kind, Join join) {
