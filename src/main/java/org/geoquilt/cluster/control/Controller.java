@@ -159,6 +159,8 @@ public final class Controller implements AutoCloseable {
   private void lead(Lease lease) {
     LOG.info("{} is the controller", name);
     try (Lease term = lease) {
+      fleet.forgetSilence();
+      attendance.take();
       leading = true;
       Reconciler reconciler =
           new Reconciler(

@@ -80,6 +80,11 @@ class Fleet {
     }
   }
 
+  /** For a new term: who was silent at the end of the last says more about this node than them. */
+  void forgetSilence() {
+    silent.clear();
+  }
+
   /** Whether a worker is up, and answered when it was last asked. */
   boolean isPresent(Member worker) {
     return worker.up() && !silent.containsKey(worker.name());

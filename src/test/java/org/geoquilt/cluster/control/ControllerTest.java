@@ -159,7 +159,10 @@ class ControllerTest {
   }
 
   @Test
-  void aPartThatOnlyAnOldSnapshotHasIsRepaired() { append(1, 20_000); cluster.kill("worker-1"); append(2, 500);
+  void aPartThatOnlyAnOldSnapshotHasIsRepaired() {
+    append(1, 20_000);
+    cluster.kill("worker-1");
+    append(2, 500);
     try (Pin pin = catalog.pin()) {
       commit(load -> load.truncate(table));
       cluster.start("worker-1");
