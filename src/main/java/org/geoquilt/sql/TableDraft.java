@@ -103,6 +103,9 @@ public final class TableDraft {
   }
 
   void rename(String other) {
+    if (other.equals(name)) {
+      throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists");
+    }
     name = other;
     changesColumns = true;
   }
@@ -125,19 +128,21 @@ public final class TableDraft {
     requireNoFormulaReads(column, SqlState.DEPENDENT_OBJECTS);
     columns.remove(position);
     sources.remove(position);
-    rules.removeIf(
-        rule ->
-            switch (rule) {
+    rules.removeIf(rule -> goesWith(rule, column));
+    rewrites = true;
+    changesColumns = true;
+  }
+
+  private static boolean goesWith(Rule rule, String column) {
+ return switch (rule) {
               case Rule.Key key -> key.columns().contains(column);
               case Rule.Check check -> ColumnMentions.reads(check.condition(), column);
               case Rule.Default preset -> preset.column().equals(column);
               case Rule.Generated generated -> generated.column().equals(column);
               case Rule.Identity identity -> identity.column().equals(column);
               case Rule.View _ -> false;
-            });
-    rewrites = true;
-    changesColumns = true;
-  }
+            };
+ }
 
   private void requireNoFormulaReads(String column, SqlState otherwise) {
     if (rules.stream()
@@ -149,6 +154,7 @@ public final class TableDraft {
   }
 
   void rename(String column, String other) {
+    SchemaStatements.checkColumns(List.of(column, other));
     change(
         column, old -> new Column(other, old.type(), old.modifiers(), old.notNull(), old.serial()));
     UnaryOperator<String> renamed = each -> each.equals(column) ? other : each;
@@ -181,8 +187,15 @@ public final class TableDraft {
       throw SqlException.unsupported(
           "numbering a column that is not an integer", "Drop its default first.");
     }
-    if (table().generates(column) && (source != null || type != column(column).type())) {
-      throw SqlException.unsupported("retyping a generated column", "Drop it and add it again.");
+    if (table().generates(column) && source != null) {
+      throw SqlException.unsupported("USING for a generated column");
+    }
+    Type was = column(column).type();
+    boolean alike = type == was || (type.isInteger() && was.isInteger()) || (type.isString() && was.isString() && was != Type.CHAR && type != Type.CHAR);
+    if (!alike && rules.stream().anyMatch(rule -> !(rule instanceof Rule.Key) && goesWith(rule, column))) {
+      throw SqlException.unsupported(
+          "this new type for a column that has a default, a check or a formula",
+          "Its text could mean something else. Drop it, and add it again afterwards.");
     }
     change(column, old -> new Column(column, type, modifiers, old.notNull(), old.serial()));
     if (source != null) {

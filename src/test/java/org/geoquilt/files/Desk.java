@@ -20,8 +20,8 @@ import org.geoquilt.files.write.Format;
 import org.geoquilt.node.TestCluster;
 
 /** A user's directory and cluster, with a new connection for each command. */
-record Desk(TestCluster cluster, Path directory) {
-  static final Progress SILENT =
+public record Desk(TestCluster cluster, Path directory) {
+  public static final Progress SILENT =
       new Progress() {
         @Override
         public void begin(String task, long rows) {}

@@ -1,0 +1,210 @@
+package org.geoquilt.peers.changes;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.Multiset;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.geoquilt.files.Desk;
+import org.geoquilt.files.backup.Backup;
+import org.geoquilt.files.backup.Restore;
+import org.geoquilt.node.TestCluster;
+import org.geoquilt.peers.changes.Side.Outcome;
+import org.geoquilt.session.Analyst;
+
+/** One seed's statements, blocks and races, with the cluster disturbed in between. */
+final class Script {
+  private static final int STEPS = Integer.getInteger("steps", 60);
+  private static final String REFUSED = "0A000";
+  private static final String DUPLICATE = "23505";
+  private static final String CONFLICT = "40001";
+
+  /** Both systems, and a second connection to the cluster. */
+  record Stage(TestCluster cluster, int workers, Side ours, Side rival, Side postgis, Path scratch) {}
+
+  private final long seed;
+  private final Stage stage;
+  private final Side ours;
+  private final Side postgis;
+  private final Values values;
+  private final Multiset<String> tally;
+  private final List<String> log = new ArrayList<>();
+
+  Script(long seed, Stage stage, Multiset<String> tally) {
+    this.seed = seed;
+    this.stage = stage;
+    this.tally = tally;
+    ours = stage.ours;
+    postgis = stage.postgis;
+    values = new Values(new SplittableRandom(seed));
+  }
+
+  void run() throws IOException {
+    try {
+      dropAll(ours);
+      dropAll(postgis);
+      for (int step = 0; step < STEPS; step++) {
+        switch (values.random().nextInt(10)) {
+          case 0, 1 -> block();
+          case 2, 3 -> race();
+          default -> alone();
+        }
+        sometimesDisturb();
+        if (values.oneIn(3)) {
+          requireSame(false);
+        }
+      }
+      requireSame(false);
+      backUpAndRestore();
+      requireSame(false);
+    } catch (AssertionError | SQLException failure) {
+      throw new AssertionError("seed " + seed + ":\n" + String.join(";\n", log) + "\n" + failure.getMessage(), failure);
+    }
+  }
+
+  private void alone() throws SQLException {
+    String sql = author().any();
+    postgis.run("BEGIN");
+    Outcome expected = postgis.run(sql);
+    // PostgreSQL checks a key row by row, so an UPDATE may fail there that ends without duplicates.
+    boolean agreed = !(expected.is(DUPLICATE) && sql.startsWith("UPDATE")) && agree(sql, expected);
+    postgis.run(agreed ? "COMMIT" : "ROLLBACK");
+  }
+
+  private void block() throws SQLException {
+    both("BEGIN");
+    boolean alive = true;
+    for (int left = values.random().nextInt(2, 8); alive && left > 0; left--) {
+      String sql = author().any();
+      postgis.run("SAVEPOINT tried");
+      Outcome expected = postgis.run(sql);
+      if (expected.failed()) {
+        postgis.run("ROLLBACK TO tried");
+      } else {
+        alive = agree(sql, expected);
+        sometimesDisturb();
+      }
+    }
+    if (alive && values.oneIn(2)) {
+      requireSame(true);
+    }
+    both(alive && !values.oneIn(5) ? "COMMIT" : "ROLLBACK");
+  }
+
+  /** Runs it on the cluster, and says whether it has succeeded on both sides. */
+  private boolean agree(String sql, Outcome expected) {
+    Outcome actual = noted(ours, sql);
+    tally.add(actual.is(REFUSED) ? "refused" : actual.failed() ? "failed alike" : "succeeded");
+    if (!actual.is(REFUSED)) {
+      assertThat(actual.failed()).as("%s, but PostGIS: %s", actual, expected).isEqualTo(expected.failed());
+      assertThat(actual.failed() ? actual.state() : actual).isNotEqualTo("XX000");
+      assertThat(actual.failed() ? expected : actual).isEqualTo(expected);
+    }
+    return !actual.failed();
+  }
+
+  /** What two open transactions commit must be what they would do in one order or the other. */
+  private void race() throws SQLException {
+    ChangeAuthor author = author();
+    String table = values.among(ChangeAuthor.TABLES);
+    if (!author.isUsable(table)) {
+      return;
+    }
+    List<Side> sides = List.of(ours, stage.rival);
+    List<String> statements = List.of(author.confinedTo(table), author.confinedTo(table));
+    List<Integer> open = new ArrayList<>();
+    for (int who = 0; who < sides.size(); who++) {
+      noted(sides.get(who), "BEGIN");
+      if (noted(sides.get(who), statements.get(who)).failed()) {
+        noted(sides.get(who), "ROLLBACK");
+      } else {
+        open.add(values.oneIn(2) ? 0 : open.size(), who);
+      }
+    }
+    List<String> committed = new ArrayList<>();
+    for (int who : open) {
+      sometimesDisturb();
+      Outcome commit = noted(sides.get(who), "COMMIT");
+      assertThat(commit.state()).isIn(null, DUPLICATE, CONFLICT, "42P07");
+      if (!commit.failed()) {
+        committed.add(statements.get(who));
+      }
+    }
+    tally.add("races of " + open.size() + " with " + committed.size() + " commits");
+    assertThat(explains(committed) || explains(committed.reversed())).as("an order fits").isTrue();
+  }
+
+  private boolean explains(List<String> order) throws SQLException {
+    postgis.run("BEGIN");
+    boolean fits =
+        order.stream().noneMatch(sql -> postgis.run(sql).failed())
+            && postgis.contents(true).equals(ours.contents(true));
+    postgis.run(fits ? "COMMIT" : "ROLLBACK");
+    return fits;
+  }
+
+  private void sometimesDisturb() throws SQLException {
+    if (!values.oneIn(25)) {
+      return;
+    }
+    TestCluster cluster = stage.cluster;
+    if (values.oneIn(2)) {
+      String worker = "worker-" + values.random().nextInt(1, stage.workers + 1);
+      log.add("-- restart " + worker);
+      cluster.kill(worker);
+      cluster.start(worker);
+    }
+    log.add("-- rebalance");
+    cluster.catalog().setMinTiles(1 << values.random().nextInt(4, 9));
+    try (Analyst operator = new Analyst(cluster.connect())) {
+      operator.run("CALL system.rebalance()");
+    }
+    tally.add("disturbances");
+  }
+
+  private void backUpAndRestore() throws IOException, SQLException {
+    log.add("-- back up and restore");
+    Path directory = stage.scratch.resolve("backup-" + seed);
+    try (Connection connection = stage.cluster.connect()) {
+      new Backup(connection, directory, Desk.SILENT).run();
+      dropAll(ours);
+      ours.analyst().run("DROP TABLE probes");
+      new Restore(connection, directory).run();
+    }
+    for (int step = 0; step < STEPS / 6; step++) {
+      alone();
+    }
+  }
+
+  private static void dropAll(Side side) throws SQLException {
+    side.analyst().run("DROP TABLE IF EXISTS " + String.join(", ", ChangeAuthor.TABLES) + " CASCADE");
+  }
+
+  private void requireSame(boolean inBlock) throws SQLException {
+    assertThat(ours.contents(inBlock)).containsExactlyElementsOf(postgis.contents(inBlock));
+  }
+
+  private ChangeAuthor author() throws SQLException {
+    return new ChangeAuthor(values, postgis.relations());
+  }
+
+  private void both(String sql) {
+    assertThat(noted(ours, sql)).isEqualTo(postgis.run(sql));
+  }
+
+  private Outcome noted(Side side, String sql) {
+    Outcome outcome = side.run(sql);
+    String shortened = sql.replaceAll("POLYGON\\(\\([^)]{200,}", "POLYGON((...");
+    log.add(
+        (side.equals(ours) ? "" : "/* rival */ ")
+            + Ascii.truncate(shortened, 600, "...")
+            + (outcome.failed() ? " -- " + outcome.state() : ""));
+    return outcome;
+  }
+}
