@@ -1,5 +1,6 @@
 package org.geoquilt.data;
 
+import com.google.common.base.CharMatcher;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -8,17 +9,21 @@ import java.util.List;
 
 /**
  * Order, equality and hashing of values that are not NULL, as in PostgreSQL: NaN equals itself and
- * exceeds everything, -0 equals 0, a numeric's scale does not count, and text is in the "C"
- * collation. Geometries are equal when their bytes are. Hashes are the same in every process.
+ * exceeds everything, -0 equals 0, a number's scale and a char's padding do not count, and text is
+ * in the "C" collation. Geometries are equal when their bytes are. Hashes are the same in every
+ * process.
  */
 public final class Ordering {
+  private static final CharMatcher PADDING = CharMatcher.is(' ');
+
   private Ordering() {}
 
   public static int compare(Type type, Object left, Object right) {
     return switch (left) {
       case Long number -> Long.compare(number, (Long) right);
       case Double number -> compareDoubles(number, (Double) right);
-      case String text -> compareText(text, (String) right);
+      case String json when type == Type.JSONB -> JsonOrder.compare(json, (String) right);
+      case String text -> compareText(significant(type, text), significant(type, (String) right));
       case BigDecimal number -> number.compareTo((BigDecimal) right);
       case Interval interval -> interval.spanMicros().compareTo(((Interval) right).spanMicros());
       case List<?> _ when type == Type.RECORD ->
@@ -30,7 +35,9 @@ public final class Ordering {
   }
 
   public static boolean equal(Type type, Object left, Object right) {
-    return left instanceof String ? left.equals(right) : compare(type, left, right) == 0;
+    return left instanceof String
+        ? key(type, left).equals(key(type, right))
+        : compare(type, left, right) == 0;
   }
 
   public static int hash(Type type, Object value) {
@@ -40,7 +47,8 @@ public final class Ordering {
   /** An object whose {@code equals} and {@code hashCode} are SQL's for this value. */
   public static Object key(Type type, Object value) {
     return switch (value) {
-      case String _, Long _ -> value;
+      case String text -> type == Type.JSONB ? JsonOrder.key(text) : significant(type, text);
+      case Long _ -> value;
       case Double number -> canonicalBits(number);
       case BigDecimal number -> number.stripTrailingZeros();
       case Interval interval -> interval.spanMicros();
@@ -49,6 +57,10 @@ public final class Ordering {
           elements.stream().map(each -> each == null ? null : key(type.element(), each)).toList();
       default -> ByteBuffer.wrap(BinaryForm.write(type, value));
     };
+  }
+
+  private static String significant(Type type, String text) {
+    return type == Type.BPCHAR ? PADDING.trimTrailingFrom(text) : text;
   }
 
   public static int compareDoubles(double left, double right) {

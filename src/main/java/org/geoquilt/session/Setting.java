@@ -53,7 +53,7 @@ record Setting(
               free("default_" + READ_ONLY, "off", ON + "|off|false|no|0"),
               free("default_" + ISOLATION, "read committed", "read (un)?committed|repeatable read"),
               free("client_min_messages", "notice", "debug[1-5]?|log|info|notice|warning|error"),
-              free("search_path", "\"$user\", public", ".*"),
+              free("search_path", "\"$user\", public", "(.*, *)?\"?public\"? *(,.*)?|(\"\")?"),
               free("extra_float_digits", "1", "[1-3]"),
               free("bytea_output", "hex", "hex"),
               reported("server_version", SERVER_VERSION, ""),

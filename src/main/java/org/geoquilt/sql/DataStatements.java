@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.geoquilt.data.Quoting;
 import org.geoquilt.data.SqlException;
+import org.geoquilt.data.SqlState;
 import org.geoquilt.sql.syntax.ColumnNames;
 import org.geoquilt.sql.syntax.Lexer;
 import org.geoquilt.sql.syntax.Nodes;
@@ -111,6 +112,7 @@ final class DataStatements {
     tokens.expect("set");
     List<Token> select = selectRows(alias);
     List<String> columns = new ArrayList<>();
+    int values = 0;
     do {
       boolean several = tokens.at("(");
       columns.addAll(several ? tokens.optionalNames() : List.of(tokens.name()));
@@ -118,12 +120,15 @@ final class DataStatements {
       if (several && QueryGrammar.atBracketedQuery(tokens)) {
         throw SqlException.unsupported("setting several columns from one subquery");
       }
-      for (List<Token> value :
+      List<List<Token>> given =
           several
               ? tokens.bracketed(() -> tokens.list(() -> newValue(tokens)))
-              : List.of(newValue(tokens))) {
-        select.addAll(Lexer.tokens(","));
-        select.addAll(value);
+              : List.of(newValue(tokens));
+      given.forEach(value -> select.addAll(Plans.concat(Lexer.tokens(","), value)));
+      values += given.size();
+      if (values != columns.size()) {
+        throw new SqlException(
+            SqlState.SYNTAX_ERROR, "number of columns does not match number of values");
       }
     } while (tokens.accept(","));
     boolean joined = tokens.accept("from");

@@ -29,6 +29,9 @@ public final class RowRules {
   /** Fails if one of the table's expressions is not valid. */
   public RowRules(Table table, Environment environment) {
     this.table = table;
+    if (table.copiedColumns().isEmpty() && !table.columns().isEmpty()) {
+      throw SqlException.unsupported("a table whose columns are all generated");
+    }
     for (Rule rule : table.rules()) {
       switch (rule) {
         case Rule.Default(String column, String value) ->

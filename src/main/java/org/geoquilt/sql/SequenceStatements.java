@@ -18,7 +18,7 @@ import org.geoquilt.sql.syntax.Tokens;
 public final class SequenceStatements {
   private static final Pattern UNUSUAL_OPTION =
       Pattern.compile(
-          "\\b(start|increment|minvalue)( with| by)? (-|[02-9]|1\\d)"
+          "\\b(start|increment|minvalue)( with| by)? (\\+ )?(-|[02-9]|1\\d)"
               + "|\\brestart\\b|(?<!no )\\b(maxvalue|cycle)\\b");
   private static final String SETVAL = "select (?:pg_catalog \\. )?setval \\( ";
   private static final Pattern SET_TO_NUMBER =

@@ -134,15 +134,15 @@ public final class TableDraft {
   }
 
   private static boolean goesWith(Rule rule, String column) {
- return switch (rule) {
-              case Rule.Key key -> key.columns().contains(column);
-              case Rule.Check check -> ColumnMentions.reads(check.condition(), column);
-              case Rule.Default preset -> preset.column().equals(column);
-              case Rule.Generated generated -> generated.column().equals(column);
-              case Rule.Identity identity -> identity.column().equals(column);
-              case Rule.View _ -> false;
-            };
- }
+    return switch (rule) {
+      case Rule.Key key -> key.columns().contains(column);
+      case Rule.Check check -> ColumnMentions.reads(check.condition(), column);
+      case Rule.Default preset -> preset.column().equals(column);
+      case Rule.Generated generated -> generated.column().equals(column);
+      case Rule.Identity identity -> identity.column().equals(column);
+      case Rule.View _ -> false;
+    };
+  }
 
   private void requireNoFormulaReads(String column, SqlState otherwise) {
     if (rules.stream()
@@ -191,8 +191,12 @@ public final class TableDraft {
       throw SqlException.unsupported("USING for a generated column");
     }
     Type was = column(column).type();
-    boolean alike = type == was || (type.isInteger() && was.isInteger()) || (type.isString() && was.isString() && was != Type.CHAR && type != Type.CHAR);
-    if (!alike && rules.stream().anyMatch(rule -> !(rule instanceof Rule.Key) && goesWith(rule, column))) {
+    boolean alike =
+        type == was
+            || (type.isInteger() && was.isInteger())
+            || List.of(Type.TEXT, Type.VARCHAR).containsAll(List.of(type, was));
+    if (!alike
+        && rules.stream().anyMatch(rule -> !(rule instanceof Rule.Key) && goesWith(rule, column))) {
       throw SqlException.unsupported(
           "this new type for a column that has a default, a check or a formula",
           "Its text could mean something else. Drop it, and add it again afterwards.");

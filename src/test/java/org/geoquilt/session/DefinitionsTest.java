@@ -63,6 +63,8 @@ class DefinitionsTest {
         "CREATE TEMP TABLE v (); CREATE TABLE IF NOT EXISTS v ()",
         "CREATE TEMP TABLE v (); ALTER TABLE v RENAME TO t",
         "ALTER TABLE u RENAME TO pg_temp_u",
+        "ALTER TABLE u ADD d int GENERATED ALWAYS AS IDENTITY (INCREMENT BY +5)",
+        "ALTER TABLE u ADD CHECK (c < '10'); ALTER TABLE u ALTER c TYPE text",
         "DISCARD TEMP"
       })
   void whatWouldMeanSomethingElseIsRefused(String sql) {

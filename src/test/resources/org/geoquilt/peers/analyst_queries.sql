@@ -199,3 +199,5 @@ SELECT regexp_split_to_array(name,'\s+'), regexp_split_to_array('abc',''), regex
 SELECT round(ST_MaxDistance(a.geom,b.geom)::numeric,4), ST_AsText(ST_LongestLine(a.geom,b.geom),3), ST_DFullyWithin(a.geom,b.geom,100) FROM routes a, routes b WHERE a.id=3 AND b.id=9;
 SELECT ST_AsText(ST_ForceCollection('MULTIPOINT(0 0,1 1)'::geometry)), ST_AsText(ST_MultiPolygonFromText('MULTIPOLYGON(((0 0,1 0,1 1,0 0)))')), ST_PointFromWKB(ST_AsBinary(ST_Point(1,2)),4326);
 SELECT name, ST_DistanceSpheroid(geom,ST_Point(0,0,4326),'SPHEROID["WGS 84",6378137,298.257223563]')::int FROM towns ORDER BY 1 LIMIT 2;
+SELECT count(*), min(n) FROM (SELECT j::jsonb, n FROM unnest(ARRAY['10', '9', '1.0', '1', '[]', 'null', '"b"', '"a.0"', '"a\"b"', 'true', 'false', '[[]]', '[null]', '[3]', '[1,2.50]', '[1,2.5]', '{}', '{"b":1}', '{"aa":0}', '{"aa":0.0}', '{"a":1,"c":[1]}']) WITH ORDINALITY u(j, n)) v GROUP BY j ORDER BY j;
+SELECT count(*) FROM (SELECT 'a'::char(2) UNION SELECT 'a'::char(3) UNION SELECT 'a'::bpchar) u;

@@ -32,7 +32,8 @@ record ChangeAuthor(Values values, Map<String, List<Field>> relations) {
       case 0, 1 -> insertSelect(table, other);
       case 2, 3 -> joinedChange(table, other);
       case 4, 5 -> viewChange(other);
-      case 6 -> values.pick(
+      case 6 ->
+          values.pick(
               "DROP TABLE " + table,
               "DROP TABLE " + table + " CASCADE",
               "ALTER TABLE " + table + " RENAME TO " + values.among(TABLES));
@@ -50,11 +51,14 @@ record ChangeAuthor(Values values, Map<String, List<Field>> relations) {
     return switch (values.random().nextInt(20)) {
       case 0, 1, 2, 3, 4 -> insert(table);
       case 5, 6, 7 -> copy(table);
-      case 8, 9, 10 -> "UPDATE %s SET %s%s".formatted(table, assignments(table, "", fields), where(fields));
+      case 8, 9, 10 ->
+          "UPDATE %s SET %s%s".formatted(table, assignments(table, "", fields), where(fields));
       case 11, 12 -> "DELETE FROM " + table + where(fields);
       case 13 -> values.oneIn(2) ? "TRUNCATE " + table : viewOf(table);
-      case 14 -> "ALTER TABLE %s RENAME %s TO %s".formatted(table, values.among(fields).name(), name());
-      default -> "ALTER TABLE " + table + " " + several(values.oneIn(3) ? 3 : 1, () -> alteration(table));
+      case 14 ->
+          "ALTER TABLE %s RENAME %s TO %s".formatted(table, values.among(fields).name(), name());
+      default ->
+          "ALTER TABLE " + table + " " + several(values.oneIn(3) ? 3 : 1, () -> alteration(table));
     };
   }
 
@@ -70,12 +74,16 @@ record ChangeAuthor(Values values, Map<String, List<Field>> relations) {
     List<Field> fields = new ArrayList<>();
     Stream.of("a", "b", "c", "year").forEach(name -> fields.add(new Field(name, values.type())));
     fields.add(values.random().nextInt(4), new Field("geom", "geometry"));
-    String serial = values.oneIn(3) ? ", " + SERIAL + values.pick(" serial", " serial PRIMARY KEY") : "";
+    String serial =
+        values.oneIn(3) ? ", " + SERIAL + values.pick(" serial", " serial PRIMARY KEY") : "";
     return start + " (" + each(fields, field -> column(field, fields)) + serial + ")";
   }
 
   private String column(Field field, List<Field> others) {
-    List<Field> rest = others.stream().filter(other -> !other.equals(field) && other.isNumber() == field.isNumber()).toList();
+    List<Field> rest =
+        others.stream()
+            .filter(other -> !other.equals(field) && other.isNumber() == field.isNumber())
+            .toList();
     String rule =
         switch (values.random().nextInt(30)) {
           case 0 -> " NOT NULL DEFAULT " + values.literal(field);
@@ -98,11 +106,15 @@ record ChangeAuthor(Values values, Map<String, List<Field>> relations) {
       case 0, 1, 2 -> "ADD " + column(new Field(name(), values.type()), fields);
       case 3, 4 -> "DROP " + field.name();
       case 5 -> alter + " TYPE " + retyped.type();
-      case 6 -> alter + " TYPE " + retyped.type() + " USING " + values.computed(retyped, "", fields);
+      case 6 ->
+          alter + " TYPE " + retyped.type() + " USING " + values.computed(retyped, "", fields);
       case 7 -> alter + values.pick(" SET NOT NULL", " DROP NOT NULL", " DROP DEFAULT");
       case 8 -> alter + " SET DEFAULT " + values.literal(field);
       case 9 -> "ADD CHECK (" + values.condition("", fields) + ")";
-      case 10 -> field.isShape() ? "DROP " + field.name() : values.pick("ADD UNIQUE (%s)", "ADD PRIMARY KEY (%s)").formatted(field.name());
+      case 10 ->
+          field.isShape()
+              ? "DROP " + field.name()
+              : values.pick("ADD UNIQUE (%s)", "ADD PRIMARY KEY (%s)").formatted(field.name());
       case 11 -> values.pick("ADD " + SERIAL + " serial UNIQUE", "DROP IF EXISTS " + SERIAL);
       default -> "DROP CONSTRAINT IF EXISTS " + values.pick(constraint, table + "_pkey");
     };
@@ -111,8 +123,10 @@ record ChangeAuthor(Values values, Map<String, List<Field>> relations) {
   private String insert(String table) {
     List<Field> fields = some(table);
     Supplier<String> row =
-        () -> "(" + each(fields, field -> values.oneIn(6) ? "DEFAULT" : values.literal(field)) + ")";
-    return "INSERT INTO %s (%s) VALUES %s".formatted(table, each(fields, Field::name), several(6, row));
+        () ->
+            "(" + each(fields, field -> values.oneIn(6) ? "DEFAULT" : values.literal(field)) + ")";
+    return "INSERT INTO %s (%s) VALUES %s"
+        .formatted(table, each(fields, Field::name), several(6, row));
   }
 
   private String copy(String table) {
@@ -142,7 +156,8 @@ record ChangeAuthor(Values values, Map<String, List<Field>> relations) {
   /** New values come from the row itself, since it may have several partners. */
   private String joinedChange(String table, String other) {
     List<Field> fields = relations.get(table);
-    String link = link(fields, relations.get(other)) + " AND " + values.condition("o.", relations.get(other));
+    String link =
+        link(fields, relations.get(other)) + " AND " + values.condition("o.", relations.get(other));
     String set = "UPDATE " + table + " x SET " + assignments(table, "x.", fields);
     String delete = "DELETE FROM " + table + " x";
     return values.pick(
@@ -177,7 +192,10 @@ record ChangeAuthor(Values values, Map<String, List<Field>> relations) {
 
   private String viewOf(String source) {
     // PostgreSQL lets a view read itself, and fails only when it is used.
-    return (source.startsWith("t") ? "CREATE OR REPLACE VIEW " : "CREATE VIEW ") + values.pick("v0", "v1") + " AS " + selection(source);
+    return (source.startsWith("t") ? "CREATE OR REPLACE VIEW " : "CREATE VIEW ")
+        + values.pick("v0", "v1")
+        + " AS "
+        + selection(source);
   }
 
   private String selection(String source) {

@@ -35,7 +35,8 @@ class RandomChangesTest {
         Analyst rival = new Analyst(cluster.connect());
         Analyst theirs = new Analyst(postgis.connect())) {
       Script.Stage stage =
-          new Script.Stage(cluster, WORKERS, new Side(ours), new Side(rival), new Side(theirs), scratch);
+          new Script.Stage(
+              cluster, WORKERS, new Side(ours), new Side(rival), new Side(theirs), scratch);
       cluster.catalog().setMinTiles(64);
       theirs.run(PROBES);
       long first = Long.getLong("firstSeed", 0);

@@ -26,7 +26,8 @@ final class Script {
   private static final String CONFLICT = "40001";
 
   /** Both systems, and a second connection to the cluster. */
-  record Stage(TestCluster cluster, int workers, Side ours, Side rival, Side postgis, Path scratch) {}
+  record Stage(
+      TestCluster cluster, int workers, Side ours, Side rival, Side postgis, Path scratch) {}
 
   private final long seed;
   private final Stage stage;
@@ -64,7 +65,8 @@ final class Script {
       backUpAndRestore();
       requireSame(false);
     } catch (AssertionError | SQLException failure) {
-      throw new AssertionError("seed " + seed + ":\n" + String.join(";\n", log) + "\n" + failure.getMessage(), failure);
+      throw new AssertionError(
+          "seed " + seed + ":\n" + String.join(";\n", log) + "\n" + failure.getMessage(), failure);
     }
   }
 
@@ -102,7 +104,9 @@ final class Script {
     Outcome actual = noted(ours, sql);
     tally.add(actual.is(REFUSED) ? "refused" : actual.failed() ? "failed alike" : "succeeded");
     if (!actual.is(REFUSED)) {
-      assertThat(actual.failed()).as("%s, but PostGIS: %s", actual, expected).isEqualTo(expected.failed());
+      assertThat(actual.failed())
+          .as("%s, but PostGIS: %s", actual, expected)
+          .isEqualTo(expected.failed());
       assertThat(actual.failed() ? actual.state() : actual).isNotEqualTo("XX000");
       assertThat(actual.failed() ? expected : actual).isEqualTo(expected);
     }
@@ -183,7 +187,8 @@ final class Script {
   }
 
   private static void dropAll(Side side) throws SQLException {
-    side.analyst().run("DROP TABLE IF EXISTS " + String.join(", ", ChangeAuthor.TABLES) + " CASCADE");
+    side.analyst()
+        .run("DROP TABLE IF EXISTS " + String.join(", ", ChangeAuthor.TABLES) + " CASCADE");
   }
 
   private void requireSame(boolean inBlock) throws SQLException {

@@ -38,7 +38,8 @@ record Side(Analyst analyst) {
     try (Statement statement = analyst.connection().createStatement()) {
       if (sql.startsWith("COPY")) {
         String[] parts = sql.split("\n", 2);
-        return new Outcome(null, "" + analyst.copying().copyIn(parts[0], new StringReader(parts[1])));
+        return new Outcome(
+            null, "" + analyst.copying().copyIn(parts[0], new StringReader(parts[1])));
       }
       statement.setEscapeProcessing(false);
       statement.execute(sql);
@@ -74,7 +75,10 @@ record Side(Analyst analyst) {
       lines.add(relation.toString());
       String row =
           relation.getValue().stream()
-              .map(field -> (field.isShape() ? ", md5(ST_AsEWKB(%s))" : ", %1$s, %1$s IS NULL").formatted(field.name()))
+              .map(
+                  field ->
+                      (field.isShape() ? ", md5(ST_AsEWKB(%s))" : ", %1$s, %1$s IS NULL")
+                          .formatted(field.name()))
               .collect(joining());
       if (name.startsWith("t") || (!inBlock && isReadable(name))) {
         lines.addAll(sorted("SELECT '" + name + "'" + row + " FROM " + name));

@@ -36,9 +36,23 @@ record Values(RandomGenerator random) {
 
   String type() {
     return pick(
-        "integer", "integer", "bigint", "smallint", "numeric", "numeric(4,1)", "double precision",
-        "text", "character varying(3)", "character(3)", "boolean", "date", "interval",
-        "integer[]", "geometry", "geometry");
+        "integer",
+        "integer",
+        "bigint",
+        "smallint",
+        "numeric",
+        "numeric(4,1)",
+        "double precision",
+        "text",
+        "character varying(3)",
+        "character(3)",
+        "boolean",
+        "date",
+        "interval",
+        "integer[]",
+        "jsonb",
+        "geometry",
+        "geometry");
   }
 
   /** As the type's input function takes it; null for NULL. Equal values have several spellings. */
@@ -54,6 +68,8 @@ record Values(RandomGenerator random) {
       case "date" -> "2020-01-" + random.nextInt(1, 29);
       case "interval" -> pick("1 day", "24 hours", "1 month", "30 days", number + " hours");
       case "integer[]" -> pick("{}", "{1}", "{1,NULL}", "{" + number + "}");
+      case "jsonb" ->
+          pick("1", "1.0", "[]", "null", "[10, 2.0]", "[10, 2]", "{\"a\": " + number + "}", number);
       case "geometry" -> shape();
       default -> pick("", "a", "a ", "b", "é", "ab  ", number, number);
     };
@@ -68,7 +84,10 @@ record Values(RandomGenerator random) {
   String computed(Field field, String alias, List<Field> others) {
     List<Field> alike =
         others.stream()
-            .filter(each -> each.type().equals(field.type()) || (each.isNumber() && (field.isNumber() || field.isText())))
+            .filter(
+                each ->
+                    each.type().equals(field.type())
+                        || (each.isNumber() && (field.isNumber() || field.isText())))
             .toList();
     if (alike.isEmpty() || oneIn(4)) {
       return literal(field);
@@ -76,10 +95,12 @@ record Values(RandomGenerator random) {
     Field source = among(alike);
     String name = alias + source.name();
     if (source.isShape()) {
-      return pick("%s", "ST_Translate(%s, 7, -3)", "ST_Reverse(%s)", "ST_Multi(%s)").formatted(name);
+      return pick("%s", "ST_Translate(%s, 7, -3)", "ST_Reverse(%s)", "ST_Multi(%s)")
+          .formatted(name);
     }
     return source.isNumber()
-        ? pick("%s", "%s + 1", "%s * 2", "3 - %s", "coalesce(%s, 4)", "nullif(%s, 2)").formatted(name)
+        ? pick("%s", "%s + 1", "%s * 2", "3 - %s", "coalesce(%s, 4)", "nullif(%s, 2)")
+            .formatted(name)
         : name;
   }
 
