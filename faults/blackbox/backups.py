@@ -1,14 +1,18 @@
-"""Backups taken under faults. Each is restored into a smaller cluster, which is then asked every query.
+"""Backups taken under faults. Each is restored into a smaller cluster, where queries and rights are tried.
 
-Those answers are recorded with the times of the backup, and so are judged like any query's.
+The outcomes are recorded with the times of the backup, and so are judged like any others.
 """
 
+import random
 import shutil
 
 from .clients import Clients
 from .commands import geoquilt, output
 from .queries import QUERIES, TABLE_NAMES
+from .rights import Warden
 from .wire import Login
+
+USERS_TRIED = 5  # of the newest, and as many of the others
 
 
 class Archive:
@@ -26,24 +30,28 @@ class Archive:
     def __exit__(self, *_):
         geoquilt("down", "--dir", self.spare)
 
-    def back_up_and_restore(self, gateway):
+    def back_up_and_restore(self, gateway, users):
         history = self.clients.history
         shutil.rmtree(self.backup, ignore_errors=True)
         begin = history.now()
         saving = geoquilt("backup", self.backup, gateways=[gateway], login=self.clients.login)
         backdated = _Backdated(history, begin, history.now())
         restoring = geoquilt("restore", self.backup, "--dir", self.spare)
-        answered = restoring.returncode == 0 and self._ask_and_empty(backdated)
+        answered = restoring.returncode == 0 and self._ask_and_empty(backdated, list(users))
         messages = [saving.stderr[-500:], restoring.stderr[-500:]]
         history.add("backup", begin=begin, saved=saving.returncode == 0, answered=answered, messages=messages)
 
-    def _ask_and_empty(self, history):
+    def _ask_and_empty(self, history, users):
         gateway, login = f"127.0.0.1:{self.port}", Login("geoquilt", (self.spare / "password").read_text().strip())
         spare = Clients(self.clients.world, history, [gateway], login)
         spare.atlas = self.clients.atlas
-        outcomes = [spare.query(gateway, *QUERIES, *list(spare.atlas)[:10]), spare.read_ledger(gateway)]
+        outcomes = [spare.query(gateway, *QUERIES, *list(spare.atlas)[:10])]
+        outcomes += [spare.read_ledger(gateway), spare.read_tally(gateway)]
+        draw = random.Random(len(users))
+        Warden(spare, draw).probe_all(users[-USERS_TRIED:] + draw.choices(users, k=USERS_TRIED))
+        spare.insist(spare.administer(gateway, f"DROP USER IF EXISTS {', '.join(users)}"))
         for (table,) in spare.insist(spare.administer(gateway, TABLE_NAMES)):
-            spare.insist(spare.administer(gateway, f"DROP TABLE {table}"))
+            spare.insist(spare.administer(gateway, f"DROP TABLE {table} CASCADE"))
         return not any(outcome["error"] for outcome in outcomes)
 
 
@@ -51,7 +59,7 @@ class _Backdated:
     def __init__(self, history, begin, end):
         self.history = history
         self.now = history.now
-        self.times = {"begin": begin, "end": end}
+        self.marks = {"begin": begin, "end": end, "restored": True}
 
     def add(self, kind, **fields):
-        return self.history.add(kind, **fields | self.times)
+        return self.history.add(kind, **fields | self.marks)

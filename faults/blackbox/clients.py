@@ -3,12 +3,15 @@
 import contextlib
 import hashlib
 import itertools
+import threading
 
-from .queries import LEDGER, QUERIES
+from .files import load_files
+from .queries import LEDGER, QUERIES, SPILLING, STORED_VIEW, VIEW
 from .wire import Connection, Failure
 from .world import COLUMNS, FIRST_LOAD, TABLES, Load
 
 PLAIN_TABLES = ["ledger (id serial, entry integer)", "claims (key integer PRIMARY KEY)", "scratch (n integer)"]
+TALLY = "tally AS SELECT 0 AS n"
 
 
 class Clients:
@@ -21,6 +24,7 @@ class Clients:
         self.login = login
         self.atlas = {}  # name -> statement
         self.numbers = itertools.count()
+        self.roaming = threading.Lock()  # Held while a command may choose gateways for itself.
 
     def new_load(self, adds, **more):
         load = Load(next(self.numbers), adds, **more)
@@ -31,6 +35,10 @@ class Clients:
         """With `patience`, waits only so many seconds for the acknowledgement."""
         send = _sender(self.world.statements(load), patience, finish=load.spoiled != "hang up")
         return self.request("load", gateway, send, number=load.number)
+
+    def load_files(self, gateway, load, machine=1, patience=None):
+        about = {"number": load.number, "machine": machine}
+        return self.request("load", gateway, lambda _: load_files(self, gateway, load, machine, patience), **about)
 
     def share(self, gateway, load, writer, patience=None):
         """One writer's part of a load from many."""
@@ -44,11 +52,11 @@ class Clients:
             self.record("reservation", connection, _sender(self.world.reservation(sample)))
             yield
 
-    def query(self, gateway, *names, pause=None):
-        """Several queries share one snapshot, under REPEATABLE READ. With a `pause` to call, a single one uses a cursor."""
+    def query(self, gateway, *names, pause=None, door=Connection):
+        """Several queries share one snapshot, under REPEATABLE READ. With a `pause` to call, one uses a cursor."""
 
         def send(connection):
-            texts = [self.atlas.get(name) or QUERIES[name] for name in names]
+            texts = [self.atlas.get(name) or SPILLING.get(name) or QUERIES[name] for name in names]
             if len(names) > 1:
                 connection.run("BEGIN ISOLATION LEVEL REPEATABLE READ")
                 results = [connection.run(texts[0])]
@@ -63,7 +71,15 @@ class Clients:
                 results = [connection.run(texts[0])]
             return [(_digest if name in self.atlas else _numbers)(rows) for name, rows in zip(names, results)]
 
-        return self.request("query", gateway, send, names=names)
+        with door(gateway, self.login) as connection:
+            return self.record("query", connection, send, names=names, door=door.__name__)
+
+    def refresh(self, gateway, other):
+        """The stored view, read at another gateway, must be the answer of a query that began with its refresh."""
+        event = self.request("refresh", gateway, _sender([("REFRESH MATERIALIZED VIEW stored", None)]))
+        if not event["error"]:
+            asked = {"names": ["through_view"], "door": "stored", "begin": event["begin"]}
+            self.request("query", other, lambda reader: [_numbers(reader.run("SELECT * FROM stored"))], **asked)
 
     def enter(self, gateway, entry):
         """Adds an entry to the ledger, with no label: the one that the session set is used up by then."""
@@ -74,6 +90,12 @@ class Clients:
 
     def claim(self, gateway, key):
         return self.request("claim", gateway, _sender([(f"INSERT INTO claims VALUES ({key})", None)]), key=key)
+
+    def increment(self, gateway):
+        return self.request("increment", gateway, _sender([("UPDATE tally SET n = n + 1", None)]))
+
+    def read_tally(self, gateway):
+        return self.request("tally", gateway, lambda connection: _numbers(connection.run("SELECT n FROM tally")))
 
     def read_ledger(self, gateway):
         return self.request("ledger", gateway, lambda connection: _numbers(connection.run(LEDGER)))
@@ -90,9 +112,11 @@ class Clients:
         return self.request("administer", gateway, lambda connection: connection.run(sql), sql=sql)
 
     def create_tables(self):
-        for table in [*PLAIN_TABLES, *(f"{name} {COLUMNS}" for name in TABLES)]:
+        for table in [*PLAIN_TABLES, TALLY, *(f"{name} {COLUMNS}" for name in TABLES)]:
             self.insist(self.administer(self.gateways[0], f"CREATE TABLE {table}"))
         self.insist(self.load(self.gateways[0], self.new_load(FIRST_LOAD)))
+        for sql in (VIEW, STORED_VIEW):
+            self.insist(self.administer(self.gateways[0], sql))
 
     @staticmethod
     def insist(event):
@@ -110,7 +134,8 @@ class Clients:
             result = send(connection)
         except Failure as failure:
             error = [failure.code, failure.message]
-        return self.history.add(kind, begin=begin, gateway=connection.address, result=result, error=error, **fields)
+        outcome = {"begin": begin, "gateway": connection.address, "result": result, "error": error}
+        return self.history.add(kind, **outcome | fields)
 
 
 def _sender(steps, patience=None, finish=True):

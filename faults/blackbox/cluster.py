@@ -1,5 +1,6 @@
 """The processes, disks, clocks and links of a cluster on this machine."""
 
+import contextlib
 import glob
 import os
 import shutil
@@ -13,7 +14,8 @@ NETWORK = ROOT / "faults/network"
 COORDINATORS = ["coordinator-1", "coordinator-2", "coordinator-3"]
 GATEWAYS = COORDINATORS + ["gateway-1"]
 DISK_SIZE = "2g"
-SETTINGS = ["--min-tiles", "200", "--repair-after", "20"]
+REPAIR_SECONDS = 20
+SETTINGS = ["--min-tiles", "200", "--repair-after", str(REPAIR_SECONDS)]
 
 
 class Cluster:
@@ -63,6 +65,18 @@ class Cluster:
 
     def running(self, node):
         return node in self.processes and self.processes[node].poll() is None
+
+    def spilled_bytes(self, node):
+        """The size of the nameless files that it has open in its `spill` directory."""
+        total = 0
+        for descriptor in glob.glob(f"/proc/{self.processes[node].pid}/fd/*"):
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                if os.readlink(descriptor).startswith(f"{self.disk(node)}/spill/"):
+                    total += os.path.getsize(descriptor)
+        return total
+
+    def segment_files(self):
+        return [path for node in self.workers for path in self.disk(node).glob("segments/*")]
 
     def start(self, node, *flags):
         namespace = ["ip", "netns", "exec", node] if self.private else []

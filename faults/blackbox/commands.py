@@ -8,13 +8,13 @@ ROOT = Path(__file__).resolve().parents[2]
 PATIENCE_SECONDS = 600
 
 
-def geoquilt(*arguments, gateways=(), login=None):
+def geoquilt(*arguments, gateways=(), login=None, patience=PATIENCE_SECONDS):
     """Returns the finished process, with what it printed as text."""
     environment = {name: value for name, value in os.environ.items() if not name.startswith("PG")}
     if gateways:
         hosts, ports = zip(*(gateway.split(":") for gateway in gateways))
         environment |= {"PGHOST": ",".join(hosts), "PGPORT": ",".join(ports), **login.environment()}
-    command = ["timeout", "--signal=KILL", str(PATIENCE_SECONDS), ROOT / "geoquilt", *map(str, arguments)]
+    command = ["timeout", "--signal=KILL", str(patience), ROOT / "geoquilt", *map(str, arguments)]
     return subprocess.run(command, env=environment, stdin=subprocess.DEVNULL, capture_output=True, text=True)
 
 

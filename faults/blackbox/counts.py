@@ -2,6 +2,7 @@
 
 import collections
 
+from .queries import SPILLING
 from .wire import UNDECIDED
 
 
@@ -14,6 +15,7 @@ def counts(verdict):
     def outcomes(kind):
         return tally(event["error"][0] if event["error"] else "ok" for event in events[kind])
 
+    committed = [verdict.loads[number] for number in verdict.order]
     calls = [event for event in events["administer"] if event["sql"].startswith("CALL")]
     return {
         "seed": verdict.world.seed,
@@ -24,9 +26,15 @@ def counts(verdict):
         "episodes": tally(event["name"] for event in events["episode"]),
         "answers checked": len(verdict.answers),
         "of them Atlas's": sum(query["names"][0].startswith("atlas") for query in verdict.answers),
+        "of them through the console": sum(query.get("door") == "Console" for query in verdict.answers),
+        "of them spilled": sum(query["names"][0] in SPILLING for query in verdict.answers),
         "queries": outcomes("query"),
         "loads committed": len(verdict.order),
-        "of them from many writers": sum(verdict.loads[number].writers > 0 for number in verdict.order),
+        "of them from many writers": sum(load.writers + load.machines > 0 for load in committed),
+        "of them from files": sum(load.files > 0 for load in committed),
+        "of them ALTER TABLE": sum(bool(load.alters) for load in committed),
+        "refreshes of a view": outcomes("refresh"),
+        "increments": outcomes("increment"),
         "shares": outcomes("share"),
         "reservations": outcomes("reservation"),
         "entries without a label": outcomes("entry"),

@@ -97,7 +97,10 @@ class Director:
         return workers == [[str(len(self.cluster.workers))]] and coordinators == [["3"]]
 
     def _is_healthy(self):
-        tiles = self._all_are_up() and self._ask_tiles(self._any_gateway())
+        return self._all_are_up() and self._has_three_replicas()
+
+    def _has_three_replicas(self):
+        tiles = self._ask_tiles(self._any_gateway())
         return bool(tiles) and all(int(healthy) >= 3 for _, healthy, _ in tiles)
 
     def _ask_tiles(self, node):
@@ -109,6 +112,10 @@ class Director:
 
     def _ask(self, sql):
         return self.clients.administer(self._any_address(), sql)["result"]
+
+    def _insist(self, statements):
+        for sql in statements:
+            self._await(sql, lambda: self._ask(sql) is not None)
 
     def _any_address(self):
         return self.cluster.gateway(self._any_gateway())

@@ -11,14 +11,15 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from . import faults
-from .cluster import COORDINATORS, GATEWAYS
+from .cluster import COORDINATORS, GATEWAYS, REPAIR_SECONDS
 from .commands import geoquilt
 from .director import Director
-from .queries import TABLE_NAMES
+from .queries import SPILLING, TABLE_NAMES, VIEW
 from .world import COLUMNS, FIRST_LOAD, LANDMARK, TABLES
 
 MOST_WORKERS = 8
 OLD_SNAPSHOTS = 12
+SPILLED_BYTES = 64 << 20
 REMEMBERED_SECONDS = 10  # How far behind a node's memory of the catalog's version may be.
 
 
@@ -27,6 +28,29 @@ class Episodes(Director):
         """No query may fail, and loads go on."""
         begin = self.history.now()
         self._one_fault(self._pick(faults.STOPS), self.draw.choice(self.cluster.workers))
+        self.history.add("calm", begin=begin)
+
+    def spill_is_interrupted(self):
+        """The worker that has spilled most stops in the middle of a large query. No query may fail."""
+        begin, name, gateway = self.history.now(), self.draw.choice(list(SPILLING)), self._any_address()
+        with ThreadPoolExecutor(1) as analyst:
+            answer = analyst.submit(self.clients.query, gateway, name)
+            while not answer.done() and max(map(self.cluster.spilled_bytes, self.cluster.hosts)) < SPILLED_BYTES:
+                time.sleep(0.1)
+            self.history.add("spill", name=name, interrupted=not answer.done())
+            self._one_fault(self._pick(faults.STOPS), max(self.cluster.workers, key=self.cluster.spilled_bytes))
+        self.history.add("calm", begin=begin)
+
+    def controller_is_cut_off(self):
+        """From one worker, which all others still reach. Even so, every tile must get three current replicas."""
+        if not self.cluster.private:
+            return
+        begin, worker = self.history.now(), self.draw.choice(self.cluster.workers)
+        with self._fault(faults.cut_from(self._leader()), worker):
+            time.sleep(2 * REPAIR_SECONDS)
+            self._await(f"progress beside {worker}", lambda: all(map(self._serves, GATEWAYS)))
+            self._insist(["CALL system.rebalance()"])
+            self._await(f"three replicas beside {worker}", self._has_three_replicas)
         self.history.add("calm", begin=begin)
 
     def leader_fails(self):
@@ -149,6 +173,10 @@ class Episodes(Director):
 
     def catalog_goes_back(self):
         """All coordinators get old or empty disks, and later their own again. No other node may believe them."""
+        with self.clients.roaming:
+            self._turn_catalog_back()
+
+    def _turn_catalog_back(self):
         for node in COORDINATORS:
             self.cluster.copy_disk(node)
         everywhere, self.clients.gateways = self.clients.gateways, [self.cluster.gateway(GATEWAYS[-1])]
@@ -195,9 +223,9 @@ class Episodes(Director):
         if self.clients.query(self.clients.gateways[-1], "census")["error"]:
             self._probe_outage(set(replicas))
         tables = self._await("the tables' names", lambda: self._ask(TABLE_NAMES))
-        statements = [f"DROP TABLE IF EXISTS {table}" for (table,) in tables]
-        for sql in statements + [f"CREATE TABLE IF NOT EXISTS {table} {COLUMNS}" for table in TABLES]:
-            self._await(sql, lambda: self._ask(sql) is not None)
+        self._insist(f"DROP TABLE IF EXISTS {table} CASCADE" for (table,) in tables)
+        self._await("the return of all space", lambda: not self.cluster.segment_files())
+        self._insist([*(f"CREATE TABLE IF NOT EXISTS {table} {COLUMNS}" for table in TABLES), VIEW])
         load = self.clients.new_load(FIRST_LOAD, replaces="truncate")
         self._await("loading again", lambda: not self.clients.load(self.clients.gateways[-1], load)["error"])
         self._heal()
@@ -232,6 +260,7 @@ class Episodes(Director):
 
 
 ALL = """worker_stops storm disk_is_lost tile_is_lost leader_fails storm disk_is_damaged node_fails storm
-all_crash storm worker_joins lagging_coordinator storm coordinator_was_full log_is_damaged storm coordinator_is_gone
-log_is_damaged catalog_goes_back rolling_restart snapshots_age tile_is_gone""".split()
+all_crash storm spill_is_interrupted controller_is_cut_off storm worker_joins lagging_coordinator storm
+coordinator_was_full log_is_damaged storm coordinator_is_gone log_is_damaged catalog_goes_back
+rolling_restart snapshots_age tile_is_gone""".split()
 LAST = "tile_is_gone"

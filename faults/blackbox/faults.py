@@ -44,6 +44,13 @@ def cut_some(cluster, node, draw):
     yield from _cut(cluster, [link for other in others for link in ((node, other), (other, node))])
 
 
+def cut_from(other):
+    def cut_link(cluster, node, draw):
+        yield from _cut(cluster, [(node, other), (other, node)])
+
+    return cut_link
+
+
 def jump_clock(cluster, node, draw):
     cluster.set_clock(node, draw.choice([-1, 1]) * draw.choice([20, 600, 86400, 400 * 86400]))
     yield

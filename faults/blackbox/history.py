@@ -8,6 +8,7 @@ import time
 class History:
     def __init__(self, directory):
         directory.mkdir(parents=True, exist_ok=True)
+        self.directory = directory
         self.file = open(directory / "history.jsonl", "x", buffering=1)
         self.lock = threading.Lock()
         self.start = time.monotonic()

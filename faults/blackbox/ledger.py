@@ -1,24 +1,27 @@
 """Judges the ledger: a table without shapes, to which loads without a label add entries of three rows.
 
 And the claims: of two clients that insert one primary key at the same moment, exactly one succeeds.
+And the tally: one row, to which two clients at once add 1.
 """
 
+import bisect
 import collections
 import math
 
 from .wire import DUPLICATE, SHUTDOWN, UNDECIDED
 
 ROWS_OF_AN_ENTRY = 3
+DOUBTFUL = set(UNDECIDED) - {SHUTDOWN}  # A gateway that stops in good order has not run what it did not answer.
 
 
 def ledger_violations(events):
     yield from _reads(events)
     yield from _claims(events)
+    yield from _tally(events)
 
 
 def _reads(events):
-    doubtful = set(UNDECIDED) - {SHUTDOWN}  # A gateway that stops in good order has not run what it did not answer.
-    refused = {entry["entry"] for entry in events["entry"] if entry["error"] and entry["error"][0] not in doubtful}
+    refused = {entry["entry"] for entry in events["entry"] if entry["error"] and entry["error"][0] not in DOUBTFUL}
     known = {entry["entry"]: entry["end"] for entry in events["entry"] if not entry["error"]}  # entry -> since when
     for read in sorted((read for read in events["ledger"] if not read["error"]), key=lambda read: read["begin"]):
         rows = dict(read["result"])
@@ -43,3 +46,14 @@ def _claims(events):
     for key, codes in outcomes.items():
         if codes in ([None, None], [DUPLICATE, DUPLICATE]):
             yield {"promise": "one of two claims of a key succeeds", "key": key, "errors": codes}
+
+
+def _tally(events):
+    """While a run goes on, an increment may show before it is in the record."""
+    certain = sorted(event["end"] for event in events["increment"] if not event["error"])
+    possible = sorted(e["begin"] for e in events["increment"] if not e["error"] or e["error"][0] in DOUBTFUL)
+    for read in (read for read in events["tally"] if not read["error"]):
+        least = bisect.bisect(certain, read["begin"])
+        most = bisect.bisect(possible, read["end"]) if events["finished"] else math.inf
+        if len(read["result"]) != 1 or not least <= read["result"][0][0] <= most:
+            yield {"promise": "no update is lost or doubled", "event": read, "allowed": [least, most]}

@@ -7,6 +7,7 @@ NEARBY = 0.1234567
 METRES = 12345.67
 FEW = 200  # So many of the stock's nests are the centres of a search.
 COPIES = 30  # Enough to make a grouping or an equi-join too large for the gateway.
+FAT_COPIES, FAT_SHAPES, SKIPPED = 100, 3000, 300_000  # With a padding of 960 bytes a row, more than a heap can hold.
 
 
 def _meets(one, other):
@@ -52,8 +53,20 @@ QUERIES = {
     f" FROM nests, generate_series(1, {COPIES}) k GROUP BY shape, k) g GROUP BY k",
     "large_equi_join": "SELECT b.k, count(*), sum(a.tag * b.tag) FROM nests a LEFT JOIN"
     f" (SELECT shape, tag, k FROM nests, generate_series(1, {COPIES // 3}) k) b ON a.shape = b.shape GROUP BY b.k",
+    "through_view": "SELECT * FROM nests_by_park",
 }
 EXCHANGED = ("large_grouping", "large_equi_join")
+
+_FAT_ROWS, _PADDING = f"nests, generate_series(1, {FAT_COPIES}) k", "repeat(md5(k::text), 30)"
+SPILLING = {
+    "spilled_grouping": "SELECT count(*), sum(total * total) FROM"
+    f" (SELECT sum(tag) AS total FROM {_FAT_ROWS} GROUP BY shape, {_PADDING}) g",
+    "spilled_sort": f"SELECT count(*), sum(tag) FROM (SELECT tag, {_PADDING} AS padding FROM {_FAT_ROWS}"
+    f" WHERE shape < {FAT_SHAPES} ORDER BY tag, padding OFFSET {SKIPPED}) s",
+}
+
+VIEW = f"CREATE OR REPLACE VIEW nests_by_park (shape, pairs, checksum) AS {QUERIES['nests_in_parks']}"
+STORED_VIEW = f"CREATE MATERIALIZED VIEW stored AS {QUERIES['through_view']}"
 
 # Each entry's rows, and as entry 0 the serial numbers and keys that are there twice.
 LEDGER = (
@@ -62,6 +75,5 @@ LEDGER = (
 )
 
 TABLE_NAMES = (
-    "SELECT table_name FROM information_schema.tables WHERE table_schema = 'public'"
-    " AND table_name NOT IN ('geometry_columns', 'geography_columns', 'spatial_ref_sys')"
+    "SELECT table_name FROM information_schema.tables WHERE table_schema = 'public' AND table_type = 'BASE TABLE'"
 )

@@ -13,8 +13,8 @@ from shapely import wkt
 from shapely.geometry import box
 from shapely.prepared import prep
 
-from .queries import COPIES, FEW, METRES, NEARBY, WINDOW
-from .world import MOVING_TAG, TABLES
+from .queries import COPIES, FAT_COPIES, FAT_SHAPES, FEW, METRES, NEARBY, SKIPPED, WINDOW
+from .world import MOST_TAG, MOVING_TAG, TABLES
 
 warnings.filterwarnings("ignore", module="shapely")
 
@@ -65,6 +65,8 @@ class Reference:
             if load.update and load.update[1] in tables[load.update[0]]:
                 table, old, shape = load.update
                 tables[table] = {**tables[table], old: _moved(tables[table][old], shape)}
+            if load.alters:
+                tables[load.alters] = {number: _altered(rows) for number, rows in tables[load.alters].items()}
             for table in load.adds:
                 kept = {} if load.replaces else tables[table]
                 tables[table] = {**kept, load.number: numpy.array(self.world.rows(load, table))}
@@ -154,8 +156,23 @@ class Snapshot:
         counts, tags = self._totals("nests")
         return [(k + 1, counts @ counts, tags @ tags) for k in range(COPIES // 3)]
 
+    def through_view(self):
+        return self.nests_in_parks()
+
+    def spilled_grouping(self):
+        counts, tags = self._totals("nests")
+        return [(FAT_COPIES * numpy.count_nonzero(counts), FAT_COPIES * tags @ tags)]
+
+    def spilled_sort(self):
+        shapes, tags = self._columns("nests")
+        rest = numpy.repeat(numpy.sort(tags[shapes < FAT_SHAPES]), FAT_COPIES)[SKIPPED:]
+        return [(len(rest), rest.sum())]
+
+    def _columns(self, table):
+        return numpy.concatenate([numpy.empty((0, 2), int), *self.tables[table].values()]).T
+
     def _totals(self, table):
-        shapes, tags = numpy.concatenate([numpy.empty((0, 2), int), *self.tables[table].values()]).T
+        shapes, tags = self._columns(table)
         return self._sums(table, shapes, [numpy.ones(len(tags)), tags])
 
     def _join(self, left, right, predicate="intersects"):
@@ -179,6 +196,10 @@ class Snapshot:
 
 def _moved(rows, to):
     return numpy.array([(to, tag + 1) if tag <= MOVING_TAG else (shape, tag) for shape, tag in rows])
+
+
+def _altered(rows):
+    return numpy.array([(shape, tag % MOST_TAG + 1) for shape, tag in rows])
 
 
 def _groups(totals):

@@ -4,8 +4,11 @@ A user goes through some of STEPS in order. After a change whose outcome is unkn
 that request may still arrive, so at any time a user is at one of two known steps at most.
 """
 
+import collections
 import itertools
+import math
 
+from .console import Console
 from .wire import UNDECIDED, Connection, Failure, Login
 
 STEPS = [
@@ -45,33 +48,30 @@ class Warden:
 
     def probe(self, user, action):
         with self._connection(user) as connection:
-            self._try(connection, action, ACTIONS[action])
+            self._try(connection, action, "; ".join(ACTIONS[action]))
 
-    def probe_all(self):
-        for user, action in itertools.product(self.users, ("read", "write")):
+    def probe_all(self, users):
+        for user, action in itertools.product(users, ("read", "write")):
             self.probe(user, action)
 
     def _change(self, user, step):
-        """The change must also hold for a connection, and a transaction, that began before it."""
+        """The change must also hold for a connection, a transaction, and a console's login that began before it."""
         action = self._action()
-        before, after = ACTIONS[action]
         sql = self.draw.choice(STEPS[step][0].split("|")).format(user)
         with self._connection(user) as held:
-            began = _succeeds(held, before)
+            rest = _begin(held, action)
             event = self.clients.request("grant", self._gateway(), lambda c: c.run(sql), user=user, step=step)
-            if began:
-                self._try(held, action, [after])
+            if rest:
+                self._try(held, action, rest)
         return event["error"]
 
-    def _try(self, connection, action, statements):
-        def send(connection):
-            for sql in statements:
-                connection.run(sql)
-
-        self.clients.record("probe", connection, send, user=connection.login.user, action=action)
+    def _try(self, connection, action, sql):
+        about = {"user": connection.login.user, "action": action, "door": type(connection).__name__}
+        self.clients.record("probe", connection, lambda _: connection.run(sql), **about)
 
     def _connection(self, user):
-        return Connection(self._gateway(), self.clients.login._replace(user=user, password=f"secret of {user}"))
+        door = self.draw.choice([Connection, Connection, Connection, Console])
+        return door(self._gateway(), self.clients.login._replace(user=user, password=f"secret of {user}"))
 
     def _action(self):
         return self.draw.choice(["read", "read", "write", "write", "administer"])
@@ -80,28 +80,40 @@ class Warden:
         return self.draw.choice(self.clients.gateways)
 
 
-def _succeeds(connection, sql):
+def _begin(connection, action):
+    """Returns what is still to send, or None if that failed. A console's transaction cannot wait."""
     try:
-        connection.run(sql)
+        if isinstance(connection, Console):
+            connection.log_in()
+            return "; ".join(ACTIONS[action])
+        connection.run(ACTIONS[action][0])
     except Failure:
-        return False
-    return True
+        return None
+    return ACTIONS[action][1]
 
 
 def rights_violations(events):
     """A gateway that is cut off may deny by what it last knew, so denials count only while all are well."""
     calm = [(event["begin"], event["end"]) for event in events["calm"] + events["finished"]]
-    steps = {}
-    for event in sorted(events["grant"] + events["probe"], key=lambda event: event["begin"]):
-        possible, code = steps.setdefault(event["user"], {0}), event["error"] and event["error"][0]
-        if event["kind"] == "grant":
-            if not code:
-                possible.clear()
-            if not code or code in UNDECIDED:
-                possible.add(event["step"])
-            continue
-        allowed = {event["action"] in STEPS[step][1] for step in possible}
+    spans = _spans(events["grant"])
+    for probe in events["probe"]:
+        begin, end, code = probe["begin"], probe["end"], probe["error"] and probe["error"][0]
+        steps = sorted({step for step, since, until in spans[probe["user"]] if since < end and begin < until})
+        allowed = {probe["action"] in STEPS[step][1] for step in steps}
+        well = probe.get("restored") or any(since < begin and end < until for since, until in calm)
         if not code and True not in allowed:
-            yield {"promise": "nobody does what their role does not allow", "event": event, "steps": sorted(possible)}
-        if code in DENIALS and False not in allowed and any(a < event["begin"] and event["end"] < b for a, b in calm):
-            yield {"promise": "an acknowledged right is kept", "event": event, "steps": sorted(possible)}
+            yield {"promise": "nobody does what their role does not allow", "event": probe, "steps": steps}
+        if code in DENIALS and False not in allowed and well:
+            yield {"promise": "an acknowledged right is kept", "event": probe, "steps": steps}
+
+
+def _spans(grants):
+    """For each user, the (step, since, until) at which it may have been."""
+    spans = collections.defaultdict(lambda: [(0, -math.inf, math.inf)])
+    for grant in grants:
+        user = grant["user"]
+        if not grant["error"]:
+            spans[user] = [(step, since, min(until, grant["end"])) for step, since, until in spans[user]]
+        if not grant["error"] or grant["error"][0] in UNDECIDED:
+            spans[user].append((grant["step"], grant["begin"], math.inf))
+    return spans

@@ -14,7 +14,8 @@ import re
 from .ledger import ledger_violations
 from .reference import Reference
 from .rights import DENIALS, rights_violations
-from .wire import CONFLICT, DISK_FULL, DUPLICATE, HUNG_UP, IN_DOUBT, INTERNAL, LOST, SHUTDOWN, UNAVAILABLE, UNDECIDED
+from .wire import CONFLICT, DISK_FULL, DUPLICATE, HUNG_UP, IN_DOUBT, INTERNAL, LOST, REFUSED, SHUTDOWN
+from .wire import UNAVAILABLE, UNDECIDED
 from .world import Load, World
 
 LOADS_REMEMBERED = 20000
@@ -23,6 +24,8 @@ MORE_ERRORS = {
     "entry": [IN_DOUBT],
     "grant": [IN_DOUBT],
     "claim": [IN_DOUBT, DUPLICATE],
+    "increment": [IN_DOUBT, CONFLICT],
+    "refresh": [IN_DOUBT, CONFLICT],
     "probe": [IN_DOUBT, *DENIALS],
 }
 
@@ -58,7 +61,7 @@ class Verdict:
     def _commit_order(self):
         versions = {}
         for listing in self.listings:
-            ours = [(label, version) for label, version in listing["result"] if label and label.startswith("load-")]
+            ours = [row for row in listing["result"] if re.fullmatch(r"load-\d+", row[0] or "")]
             listed = [(int(label[5:]), int(version)) for label, version in ours]
             for number, version in listed:
                 if versions.setdefault(number, version) != version:
@@ -139,8 +142,18 @@ class Verdict:
             return code in MORE_ERRORS.get(event["kind"], ())
         load = self.loads[event["number"]]
         if code == CONFLICT:
-            return bool(load.deletes or load.update or load.replaces or load.late == "remove")
-        return code == IN_DOUBT or (load.spoiled == "bad row" and code.startswith("22"))
+            return bool(load.deletes or load.update or load.replaces or load.late == "remove") or self._met_alter(event)
+        return code in (IN_DOUBT, REFUSED) or (load.spoiled == "bad row" and code.startswith("22"))
+
+    def _met_alter(self, attempt):
+        """Whether it is an ALTER TABLE, or one may have been committed meanwhile on a table that it adds to."""
+        load = self.loads[attempt["number"]]
+        return bool(load.alters) or any(
+            self.planned[other.number] < attempt["end"]
+            and attempt["begin"] < self.acknowledged.get(other.number, math.inf)
+            for other in self.loads.values()
+            if other.alters in load.adds
+        )
 
     def _check_outages(self):
         for outage in self.events["outage"]:
@@ -163,7 +176,7 @@ class Verdict:
                 self._violated("a query outlives any one worker", event=query)
 
     def _check_restarts(self):
-        kinds = ("query", "ledger", "load", "share", "entry", "claim")
+        kinds = ("query", "ledger", "load", "share", "entry", "claim", "increment", "tally", "refresh")
         failed = [event for kind in kinds for event in self.events[kind] if event["error"] and not _own_doing(event)]
         for roll, event in itertools.product(self.events["rolled"], failed):
             if roll["begin"] < event["begin"] and event["end"] < roll["end"] and not _was_away(roll, event):

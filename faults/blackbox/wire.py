@@ -1,6 +1,7 @@
 """The least of PostgreSQL's protocol, with a limit on every wait and no hidden retry."""
 
 import base64
+import contextlib
 import functools
 import hashlib
 import hmac
@@ -14,6 +15,7 @@ PATIENCE_SECONDS = 180
 TLS_REQUEST = 80877103
 LOST = "lost"
 SILENT = "silent"
+REFUSED = "refused"  # by a command, which says that it changed nothing
 HUNG_UP = "the client hung up"
 UNAVAILABLE, IN_DOUBT, CONFLICT, DISK_FULL, SHUTDOWN = "58000", "08007", "40001", "53100", "57P01"
 DUPLICATE, INTERNAL = "23505", "XX000"
@@ -21,7 +23,7 @@ UNDECIDED = (LOST, SILENT, IN_DOUBT, SHUTDOWN)  # A write that ends so may have 
 
 
 class Failure(Exception):
-    """A statement's end other than success. The code is a SQLSTATE, LOST or SILENT."""
+    """A statement's end other than success. The code is a SQLSTATE, LOST, SILENT or REFUSED."""
 
     def __init__(self, code, message):
         super().__init__(f"{code}: {message}")
@@ -56,17 +58,11 @@ class Connection:
 
     def run(self, sql, copy=None, finish=True):
         """Returns the rows, as text. Without `finish`, hangs up before the end of the COPY."""
-        try:
+        with failures(impatient=self.impatient):
             if not self.socket:
                 self._open()
             self._send(b"Q", sql.encode() + b"\0")
             return self._answer(copy, finish)
-        except TimeoutError as error:
-            if self.impatient:
-                raise Failure(LOST, f"{HUNG_UP} before the answer") from error
-            raise Failure(SILENT, f"nothing for {PATIENCE_SECONDS} s") from error
-        except OSError as error:
-            raise Failure(LOST, str(error)) from error
 
     def hang_up_after(self, seconds):
         """From now on, gives up on any answer that takes so long."""
@@ -75,17 +71,12 @@ class Connection:
 
     def _open(self):
         host, port = self.address.split(":")
-        self.socket = socket.create_connection((host, int(port)), PATIENCE_SECONDS)
-        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        # As in libpq. A machine that lost power says nothing until it is asked; a stuck gateway stays SILENT.
-        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-        for option, value in ((socket.TCP_KEEPIDLE, 2), (socket.TCP_KEEPINTVL, 2), (socket.TCP_KEEPCNT, 120)):
-            self.socket.setsockopt(socket.IPPROTO_TCP, option, value)
+        self.socket = connect(host, int(port))
         if self.login.authority:
             self._send(b"", struct.pack("!I", TLS_REQUEST))
             if self.socket.recv(1) != b"S":
                 raise ConnectionResetError("the gateway did not begin TLS")
-            self.socket = _tls(self.login.authority).wrap_socket(self.socket, server_hostname=host)
+            self.socket = tls(self.login.authority).wrap_socket(self.socket, server_hostname=host)
         self.incoming = self.socket.makefile("rb")
         self._send(b"", struct.pack("!I", 3 << 16) + f"user\0{self.login.user}\0database\0geoquilt\0\0".encode())
         self._answer(None, True)
@@ -138,8 +129,31 @@ class _Scram:
         return f"{last},p=".encode() + base64.b64encode(bytes(a ^ b for a, b in zip(key, signature)))
 
 
+def connect(host, port):
+    link = socket.create_connection((host, port), PATIENCE_SECONDS)
+    link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    # As in libpq. A machine that lost power says nothing until it is asked; a stuck gateway stays SILENT.
+    link.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for option, value in ((socket.TCP_KEEPIDLE, 2), (socket.TCP_KEEPINTVL, 2), (socket.TCP_KEEPCNT, 120)):
+        link.setsockopt(socket.IPPROTO_TCP, option, value)
+    return link
+
+
+@contextlib.contextmanager
+def failures(*losses, impatient=False):
+    """Turns the network's errors, and `losses`, into a Failure."""
+    try:
+        yield
+    except TimeoutError as error:
+        if impatient:
+            raise Failure(LOST, f"{HUNG_UP} before the answer") from error
+        raise Failure(SILENT, f"nothing for {PATIENCE_SECONDS} s") from error
+    except (OSError, *losses) as error:
+        raise Failure(LOST, str(error)) from error
+
+
 @functools.cache
-def _tls(authority):
+def tls(authority):
     return ssl.create_default_context(cafile=authority)
 
 

@@ -9,13 +9,16 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from . import atlas
+from .console import Console
 from .queries import EXCHANGED, QUERIES
 from .rights import Warden
+from .wire import Connection
 from .world import COLUMNS
 
 ANALYSTS = 4
 WRITERS = 3
 LOADS_KEPT = 6
+MOST_RERUNS = 100
 MOST_ROWS = {"nests": 1500, "fields": 120, "fires": 12, "parks": 3}
 
 
@@ -30,6 +33,7 @@ class Workload:
         self.warden = Warden(clients, random.Random(f"{clients.world.seed} warden"))
         roles = [self._analyst] * ANALYSTS + [self._writer] * WRITERS + [self._replacer, self._mover, self._lister]
         roles += [self._slow_analyst, self._bulk_writer, self._clerk, self._auditor, self._rivals, self._warden]
+        roles += [self._alterer, self._refresher, self._file_writer]
         if archive:
             roles.append(self._archivist)
         if clients.atlas:
@@ -58,7 +62,9 @@ class Workload:
     def _analyst(self, draw):
         while not self.stopped.wait(draw.uniform(0, 0.2)):
             choice = [name for name in QUERIES if name not in EXCHANGED or draw.random() < 0.4]
-            self.clients.query(self._gateway(draw), *draw.sample(choice, 2 if draw.random() < 0.1 else 1))
+            names = draw.sample(choice, 2 if draw.random() < 0.1 else 1)
+            door = Console if len(names) == 1 and draw.random() < 0.2 else Connection
+            self.clients.query(self._gateway(draw), *names, door=door)
 
     def _slow_analyst(self, draw):
         """Keeps a snapshot while tiles move, and tables are compacted and cleaned up."""
@@ -66,6 +72,10 @@ class Workload:
             names = draw.sample(list(QUERIES), draw.randint(1, 2))
             pause = functools.partial(time.sleep, draw.choice([1, 2, 5, 12]))
             self.clients.query(self._gateway(draw), *names, pause=pause)
+
+    def _refresher(self, draw):
+        while not self.stopped.wait(draw.uniform(2, 8)):
+            self.clients.refresh(self._gateway(draw), self._gateway(draw))
 
     def _atlas_analyst(self, draw):
         while not self.stopped.is_set():
@@ -87,17 +97,19 @@ class Workload:
         with ThreadPoolExecutor(2) as rivals:
             while not self.stopped.wait(draw.uniform(1, 5)):
                 list(rivals.map(self.clients.claim, [self._gateway(draw), self._gateway(draw)], [next(keys)] * 2))
+                list(rivals.map(self.clients.increment, [self._gateway(draw), self._gateway(draw)]))
 
     def _warden(self, _):
         self.warden.run(self.stopped)
 
     def _archivist(self, draw):
         while not self.stopped.wait(draw.uniform(10, 50)):
-            self.archive.back_up_and_restore(self._gateway(draw))
+            self.archive.back_up_and_restore(self._gateway(draw), self.warden.users)
 
     def _auditor(self, draw):
         while not self.stopped.wait(draw.uniform(2, 10)):
             self.clients.read_ledger(self._gateway(draw))
+            self.clients.read_tally(self._gateway(draw))
 
     def _writer(self, draw):
         """Appends, and updates and deletes its own old loads, so that the effect is known whenever it commits."""
@@ -133,8 +145,35 @@ class Workload:
 
     def _replacer(self, draw):
         while not self.stopped.wait(draw.uniform(1, 5)):
-            way = draw.choice(["truncate", "delete", "drop"])
+            way = draw.choice(["truncate", "delete", "drop", "rename"])
             self._deliver(draw, self.clients.new_load({"zones": draw.randint(2, 8)}, replaces=way))
+
+    def _alterer(self, draw):
+        while not self.stopped.wait(draw.uniform(3, 12)):
+            self._deliver(draw, self.clients.new_load({}, alters="fires"))
+
+    def _file_writer(self, draw):
+        while not self.stopped.wait(draw.uniform(10, 40)):
+            table, machines = draw.choice(["nests", "fields"]), draw.choice([0, 1, 2])
+            adds = {table: draw.randint(10, MOST_ROWS[table])}
+            load = self.clients.new_load(adds, files=draw.randint(1, 4), machines=machines)
+            if machines:
+                with self.clients.roaming:
+                    loaded = _side_by_side(draw, machines, lambda k, own: self._feed(own, load, k + 1))
+            else:  # It is not sent again, so that its exit code is put to the test.
+                loaded = not self.clients.load_files(self._gateway(draw), load)["error"]
+            if loaded:
+                self._deliver(draw, self.clients.new_load({}, deletes={table: load.number}))
+
+    def _feed(self, draw, load, machine):
+        """Goes on even after the run has ended, since the other machine waits for this one."""
+        for _ in range(MOST_RERUNS):
+            patience = draw.uniform(1, 12) if draw.random() < 0.3 else None
+            if not self.clients.load_files(self._gateway(draw), load, machine, patience)["error"]:
+                return True
+            time.sleep(2)
+        self.clients.history.tell("stuck", what=f"machine {machine} of {load.label}")
+        return False
 
     def _bulk_writer(self, draw):
         """Loads through a staging table, as docs/storage.md says, and later deletes the rows again."""
@@ -161,9 +200,7 @@ class Workload:
 
         if not self._administer_surely(draw, f"CREATE TABLE IF NOT EXISTS {load.staging} {COLUMNS}"):
             return False
-        draws = [random.Random(draw.random()) for _ in range(load.writers)]
-        with ThreadPoolExecutor(load.writers) as writers:
-            return all(writers.map(write, range(load.writers), draws))
+        return _side_by_side(draw, load.writers, write)
 
     def _deliver(self, draw, load):
         delivered = self._repeat(draw, functools.partial(self.clients.load, load=load))
@@ -214,6 +251,12 @@ class Workload:
 
     def _gateway(self, draw):
         return draw.choice(self.clients.gateways)
+
+
+def _side_by_side(draw, count, write):
+    draws = [random.Random(draw.random()) for _ in range(count)]
+    with ThreadPoolExecutor(count) as writers:
+        return all(writers.map(write, range(count), draws))
 
 
 def _patience(draw):

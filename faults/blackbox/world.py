@@ -13,6 +13,7 @@ TABLES = ("nests", "fields", "fires", "parks", "zones")
 COLUMNS = "(load integer, shape integer, tag bigint, geom geometry)"
 FIRST_LOAD = {"nests": 20000, "fields": 1500, "fires": 100, "parks": 20, "zones": 6}
 MOVING_TAG = 4
+MOST_TAG = 30
 
 # The first nest of the stock. Every load of nests has it, and so touches its tile.
 LANDMARK = "POINT(3.3001 1.7003)"
@@ -22,11 +23,14 @@ class Load(NamedTuple):
     number: int
     adds: dict  # table -> how many rows
     deletes: dict = {}  # table -> the number of the load whose rows go
-    replaces: str = ""  # "truncate", "delete" or "drop": how the tables of `adds` are emptied first
+    replaces: str = ""  # "truncate", "delete", "drop" or "rename": how the tables of `adds` lose their old rows
     spoiled: str = ""  # "rollback", "bad row", "hang up" or "give up": why it must never be seen
     writers: int = 0  # how many fill a staging table, from which the load only appends
     late: str = ""  # "add" or "remove": what it does with Atlas's late rows
     update: tuple = ()  # (table, load, shape): that load's rows with tags up to MOVING_TAG get this shape, and tag + 1
+    alters: str = ""  # the table that ALTER TABLE copies, so that each tag becomes tag % MOST_TAG + 1
+    files: int = 0  # how many each `./geoquilt load` reads; it only appends
+    machines: int = 0  # how many such commands run side by side, each with two writers; or 0 for one plain command
 
     @property
     def label(self):
@@ -49,7 +53,7 @@ class World:
         shapes = draw.choices(range(len(self.stock[table])), k=load.adds[table])
         if table == "nests":
             shapes[0] = 0
-        return [(shape, draw.randint(1, 30)) for shape in shapes]
+        return [(shape, draw.randint(1, MOST_TAG)) for shape in shapes]
 
     def statements(self, load):
         """What a client sends, as (SQL, data for COPY)."""
@@ -59,9 +63,10 @@ class World:
         steps += [_late_step(load.late, table, csv) for table, csv in self.late.items() if load.late]
         if load.update:
             steps.append(self._updating(*load.update))
+        if load.alters:
+            steps.append((f"ALTER TABLE {load.alters} ALTER tag TYPE bigint USING tag % {MOST_TAG} + 1", None))
         for table in load.adds:
-            steps += [(sql, None) for sql in _emptying(load.replaces, table)]
-            steps.append(self._adding(load, table))
+            steps += self._filling(load, table)
         if load.spoiled == "bad row":
             steps[-1] = (steps[-1][0], steps[-1][1] + '0,0,0,"POLYGON((0 0,2 2,2 0,0 2,0 0))"\n')
         if len(steps) > 1 or load.spoiled == "rollback":
@@ -73,16 +78,24 @@ class World:
         rows = self._values(load, min(load.adds))[writer :: load.writers]
         return [_labelling(f"share-{load.number}-{writer}"), _copying(load.staging, rows)]
 
+    def files(self, load, machine):
+        rows = self._values(load, min(load.adds))[machine - 1 :: load.machines or 1]
+        return ["load,shape,tag,geom\n" + _csv(rows[k :: load.files]) for k in range(load.files)]
+
     def reservation(self, sample):
         steps = [_copying(table, self._values(sample, table)) for table in sample.adds]
         return [("BEGIN", None), *steps, ("CALL system.expect(5)", None), ("CALL system.reserve()", None)]
 
-    def _adding(self, load, table):
+    def _filling(self, load, table):
         rows = self._values(load, table)
+        if load.replaces == "rename":
+            swap = f"DROP TABLE {table}; ALTER TABLE successor RENAME TO {table}"
+            return [(f"CREATE TABLE successor (LIKE {table})", None), _copying("successor", rows), (swap, None)]
+        emptying = [(sql, None) for sql in _emptying(load.replaces, table)]
         if load.number % 4 == 1 and len(rows) < 30 and not load.spoiled:
             values = ", ".join("(%d, %d, %d, ST_GeomFromText('%s'))" % row for row in rows)
-            return f"INSERT INTO {table} VALUES {values}", None
-        return _copying(table, rows)
+            return [*emptying, (f"INSERT INTO {table} VALUES {values}", None)]
+        return [*emptying, _copying(table, rows)]
 
     def _updating(self, table, old, shape):
         changes = f"tag = tag + 1, shape = {shape}, geom = ST_GeomFromText('{self.stock[table][shape]}')"
@@ -97,7 +110,11 @@ def _labelling(label):
 
 
 def _copying(table, rows):
-    return f"COPY {table} FROM STDIN CSV", "".join('%d,%d,%d,"%s"\n' % row for row in rows)
+    return f"COPY {table} FROM STDIN CSV", _csv(rows)
+
+
+def _csv(rows):
+    return "".join('%d,%d,%d,"%s"\n' % row for row in rows)
 
 
 def _late_step(way, table, csv):
