@@ -12,7 +12,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * What lets hundreds of workers fit on one machine. They map one archive of their classes, which is
  * made from a list that the first of them writes, and they do without the optimising compiler,
- * whose work and memory each would repeat.
+ * whose work and memory each would repeat. Once they serve, they give way to the coordinators and
+ * to a worker that is starting, which would otherwise get one share in hundreds of a busy machine.
  */
 record Crowd(NodeProcesses processes, Startup startup, List<String> usualOptions) {
   static final int LEAST_WORKERS = 200;
@@ -32,7 +33,7 @@ record Crowd(NodeProcesses processes, Startup startup, List<String> usualOptions
     } else if (mayWait) {
       options.add("-XX:DumpLoadedClassList=" + list());
     }
-    startup.add(node, processes.start(node, options, arguments));
+    startup.add(node, processes.start(node, options, arguments), Priority::lower);
     if (!archived && mayWait) {
       startup.awaitAllBut(0);
       makeArchive();

@@ -4,10 +4,12 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.geoquilt.node.NodeStatus;
 
 /** Watches the nodes that were just started, until they serve. */
@@ -24,6 +26,7 @@ final class Startup {
   private final PrintStream out;
   private final boolean mayLeaveWaiting;
   private final Map<String, ProcessHandle> starting = new LinkedHashMap<>();
+  private final Map<String, Consumer<ProcessHandle>> actions = new HashMap<>();
 
   /** A node that waits for others may be left to it if the others are not being started. */
   Startup(NodeProcesses processes, PrintStream out, boolean mayLeaveWaiting) {
@@ -34,6 +37,12 @@ final class Startup {
 
   void add(String node, ProcessHandle process) {
     starting.put(node, process);
+  }
+
+  /** The same, and gives the process to the action once it serves. */
+  void add(String node, ProcessHandle process, Consumer<ProcessHandle> whenServing) {
+    add(node, process);
+    actions.put(node, whenServing);
   }
 
   /** Waits until at most so many nodes are still starting. */
@@ -66,7 +75,7 @@ final class Startup {
     int before = starting.size();
     for (String node : List.copyOf(starting.keySet())) {
       if (status(node).filter(NodeStatus::isServing).isPresent()) {
-        starting.remove(node);
+        actions.getOrDefault(node, _ -> {}).accept(starting.remove(node));
       } else if (!starting.get(node).isAlive()) {
         List<String> log = Files.readAllLines(processes.log(node));
         throw new IllegalStateException(

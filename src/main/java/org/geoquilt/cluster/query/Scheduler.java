@@ -5,6 +5,7 @@ import java.lang.management.ThreadMXBean;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -36,14 +37,7 @@ final class Scheduler {
 
   private final int cores;
   private final Speedometer speedometer = new Speedometer();
-  private final Executor threads =
-      new ThreadPoolExecutor(
-          0,
-          Integer.MAX_VALUE,
-          IDLE_THREAD_SECONDS,
-          TimeUnit.SECONDS,
-          new SynchronousQueue<>(),
-          Thread.ofPlatform().name("task-", 0).daemon().factory());
+  private final Executor threads;
 
   // Guarded by this. While a core is free, nothing is ready or outside.
   private final ReadyQueue<Turn> ready = new ReadyQueue<>(turn -> turn.standing);
@@ -52,7 +46,19 @@ final class Scheduler {
   private int tasks;
 
   Scheduler(int cores) {
+    this(cores, Thread.ofPlatform().name("task-", 0).daemon().factory());
+  }
+
+  Scheduler(int cores, ThreadFactory factory) {
     this.cores = cores;
+    threads =
+        new ThreadPoolExecutor(
+            0,
+            Integer.MAX_VALUE,
+            IDLE_THREAD_SECONDS,
+            TimeUnit.SECONDS,
+            new SynchronousQueue<>(),
+            factory);
   }
 
   /** One task's dealings with the scheduler. Any thread may {@link #hurry} it. */
@@ -228,9 +234,18 @@ final class Scheduler {
 
   private void wake(Turn turn) {
     if (turn != null && turn.body != null) {
-      threads.execute(() -> runWhileNew(turn));
+      begin(() -> runWhileNew(turn));
     } else if (turn != null) {
       turn.core.release();
+    }
+  }
+
+  /** When the system has no thread left, the task runs unmetered, or its core would be lost. */
+  private void begin(Runnable work) {
+    try {
+      threads.execute(work);
+    } catch (OutOfMemoryError _) {
+      Thread.startVirtualThread(work);
     }
   }
 }

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -25,6 +26,22 @@ class SchedulerTest {
 
   private CompletableFuture<Void> start(long age, Consumer<Scheduler.Turn> task) {
     return start(scheduler.newTurn(age, false), false, task);
+  }
+
+  @Test
+  void tasksStillRunWhenTheSystemHasNoThreadLeft() {
+    Scheduler starved =
+        new Scheduler(
+            1,
+            _ -> {
+              throw new OutOfMemoryError("unable to create native thread");
+            });
+    Semaphore done = new Semaphore(0);
+    for (int task = 0; task < 2; task++) {
+      starved.newTurn(0, false).submit(done::release, false);
+      done.acquireUninterruptibly();
+    }
+    assertThat(starved.cpuNanos()).isZero();
   }
 
   @Test
