@@ -20,7 +20,7 @@ record Crowd(NodeProcesses processes, Startup startup, List<String> usualOptions
 
   private static final long DUMP_LIMIT_SECONDS = 120;
 
-  /** Starts a worker. If the archive is still to be made and it may wait, it waits for both. */
+  /** Starts a worker. If there is no archive and it may wait, it is first run once to make one. */
   void start(String node, List<String> arguments, boolean mayWait)
       throws IOException, InterruptedException {
     boolean archived = Files.exists(archive());
@@ -33,10 +33,13 @@ record Crowd(NodeProcesses processes, Startup startup, List<String> usualOptions
     } else if (mayWait) {
       options.add("-XX:DumpLoadedClassList=" + list());
     }
-    startup.add(node, processes.start(node, options, arguments), Priority::lower);
+    ProcessHandle process = processes.start(node, options, arguments);
+    startup.add(node, process, Priority::lower);
     if (!archived && mayWait) {
       startup.awaitAllBut(0);
+      processes.stop(List.of(process));
       makeArchive();
+      start(node, arguments, false);
     }
   }
 
