@@ -20,16 +20,20 @@ public final class SequenceStatements {
       Pattern.compile(
           "\\b(start|increment|minvalue)( with| by)? (\\+ )?(-|[02-9]|1\\d)"
               + "|\\brestart\\b|(?<!no )\\b(maxvalue|cycle)\\b");
-  private static final String SETVAL = "select (?:pg_catalog \\. )?setval \\( ";
+  private static final String SETVAL =
+      "select (?:pg_catalog \\. )?setval \\( (?:'(?<sequence>[^']*)'"
+          + "|pg_get_serial_sequence \\( '(?<table>[^']*)' , '(?<column>[^']*)' \\)) , ";
   private static final Pattern SET_TO_NUMBER =
-      Pattern.compile(SETVAL + "'([^']*)' , (\\d+)(?: , (true|false))? \\)");
+      Pattern.compile(SETVAL + "(?<number>\\d+)(?: , (?<used>true|false))? \\)");
+  private static final String NAME = "(?:\\w+|\"[^\"]*\")";
+  private static final String GREATEST = "max \\( (?<of>" + NAME + ") \\)";
+  private static final String FROM = " from (?<from>" + NAME + "(?: \\. " + NAME + ")?)";
 
-  /** This asks for nothing: a counter is always past every value of its column. */
-  private static final Pattern SET_TO_GREATEST =
-      Pattern.compile(
-          SETVAL
-              + "(?:'[^']*'|pg_get_serial_sequence \\([^()]*\\)) , "
-              + "(?:max \\( \\S+ \\) \\) from .*|\\( select max \\( \\S+ \\) from [^()]* \\) \\))");
+  /** Of the column's own values, this asks for nothing: its counter is always past them. */
+  private static final List<Pattern> SET_TO_GREATEST =
+      List.of(
+          Pattern.compile(SETVAL + GREATEST + " \\)" + FROM + "(?: where .*)?"),
+          Pattern.compile(SETVAL + "\\( select " + GREATEST + FROM + " \\) \\)"));
 
   private static final Pattern NEXT_VALUE =
       Pattern.compile("nextval \\( '([^']*)'(?: :: regclass)? \\)");
@@ -75,15 +79,26 @@ public final class SequenceStatements {
     String text = Token.written(tokens.rest());
     Matcher call = SET_TO_NUMBER.matcher(text);
     if (call.matches()) {
-      long number = (Long) TextForm.parse(Type.BIGINT, call.group(2));
-      long used = "false".equals(call.group(3)) ? number - 1 : number;
-      return new Statement.SetCounter(name(call.group(1)), used, DataStatements.query(tokens));
+      long number = (Long) TextForm.parse(Type.BIGINT, call.group("number"));
+      long used = "false".equals(call.group("used")) ? number - 1 : number;
+      return new Statement.SetCounter(sequence(call), used, DataStatements.query(tokens));
     }
-    if (!SET_TO_GREATEST.matcher(text).matches()) {
+    if (SET_TO_GREATEST.stream().noneMatch(form -> readsOwnColumn(form.matcher(text)))) {
       throw SqlException.unsupported(
           "this use of setval", "Write SELECT setval('table_column_seq', number).");
     }
     return DataStatements.query(tokens);
+  }
+
+  private static boolean readsOwnColumn(Matcher call) {
+    return call.matches()
+        && sequence(call).equals(nameOf(name(call.group("from")), name(call.group("of"))));
+  }
+
+  private static String sequence(Matcher call) {
+    return call.group("sequence") != null
+        ? name(call.group("sequence"))
+        : nameOf(name(call.group("table")), call.group("column"));
   }
 
   private static String name(String written) {

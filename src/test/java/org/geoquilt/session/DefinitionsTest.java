@@ -53,6 +53,7 @@ class DefinitionsTest {
         "ALTER TABLE u ADD n int NOT NULL DEFAULT nextval('u_n_seq') * 10",
         "INSERT INTO t VALUES (DEFAULT), (NULL)",
         "SELECT setval('t_id_seq', max(id) + 100) FROM t",
+        "SELECT setval('t_id_seq', (SELECT max(c) FROM u))",
         "CREATE TABLE v (LIKE t INCLUDING ALL)",
         "CREATE UNIQUE INDEX ON u (c); DROP INDEX u_c_idx",
         "CREATE VIEW v AS SELECT DISTINCT * FROM u; ALTER TABLE u ADD d int",
@@ -109,7 +110,8 @@ class DefinitionsTest {
     String next = "INSERT INTO t DEFAULT VALUES RETURNING id";
     assertThat(ann.run("SELECT setval('t_id_seq', 50, false)")).containsExactly("50");
     assertThat(ann.run(next)).containsExactly("50");
-    ann.run("SELECT setval('t_id_seq', 7)");
+    ann.run("SELECT setval(pg_get_serial_sequence('public.t', 'id'), 7)");
+    ann.run("SELECT setval('t_id_seq', (SELECT max(id) FROM t))");
     assertThat(ann.run(next)).containsExactly("51");
   }
 }
