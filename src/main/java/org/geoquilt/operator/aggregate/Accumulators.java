@@ -38,8 +38,17 @@ public final class Accumulators {
     if (call.distinct() && call.arguments().size() > 1) {
       throw SqlException.unsupported("DISTINCT in " + call.function());
     }
+    if (unordered && countsDistinctIntegers(call, types.getFirst())) {
+      return new MergedDistinctCount(types.getFirst());
+    }
     Accumulator plain = plain(call.function(), types.getFirst(), call.type());
     return call.distinct() ? new Distinct(types.getFirst(), plain) : plain;
+  }
+
+  private static boolean countsDistinctIntegers(AggregateCall call, Type argument) {
+    return call.distinct()
+        && call.function().equals("count")
+        && argument.storage() == Type.Storage.LONG;
   }
 
   private static Accumulator plain(String function, Type argument, Type result) {

@@ -1,0 +1,131 @@
+package org.geoquilt.operator.aggregate;
+
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.LongPredicate;
+import org.geoquilt.data.LongVector;
+import org.geoquilt.data.Type;
+import org.geoquilt.data.Vector;
+
+/**
+ * Counts each group's distinct integers, where the states of {@link Distinct} meet. Those have few
+ * repeats and may be millions, so a lookup for each would miss the cache and find nothing. They are
+ * appended instead, and repeats are dropped only when a group's array is full, or is read.
+ */
+final class MergedDistinctCount implements Accumulator {
+  /** A bitmap of so many bits for each value is no larger than a hash set, and much faster. */
+  private static final int BITS_PER_VALUE = 256;
+
+  private static final int ARRAY_HEADER_BYTES = 16;
+  private static final long[] EMPTY = {};
+
+  private final Type type;
+  private long[][] values = {};
+  private int[] sizes = {};
+  private long valueBytes;
+
+  MergedDistinctCount(Type type) {
+    this.type = type;
+  }
+
+  @Override
+  public List<Type> stateTypes() {
+    return List.of(Type.BYTEA);
+  }
+
+  @Override
+  public void grow(int capacity) {
+    values = Arrays.copyOf(values, capacity);
+    Arrays.fill(values, sizes.length, capacity, EMPTY);
+    sizes = Arrays.copyOf(sizes, capacity);
+  }
+
+  @Override
+  public void add(int[] groups, List<Vector> arguments) {
+    long[] added = ((LongVector) arguments.getFirst().flat()).values();
+    for (int row = 0; row < groups.length; row++) {
+      append(groups[row], new long[] {added[row]});
+    }
+  }
+
+  @Override
+  public void merge(int[] groups, List<Vector> states) {
+    for (int row = 0; row < groups.length; row++) {
+      Vector more = PackedValues.unpack(type, (byte[]) states.getFirst().get(row));
+      append(groups[row], ((LongVector) more).values());
+    }
+  }
+
+  private void append(int group, long[] more) {
+    if (more.length > values[group].length - sizes[group]) {
+      int room = Math.addExact(Math.multiplyExact(2, dropRepeats(group)), more.length);
+      valueBytes += (long) Long.BYTES * (room - values[group].length);
+      values[group] = Arrays.copyOf(values[group], room);
+    }
+    System.arraycopy(more, 0, values[group], sizes[group], more.length);
+    sizes[group] += more.length;
+  }
+
+  /** Returns how many values are left. */
+  private int dropRepeats(int group) {
+    long[] all = values[group];
+    int size = sizes[group];
+    if (size < 2) {
+      return size;
+    }
+    LongPredicate isNew = newSetFor(all, size);
+    int kept = 0;
+    for (int i = 0; i < size; i++) {
+      if (isNew.test(all[i])) {
+        all[kept++] = all[i];
+      }
+    }
+    sizes[group] = kept;
+    return kept;
+  }
+
+  /** An empty set, as the function that adds one of these values and says whether it was new. */
+  private static LongPredicate newSetFor(long[] all, int size) {
+    long least = all[0];
+    long greatest = all[0];
+    for (int i = 1; i < size; i++) {
+      least = Math.min(least, all[i]);
+      greatest = Math.max(greatest, all[i]);
+    }
+    long mostBits = Math.min(Integer.MAX_VALUE, (long) BITS_PER_VALUE * size);
+    if (Long.compareUnsigned(greatest - least, mostBits) >= 0) {
+      return new LongOpenHashSet(size)::add;
+    }
+    long first = least;
+    BitSet seen = new BitSet((int) (greatest - least) + 1);
+    return value -> {
+      boolean isNew = !seen.get((int) (value - first));
+      seen.set((int) (value - first));
+      return isNew;
+    };
+  }
+
+  @Override
+  public List<Vector> states(int from, int to) {
+    return List.of(Accumulator.tabulate(Type.BYTEA, from, to, this::state));
+  }
+
+  private byte[] state(int group) {
+    int size = dropRepeats(group);
+    return PackedValues.pack(type, new LongVector(Arrays.copyOf(values[group], size)));
+  }
+
+  @Override
+  public Vector results(int from, int to) {
+    long[] counts = new long[to - from];
+    Arrays.setAll(counts, i -> dropRepeats(from + i));
+    return new LongVector(counts);
+  }
+
+  @Override
+  public long bytes() {
+    return valueBytes + (long) (ARRAY_HEADER_BYTES + 2 * Integer.BYTES) * sizes.length;
+  }
+}
