@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.query;
 
+import java.util.HashSet;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -27,7 +28,7 @@ import org.geoquilt.tiling.ReplicaChoice.Division;
  * that reads the rows; only {@link #cancel} is for other threads.
  */
 final class Dispatch implements BatchSource {
-  private static final long TICK_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long TICK_NANOS = Duration.ofMillis(50).toNanos();
 
   /** How often all replicas of a key are tried again, after a pause, before the query fails. */
   private static final int SECOND_CHANCES = 2;
@@ -47,6 +48,8 @@ final class Dispatch implements BatchSource {
   private boolean hedged;
   private int completed;
   private long slowestAcceptedNanos;
+  private long bulkNanos;
+  private final Set<Attempt> thieves = new HashSet<>();
   private int chancesLeft = SECOND_CHANCES;
   private long lastTick = System.nanoTime();
 
@@ -143,6 +146,9 @@ final class Dispatch implements BatchSource {
     accepted.add(winner.rows);
     completed++;
     slowestAcceptedNanos = Math.max(slowestAcceptedNanos, winner.elapsedNanos());
+    if (bulkNanos == 0 && running.size() * Switches.of("few", 8) <= completed) {
+      bulkNanos = slowestAcceptedNanos;
+    }
     if (!hedged) {
       return;
     }
@@ -217,6 +223,25 @@ final class Dispatch implements BatchSource {
         hedge(attempt, outlook.betterThan(attempt.worker));
       } else if (stragglers.isStuck(attempt.quietNanos(), running.size(), completed)) {
         hedge(attempt, outlook.without(attempt.worker));
+      }
+    }
+    if (Switches.of("steal", 0) > 0 && bulkNanos > 0) {
+      stealTail(outlook);
+    }
+  }
+
+  private void stealTail(Outlook outlook) {
+    double limit = Switches.of("grace", 100) * 1e6 + Switches.of("factor", 1.5) * (double) bulkNanos;
+    List<Attempt> late = running.stream().filter(each -> each.quietNanos() > limit).toList();
+    Outlook prompt = outlook;
+    for (Attempt attempt : late) {
+      prompt = prompt.without(attempt.worker);
+    }
+    for (Attempt attempt : late) {
+      if (!thieves.contains(attempt)) {
+        Set<Attempt> before = Set.copyOf(running);
+        hedge(attempt, prompt);
+        running.stream().filter(each -> !before.contains(each)).forEach(thieves::add);
       }
     }
   }

@@ -38,7 +38,7 @@ record Outlook(Set<String> usable, Map<String, Double> speeds, Set<String> laggi
         (worker, pressure) -> {
           double overMedian = pressure.over(median);
           if (overMedian > TOLERANCE) {
-            speeds.put(worker, TOLERANCE / overMedian);
+            speeds.put(worker, Math.pow(TOLERANCE / overMedian, Switches.of("power", 1)));
           }
           if (overMedian > LAGGING_FACTOR) {
             lagging.add(worker);

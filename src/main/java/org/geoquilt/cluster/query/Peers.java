@@ -30,6 +30,8 @@ final class Peers {
   private final Supplier<Pressure> assumed;
   private final Map<String, Peer> peers = new ConcurrentHashMap<>();
   private volatile Dated latest;
+  private volatile Allowances allowances = Allowances.FULL;
+  private volatile long stepped = System.nanoTime();
 
   /** The last parameter gives the pressure to assume for a worker of which there is no news. */
   Peers(RpcClient rpc, Directory directory, Supplier<Pressure> assumed) {
@@ -98,7 +100,15 @@ final class Peers {
     Outlook outlook = Outlook.of(usable, news, assumed.get());
     suspects.forEach(this::watch);
     outlook.lagging().forEach(this::watch);
-    return outlook;
+    if (Switches.of("allow", 0) == 0) {
+      allowances = Allowances.FULL;
+      return outlook;
+    }
+    if (now - stepped > 1_000_000_000) {
+      stepped = now;
+      allowances = allowances.after(pressures);
+    }
+    return new Outlook(outlook.usable(), allowances.times(outlook.speeds()), outlook.lagging());
   }
 
   private Peer peer(String worker) {
