@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.query;
 
+import org.geoquilt.data.Switches;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -17,10 +18,12 @@ record Allowances(Map<String, Double> factors) {
     double cap = Switches.of("cap", 1.08);
     double gain = Switches.of("gain", 0.1);
     Map<String, Double> next = new HashMap<>(factors);
+    double usualQueue = Pressure.median(pressures.values()).queue();
+    boolean byQueue = Switches.of("allow", 0) == 2;
     if (mean > 0.15) {
       pressures.forEach(
           (worker, pressure) -> {
-            double mended = Math.exp(gain * (cap - pressure.cpu() / mean));
+            double mended = Math.exp(gain * (byQueue ? Math.clamp((usualQueue + 6 - pressure.queue()) / 20, -1, 0.1) : cap - pressure.cpu() / mean));
             next.put(worker, Math.clamp(factors.getOrDefault(worker, 1.0) * mended, 0.4, 1));
           });
     }

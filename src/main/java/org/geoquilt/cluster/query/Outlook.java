@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.query;
 
+import org.geoquilt.data.Switches;
 import com.google.common.collect.Sets;
 import java.util.Collections;
 import java.util.HashMap;

@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.query;
 
+import org.geoquilt.data.Switches;
 import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.HashMap;
@@ -106,7 +107,7 @@ final class Peers {
     }
     if (now - stepped > 1_000_000_000) {
       stepped = now;
-      allowances = allowances.after(pressures);
+      allowances = allowances.after(news);
     }
     return new Outlook(outlook.usable(), allowances.times(outlook.speeds()), outlook.lagging());
   }

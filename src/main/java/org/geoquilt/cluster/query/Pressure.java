@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.query;
 
+import org.geoquilt.data.Switches;
 import java.util.Collection;
 import java.util.function.ToDoubleFunction;
 

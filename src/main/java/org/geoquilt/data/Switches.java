@@ -1,4 +1,4 @@
-package org.geoquilt.cluster.query;
+package org.geoquilt.data;
 
 import java.io.IOException;
 import java.io.Reader;
@@ -7,13 +7,13 @@ import java.nio.file.Path;
 import java.util.Properties;
 
 /** For comparing policies on one warm cluster: the file in the property "switches", read anew. */
-final class Switches {
+public final class Switches {
   private static volatile Properties values = new Properties();
   private static volatile long read = System.nanoTime() - 2_000_000_000L;
 
   private Switches() {}
 
-  static double of(String name, double otherwise) {
+  public static double of(String name, double otherwise) {
     String file = System.getProperty("switches");
     if (file != null && System.nanoTime() - read > 1_000_000_000) {
       read = System.nanoTime();
