@@ -1,6 +1,5 @@
 package org.geoquilt.tiling;
 
-import org.geoquilt.data.Switches;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -159,16 +158,12 @@ final class Stretches {
 
   private boolean shed(int[] readers, double[] loads, double limit) {
     boolean moved = false;
-    boolean near = Switches.of("near", 0) > 0;
     int lastTaker = NOBODY;
     for (int position = 0; position < readers.length; position++) {
       Stretch stretch = stretches.get(position);
       int reader = readers[position];
       if (loads[reader] <= limit) {
         continue;
-      }
-      if (near && stretch.candidates.length > 2) {
-        stretch = new Stretch(stretch.firstKey, stretch.endKey, stretch.weight, java.util.Arrays.copyOf(stretch.candidates, 2));
       }
       boolean continues =
           stretch.allows(lastTaker) && loads[lastTaker] + load(stretch, lastTaker) <= limit;

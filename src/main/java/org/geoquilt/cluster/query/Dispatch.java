@@ -1,11 +1,10 @@
 package org.geoquilt.cluster.query;
 
-import org.geoquilt.data.Switches;
+import java.util.stream.Collectors;
 import java.util.HashSet;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
@@ -46,11 +45,10 @@ final class Dispatch implements BatchSource {
   private final Set<Attempt> running = ConcurrentHashMap.newKeySet();
   private final BlockingQueue<Attempt> ended = new LinkedBlockingQueue<>();
   private final Queue<Spool> accepted = new ArrayDeque<>();
-  private boolean hedged;
+  private final Set<Attempt> hedges = new HashSet<>();
   private int completed;
   private long slowestAcceptedNanos;
-  private long bulkNanos;
-  private final Set<Attempt> thieves = new HashSet<>();
+  private long bulkNanos = Stragglers.NOT_YET;
   private int chancesLeft = SECOND_CHANCES;
   private long lastTick = System.nanoTime();
 
@@ -77,7 +75,7 @@ final class Dispatch implements BatchSource {
   void start(KeyRanges ranges, String worker) {
     routing.beSteady();
     if (dispatcher.peers().outlook().usable().contains(worker)) {
-      launch(Map.of(worker, ranges));
+      launch(worker, ranges);
     } else {
       send(ranges);
     }
@@ -147,10 +145,10 @@ final class Dispatch implements BatchSource {
     accepted.add(winner.rows);
     completed++;
     slowestAcceptedNanos = Math.max(slowestAcceptedNanos, winner.elapsedNanos());
-    if (bulkNanos == 0 && running.size() * Switches.of("few", 8) <= completed) {
+    if (bulkNanos == Stragglers.NOT_YET && Stragglers.areFew(running.size(), completed)) {
       bulkNanos = slowestAcceptedNanos;
     }
-    if (!hedged) {
+    if (hedges.isEmpty()) {
       return;
     }
     KeyRanges dropped = KeyRanges.NONE;
@@ -223,28 +221,19 @@ final class Dispatch implements BatchSource {
       if (stragglers.includes(attempt.worker, attempt.elapsedNanos())) {
         hedge(attempt, outlook.betterThan(attempt.worker));
       } else if (stragglers.isStuck(attempt.quietNanos(), running.size(), completed)) {
-        hedge(attempt, outlook.without(attempt.worker));
+        hedge(attempt, outlook.without(Set.of(attempt.worker)));
       }
     }
-    if (Switches.of("steal", 0) > 0 && bulkNanos > 0) {
-      stealTail(outlook);
-    }
+    stealTail(outlook);
   }
 
+  /** Only once, since a hedge that is late too suggests that the keys are dear anywhere. */
   private void stealTail(Outlook outlook) {
-    double limit = Switches.of("grace", 100) * 1e6 + Switches.of("factor", 1.5) * (double) bulkNanos;
-    List<Attempt> late = running.stream().filter(each -> each.quietNanos() > limit).toList();
-    Outlook prompt = outlook;
-    for (Attempt attempt : late) {
-      prompt = prompt.without(attempt.worker);
-    }
-    for (Attempt attempt : late) {
-      if (!thieves.contains(attempt)) {
-        Set<Attempt> before = Set.copyOf(running);
-        hedge(attempt, prompt);
-        running.stream().filter(each -> !before.contains(each)).forEach(thieves::add);
-      }
-    }
+    List<Attempt> late =
+        running.stream().filter(each -> Stragglers.isLate(each.quietNanos(), bulkNanos)).toList();
+    Outlook prompt =
+        outlook.without(late.stream().map(each -> each.worker).collect(Collectors.toSet()));
+    late.stream().filter(each -> !hedges.contains(each)).forEach(each -> hedge(each, prompt));
   }
 
   /**
@@ -261,27 +250,24 @@ final class Dispatch implements BatchSource {
     }
     Division division = routing.divide(late, better);
     if (division.stranded().isEmpty()) {
-      hedged = true;
-      launch(division.shares());
+      division.shares().forEach((worker, ranges) -> hedges.add(launch(worker, ranges)));
       scope.meter().addRetries(division.shares().size());
     }
   }
 
   /** Starts the division's shares, and returns the keys that are in none. */
   private KeyRanges launch(KeyRanges ranges, Division division) {
-    launch(division.shares());
+    division.shares().forEach(this::launch);
     return Routing.rest(ranges, division);
   }
 
-  private void launch(Map<String, KeyRanges> shares) {
-    shares.forEach(
-        (worker, ranges) -> {
-          Attempt attempt = new Attempt(scope, intake, worker, ranges);
-          attempt.start(scope.task(work, ranges), ended::add);
-          running.add(attempt);
-          scope.meter().addTask();
-          scope.throwIfCancelled();
-        });
+  private Attempt launch(String worker, KeyRanges ranges) {
+    Attempt attempt = new Attempt(scope, intake, worker, ranges);
+    attempt.start(scope.task(work, ranges), ended::add);
+    running.add(attempt);
+    scope.meter().addTask();
+    scope.throwIfCancelled();
+    return attempt;
   }
 
   /** Stops the running tasks. The scope must already be cancelled, or they would be retried. */

@@ -1,6 +1,5 @@
 package org.geoquilt.cluster.query;
 
-import org.geoquilt.data.Switches;
 import com.google.common.collect.Sets;
 import java.util.Collections;
 import java.util.HashMap;
@@ -39,7 +38,7 @@ record Outlook(Set<String> usable, Map<String, Double> speeds, Set<String> laggi
         (worker, pressure) -> {
           double overMedian = pressure.over(median);
           if (overMedian > TOLERANCE) {
-            speeds.put(worker, Math.pow(TOLERANCE / overMedian, Switches.of("power", 1)));
+            speeds.put(worker, TOLERANCE / overMedian);
           }
           if (overMedian > LAGGING_FACTOR) {
             lagging.add(worker);
@@ -55,8 +54,8 @@ record Outlook(Set<String> usable, Map<String, Double> speeds, Set<String> laggi
         : this;
   }
 
-  Outlook without(String worker) {
-    return new Outlook(Sets.difference(usable, Set.of(worker)), speeds, lagging);
+  Outlook without(Set<String> workers) {
+    return new Outlook(Sets.difference(usable, workers), speeds, lagging);
   }
 
   boolean isHealthy(String worker) {

@@ -1,6 +1,5 @@
 package org.geoquilt.cluster.query;
 
-import org.geoquilt.data.Switches;
 import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.HashMap;
@@ -31,8 +30,6 @@ final class Peers {
   private final Supplier<Pressure> assumed;
   private final Map<String, Peer> peers = new ConcurrentHashMap<>();
   private volatile Dated latest;
-  private volatile Allowances allowances = Allowances.FULL;
-  private volatile long stepped = System.nanoTime();
 
   /** The last parameter gives the pressure to assume for a worker of which there is no news. */
   Peers(RpcClient rpc, Directory directory, Supplier<Pressure> assumed) {
@@ -101,15 +98,7 @@ final class Peers {
     Outlook outlook = Outlook.of(usable, news, assumed.get());
     suspects.forEach(this::watch);
     outlook.lagging().forEach(this::watch);
-    if (Switches.of("allow", 0) == 0) {
-      allowances = Allowances.FULL;
-      return outlook;
-    }
-    if (now - stepped > 1_000_000_000) {
-      stepped = now;
-      allowances = allowances.after(news);
-    }
-    return new Outlook(outlook.usable(), allowances.times(outlook.speeds()), outlook.lagging());
+    return outlook;
   }
 
   private Peer peer(String worker) {

@@ -1,6 +1,5 @@
 package org.geoquilt.cluster.query;
 
-import org.geoquilt.data.Switches;
 import java.util.Collection;
 import java.util.function.ToDoubleFunction;
 
@@ -10,11 +9,7 @@ import java.util.function.ToDoubleFunction;
  * @param queue the tasks that are running or ready to, for each core
  * @param slowness the wall time that a unit of CPU time has lately taken there; 1 at best
  */
-record Pressure(double queue, double slowness, double cpu) {
-  Pressure(double queue, double slowness) {
-    this(queue, slowness, 0);
-  }
-
+record Pressure(double queue, double slowness) {
   static final Pressure NONE = new Pressure(0, 1);
 
   /** Queues of a few tasks come and go, and must not move work about. */
@@ -37,8 +32,8 @@ record Pressure(double queue, double slowness, double cpu) {
   /** How many times as long a piece of work can expect to take here as under the usual pressure. */
   double over(Pressure usual) {
     double slower = slowness / usual.slowness;
-    return (queue + Switches.of("slack", QUEUE_SLACK))
-        / (usual.queue + Switches.of("slack", QUEUE_SLACK))
+    return (queue + QUEUE_SLACK)
+        / (usual.queue + QUEUE_SLACK)
         * (slower < NOTABLE_SLOWNESS ? 1 : slower);
   }
 }

@@ -191,7 +191,7 @@ final class Scheduler {
   Pressure pressure() {
     double slowness = speedometer.slowness(System.nanoTime());
     synchronized (this) {
-      return new Pressure((double) (running + ready.size() + outside.size()) / cores, slowness, speedometer.recentCores() / cores);
+      return new Pressure((double) (running + ready.size() + outside.size()) / cores, slowness);
     }
   }
 

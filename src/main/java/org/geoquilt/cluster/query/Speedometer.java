@@ -27,10 +27,6 @@ final class Speedometer {
     return (recentWallNanos + BENEFIT_OF_DOUBT_NANOS) / (recentCpuNanos + BENEFIT_OF_DOUBT_NANOS);
   }
 
-  synchronized double recentCores() {
-    return recentCpuNanos / MEMORY_NANOS;
-  }
-
   synchronized long totalCpuNanos() {
     return totalCpuNanos;
   }

@@ -5,24 +5,43 @@ import java.time.Duration;
 /**
  * Which attempts of a dispatch to hedge. Being long is not enough, since a large task is as large
  * on another replica: its worker must be silent, or lag behind the others. Lagging comes and goes
- * on a busy machine, so then it must also be all that the query is still waiting for.
+ * on a busy machine, so then it must also be all that the query is still waiting for. The last few
+ * of many attempts need no such cause, since hedging them all costs little.
  *
  * @param healthyAreDone whether no attempt is running on a healthy worker
  * @param slowestAcceptedNanos how long the slowest attempt that has completed took
  */
 record Stragglers(Outlook outlook, boolean healthyAreDone, long slowestAcceptedNanos) {
+  /** In place of the time that all but the last few attempts took, while more are running. */
+  static final long NOT_YET = -1;
+
   /** The last few attempts are at most one for so many that have completed. */
   private static final int FEW = 16;
 
   private static final long SILENT_GRACE_NANOS = Duration.ofMillis(500).toNanos();
   private static final long LAGGING_GRACE_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long LATE_GRACE_NANOS = Duration.ofMillis(100).toNanos();
+
+  static boolean areFew(int running, int completed) {
+    return running * FEW <= completed;
+  }
 
   /**
-   * Whether one of the last few attempts does nothing. Its worker may look well from here, and yet
+   * Whether one of the last few attempts is far behind the bulk of them, for whatever reason. Among
+   * hundreds of workers some always are. The limit does not grow as further stragglers complete.
+   *
+   * @param bulkNanos how long the slowest of the others took
+   */
+  static boolean isLate(long quietNanos, long bulkNanos) {
+    return bulkNanos != NOT_YET && quietNanos > LATE_GRACE_NANOS + 2 * bulkNanos;
+  }
+
+  /**
+   * Whether one of the last few attempts, even a hedge, does nothing. Its worker may look well from here, and yet
    * be waiting for peers that it alone cannot reach.
    */
   boolean isStuck(long quietNanos, int running, int completed) {
-    return running * FEW <= completed
+    return areFew(running, completed)
         && quietNanos > LAGGING_GRACE_NANOS + 2 * slowestAcceptedNanos;
   }
 
