@@ -51,7 +51,7 @@ class DispatchTest {
     return rows(query.delegate(KeyRanges.ALL, PLAN));
   }
 
-  private static List<Long> rows(BatchSource source) {
+  static List<Long> rows(BatchSource source) {
     List<Long> rows = new ArrayList<>();
     for (Batch batch = source.next(); batch != null; batch = source.next()) {
       for (int row = 0; row < batch.size(); row++) {

@@ -73,7 +73,7 @@ final class ScriptedWorkers implements Directory, AutoCloseable {
     IntStream.range(0, WORKERS).mapToObj(ScriptedWorkers::name).forEach(this::start);
   }
 
-  private void start(String name) {
+  void start(String name) {
     RpcServer server =
         new RpcServer(
             name, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), Optional.empty());

@@ -11,6 +11,13 @@ class StragglersTest {
   private static final long SECOND = Duration.ofSeconds(1).toNanos();
 
   @Test
+  void nothingIsLateUntilTheBulkHasEnded() {
+    assertThat(Stragglers.isLate(60 * SECOND, Stragglers.NOT_YET)).isFalse();
+    assertThat(Stragglers.isLate(2 * SECOND, SECOND)).isFalse();
+    assertThat(Stragglers.isLate(3 * SECOND, SECOND)).isTrue();
+  }
+
+  @Test
   void onlyTheLastFewOfManyCanBeStuck() {
     Stragglers stragglers =
         new Stragglers(Outlook.of(Set.of(), Map.of(), Pressure.NONE), false, SECOND);
