@@ -13,9 +13,6 @@ public final class Sampler {
   /** What a shape costs before its first vertex, in points. */
   private static final double SHAPE_WEIGHT = 32;
 
-  /** What each vertex adds, in points. See journal/balance.md. */
-  private static final double VERTEX_WEIGHT = 4;
-
   private static final int KEYS_PER_WORKER = 1024;
   private static final int SHAPES_PER_WORKER = 1024;
 
@@ -50,7 +47,7 @@ public final class Sampler {
             addWeight(row.homeKey(), count);
             yield 0;
           }
-          case ORDINARY -> addWeight(row.homeKey(), count * (SHAPE_WEIGHT + VERTEX_WEIGHT * vertices));
+          case ORDINARY -> addWeight(row.homeKey(), count * (SHAPE_WEIGHT + vertices));
           case GIANT -> row.fragments().stream().mapToDouble(piece -> add(piece, count)).sum();
         };
     if (shapeWeight > 0 && shapes.wants(shapeWeight)) {

@@ -37,8 +37,8 @@ record Stragglers(Outlook outlook, boolean healthyAreDone, long slowestAcceptedN
   }
 
   /**
-   * Whether one of the last few attempts, even a hedge, does nothing. Its worker may look well from here, and yet
-   * be waiting for peers that it alone cannot reach.
+   * Whether one of the last few attempts, even a hedge, does nothing. Its worker may look well from
+   * here, and yet be waiting for peers that it alone cannot reach.
    */
   boolean isStuck(long quietNanos, int running, int completed) {
     return areFew(running, completed)
