@@ -14,7 +14,7 @@ Each target's last complete run, on a shared machine. The commit is the nearest 
 |---|--:|---|--:|--:|
 | `login`: a stranger's bytes, without TLS | 1,000,000 | 6fc92bc | 0 | 0 |
 | `protocol`: messages after login, COPY included | 1,000,000 | 03ccc12 | 0 | 0 |
-| the same, after passwords and limits; stopped early | 352,000 | 99271d9 | 0 | |
+| the same, after passwords and limits, from the seeds alone | 1,000,000 | a4992f5 | 0 | |
 | `sql`: mutated text | 1,000,000 | 99271d9 | 0 | 1 |
 | `literals`: good queries with awkward constants; stopped early | 99,000 | 99271d9 | 0 | 1 |
 | `wkb`, `wkt` | 1,000,000 each | 8b9fb35 | 0 | 0 |
