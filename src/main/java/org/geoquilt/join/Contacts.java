@@ -11,6 +11,9 @@ import java.util.Arrays;
  * share one list, so this takes one or two bytes a point.
  */
 final class Contacts {
+  /** The groups of rows in a block of points. */
+  static final int GROUPS = (1 << JoinIndex.POINT_BLOCK_SHIFT) / PieceScan.GROUP_ROWS;
+
   static final Contacts NONE = new Builder(1).build();
 
   /** The list of each point. At most one of these is there, and neither if all have list 0. */
@@ -20,11 +23,20 @@ final class Contacts {
   private final int[] starts;
   private final int[] shapes;
 
+ /** For each list, a bit for each group of rows in which some probe has it. */
+ private final int[] groups;
+
   private Contacts(byte[] narrowLists, char[] wideLists, int[] starts, int[] shapes) {
     this.narrowLists = narrowLists;
     this.wideLists = wideLists;
     this.starts = starts;
     this.shapes = shapes;
+    groups = new int[starts.length - 1];
+    int probes = narrowLists != null ? narrowLists.length : wideLists != null ? wideLists.length : 0;
+    Arrays.fill(groups, probes == 0 ? -1 : 0);
+    for (int probe = 0; probe < probes; probe++) {
+      groups[listOf(probe)] |= 1 << probe / PieceScan.GROUP_ROWS;
+    }
   }
 
   private static Contacts of(char[] lists, int[] starts, int[] shapes) {
@@ -76,6 +88,17 @@ final class Contacts {
     return starts.length - 1;
   }
 
+  /** A bit for each group of rows in which some probe touches a live shape. */
+  int liveGroups(SegmentLayer layer) {
+    int live = 0;
+    for (int list = 0; list < groups.length; list++) {
+      for (int i = starts[list]; i < starts[list + 1]; i++) {
+        live |= groups[list] & -layer.liveBit(shapes[i]);
+      }
+    }
+    return live;
+  }
+
   /** Divides the classes of the first rows by their lists, which multiplies their number. */
   void refine(int[] rows, int count, int firstRow, int[] classes) {
     int lists = lists();
@@ -92,7 +115,7 @@ final class Contacts {
 
   int bytes() {
     return 128
-        + Integer.BYTES * (starts.length + shapes.length)
+        + Integer.BYTES * (starts.length + shapes.length + groups.length)
         + (narrowLists == null ? 0 : narrowLists.length)
         + (wideLists == null ? 0 : Character.BYTES * wideLists.length);
   }

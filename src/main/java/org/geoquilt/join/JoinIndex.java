@@ -70,8 +70,12 @@ final class JoinIndex {
     return new Lookup(this, probes, shapes, context);
   }
 
-  private Contacts block(
-      int block, int wanted, StoredColumn probes, Segment shapes, TaskContext context) {
+  /** Null unless the block has been built, and costs nothing to look at. */
+  Contacts onHeap(int block) {
+    return blocks[block];
+  }
+
+  private Contacts block(int block, int wanted, StoredColumn probes, Segment shapes, TaskContext context) {
     Contacts contacts = blocks[block];
     SpilledContacts file = spilled;
     contacts = contacts == null && file != null ? file.get(block) : contacts;

@@ -8,9 +8,6 @@ import org.geoquilt.data.BatchSource;
 import org.geoquilt.expression.Evaluator;
 import org.geoquilt.expression.Expr;
 import org.geoquilt.geometry.Box;
-import org.geoquilt.geometry.BoxTree;
-import org.geoquilt.geometry.Form;
-import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.operator.Projection;
 import org.geoquilt.operator.memory.Reservation;
 import org.geoquilt.plan.Link;
@@ -92,31 +89,6 @@ final class OpenPartner implements AutoCloseable {
           Batch batch = unfiltered.next();
           return batch == null ? null : batch.take(condition.select(batch));
         };
-  }
-
-  /**
-   * Boxes outside which no point of the ranges has a partner. This resolves all the rows near the
-   * ranges at once, from the far end of the join inwards, before any point is read.
-   */
-  List<BoxTree> cover(KeyRanges ranges) {
-    List<BoxTree> cover = new ArrayList<>();
-    List<Box> boxes = new ArrayList<>();
-    for (PartnerLayer partner : layers) {
-      Layer layer = partner.layer();
-      int[] near =
-          layer instanceof SegmentLayer segment
-              ? segment.near(ranges.intersection(segment.piece.ranges))
-              : layer.search(ranges::intersects);
-      for (int row : partner.resolve(near)) {
-        if (layer.form(row) == Form.GIANT) {
-          cover.add(layer.shape(row).boxes());
-        } else {
-          boxes.add(layer.reach(row));
-        }
-      }
-    }
-    cover.add(BoxTree.over(boxes.toArray(Box[]::new)));
-    return cover;
   }
 
   @Override

@@ -25,7 +25,7 @@ import org.geoquilt.storage.TableView.Piece;
 /** A scan applied to one piece of its table: which rows pass, and their columns. */
 final class PieceScan {
   /** Skipping fewer rows than this saves less than the test costs. */
-  private static final int GROUP_ROWS = BoxTree.FANOUT * Segment.RUN_ROWS;
+  static final int GROUP_ROWS = BoxTree.FANOUT * Segment.RUN_ROWS;
 
   /** A batch ends once its shapes or its texts are this large, since all may be decoded at once. */
   private static final long MOST_BYTES = 1 << 20;
@@ -146,18 +146,14 @@ final class PieceScan {
   }
 
   /** The rows whose home is in the ranges, less most of those that miss any of the covers. */
-  Spans atHome(KeyRanges homes, List<List<BoxTree>> covers) {
+  Spans atHome(KeyRanges homes, List<Cover> covers) {
     Spans spans = atHome(homes);
     if (covers.isEmpty()) {
       return spans;
     }
     BitSet groups = spans.groups(GROUP_ROWS);
-    for (List<BoxTree> cover : covers) {
-      BitSet missing = (BitSet) groups.clone();
-      cover.forEach(boxes -> SegmentIndex.of(segment).runs.clearGroupsMeeting(boxes, missing));
-      groups.andNot(missing);
-    }
-    return spans.within(groups, GROUP_ROWS);
+    covers.forEach(cover -> cover.narrow(this, groups));
+return spans.within(groups, GROUP_ROWS);
   }
 
   /** The rows whose home is in the ranges, less most of those in boxes that fail the test. */

@@ -12,7 +12,7 @@ import java.util.Map;
 import org.geoquilt.data.Batch;
 import org.geoquilt.data.BatchSource;
 import org.geoquilt.expression.Expr;
-import org.geoquilt.geometry.BoxTree;
+
 import org.geoquilt.geometry.Form;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.operator.TaskContext;
@@ -72,7 +72,7 @@ final class Pipeline implements BatchSource {
 
   private Iterator<Batch> homeRows(Scan scan, List<PieceScan> pieces) {
     KeyRanges ranges = task.context.ranges();
-    List<List<BoxTree>> covers = pieces.isEmpty() ? List.of() : covers(scan, pieces);
+    List<Cover> covers = pieces.isEmpty() ? List.of() : covers(scan, pieces);
     ScanProgress progress = new ScanProgress(pieces, ranges);
     task.context.watchScan(progress::fraction);
     return Iterators.concat(
@@ -88,11 +88,11 @@ final class Pipeline implements BatchSource {
         : Iterators.transform(piece.passing(spans), rows -> piece.batch(rows, context.ranges()));
   }
 
-  /** For each link that can tell, boxes outside which no row gets through it. */
-  private List<List<BoxTree>> covers(Scan scan, List<PieceScan> pieces) {
+  /** One for each link that drops rows and can tell beforehand which. */
+  private List<Cover> covers(Scan scan, List<PieceScan> pieces) {
     int tiled = scan.columns().indexOf(pieces.getFirst().segment.tiledColumn());
     boolean points = pieces.stream().allMatch(piece -> piece.segment.onlyPoints());
-    List<List<BoxTree>> covers = new ArrayList<>();
+    List<Cover> covers = new ArrayList<>();
     for (OpenLink link : links) {
       boolean computed = link.plan.partner() instanceof Partner.Computed;
       if (link.plan.needsPartner()
@@ -101,7 +101,7 @@ final class Pipeline implements BatchSource {
           && (points
               ? !isDense(link.plan.partner())
               : computed && link.plan.predicate().reach() != Reach.GEODESIC)) {
-        covers.add(link.partner().cover(points ? task.context.ranges() : KeyRanges.ALL));
+        covers.add(new Cover(link, points ? task.context.ranges() : KeyRanges.ALL));
       }
     }
     return covers;
