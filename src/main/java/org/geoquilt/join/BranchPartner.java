@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import org.geoquilt.data.Batch;
@@ -46,6 +47,9 @@ final class BranchPartner implements PartnerLayer {
 
   /** For each row that has output: the position of its lists in the high half, its slot below. */
   private final Int2LongMap places = new Int2LongOpenHashMap();
+
+  /** The keys of the places, which are quicker to test here. */
+  private final BitSet placed = new BitSet();
 
   private boolean anyUnlisted;
 
@@ -97,9 +101,7 @@ final class BranchPartner implements PartnerLayer {
   private int[] unknownAmong(int[] rows) {
     IntArrayList unknown = new IntArrayList();
     for (int i = 0; i < rows.length; i++) {
-      if ((i == 0 || rows[i] != rows[i - 1])
-          && layer.isLive(rows[i])
-          && !places.containsKey(rows[i])) {
+      if ((i == 0 || rows[i] != rows[i - 1]) && layer.isLive(rows[i]) && !placed.get(rows[i])) {
         unknown.add(rows[i]);
       }
     }
@@ -115,7 +117,7 @@ final class BranchPartner implements PartnerLayer {
       }
     }
     for (int row : rows) {
-      if (!places.containsKey(row)) {
+      if (!placed.get(row)) {
         layer.drop(row);
       }
     }
@@ -143,7 +145,7 @@ final class BranchPartner implements PartnerLayer {
     }
     Distinct slots = Distinct.of(origins.toIntArray());
     for (int slot = 0; slot < slots.values().length; slot++) {
-      places.put(slots.values()[slot], (long) kept.size() << Integer.SIZE | slot);
+      place(slots.values()[slot], (long) kept.size() << Integer.SIZE | slot);
     }
     Fanout fanout = new Fanout(slots.positions(), slots.values().length);
     kept.add(new Lists(fanout, Batch.concat(types, batches)));
@@ -152,9 +154,14 @@ final class BranchPartner implements PartnerLayer {
 
   private void markUnlisted(int[] rows) {
     for (int row : rows) {
-      places.put(row, UNLISTED);
+      place(row, UNLISTED);
       anyUnlisted = true;
     }
+  }
+
+  private void place(int row, long place) {
+    places.put(row, place);
+    placed.set(row);
   }
 
   @Override
@@ -254,6 +261,7 @@ final class BranchPartner implements PartnerLayer {
   public void close() {
     kept.clear();
     places.clear();
+    placed.clear();
     memory.close();
   }
 }

@@ -1,5 +1,7 @@
 package org.geoquilt.join;
 
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -11,9 +13,6 @@ import java.util.Arrays;
  * share one list, so this takes one or two bytes a point.
  */
 final class Contacts {
-  /** The groups of rows in a block of points. */
-  static final int GROUPS = (1 << JoinIndex.POINT_BLOCK_SHIFT) / PieceScan.GROUP_ROWS;
-
   static final Contacts NONE = new Builder(1).build();
 
   /** The list of each point. At most one of these is there, and neither if all have list 0. */
@@ -23,20 +22,11 @@ final class Contacts {
   private final int[] starts;
   private final int[] shapes;
 
- /** For each list, a bit for each group of rows in which some probe has it. */
- private final int[] groups;
-
   private Contacts(byte[] narrowLists, char[] wideLists, int[] starts, int[] shapes) {
     this.narrowLists = narrowLists;
     this.wideLists = wideLists;
     this.starts = starts;
     this.shapes = shapes;
-    groups = new int[starts.length - 1];
-    int probes = narrowLists != null ? narrowLists.length : wideLists != null ? wideLists.length : 0;
-    Arrays.fill(groups, probes == 0 ? -1 : 0);
-    for (int probe = 0; probe < probes; probe++) {
-      groups[listOf(probe)] |= 1 << probe / PieceScan.GROUP_ROWS;
-    }
   }
 
   private static Contacts of(char[] lists, int[] starts, int[] shapes) {
@@ -88,15 +78,21 @@ final class Contacts {
     return starts.length - 1;
   }
 
-  /** A bit for each group of rows in which some probe touches a live shape. */
-  int liveGroups(SegmentLayer layer) {
-    int live = 0;
-    for (int list = 0; list < groups.length; list++) {
+  Touched touched() {
+    int probes =
+        narrowLists != null ? narrowLists.length : wideLists != null ? wideLists.length : 0;
+    int[] groupsOfList = new int[lists()];
+    Arrays.fill(groupsOfList, probes == 0 ? -1 : 0);
+    for (int probe = 0; probe < probes; probe++) {
+      groupsOfList[listOf(probe)] |= 1 << (probe / PieceScan.GROUP_ROWS);
+    }
+    Int2IntMap groupsOfShape = new Int2IntOpenHashMap();
+    for (int list = 0; list < groupsOfList.length; list++) {
       for (int i = starts[list]; i < starts[list + 1]; i++) {
-        live |= groups[list] & -layer.liveBit(shapes[i]);
+        groupsOfShape.put(shapes[i], groupsOfShape.get(shapes[i]) | groupsOfList[list]);
       }
     }
-    return live;
+    return new Touched(groupsOfShape);
   }
 
   /** Divides the classes of the first rows by their lists, which multiplies their number. */
@@ -115,7 +111,7 @@ final class Contacts {
 
   int bytes() {
     return 128
-        + Integer.BYTES * (starts.length + shapes.length + groups.length)
+        + Integer.BYTES * (starts.length + shapes.length)
         + (narrowLists == null ? 0 : narrowLists.length)
         + (wideLists == null ? 0 : Character.BYTES * wideLists.length);
   }

@@ -13,7 +13,7 @@ import org.geoquilt.geometry.KeyRanges;
  * Where a join index has been built it knows exactly. Elsewhere the partners' boxes decide.
  */
 final class Cover {
-  private static final int BLOCKS_A_WORD = Long.SIZE / Contacts.GROUPS;
+  private static final int BLOCKS_A_WORD = Long.SIZE / Touched.GROUPS;
 
   private final OpenLink link;
   private final KeyRanges ranges;
@@ -66,16 +66,18 @@ final class Cover {
       return rows;
     }
 
-    /** Takes the indexed groups out of the second set, and those with a partner out of the first. */
+    /**
+     * Takes the indexed groups out of the second set, and those with a partner out of the first.
+     */
     void lookUp(JoinIndex index, BitSet missed, BitSet unindexed) {
       long[] touched = new long[Math.ceilDiv(missed.length(), Long.SIZE)];
       for (int group = missed.nextSetBit(0); group >= 0; ) {
-        int block = group / Contacts.GROUPS;
-        int end = (block + 1) * Contacts.GROUPS;
-        Contacts contacts = index.onHeap(block);
-        if (contacts != null) {
-          long live = Integer.toUnsignedLong(contacts.liveGroups((SegmentLayer) partner.layer()));
-          touched[block / BLOCKS_A_WORD] |= live << block % BLOCKS_A_WORD * Contacts.GROUPS;
+        int block = group / Touched.GROUPS;
+        int end = (block + 1) * Touched.GROUPS;
+        Touched known = index.touched(block);
+        if (known != null) {
+          long live = Integer.toUnsignedLong(known.byLive((SegmentLayer) partner.layer()));
+          touched[block / BLOCKS_A_WORD] |= live << (block % BLOCKS_A_WORD * Touched.GROUPS);
           unindexed.clear(group, end);
         }
         group = missed.nextSetBit(end);

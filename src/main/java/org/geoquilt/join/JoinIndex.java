@@ -35,6 +35,7 @@ final class JoinIndex {
   private final Where where;
   private final IndexSpace space;
   private final Contacts[] blocks;
+  private final Touched[] touched;
 
   /** For each block, what direct tests have cost, in rows. */
   private final int[] accounts;
@@ -54,6 +55,7 @@ final class JoinIndex {
     blockShift = probes.onlyPoints() ? POINT_BLOCK_SHIFT : SHAPE_BLOCK_SHIFT;
     accounts = new int[Math.ceilDiv(probes.rows(), 1 << blockShift)];
     blocks = new Contacts[accounts.length];
+    touched = new Touched[accounts.length];
     space.add(this);
   }
 
@@ -70,12 +72,20 @@ final class JoinIndex {
     return new Lookup(this, probes, shapes, context);
   }
 
-  /** Null unless the block has been built, and costs nothing to look at. */
-  Contacts onHeap(int block) {
-    return blocks[block];
+  /** Null unless the block is on the heap. */
+  Touched touched(int block) {
+    Touched known = touched[block];
+    Contacts contacts = blocks[block];
+    if (known == null && contacts != null) {
+      known = contacts.isEmpty() ? Touched.NONE : contacts.touched();
+      bytes.addAndGet(known.bytes());
+      touched[block] = known;
+    }
+    return known;
   }
 
-  private Contacts block(int block, int wanted, StoredColumn probes, Segment shapes, TaskContext context) {
+  private Contacts block(
+      int block, int wanted, StoredColumn probes, Segment shapes, TaskContext context) {
     Contacts contacts = blocks[block];
     SpilledContacts file = spilled;
     contacts = contacts == null && file != null ? file.get(block) : contacts;
@@ -182,6 +192,7 @@ final class JoinIndex {
 
   synchronized void clear() {
     Arrays.fill(blocks, null);
+    Arrays.fill(touched, null);
     bytes.set(0);
     if (spilled != null) {
       spilled.close();

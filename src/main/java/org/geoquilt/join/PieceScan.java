@@ -153,7 +153,7 @@ final class PieceScan {
     }
     BitSet groups = spans.groups(GROUP_ROWS);
     covers.forEach(cover -> cover.narrow(this, groups));
-return spans.within(groups, GROUP_ROWS);
+    return spans.within(groups, GROUP_ROWS);
   }
 
   /** The rows whose home is in the ranges, less most of those in boxes that fail the test. */

@@ -12,7 +12,6 @@ import java.util.Map;
 import org.geoquilt.data.Batch;
 import org.geoquilt.data.BatchSource;
 import org.geoquilt.expression.Expr;
-
 import org.geoquilt.geometry.Form;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.operator.TaskContext;
