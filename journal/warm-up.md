@@ -59,3 +59,39 @@ below are single runs on a heavily shared machine, up to twice as slow as a quie
 
 What is left is building the join indexes once, about 3 s on each worker there. **Wrong guess:** that index building was the
 main cause. It was a fifth.
+
+## Indexes built ahead
+
+**Problem.** With the merge out of the way and the code rehearsed, the first queries still waited five times as long as later
+ones. In a worker's first 12 s, building join indexes was now 28% of its CPU, the compiler 22% and the collector 10%. Putting
+the building off gains nothing, since testing a block directly costs about as much. It can only be done earlier.
+
+**Chosen** (`Foresight`). Workers are idle while a gateway reads a load, and the load already waits for its merge. So a worker
+indexes each of the six largest spatial tables against each of those that hold shapes, whether or not anyone will join them:
+
+- a merged part, before it is committed, but only where the worker is the preferred replica. That also keeps a compaction
+  from throwing away the indexes that running queries depend on;
+- everything else, while it has no task and is writing no segment. A task stops it within a block.
+
+It knows no query, and builds the very blocks that queries would. Atlas at 0.0075 on three one-core workers, the mix straight
+after the load; single runs on a heavily shared machine:
+
+| | before (a4992f5) | with it (e55f84a) |
+|---|--:|--:|
+| first 12 s: p99 | 6.6 s | 2.2 s |
+| first 12 s: `viewport` p99 | 0.92 s | 0.82 s |
+| first 12 s: queries a second | 24 | 37 |
+| the next 30 s: p99 | 1.5 s | 1.3 s |
+| after that | 1.0 s | 1.2 s |
+
+Later runs had 1.9 to 2.5 s over their first 20 s. **The price**, for a worker: 2 to 3 s and 12 to 27 MiB for the merged points, which
+the load waits for; about 7 s and 25 MiB for the nine pairs of shapes on all three replicas, while the points were still being read;
+and the rest of a tenth of its heap for the other replicas' points, later. Some of that is for joins that Atlas never asks, such as
+parcels with parcels. A load from one connection has no merge, so queries that follow it at once still build their own indexes.
+
+**What failed.** The first writer's part is a whole table until the second commits, and two workers in six spent 2 to 3 s indexing it.
+Hence the rule about segments being written.
+
+**Sparse parts.** A late load's few points lie all over a worker's area, so the box around eight of them covered dozens of parcels,
+each of which was decoded for nothing. A shape is now read only if a point is in its box. Indexing 10,000 points against Atlas's
+reserves, burns and parcels at 0.0025 went from 193 to 104 ms of CPU, 80,000 from 276 to 212, and 10 million stayed at 1.9 s.
