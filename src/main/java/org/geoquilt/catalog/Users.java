@@ -29,7 +29,7 @@ public final class Users {
   private static final String STAMP = Entries.path(Entries.NOTES, "users-stamp");
   private static final String ACCOUNTS = Entries.path(Entries.NOTES, "users");
 
-  /** Well within the time that a client has to log in. */
+  /** A login waits this long for the catalog, and then goes by the copy. */
   private static final Duration PATIENCE = Duration.ofSeconds(8);
 
   private final Entries entries;

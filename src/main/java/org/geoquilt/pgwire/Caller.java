@@ -67,7 +67,7 @@ final class Caller implements AutoCloseable {
       if (!evicted) {
         throw broken;
       }
-      outbox.fatal(tooSlow());
+      outbox.fatal(tooSlow(stay));
     }
   }
 
@@ -123,9 +123,10 @@ final class Caller implements AutoCloseable {
               user,
               front.map(Certificates.Front::hash).orElse(""),
               input,
-              outbox);
+              outbox,
+              stay);
       if (!stay.leave()) {
-        throw tooSlow();
+        throw tooSlow(stay);
       }
       return access;
     } catch (SqlException refusal) {
@@ -153,8 +154,14 @@ final class Caller implements AutoCloseable {
     }
   }
 
-  private static SqlException tooSlow() {
-    return new SqlException(SqlState.QUERY_CANCELED, "canceling authentication due to timeout");
+  private static SqlException tooSlow(Lobby.Stay stay) {
+    return stay.wasHeldUp()
+        ? new SqlException(
+            SqlState.UNAVAILABLE,
+            "the login timed out at a gateway that is slow to reach the catalog",
+            "Try again, or use another gateway.",
+            null)
+        : new SqlException(SqlState.QUERY_CANCELED, "canceling authentication due to timeout");
   }
 
   /** Ends a login that is taking too long. It does not block. */

@@ -11,13 +11,19 @@ import java.util.Set;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
  * The connections that have not yet logged in. None stays for long, however it spreads out its
  * bytes. When there is no room, a newcomer is never turned away: the longest stay from the most
  * crowded origin ends instead, so a flood pushes out only itself.
+ *
+ * <p>Time is counted in ticks, each of which sets off the next. So a pause of this process costs a
+ * client one tick at most.
  */
 public final class Lobby {
+  private static final int TICKS = 20;
+
   private final int capacity;
   private final Duration patience;
   private final Map<Object, SequencedSet<Stay>> byOrigin = new HashMap<>();
@@ -27,14 +33,49 @@ public final class Lobby {
   public final class Stay implements AutoCloseable {
     private final Object origin;
     private final Runnable eviction;
-    private final Future<?> timeout;
+    private Future<?> nextTick;
+    private int ticksLeft = TICKS;
+    private volatile boolean excused;
+    private volatile boolean heldUp;
 
     private Stay(Object origin, Runnable eviction) {
       this.origin = origin;
       this.eviction = eviction;
-      timeout =
+      scheduleTick();
+    }
+
+    private void scheduleTick() {
+      nextTick =
           ForkJoinPool.commonPool()
-              .schedule(() -> end(this, true), patience.toMillis(), TimeUnit.MILLISECONDS);
+              .schedule(this::tick, patience.toMillis() / TICKS, TimeUnit.MILLISECONDS);
+    }
+
+    private void tick() {
+      synchronized (Lobby.this) {
+        if (excused) {
+          heldUp = true;
+        }
+        if (!excused && --ticksLeft == 0) {
+          end(this, true);
+        } else if (byOrigin.containsKey(origin) && byOrigin.get(origin).contains(this)) {
+          scheduleTick();
+        }
+      }
+    }
+
+    /** Does work of our own, which must have its own limit, without counting the time. */
+    public <T> T excusing(Supplier<T> work) {
+      excused = true;
+      try {
+        return work.get();
+      } finally {
+        excused = false;
+      }
+    }
+
+    /** Whether such work took a noticeable time, so that the client may not be the slow one. */
+    public boolean wasHeldUp() {
+      return heldUp;
     }
 
     /** Whether it left by itself, and so will never be evicted. */
@@ -73,7 +114,7 @@ public final class Lobby {
       byOrigin.remove(stay.origin);
     }
     size--;
-    stay.timeout.cancel(false);
+    stay.nextTick.cancel(false);
     if (byForce) {
       stay.eviction.run();
     }

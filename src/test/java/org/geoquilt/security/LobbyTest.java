@@ -2,9 +2,11 @@ package org.geoquilt.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -22,5 +24,18 @@ class LobbyTest {
     assertThat(honest.leave()).isTrue();
     assertThat(flood.stream().map(Lobby.Stay::leave))
         .containsExactly(false, false, false, true, true);
+  }
+
+  @Test
+  void ourOwnWaitIsNotCountedAgainstTheClient() throws InterruptedException {
+    CountDownLatch evicted = new CountDownLatch(1);
+    Lobby.Stay stay = new Lobby(1, Duration.ofSeconds(1)).enter("a", evicted::countDown);
+
+    boolean evictedMeanwhile =
+        stay.excusing(() -> Uninterruptibles.awaitUninterruptibly(evicted, Duration.ofSeconds(2)));
+
+    assertThat(evictedMeanwhile).isFalse();
+    assertThat(stay.wasHeldUp()).isTrue();
+    evicted.await();
   }
 }
