@@ -5,6 +5,7 @@ import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.sql.SQLException;
+import java.util.List;
 import org.geoquilt.catalog.ledger.Ensemble;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.monitoring.Monitor;
@@ -18,27 +19,28 @@ import picocli.CommandLine.ScopeType;
     description = "A distributed engine for exact multi-way spatial joins.",
     scope = ScopeType.INHERIT,
     showDefaultValues = true,
-    sortOptions = false,
-    subcommands = {
-      DemoCommand.class,
-      UpCommand.class,
-      DownCommand.class,
-      StatusCommand.class,
-      RestartCommand.class,
-      SettleCommand.class,
-      PasswordCommand.class,
-      CertificatesCommand.class,
-      LoadCommand.class,
-      QueryCommand.class,
-      BackupCommand.class,
-      RestoreCommand.class,
-      CoordinatorCommand.class,
-      GatewayCommand.class,
-      WorkerCommand.class,
-      GenerateCommand.class,
-      BenchCommand.class
-    })
+    sortOptions = false)
 public final class Main {
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          DemoCommand.class,
+          UpCommand.class,
+          DownCommand.class,
+          StatusCommand.class,
+          RestartCommand.class,
+          SettleCommand.class,
+          PasswordCommand.class,
+          CertificatesCommand.class,
+          LoadCommand.class,
+          QueryCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
+          CoordinatorCommand.class,
+          GatewayCommand.class,
+          WorkerCommand.class,
+          GenerateCommand.class,
+          BenchCommand.class);
+
   @CommandLine.Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -53,6 +55,7 @@ public final class Main {
 
   public static void main(String[] arguments) {
     CommandLine commands = new CommandLine(new Main());
+    commandsFor(arguments).forEach(commands::addSubcommand);
     commands.getCommandSpec().version(Monitor.RELEASE);
     // In the annotation, every command would inherit it.
     commands
@@ -68,6 +71,16 @@ public final class Main {
             .setCaseInsensitiveEnumValuesAllowed(true)
             .setExecutionExceptionHandler((failure, _, _) -> report(failure))
             .execute(arguments));
+  }
+
+  /** Only the one that is named, since describing them all costs every node time and memory. */
+  private static List<Class<?>> commandsFor(String[] arguments) {
+    String first = arguments.length == 0 ? "" : arguments[0];
+    List<Class<?>> named =
+        COMMANDS.stream()
+            .filter(command -> command.getAnnotation(Command.class).name().equals(first))
+            .toList();
+    return named.isEmpty() ? COMMANDS : named;
   }
 
   /** Failures that are the situation's fault get one line; the rest are bugs, and get a trace. */
