@@ -16,6 +16,13 @@ final class PackedNumbers implements Numbers {
   /** Copying this much for each wanted row costs less than reading the rows one by one. */
   private static final int DENSE_BYTES_A_ROW = 16;
 
+  /** Lanes are copied here, which stays in the processor's cache as new arrays do not. */
+  private record Scratch(long[] words, char[] chars) {
+    static final int BYTES = 8 << 10;
+    static final ThreadLocal<Scratch> OWN =
+        ThreadLocal.withInitial(() -> new Scratch(new long[BYTES / Long.BYTES + 1], new char[BYTES / Character.BYTES]));
+  }
+
   private final Blocks blocks;
   private final int size;
   private final long offset;
@@ -131,21 +138,23 @@ final class PackedNumbers implements Numbers {
 
   /** The width of most dates and small numbers, which needs no shifting. */
   private void pickChars(int from, int to, int[] rows, int count, long[] values) {
-    char[] chars = new char[to - from];
+    char[] own = Scratch.OWN.get().chars;
+ char[] chars = to - from <= own.length ? own : new char[to - from];
     blocks.copy(
         position(from),
-        Character.BYTES,
-        chars.length,
+        Character.BYTES, to - from,
         (page, start, at, n) -> MemorySegment.copy(page, CHAR, start, chars, at, n));
     for (int i = 0; i < count; i++) {
       values[i] = base + chars[rows[i] - from];
     }
   }
 
-  /** The lanes from a row that starts a word. */
+  /** The lanes from a row that starts a word, until this thread next asks for any. */
   private long[] words(int first, int to) {
-    long[] words = new long[Math.ceilDiv(to - first, Long.SIZE / bits)];
-    blocks.copyWords(position(first), words, 0, words.length);
+    int count = Math.ceilDiv(to - first, Long.SIZE / bits);
+ long[] own = Scratch.OWN.get().words;
+ long[] words = count <= own.length ? own : new long[count];
+ blocks.copyWords(position(first), words, 0, count);
     return words;
   }
 
