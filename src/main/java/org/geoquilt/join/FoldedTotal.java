@@ -63,10 +63,8 @@ final class FoldedTotal {
     Arrays.fill(byClass, 0, filled.topInt() + 1, neutral());
     if (kind == Kind.MIN || kind == Kind.MAX) {
       keepExtremes(classOfRow, count);
-    } else if (classes.stretchEnds().isEmpty()) {
-      addUp(classOfRow, count);
     } else {
-      addUp(classOfRow, classes.stretchEnds());
+      addUp(classOfRow, count, classes.stretchEnds().elements());
     }
     if (isNull != null) {
       addNulls(isNull, classOfRow, count, filled);
@@ -96,19 +94,18 @@ final class FoldedTotal {
     };
   }
 
-  private void addUp(int[] classOfRow, IntArrayList stretchEnds) {
-    for (int i = 0, from = 0; i < stretchEnds.size(); from = stretchEnds.getInt(i++)) {
-      long sum = 0;
-      for (int row = from, end = stretchEnds.getInt(i); row < end; row++) {
-        sum += values[row];
-      }
-      byClass[classOfRow[from]] += sum;
-    }
-  }
-
-  private void addUp(int[] classOfRow, int count) {
+  /** By differences of a running sum, since a loop over each short stretch is mispredicted. */
+  private void addUp(int[] classOfRow, int count, int[] stretchEnds) {
+    long sum = 0;
     for (int i = 0; i < count; i++) {
-      byClass[classOfRow[i]] += values[i];
+      sum += values[i];
+      values[i] = sum;
+    }
+    long before = 0;
+    for (int i = 0, from = 0; from < count; from = stretchEnds[i++]) {
+      long after = values[stretchEnds[i] - 1];
+      byClass[classOfRow[from]] += after - before;
+      before = after;
     }
   }
 

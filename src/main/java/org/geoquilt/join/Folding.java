@@ -22,8 +22,8 @@ final class Folding extends AbstractIterator<Batch> {
   /** Fewer points of a block than this are quicker to join than to fold. */
   private static final int LEAST_ROWS = 16;
 
-  /** Finding a stretch costs about as much as adding up this many rows one by one. */
-  private static final int LEAST_MEAN_STRETCH = 16;
+  /** In classes this large, searching for the end of each stretch beats looking at every row. */
+  private static final int LEAST_MEAN_CLASS = 64;
 
   private final PieceScan piece;
   private final TaskContext context;
@@ -46,7 +46,7 @@ final class Folding extends AbstractIterator<Batch> {
    * @param sizes by class
    * @param members one row of each class that has any
    * @param filled the classes that have rows
-   * @param stretchEnds where each stretch of rows with one class ends; empty if they are short
+   * @param stretchEnds where each stretch of rows with one class ends
    */
   record Classes(int[] sizes, int[] members, IntArrayList filled, IntArrayList stretchEnds) {}
 
@@ -135,36 +135,37 @@ final class Folding extends AbstractIterator<Batch> {
     return classCount;
   }
 
-  /** Lists the stretches of rows that share a class, unless they are too short to pay. */
-  private boolean findStretches(int count, int classCount) {
+  /** Lists where each stretch of rows with one class ends. */
+  private void findStretches(int count, int classCount) {
     IntArrayList ends = classes.stretchEnds;
     ends.clear();
-    int most = count / LEAST_MEAN_STRETCH;
-    // A class is seldom in fewer than four stretches.
-    for (int from = 0; ends.size() < most && classCount <= 1 + most / 4; from = ends.topInt()) {
-      ends.add(Rows.runEnd(classOfRow, from, count));
-      if (ends.topInt() == count) {
-        return true;
+    if (classCount * LEAST_MEAN_CLASS <= count) {
+      for (int from = 0; from < count; from = ends.topInt()) {
+        ends.add(Rows.runEnd(classOfRow, from, count));
       }
+      return;
     }
-    ends.clear();
-    return false;
+    ends.size(count);
+    int[] found = ends.elements();
+    int size = 0;
+    for (int i = 1; i < count; i++) {
+      int change = classOfRow[i - 1] ^ classOfRow[i];
+      found[size] = i;
+      size += -change >>> (Integer.SIZE - 1);
+    }
+    found[size] = count;
+    ends.size(size + 1);
   }
 
   private void gather(int count, int classCount) {
     int[] sizes = classes.sizes;
     int[] members = classes.members;
     Arrays.fill(sizes, 0, classCount, 0);
-    if (findStretches(count, classCount)) {
-      for (int i = 0, from = 0; from < count; from = classes.stretchEnds.getInt(i++)) {
-        sizes[classOfRow[from]] += classes.stretchEnds.getInt(i) - from;
-        members[classOfRow[from]] = rows[from];
-      }
-    } else {
-      for (int i = 0; i < count; i++) {
-        sizes[classOfRow[i]]++;
-        members[classOfRow[i]] = rows[i];
-      }
+    findStretches(count, classCount);
+    int[] ends = classes.stretchEnds.elements();
+    for (int i = 0, from = 0; from < count; from = ends[i++]) {
+      sizes[classOfRow[from]] += ends[i] - from;
+      members[classOfRow[from]] = rows[from];
     }
     classes.filled.clear();
     for (int each = 0; each < classCount; each++) {

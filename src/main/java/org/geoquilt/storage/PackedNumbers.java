@@ -20,7 +20,8 @@ final class PackedNumbers implements Numbers {
   private record Scratch(long[] words, char[] chars) {
     static final int BYTES = 8 << 10;
     static final ThreadLocal<Scratch> OWN =
-        ThreadLocal.withInitial(() -> new Scratch(new long[BYTES / Long.BYTES + 1], new char[BYTES / Character.BYTES]));
+        ThreadLocal.withInitial(
+            () -> new Scratch(new long[BYTES / Long.BYTES + 1], new char[BYTES / Character.BYTES]));
   }
 
   private final Blocks blocks;
@@ -139,10 +140,11 @@ final class PackedNumbers implements Numbers {
   /** The width of most dates and small numbers, which needs no shifting. */
   private void pickChars(int from, int to, int[] rows, int count, long[] values) {
     char[] own = Scratch.OWN.get().chars;
- char[] chars = to - from <= own.length ? own : new char[to - from];
+    char[] chars = to - from <= own.length ? own : new char[to - from];
     blocks.copy(
         position(from),
-        Character.BYTES, to - from,
+        Character.BYTES,
+        to - from,
         (page, start, at, n) -> MemorySegment.copy(page, CHAR, start, chars, at, n));
     for (int i = 0; i < count; i++) {
       values[i] = base + chars[rows[i] - from];
@@ -152,9 +154,9 @@ final class PackedNumbers implements Numbers {
   /** The lanes from a row that starts a word, until this thread next asks for any. */
   private long[] words(int first, int to) {
     int count = Math.ceilDiv(to - first, Long.SIZE / bits);
- long[] own = Scratch.OWN.get().words;
- long[] words = count <= own.length ? own : new long[count];
- blocks.copyWords(position(first), words, 0, count);
+    long[] own = Scratch.OWN.get().words;
+    long[] words = count <= own.length ? own : new long[count];
+    blocks.copyWords(position(first), words, 0, count);
     return words;
   }
 
