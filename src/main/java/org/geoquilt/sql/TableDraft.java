@@ -1,8 +1,10 @@
 package org.geoquilt.sql;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.geoquilt.catalog.Rule;
@@ -28,11 +30,11 @@ public final class TableDraft {
   private final List<String> sources;
 
   private final List<String> added = new ArrayList<>();
+  private final Set<String> retyped = new HashSet<>();
   private final Table original;
 
   private boolean rewrites;
   private boolean changesColumns;
-  private boolean retypes;
 
   public TableDraft(Table table) {
     original = table;
@@ -71,7 +73,7 @@ public final class TableDraft {
 
   /** Whether stored values may change, and so change again if the statement is repeated. */
   public boolean retypes() {
-    return retypes;
+    return !retyped.isEmpty();
   }
 
   /** Whether a query that was written for the table may no longer mean the same. */
@@ -182,6 +184,9 @@ public final class TableDraft {
   /** The source may be null, for the column's own value. */
   void retype(String column, Type type, List<String> modifiers, String source) {
     Modifiers.of(type, modifiers);
+    if (!retyped.add(column)) {
+      throw SqlException.unsupported("retyping a column twice in one statement");
+    }
     requireNoFormulaReads(column, SqlState.FEATURE_NOT_SUPPORTED);
     if (column(column).serial() && !type.isInteger()) {
       throw SqlException.unsupported(
@@ -205,7 +210,7 @@ public final class TableDraft {
     if (source != null) {
       sources.set(position(column), source);
     }
-    retypes = true;
+
     rewrites = true;
     changesColumns = true;
   }

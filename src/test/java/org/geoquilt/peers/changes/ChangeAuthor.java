@@ -51,15 +51,21 @@ record ChangeAuthor(Values values, Map<String, List<Field>> relations) {
     return switch (values.random().nextInt(20)) {
       case 0, 1, 2, 3, 4 -> insert(table);
       case 5, 6, 7 -> copy(table);
-      case 8, 9, 10 ->
-          "UPDATE %s SET %s%s".formatted(table, assignments(table, "", fields), where(fields));
-      case 11, 12 -> "DELETE FROM " + table + where(fields);
+      case 8, 9, 10, 11, 12 -> removal(table);
       case 13 -> values.oneIn(2) ? "TRUNCATE " + table : viewOf(table);
       case 14 ->
           "ALTER TABLE %s RENAME %s TO %s".formatted(table, values.among(fields).name(), name());
       default ->
           "ALTER TABLE " + table + " " + several(values.oneIn(3) ? 3 : 1, () -> alteration(table));
     };
+  }
+
+  /** An UPDATE or a DELETE. */
+  String removal(String table) {
+    List<Field> fields = relations.get(table);
+    return values.oneIn(4)
+        ? "DELETE FROM " + table + where(fields)
+        : "UPDATE %s SET %s%s".formatted(table, assignments(table, "", fields), where(fields));
   }
 
   private String creation(String table) {
@@ -129,7 +135,7 @@ record ChangeAuthor(Values values, Map<String, List<Field>> relations) {
         .formatted(table, each(fields, Field::name), several(6, row));
   }
 
-  private String copy(String table) {
+  String copy(String table) {
     List<Field> fields = some(table);
     Supplier<String> row =
         () ->

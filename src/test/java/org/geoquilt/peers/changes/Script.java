@@ -21,7 +21,10 @@ import org.geoquilt.session.Analyst;
 /** One seed's statements, blocks and races, with the cluster disturbed in between. */
 final class Script {
   private static final int STEPS = Integer.getInteger("steps", 60);
-  private static final String REFUSED = "0A000";
+
+  /** PostgreSQL does not notice an unfilled materialised view that its plan never reads. */
+  private static final List<String> REFUSALS = List.of("0A000", "55000");
+
   private static final String DUPLICATE = "23505";
   private static final String CONFLICT = "40001";
 
@@ -54,7 +57,7 @@ final class Script {
         switch (values.random().nextInt(10)) {
           case 0, 1 -> block();
           case 2, 3 -> race();
-          default -> alone();
+          default -> alone(author().any());
         }
         sometimesDisturb();
         if (values.oneIn(3)) {
@@ -70,8 +73,7 @@ final class Script {
     }
   }
 
-  private void alone() throws SQLException {
-    String sql = author().any();
+  private void alone(String sql) {
     postgis.run("BEGIN");
     Outcome expected = postgis.run(sql);
     // PostgreSQL checks a key row by row, so an UPDATE may fail there that ends without duplicates.
@@ -102,8 +104,9 @@ final class Script {
   /** Runs it on the cluster, and says whether it has succeeded on both sides. */
   private boolean agree(String sql, Outcome expected) {
     Outcome actual = noted(ours, sql);
-    tally.add(actual.is(REFUSED) ? "refused" : actual.failed() ? "failed alike" : "succeeded");
-    if (!actual.is(REFUSED)) {
+    boolean refused = REFUSALS.stream().anyMatch(actual::is);
+    tally.add(refused ? "refused" : actual.failed() ? "failed alike" : "succeeded");
+    if (!refused) {
       assertThat(actual.failed())
           .as("%s, but PostGIS: %s", actual, expected)
           .isEqualTo(expected.failed());
@@ -121,7 +124,11 @@ final class Script {
       return;
     }
     List<Side> sides = List.of(ours, stage.rival);
-    List<String> statements = List.of(author.confinedTo(table), author.confinedTo(table));
+    alone(author.copy(table));
+    List<String> statements =
+        sides.stream()
+            .map(_ -> values.oneIn(3) ? author.removal(table) : author.confinedTo(table))
+            .toList();
     List<Integer> open = new ArrayList<>();
     for (int who = 0; who < sides.size(); who++) {
       noted(sides.get(who), "BEGIN");
@@ -182,7 +189,7 @@ final class Script {
       new Restore(connection, directory).run();
     }
     for (int step = 0; step < STEPS / 6; step++) {
-      alone();
+      alone(author().any());
     }
   }
 
