@@ -76,10 +76,11 @@ record Machine(int processors, long memory, long threadLimit) {
         heap(memory * HEAP_SHARE * 0.7 / workers), threads, new Size(memory / workers));
   }
 
-  /** Its heap does grow to the limit, so the limit is a share of what the workers leave. */
+  /** Its heap does grow to the limit, so that depends on what a crowd of workers leaves. */
   JvmSize coordinator(int coordinators, int workers) {
     long left = memory - workers * WORKER_MEMORY;
-    double share = Math.max(2 * LEAST_HEAP, left * HEAP_SHARE * 0.3 / coordinators);
+    double together = Math.min(memory * HEAP_SHARE * 0.3, left * 0.25);
+    double share = Math.max(2 * LEAST_HEAP, together / coordinators);
     return new JvmSize(heap(share), processors, new Size(memory / coordinators));
   }
 
