@@ -84,13 +84,28 @@ after the load; single runs on a heavily shared machine:
 | the next 30 s: p99 | 1.5 s | 1.3 s |
 | after that | 1.0 s | 1.2 s |
 
-Later runs had 1.9 to 2.5 s over their first 20 s. **The price**, for a worker: 2 to 3 s and 12 to 27 MiB for the merged points, which
+Later runs had 1.9 to 2.5 s over their first 20 s. With Atlas's own script, loads arriving, and the coordinator on the workers'
+three cores, the first 100 s had a p99 of 4.6 s before and 2.3 s after; the worst query took 7.1 and 3.1 s, and `viewport`'s p99 was
+0.85 and 0.74 s. Throughput was 39 and 37 a second, and other changes came between those two runs.
+
+**The price**, for a worker: 2 to 3 s and 12 to 27 MiB for the merged points, which
 the load waits for; about 7 s and 25 MiB for the nine pairs of shapes on all three replicas, while the points were still being read;
 and the rest of a tenth of its heap for the other replicas' points, later. Some of that is for joins that Atlas never asks, such as
 parcels with parcels. A load from one connection has no merge, so queries that follow it at once still build their own indexes.
 
 **What failed.** The first writer's part is a whole table until the second commits, and two workers in six spent 2 to 3 s indexing it.
 Hence the rule about segments being written.
+
+**Is the rehearsal still worth it?** It is the main reason that a small load costs more than at the tag `baseline`: at 0.0025 on eight
+one-core workers it takes 80 of the 250 s of CPU that the cluster has used by the end of the load. Two runs each, likewise shared:
+
+| made-up maps | a worker's CPU by the end of the load | p99 of the first 10 s | `viewport` p99 |
+|---|--:|--:|--:|
+| none | 12, 11 s | 3.5, 3.6 s | 1.8, 2.2 s |
+| one | 18, 18 s | 3.1, 2.7 s | 1.8, 1.5 s |
+| **two, as before** | 23, 23 s | 2.2, 2.1 s | 1.0, 1.1 s |
+
+The wait is the main job's number, so it stays. With cores to spare it did not lengthen the load (24 to 35 s in all six runs).
 
 **Sparse parts.** A late load's few points lie all over a worker's area, so the box around eight of them covered dozens of parcels,
 each of which was decoded for nothing. A shape is now read only if a point is in its box. Indexing 10,000 points against Atlas's

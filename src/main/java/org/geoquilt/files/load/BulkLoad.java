@@ -76,17 +76,17 @@ public final class BulkLoad {
   }
 
   private long load(Ledger before) throws IOException, SQLException, InterruptedException {
-    long id;
-    Ledger written;
     try (Reserving reserving = new Reserving(gateways, before.presentLabel(crew.machine))) {
       long rows = reserve(reserving, before);
       await("to be ready", Ledger::isReady);
-      id = gateways.attempt(0, this::createStaging);
+      long id = gateways.attempt(0, this::createStaging);
       write(id, rows);
-      written = await("to write", (now, machine) -> now.hasAllShares(machine, id));
-    }
-    if (crew.machine == 1) {
-      publish(written, id);
+      Ledger written = await("to write", (now, machine) -> now.hasAllShares(machine, id));
+      if (crew.machine == 1) {
+        // Its label still shows, but the parts may now merge.
+        reserving.begin();
+        publish(written, id);
+      }
     }
     long published = await("to publish", (_, machine) -> machine != 1).published().orElseThrow();
     gateways.attempt(0, this::dropStaging);

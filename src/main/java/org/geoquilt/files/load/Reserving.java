@@ -19,7 +19,7 @@ final class Reserving implements AutoCloseable {
     this.label = label;
   }
 
-  /** Returns the number of workers. */
+  /** Starts afresh, with nothing reserved. Returns the number of workers. */
   int begin() throws IOException, SQLException, InterruptedException {
     return gateways.attempt(
         0,
