@@ -44,7 +44,8 @@ rows are counted against the labels' before they are published.
 The sample reads every row, since files are often in order of place. That was 4.4 s of a machine's first 16 s, with
 2 million rows in four CSV files. In that run, through three gateways, a second machine's command and one gateway
 were killed while writing. Run again, the command sent one of its two shares; a reader saw 0 rows 48 times, and
-then all 4 million. A resumed machine's reservation is newer than the staging table, so the shares that were there
+then all 4 million. In a load of Atlas at 0.0025, one worker was killed while the rows were written, and another, with the first
+machine's command, during the merge; run again, the command published all the rows, and the ten answers were right. A resumed machine's reservation is newer than the staging table, so the shares that were there
 may be merged once more than they need be.
 
 ## Written once, or twice
