@@ -9,6 +9,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -70,6 +71,16 @@ final class NodeDirectory implements AutoCloseable {
     try {
       Files.write(draft, content, CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
       Files.move(draft, resolve(name), ATOMIC_MOVE);
+    } catch (IOException _) {
+      overwrite(name, content);
+    }
+  }
+
+  /** A reader may see it half written, but it takes no new block, so it works on a full disk. */
+  private void overwrite(String name, byte[] content) {
+    try (FileChannel file = FileChannel.open(resolve(name), WRITE)) {
+      file.write(ByteBuffer.wrap(content));
+      file.truncate(content.length);
     } catch (IOException e) {
       LOG.warn("cannot write {}: {}", resolve(name), e.toString());
     }
