@@ -67,12 +67,7 @@ final class Alterations {
       throw SqlException.unsupported("a unique index on anything but whole columns");
     }
     List<String> key = tokens.optionalNames();
-    Consumer<TableDraft> add =
-        draft -> {
-          if (!ifNotExists || !draft.hasConstraint(name)) {
-            draft.addUniqueIndex(name, key);
-          }
-        };
+    Consumer<TableDraft> add = draft -> draft.addUniqueIndex(name, key, ifNotExists);
     return new Statement.AlterTable("CREATE INDEX", table, false, List.of(add), null);
   }
 

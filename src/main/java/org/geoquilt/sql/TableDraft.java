@@ -3,7 +3,6 @@ package org.geoquilt.sql;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -20,7 +19,7 @@ import org.geoquilt.sql.syntax.Lexer;
 /** A table's definition while the clauses of CREATE TABLE or ALTER TABLE are applied to it. */
 public final class TableDraft {
   private final List<Column> columns;
-  private final List<Rule> rules;
+  private final DraftRules rules;
   private String name;
 
   /**
@@ -40,7 +39,7 @@ public final class TableDraft {
     original = table;
     name = table.name();
     columns = new ArrayList<>(table.columns());
-    rules = new ArrayList<>(table.rules());
+    rules = new DraftRules(table.rules());
     sources = new ArrayList<>(columns.stream().map(c -> Quoting.name(c.name())).toList());
   }
 
@@ -51,8 +50,8 @@ public final class TableDraft {
           "LIKE INCLUDING ALL of a table that has a serial column",
           "Two tables cannot share a counter. Write out the columns.");
     }
-    TableDraft draft = new TableDraft(model.named(name));
-    draft.rules.removeIf(Rule.Key.class::isInstance);
+    List<Rule> others = model.rules().stream().filter(rule -> !(rule instanceof Rule.Key)).toList();
+    TableDraft draft = new TableDraft(model.named(name).withRules(others));
     model.rules(Rule.Key.class).forEach(key -> draft.addKey(null, key.columns(), key.primary()));
     return draft.table();
   }
@@ -63,7 +62,7 @@ public final class TableDraft {
       throw SqlException.unsupported("a second serial column in one table");
     }
     SchemaStatements.checkColumns(columns.stream().map(Column::name).toList());
-    return new Table(0, name, columns, List.of()).withRules(rules);
+    return new Table(0, name, columns, List.of()).withRules(rules.all());
   }
 
   /** Whether the rows must be written again, to change or to check them. */
@@ -79,8 +78,10 @@ public final class TableDraft {
   /** Whether a query that was written for the table may no longer mean the same. */
   public boolean mayBreak(String query) {
     boolean losesKey =
-        original.rules(Rule.Key.class).stream()
-            .anyMatch(key -> key.primary() && !rules.contains(key));
+        new DraftRules(original.rules())
+            .primaryKey()
+            .filter(key -> !rules.all().contains(key))
+            .isPresent();
     return changesColumns
         || ColumnMentions.mayNotice(query, added)
         || (losesKey && Lexer.tokens(query).stream().anyMatch(token -> token.is("group")));
@@ -127,57 +128,18 @@ public final class TableDraft {
 
   void drop(String column) {
     int position = position(column);
-    requireNoFormulaReads(column, SqlState.DEPENDENT_OBJECTS);
+    rules.dropColumn(column);
     columns.remove(position);
     sources.remove(position);
-    rules.removeIf(rule -> goesWith(rule, column));
     rewrites = true;
     changesColumns = true;
-  }
-
-  private static boolean goesWith(Rule rule, String column) {
-    return switch (rule) {
-      case Rule.Key key -> key.columns().contains(column);
-      case Rule.Check check -> ColumnMentions.reads(check.condition(), column);
-      case Rule.Default preset -> preset.column().equals(column);
-      case Rule.Generated generated -> generated.column().equals(column);
-      case Rule.Identity identity -> identity.column().equals(column);
-      case Rule.View _ -> false;
-    };
-  }
-
-  private void requireNoFormulaReads(String column, SqlState otherwise) {
-    if (rules.stream()
-        .anyMatch(
-            rule ->
-                rule instanceof Rule.Generated how && ColumnMentions.reads(how.value(), column))) {
-      throw new SqlException(otherwise, "a generated column depends on \"" + column + "\"");
-    }
   }
 
   void rename(String column, String other) {
     SchemaStatements.checkColumns(List.of(column, other));
     change(
         column, old -> new Column(other, old.type(), old.modifiers(), old.notNull(), old.serial()));
-    UnaryOperator<String> renamed = each -> each.equals(column) ? other : each;
-    rules.replaceAll(
-        rule ->
-            switch (rule) {
-              case Rule.Key key ->
-                  new Rule.Key(
-                      key.name(), key.columns().stream().map(renamed).toList(), key.primary());
-              case Rule.Check check ->
-                  new Rule.Check(
-                      check.name(), ColumnMentions.renamed(check.condition(), column, other));
-              case Rule.Default preset ->
-                  new Rule.Default(renamed.apply(preset.column()), preset.value());
-              case Rule.Generated how ->
-                  new Rule.Generated(
-                      renamed.apply(how.column()),
-                      ColumnMentions.renamed(how.value(), column, other));
-              case Rule.Identity identity -> new Rule.Identity(renamed.apply(identity.column()));
-              case Rule.View view -> view;
-            });
+    rules.renameColumn(column, other);
     changesColumns = true;
   }
 
@@ -187,32 +149,30 @@ public final class TableDraft {
     if (!retyped.add(column)) {
       throw SqlException.unsupported("retyping a column twice in one statement");
     }
-    requireNoFormulaReads(column, SqlState.FEATURE_NOT_SUPPORTED);
-    if (column(column).serial() && !type.isInteger()) {
-      throw SqlException.unsupported(
-          "numbering a column that is not an integer", "Drop its default first.");
-    }
     if (table().generates(column) && source != null) {
       throw SqlException.unsupported("USING for a generated column");
     }
-    Type was = column(column).type();
-    boolean alike =
-        type == was
-            || (type.isInteger() && was.isInteger())
-            || List.of(Type.TEXT, Type.VARCHAR).containsAll(List.of(type, was));
-    if (!alike
-        && rules.stream().anyMatch(rule -> !(rule instanceof Rule.Key) && goesWith(rule, column))) {
-      throw SqlException.unsupported(
-          "this new type for a column that has a default, a check or a formula",
-          "Its text could mean something else. Drop it, and add it again afterwards.");
-    }
+    requireSameMeaning(column(column), type);
     change(column, old -> new Column(column, type, modifiers, old.notNull(), old.serial()));
     if (source != null) {
       sources.set(position(column), source);
     }
-
     rewrites = true;
     changesColumns = true;
+  }
+
+  /** Refuses a type under which a column's rules or its numbering would not do the same. */
+  private void requireSameMeaning(Column column, Type type) {
+    rules.requireNoFormulaReads(column.name(), SqlState.FEATURE_NOT_SUPPORTED);
+    boolean alike =
+        type == column.type()
+            || (type.isInteger() && column.type().isInteger())
+            || List.of(Type.TEXT, Type.VARCHAR).containsAll(List.of(type, column.type()));
+    if (!alike && (column.serial() || rules.anyIsTyped(column.name()))) {
+      throw SqlException.unsupported(
+          "this new type for a column that is serial, or has a default, a check or a formula,",
+          "Drop the default or the constraint first, and add it again afterwards.");
+    }
   }
 
   Column column(String column) {
@@ -220,7 +180,7 @@ public final class TableDraft {
   }
 
   void setNotNull(String column, boolean notNull) {
-    if (!notNull && primaryKey().filter(key -> key.columns().contains(column)).isPresent()) {
+    if (!notNull && rules.primaryKey().filter(key -> key.columns().contains(column)).isPresent()) {
       throw new SqlException(
           SqlState.INVALID_TABLE_DEFINITION, "column \"" + column + "\" is in a primary key");
     }
@@ -264,11 +224,11 @@ public final class TableDraft {
 
   /** A null value takes the default away. */
   void setDefault(String column, String value) {
-    if (table().generates(column) || rules.contains(new Rule.Identity(column))) {
+    if (table().generates(column) || rules.all().contains(new Rule.Identity(column))) {
       throw new SqlException(SqlState.SYNTAX_ERROR, "column \"" + column + "\" is generated");
     }
     change(column, old -> old.numbered(false));
-    rules.removeIf(rule -> rule instanceof Rule.Default old && old.column().equals(column));
+    rules.dropDefault(column);
     if (value != null) {
       rules.add(new Rule.Default(column, value));
     }
@@ -285,18 +245,20 @@ public final class TableDraft {
 
   /** The constraint's name may be null, here and in {@link #addCheck}. */
   void addKey(String constraint, List<String> key, boolean primary) {
-    if (primary && primaryKey().isPresent()) {
+    if (primary && rules.primaryKey().isPresent()) {
       throw new SqlException(
           SqlState.INVALID_TABLE_DEFINITION,
           "multiple primary keys for table \"" + name + "\" are not allowed");
     }
     key.forEach(column -> setNotNull(column, column(column).notNull() || primary));
     String usual = primary ? "pkey" : String.join("_", key) + "_key";
-    rules.add(new Rule.Key(freeName(constraint, usual), key, primary));
+    rules.add(new Rule.Key(rules.freeName(name, constraint, usual), key, primary));
   }
 
-  void addUniqueIndex(String index, List<String> key) {
-    addKey(freeName(index, String.join("_", key) + "_idx"), key, false);
+  void addUniqueIndex(String index, List<String> key, boolean ifNotExists) {
+    if (!ifNotExists || !rules.hasConstraint(index)) {
+      addKey(rules.freeName(name, index, String.join("_", key) + "_idx"), key, false);
+    }
   }
 
   void addCheck(String constraint, String condition) {
@@ -306,43 +268,12 @@ public final class TableDraft {
             .filter(each -> ColumnMentions.reads(condition, each))
             .toList();
     String usual = read.size() == 1 ? read.getFirst() + "_check" : "check";
-    rules.add(new Rule.Check(freeName(constraint, usual), condition));
+    rules.add(new Rule.Check(rules.freeName(name, constraint, usual), condition));
     rewrites = true;
   }
 
-  /** The given name, or else one that ends as usual, and then in a number if that is taken. */
-  private String freeName(String given, String usual) {
-    if (given != null && hasConstraint(given)) {
-      throw new SqlException(
-          SqlState.DUPLICATE_OBJECT,
-          "constraint \"%s\" for relation \"%s\" already exists".formatted(given, name));
-    }
-    String free = given == null ? name + "_" + usual : given;
-    for (int number = 1; hasConstraint(free); number++) {
-      free = name + "_" + usual + number;
-    }
-    return free;
-  }
-
-  boolean hasConstraint(String constraint) {
-    return rules.stream().anyMatch(rule -> isNamed(rule, constraint));
-  }
-
-  private static boolean isNamed(Rule rule, String constraint) {
-    return (rule instanceof Rule.Key key && key.name().equals(constraint))
-        || (rule instanceof Rule.Check check && check.name().equals(constraint));
-  }
-
   void dropConstraint(String constraint, boolean ifExists) {
-    if (!rules.removeIf(rule -> isNamed(rule, constraint)) && !ifExists) {
-      throw new SqlException(
-          SqlState.UNDEFINED_OBJECT,
-          "constraint \"%s\" of relation \"%s\" does not exist".formatted(constraint, name));
-    }
-  }
-
-  private Optional<Rule.Key> primaryKey() {
-    return table().rules(Rule.Key.class).stream().filter(Rule.Key::primary).findAny();
+    rules.dropConstraint(name, constraint, ifExists);
   }
 
   private int position(String column) {

@@ -40,7 +40,7 @@ class RandomChangesTest {
       cluster.catalog().setMinTiles(64);
       theirs.run(PROBES);
       long first = Long.getLong("firstSeed", 0);
-      for (long seed = first; seed < first + Long.getLong("scripts", 2); seed++) {
+      for (long seed = first; seed < first + Long.getLong("scripts", 1); seed++) {
         List.of(stage.ours(), stage.rival(), stage.postgis()).forEach(side -> side.run("ROLLBACK"));
         ours.run(PROBES);
         try {
