@@ -24,6 +24,12 @@ their ratios mean much.
 A dictionary entry is evaluated when a row first uses it, not when the dictionary arrives. So an
 unused entry cannot raise an error, and no function has to be classed as safe.
 
+**Dates and codes are dictionaries too.** `extract(month FROM seen_on)` cost 130 ns a row, though ten years have only 3,650
+days. Numbers that lie within 32,768 of each other are now presented as a dictionary (`NumberWindow`), so any expression of one such
+column is evaluated once a value. Over 10 million points, a join filtered by month went from 1,327 ms of CPU to 138, and one grouped by
+`date_trunc` from 1,175 to 386. A short `IN` list gained little (133 to 111). Reading `ST_X` from the stored coordinates, with an
+unboxed `floor`, took a grid of counts from 2,480 ms to 642.
+
 **The range test**, alone in a scratch benchmark, in ns a row:
 
 | loop | 1% pass | 37% pass |

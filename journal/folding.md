@@ -14,7 +14,7 @@ some fifteen passes over each batch, each cheap. No pass could go, as long as ev
 
 Folding needs no change to links, borders or groupings: the row that goes on is a real stored point, and where an
 index is lacking every point stands for itself. `EagerAggregation` decides, from the plan alone. It declines if a
-key, a condition or a `DISTINCT` reads the points' own columns, and for averages and sums of floats or bigints.
+key, a condition or a `DISTINCT` reads the points' own columns, and for sums and means of floats or bigints.
 
 Tasks' CPU in ms, warm, scale 0.0025, one worker on one core, one run each. Two other servers ran on the machine,
 and the tight loop took 17 ms beside the first column and 33 beside the second. [Benchmarks](../docs/benchmarks.md)
@@ -44,3 +44,49 @@ one worker's samples at scale 0.02, on a heavily shared machine:
 
 The second lost because a giant's cover is tens of thousands of fragments. The third uses the giant's own tree, and
 builds none for it.
+
+That was still 14% of the mix, and is work that the join index has done already. So where a block is indexed, `Cover` asks
+the index which groups of 128 points touch a live shape, and the trees serve only the rest. Median CPU in ms, scale 0.0025,
+one worker, two runs each on a shared machine:
+
+| | both trees | groups by list (c39229a) | **groups by shape** (0b1acf9) |
+|---|--:|--:|--:|
+| `burned_reserves` | 17.7, 21.8 | 10.9, 10.1 | 12.2, 12.2 |
+| `waterside` | 21.3, 21.5 | 12.1, 7.9 | 11.9, 10.9 |
+| `recolonisation` | 13.7, 14.7 | 15.2, 14.6 | 11.5, 9.8 |
+| `species_records` | 2.2, 2.1 | 4.6, 4.2 | 1.4, 1.3 |
+| `exposed_parcels` | 23.3, 23.9 | 23.3, 21.7 | 24.6, 20.6 |
+
+Lists lost where shapes overlap: fifty burns make hundreds of long lists, but only fifty shapes. `exposed_parcels` gains
+nothing, since half of it is finding which parcels touch a burn.
+
+## The last loops
+
+Half of `land_use` was then in four short loops. Two added to a class's total row by row, each step waiting for the store
+before it; they now go by stretches that are found without a branch. Two copied lanes into a new array, which is never in the
+processor's cache; each thread now has its own. The two changes were timed together, by turns on two servers of a shared machine:
+
+| median CPU in ms | before | after (0b8d5bd, 9157aa7) |
+|---|--:|--:|
+| `land_use` | 58.8, 55.1, 52.8 | 42.1, 50.7, 38.1 |
+| `unprotected` | 25.7, 25.1, 27.4 | 20.6, 21.0, 18.4 |
+| `burned_reserves` | 9.4, 10.1, 9.0 | 8.6, 9.1, 7.2 |
+
+The older server also held a few late loads in small parts, which counts against it.
+
+## Queries that Atlas does not ask
+
+I wrote 28 other joins that an analyst might ask of the same tables. The commonest spatial query of all, *the points in each
+polygon, or zero*, cost up to 25 times `land_use`, because an outer join is a union and nothing folded under one. Now the
+union's other rows stand for themselves. And if the aggregates skip NULLs, the unmatched polygons need not be found at all:
+padding *every* polygon once gives the same groups (`GroupedLeftJoin`). The best of four to six runs, CPU in ms, as above:
+
+| | before | after (5882cc4) |
+|---|--:|--:|
+| `parcels LEFT JOIN sightings`, `count(s.id)` | 1,266 | 66 |
+| the same for reserves | 373 | 23 |
+| as a subquery in the select list | 530 | 21 |
+| `avg(individuals)` by category, as a sum and a count | 125 | 39 |
+
+**Still slow**, for 10 million points: within 200 m of a river on geography, 10.5 s, half of it deciding whether each point is
+inside; `ST_Touches` of 149,000 parcels with each other, 6.7 s.
