@@ -13,7 +13,8 @@ import org.geoquilt.data.Type;
 /** Turns an expression into a tree of evaluators. */
 final class Compiler {
   private static final Set<String> QUICK =
-      Set.of("and", "not", "is_null", "is_not_null", "+", "-", "*", "=", "<>", "<", "<=", ">", ">=");
+      Set.of(
+          "and", "not", "is_null", "is_not_null", "+", "-", "*", "=", "<>", "<", "<=", ">", ">=");
 
   /** Whether a subtree may be evaluated per dictionary entry: not inside one that already is. */
   private final boolean perEntry;

@@ -39,19 +39,23 @@ public final class SharedLists {
   private static final int MOST_ROWS = 1 << 15;
 
   private static final long MOST_BYTES = 1 << 20;
+  private static final int MOST_RANGES = 16;
 
   private final Snapshot snapshot;
   private final TaskContext context;
+  private final KeyRanges ranges;
   private final int workers;
 
   /**
    * For a gateway.
    *
-   * @param workers about how many will run the plan
+   * @param ranges the keys over which the plan will run
+   * @param workers about how many have those
    */
-  public SharedLists(Snapshot snapshot, TaskContext context, int workers) {
+  public SharedLists(Snapshot snapshot, TaskContext context, KeyRanges ranges, int workers) {
     this.snapshot = snapshot;
     this.context = context;
+    this.ranges = ranges;
     this.workers = workers;
   }
 
@@ -79,12 +83,14 @@ public final class SharedLists {
 
   private KeyRanges homesToList(Partner.Stored branch) {
     long rows = snapshot.table(branch.scan().table()).orElseThrow().rows();
-    if (branch.geometry().shapes() > 0 && rows <= (long) FEW_ROWS_A_WORKER * workers) {
-      return KeyRanges.ALL;
-    }
+    boolean few = branch.geometry().shapes() > 0 && rows <= (long) FEW_ROWS_A_WORKER * workers;
+    KeyRanges near =
+        few
+            ? Pruning.ranges(branch.scan(), snapshot).intersection(ranges).coarsen(MOST_RANGES)
+            : KeyRanges.NONE;
     return branch.geometry().widest().stream()
         .map(shape -> KeyRanges.of(shape.homeKey(), shape.homeKey() + 1))
-        .reduce(KeyRanges.NONE, KeyRanges::union);
+        .reduce(near, KeyRanges::union);
   }
 
   /** The plan of {@link Partner.Listed#rows}. */

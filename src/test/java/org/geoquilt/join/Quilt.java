@@ -161,8 +161,8 @@ final class Quilt {
     /** As if for clusters of different sizes, so that no rows are listed, or some, or all. */
     private BatchSource gather(Plan task) {
       int size = List.of(1, 4, 1000).get(random.nextInt(3));
-      return delegate(
-          Pruning.ranges(task, snapshot), new SharedLists(snapshot, this, size).addTo(task));
+      KeyRanges wanted = Pruning.ranges(task, snapshot);
+      return delegate(wanted, new SharedLists(snapshot, this, wanted, size).addTo(task));
     }
 
     @Override

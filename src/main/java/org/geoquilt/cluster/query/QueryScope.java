@@ -110,7 +110,7 @@ abstract class QueryScope implements TaskContext, AutoCloseable {
     KeyRanges ranges = Pruning.ranges(task, snapshot());
     long tiles = layout().touching(ranges).size();
     int workers = (int) Math.ceilDiv(workers() * tiles, layout().tiles().size());
-    return delegate(ranges, new SharedLists(snapshot(), this, workers).addTo(task));
+    return delegate(ranges, new SharedLists(snapshot(), this, ranges, workers).addTo(task));
   }
 
   @Override
