@@ -74,10 +74,12 @@ public final class ControlClient implements Preparation {
 
   /**
    * Places the tiles for rows that other loads will bring, and makes that a {@link Reservation} for
-   * as long as this load is open.
+   * as long as this load is open. If the controller is busy for minutes, it returns before they are
+   * placed.
    */
   public void reserve(long load, Sample rows) {
-    if (announce(new Announcement(load, rows), Fleet.WORK_LIMIT) != Progress.DONE) {
+    Duration limit = Controller.PREPARE_WAIT.plus(PREPARE_LIMIT);
+    if (announce(new Announcement(load, rows), limit) == Progress.DECLINED) {
       throw noController();
     }
     Reservation.make(catalog, load);

@@ -53,6 +53,9 @@ public final class Controller implements AutoCloseable {
   /** A rebalance that takes longer is answered with {@link Progress#WORKING}. */
   static final Duration REBALANCE_WAIT = Routes.PATIENCE.dividedBy(2);
 
+  /** The same for a load. It can land on any layout, so it does not wait out a long move. */
+  static final Duration PREPARE_WAIT = Duration.ofMinutes(2);
+
   private static final Duration TICK = Duration.ofMillis(250);
   private static final Duration STOP_LIMIT = Duration.ofSeconds(5);
   private static final int MOST_REQUESTS = 256;
@@ -92,7 +95,7 @@ public final class Controller implements AutoCloseable {
   public static Controller start(
       String name, Catalog catalog, RpcServer server, Routes routes, ControlSettings settings) {
     Controller controller = new Controller(name, catalog, routes, settings);
-    server.serve(PREPARE, load -> await(controller.submit(Optional.of(load)), Fleet.WORK_LIMIT));
+    server.serve(PREPARE, load -> await(controller.submit(Optional.of(load)), PREPARE_WAIT));
     server.serve(REBALANCE, controller::rebalance);
     Compactor compactor = new Compactor(catalog, controller.fleet, System::nanoTime);
     controller.repeat("controller", controller::campaign);

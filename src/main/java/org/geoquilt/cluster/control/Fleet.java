@@ -90,7 +90,7 @@ class Fleet {
     return worker.up() && !silent.containsKey(worker.name());
   }
 
-  /** Each worker makes its copies one after another, and only so many workers at once. */
+  /** Only so many workers make their copies at once. */
   void copy(Map<String, List<Replicas.Copy>> copies, Pace pace) {
     Semaphore turns = new Semaphore(pace.workers());
     each(
@@ -99,9 +99,8 @@ class Fleet {
         worker -> {
           turns.acquireUninterruptibly();
           try {
-            return copies.get(worker).stream()
-                .map(copy -> replicas.copy(worker, copy, pace.bytesPerSecond()))
-                .toList();
+            replicas.copy(worker, copies.get(worker), pace.bytesPerSecond());
+            return worker;
           } finally {
             turns.release();
           }

@@ -4,7 +4,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Retention;
 import org.geoquilt.cluster.load.Replicas.Copy;
@@ -24,11 +27,16 @@ final class Repair {
     Map<String, List<Copy>> copies = new TreeMap<>();
     for (Retention.Era era : retention.eras()) {
       copies(era.layout(), era.parts(), census)
-          .forEach(
-              (worker, more) ->
-                  copies.computeIfAbsent(worker, _ -> new ArrayList<>()).addAll(more));
+          .forEach((worker, more) -> copies.merge(worker, more, Repair::extended));
     }
     return copies;
+  }
+
+  /** A worker makes several copies at once, so a second copy of one part waits for a later look. */
+  private static List<Copy> extended(List<Copy> first, List<Copy> more) {
+    Set<Long> parts = first.stream().map(Copy::part).collect(Collectors.toSet());
+    return Stream.concat(first.stream(), more.stream().filter(copy -> !parts.contains(copy.part())))
+        .toList();
   }
 
   /** For each worker that has something to fetch and somewhere to fetch it from, its copies. */

@@ -1,6 +1,7 @@
 package org.geoquilt.cluster.load;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Supplier;
 import org.geoquilt.cluster.rpc.Routes;
 import org.geoquilt.cluster.rpc.RpcException;
@@ -28,8 +29,15 @@ public final class RemoteReplicas implements Replicas {
   }
 
   @Override
-  public Inventory copy(String worker, Copy copy, long bytesPerSecond) {
-    return call(worker, SegmentProtocol.COPY, new SegmentProtocol.Fetch(copy, bytesPerSecond));
+  public void copy(String worker, List<Copy> copies, long bytesPerSecond) {
+    SegmentProtocol.Fetch order = new SegmentProtocol.Fetch(copies, bytesPerSecond);
+    explained(
+        worker,
+        () -> {
+          try (var call = routes.open(worker, SegmentProtocol.COPY, order)) {
+            return call.next();
+          }
+        });
   }
 
   @Override

@@ -36,8 +36,8 @@ public interface Replicas {
   /** What the worker holds. No {@link Discard} from before this catalog version will act later. */
   Inventory inventory(String worker, long version);
 
-  /** Copies as much as the peers have, no faster than this; the result says how much that was. */
-  Inventory copy(String worker, Copy copy, long bytesPerSecond);
+  /** Copies as much as the peers have, no faster than this in all. */
+  void copy(String worker, List<Copy> copies, long bytesPerSecond);
 
   /** Merges wherever the worker holds all the parts; the result says where that was. */
   Inventory merge(String worker, Merge merge);

@@ -26,7 +26,7 @@ final class SegmentProtocol {
 
   record Share(long part, KeyRanges ranges) {}
 
-  record Fetch(Replicas.Copy copy, long bytesPerSecond) {}
+  record Fetch(List<Replicas.Copy> copies, long bytesPerSecond) {}
 
   record AsOf(long version) {}
 
@@ -38,12 +38,15 @@ final class SegmentProtocol {
   static final RpcMethod.ServerStreaming<Share, Chunk> EXPORT =
       new RpcMethod.ServerStreaming<>("segment/Export", Share.class, Chunk.class);
 
+  /** It ends without an answer. As a stream, it lets the worker notice that the caller has gone. */
+  static final RpcMethod.ServerStreaming<Fetch, Nothing> COPY =
+      new RpcMethod.ServerStreaming<>("segment/Copy", Fetch.class, Nothing.class);
+
   static final RpcMethod.Unary<Parts, Held> PROBE =
       new RpcMethod.Unary<>("segment/Probe", Parts.class, Held.class);
   static final RpcMethod.Unary<AsOf, Inventory> LIST =
       new RpcMethod.Unary<>("segment/List", AsOf.class, Inventory.class);
-  static final RpcMethod.Unary<Fetch, Inventory> COPY =
-      new RpcMethod.Unary<>("segment/Copy", Fetch.class, Inventory.class);
+
   static final RpcMethod.Unary<Replicas.Merge, Inventory> MERGE =
       new RpcMethod.Unary<>("segment/Merge", Replicas.Merge.class, Inventory.class);
   static final RpcMethod.Unary<Replicas.Discard, Nothing> DISCARD =

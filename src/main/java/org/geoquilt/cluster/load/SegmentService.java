@@ -20,11 +20,8 @@ import org.geoquilt.cluster.rpc.Nothing;
 import org.geoquilt.cluster.rpc.Relay;
 import org.geoquilt.cluster.rpc.Routes;
 import org.geoquilt.cluster.rpc.RpcClient;
-import org.geoquilt.cluster.rpc.RpcException;
 import org.geoquilt.cluster.rpc.RpcMethod;
 import org.geoquilt.cluster.rpc.RpcServer;
-import org.geoquilt.data.SqlException;
-import org.geoquilt.data.SqlState;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.storage.Inventory;
 import org.geoquilt.storage.PartRef;
@@ -45,13 +42,13 @@ public final class SegmentService implements AutoCloseable {
   private static final int RECEIVING_THREADS = 16;
   private static final int REWRITING_THREADS = 2;
 
-  /** A move, a repair, and a merged part that follows its tiles. */
-  private static final int FETCHING_THREADS = 3;
+  private static final int THREADS_A_FETCH = 3;
 
-  private static final Duration PROBE_LIMIT = Duration.ofSeconds(5);
+  /** For a move, a repair, and a merged part that follows its tiles. */
+  private static final int FETCHING_THREADS = 3 * THREADS_A_FETCH;
 
   /** A throttled move keeps one waiting for long, and a repair must not queue behind that. */
-  private static final int EXPORTING_THREADS = 8;
+  private static final int EXPORTING_THREADS = 8 * THREADS_A_FETCH;
 
   /** Blocks of 64 KiB: 16 MiB a second, or about 0.2% of a core. */
   private static final double SCRUBBED_BLOCKS_PER_SECOND = 256;
@@ -88,7 +85,7 @@ public final class SegmentService implements AutoCloseable {
     server.serve(SegmentProtocol.EXPORT, (share, call) -> on(exporters, () -> export(share, call)));
     server.serve(SegmentProtocol.PROBE, this::probe);
     server.serve(SegmentProtocol.LIST, asOf -> store.inventory(asOf.version()));
-    server.serve(SegmentProtocol.COPY, fetch -> on(fetchers, () -> copy(fetch)));
+    server.serve(SegmentProtocol.COPY, this::copy);
     server.serve(SegmentProtocol.MERGE, merge -> on(rewriters, () -> merge(merge)));
     server.serve(SegmentProtocol.DISCARD, discard -> on(rewriters, () -> discard(discard)));
     scrubber.start();
@@ -106,7 +103,7 @@ public final class SegmentService implements AutoCloseable {
         .forEach(method -> Relay.offer(server, client, method));
   }
 
-  /** Its queue has at most one entry for each open call, and its threads end when idle. */
+  /** Its queue has at most a few entries for each open call, and its threads end when idle. */
   private static ExecutorService threads(String name, int count) {
     ThreadFactory factory = Thread.ofPlatform().name(name, 0).daemon().factory();
     ThreadPoolExecutor pool =
@@ -117,8 +114,12 @@ public final class SegmentService implements AutoCloseable {
   }
 
   private static <T> T on(ExecutorService threads, Supplier<T> work) {
+    return await(CompletableFuture.supplyAsync(work, threads));
+  }
+
+  private static <T> T await(CompletableFuture<T> work) {
     try {
-      return CompletableFuture.supplyAsync(work, threads).join();
+      return work.join();
     } catch (CompletionException e) {
       Throwables.throwIfUnchecked(e.getCause());
       throw e;
@@ -142,37 +143,14 @@ public final class SegmentService implements AutoCloseable {
     return new SegmentProtocol.Held(store.incarnation(), store.held(parts.parts()));
   }
 
-  private Inventory copy(SegmentProtocol.Fetch fetch) {
-    Replicas.Copy copy = fetch.copy();
-    RateLimiter pace = RateLimiter.create((double) fetch.bytesPerSecond());
-    for (String peer : copy.peers()) {
-      KeyRanges lacking = store.inventoryOf(copy.part()).lacking(copy.part(), copy.ranges());
-      if (lacking.isEmpty()) {
-        break;
-      }
-      try {
-        fetchFrom(peer, new SegmentProtocol.Share(copy.part(), lacking), pace);
-      } catch (RpcException | SqlException e) {
-        if (e instanceof SqlException known && known.state() == SqlState.DISK_FULL) {
-          throw e;
-        }
-        LOG.info("could not copy part {} from {}: {}", copy.part(), peer, e.getMessage());
-      }
-    }
-    return store.inventoryOf(copy.part());
-  }
-
-  /** The probe finds a way to the peer, and gives up on a silent one sooner than a stream would. */
-  private void fetchFrom(String peer, SegmentProtocol.Share share, RateLimiter pace) {
-    peers.ask(peer, SegmentProtocol.PROBE, new SegmentProtocol.Parts(List.of()), PROBE_LIMIT);
-    try (var call = peers.open(peer, SegmentProtocol.EXPORT, share)) {
-      store.add(share.part(), SegmentProtocol.receiving(() -> paced(call.next(), pace)));
-    }
-  }
-
-  private static SegmentProtocol.Chunk paced(SegmentProtocol.Chunk chunk, RateLimiter pace) {
-    pace.acquire(chunk == null ? 1 : Math.max(1, chunk.bytes().length));
-    return chunk;
+  private void copy(SegmentProtocol.Fetch order, IncomingCall<?, ?> call) {
+    Fetching fetching = new Fetching(store, peers, order);
+    call.onCancel(fetching::cancel);
+    await(
+        CompletableFuture.allOf(
+            Stream.generate(() -> CompletableFuture.runAsync(fetching::work, fetchers))
+                .limit(Math.min(THREADS_A_FETCH, order.copies().size()))
+                .toArray(CompletableFuture<?>[]::new)));
   }
 
   private Inventory merge(Replicas.Merge merge) {

@@ -60,10 +60,9 @@ class SlowWorkersTest {
     }
 
     @Override
-    public Inventory copy(String worker, Copy copy, long bytesPerSecond) {
+    public void copy(String worker, List<Copy> copies, long bytesPerSecond) {
       Uninterruptibles.sleepUninterruptibly(fetchTime);
-      add(worker, copy.part(), copy.ranges());
-      return inventory(worker, 0);
+      copies.forEach(copy -> add(worker, copy.part(), copy.ranges()));
     }
 
     @Override

@@ -132,12 +132,12 @@ class LoadTest {
     Part part = parts().getFirst();
     KeyRanges wanted =
         catalog.latest().layout().rangesByWorker().get("w1").intersection(part.footprint());
-    Inventory copied =
-        new RemoteReplicas(new Routes(client, List::of))
-            .copy(
-                "w1",
-                new Replicas.Copy(part.id(), wanted, List.of("gone", "w0", "w2")),
-                Long.MAX_VALUE);
+    Replicas replicas = new RemoteReplicas(new Routes(client, List::of));
+    replicas.copy(
+        "w1",
+        List.of(new Replicas.Copy(part.id(), wanted, List.of("gone", "w0", "w2"))),
+        Long.MAX_VALUE);
+    Inventory copied = replicas.inventory("w1", 0);
     assertThat(copied.lacking(part.id(), wanted).isEmpty()).isTrue();
     workers.remove("w0").stop();
     workers.remove("w2").stop();

@@ -137,14 +137,17 @@ public final class World implements Replicas {
   }
 
   @Override
-  public Inventory copy(String worker, Copy copy, long bytesPerSecond) {
+  public void copy(String worker, List<Copy> copies, long bytesPerSecond) {
+    copies.forEach(copy -> copy(worker, copy));
+  }
+
+  private void copy(String worker, Copy copy) {
     for (String peer : copy.peers()) {
       if (!loses() && worker(peer).isReachable()) {
         worker(worker)
             .store(copy.part(), worker(peer).disk().share(copy.part()).within(copy.ranges()));
       }
     }
-    return inventory(worker, 0);
   }
 
   @Override
