@@ -111,5 +111,13 @@ and the comparison at the end none. We think that those come from snapshots that
 
 A worker whose record of the catalog was damaged used to accept any catalog, and a new or old one would have had its segments
 deleted. Refusing to start would make a flipped bit need an operator. Instead the catalog must vouch for the rows: it must have handed out the id of
-the newest part, and, if the record is gone, list the worker as a member. Not covered: another cluster's disk, with its record damaged, under a member's name;
-or an old catalog that has meanwhile handed out as many ids as it had lost.
+the newest part, and, if the record is gone, list the worker as a member.
+
+That left two holes, which `GateTest` then showed. With its record damaged, a worker joined another cluster that listed its name. And even with the record
+intact, it joined an old catalog that had since passed the remembered version again.
+
+- The record is now the *name* of an empty file. A second copy with a checksum was the alternative, but whatever damages one file's bytes may damage two.
+- A catalog can go back only when coordinators start, so each start is noted in it, with a random token and the version. A node remembers the last one,
+  and refuses a catalog that lacks it, or that has a later start at a version below the one it saw.
+
+Not covered: the file deleted *and* a wrong catalog; a catalog that went back by less than the 10 s between two records; more than 64 starts since.

@@ -25,7 +25,8 @@ round. The options below were weighed on paper.
   always for a long replacement of a table that others append to. Removing everything at the commit
   would drop acknowledged rows that the truncating client never saw, and tombstones for the mixed
   rows would race the next compaction. So the load's lease now *freezes* the table against compaction, for one
-  more catalog write. Only a transaction that truncates long after its snapshot can still meet that conflict.
+  more catalog write. A transaction that truncates long after its snapshot may find the rows mixed already. It then deletes
+  them one by one, which is slow but right.
 
 ## The simulation
 
@@ -35,7 +36,7 @@ seed. Testing the pure decisions alone would have been faster, but most of the p
 are in the order of effects. The price is about 10 ms of CPU a seed.
 
 Not real in it: ZooKeeper (a map with the same transactions), the store (sets of rows, with the
-real rule for what is held), and the query driver. Any worker may crash or fill up; one may also
+real rule for what is held), and the query driver. Any worker may crash, fill up or be out of reach; one may also
 lose its disk, return with an old one, or lose segments, any number of times. Messages are lost or
 late, sessions expire, and the clock jumps. After every catalog version and every discard, a referee
 compares the disks with a plain set of values. When the faults stop, the cluster must become tidy
@@ -93,8 +94,8 @@ Nor does it have the real routing: its reader asks every worker. The black-box c
 12 s old fail with only one worker away. A move copies only the parts that exist by then, so those compacted since the snapshot
 stay on the *old* replicas, but after one "missing" a query followed the newest layout alone. It now tries the layout of its own
 version before it fails (`ControllerTest`). Asking every worker would also do, but takes too long among a thousand (reasoned).
-Repair still ignores parts that only old snapshots have. So if two replicas missed different loads, and those were compacted before they caught up, a
-snapshot from that moment depends on the third; without it, its queries fail with 58000.
+Repair also ignored the parts that only old snapshots have, so such a snapshot could depend on one replica. It now mends every
+version that may be pinned, on that version's own layout.
 
 ## What a review found
 

@@ -21,7 +21,7 @@ flip could leave a tile on too few workers with nothing to notice it, so `Drift`
 **Loads give way.** A flip must cover every load committed before it, so a stream of small loads wins the
 race for ever. The rival was a joint layout that both kinds of replica must acknowledge; it would have
 changed the quorum of loads. Instead, after losing once, the move asks loads to wait, for two seconds at
-most. Safety does not depend on their doing so.
+first ([longer if it loses again](dead-links.md#why-a-move-was-slow)). Safety does not depend on their doing so.
 
 **Late orders.** An order to discard may arrive after a later move has counted on the rows. A move
 therefore begins by making a new catalog version, and a worker that has given its inventory for that
@@ -29,7 +29,7 @@ version ignores older orders.
 
 **Three threads.** At first repair shared the thread of the moves. A throttled move would then leave a
 replica that missed a load stale for as long as it ran, one crash away from failing queries. Repair only
-adds copies, so it now runs beside moves and waits for no worker. Moves and clean-up still take turns.
+adds copies, so it now runs beside moves and waits for no worker. Moves and the decisions of clean-up still take turns.
 
 ## Compaction
 
