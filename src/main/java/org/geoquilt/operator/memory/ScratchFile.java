@@ -1,5 +1,6 @@
 package org.geoquilt.operator.memory;
 
+import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
@@ -82,8 +83,10 @@ public final class ScratchFile implements AutoCloseable {
     file.seek(position);
   }
 
+  /** With the length, or a page of zeros would pass as an empty entry. */
   private static int checksum(byte[] bytes) {
     CRC32C crc = new CRC32C();
+    crc.update(Ints.toByteArray(bytes.length));
     crc.update(bytes);
     return (int) crc.getValue();
   }
