@@ -11,7 +11,8 @@ import java.time.Duration;
  *   <li>A task that may still prove small passes the others once its query has waited noticeably.
  *       Not sooner, since whatever one query gains is added to the worst waits.
  *   <li>A task that proves to be very long goes to the back of the queue after every further
- *       quantum, so that it cannot hold up the ordinary ones.
+ *       quantum, so that it cannot hold up the ordinary ones. The quantum grows with the queue, or
+ *       such a task would wait through a long one dozens of times.
  * </ol>
  *
  * <p>Nothing starves, because passing is only a head start.
@@ -28,6 +29,10 @@ record Standing(long since, boolean small, long untilCpuNanos) {
 
   static final long ORDINARY_CPU = Duration.ofSeconds(2).toNanos();
   static final long QUANTUM = Duration.ofMillis(250).toNanos();
+
+  /** A long task's next quantum is this part of its last round, so it adds little to any wait. */
+  private static final int WAIT_A_QUANTUM = 4;
+
   static final long NOTICEABLE_WAIT = Duration.ofMillis(200).toNanos();
   static final long HEAD_START = Duration.ofSeconds(30).toNanos();
 
@@ -45,9 +50,11 @@ record Standing(long since, boolean small, long untilCpuNanos) {
     if (cpuNanos < untilCpuNanos) {
       return this;
     }
-    return cpuNanos < ORDINARY_CPU
-        ? new Standing(since, false, ORDINARY_CPU)
-        : new Standing(now, false, cpuNanos + QUANTUM);
+    if (cpuNanos < ORDINARY_CPU) {
+      return new Standing(since, false, ORDINARY_CPU);
+    }
+    long quantum = Math.clamp((now - since) / WAIT_A_QUANTUM, QUANTUM, ORDINARY_CPU);
+    return new Standing(now, false, cpuNanos + quantum);
   }
 
   /**

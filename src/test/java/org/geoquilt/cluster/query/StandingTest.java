@@ -38,4 +38,16 @@ class StandingTest {
   void nothingStarves() {
     assertThat(passes(Standing.onArrival(HEAD_START + 1, 0, true), 2 * HEAD_START)).isFalse();
   }
+
+  @Test
+  void aLongTaskGetsLongerTurnsBehindALongerQueueButNeverMoreThanANewOne() {
+    assertThat(quantumAfterWaiting(Standing.QUANTUM)).isEqualTo(Standing.QUANTUM);
+    assertThat(quantumAfterWaiting(16 * Standing.QUANTUM)).isEqualTo(4 * Standing.QUANTUM);
+    assertThat(quantumAfterWaiting(1000 * Standing.QUANTUM)).isEqualTo(Standing.ORDINARY_CPU);
+  }
+
+  private static long quantumAfterWaiting(long nanos) {
+    long used = Standing.ORDINARY_CPU;
+    return new Standing(0, false, used).after(used, nanos).untilCpuNanos() - used;
+  }
 }
