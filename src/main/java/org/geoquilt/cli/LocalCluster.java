@@ -21,6 +21,7 @@ import org.geoquilt.catalog.Catalog;
 import org.geoquilt.catalog.Member;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.ledger.ZooKeeperLedger;
+import org.geoquilt.cluster.rehearsal.Rehearsal;
 import org.geoquilt.node.NodeStatus;
 import org.geoquilt.security.Secrets;
 
@@ -155,11 +156,7 @@ final class LocalCluster {
     Machine machine = Machine.current();
     List<String> gateway =
         machine.coordinator(shape.ensemble().size(), shape.workerPorts().size()).gatewayOptions();
-    List<String> worker =
-        machine
-            .worker(shape.workerPorts().size())
-            .overridden(request.memory, request.threads)
-            .workerOptions();
+    List<String> worker = workerOptions(machine, shape.workerPorts().size(), request);
     if (request.forceRecover) {
       processes.stop(Optional.ofNullable(processes.running().get(request.only)).stream().toList());
     }
@@ -184,6 +181,15 @@ final class LocalCluster {
         startup.add(node, running.get(node));
       }
     }
+  }
+
+  private static List<String> workerOptions(Machine machine, int workers, Request request) {
+    JvmSize size = machine.worker(workers).overridden(request.memory, request.threads);
+    List<String> options = new ArrayList<>(size.workerOptions());
+    if (!machine.canRehearse(workers)) {
+      options.add("-D" + Rehearsal.SKIP_PROPERTY + "=true");
+    }
+    return options;
   }
 
   private List<String> arguments(ClusterShape shape, String node, Request request)

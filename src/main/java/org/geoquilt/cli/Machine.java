@@ -30,6 +30,9 @@ record Machine(int processors, long memory, long threadLimit) {
 
   private static final long GREATEST_HEAP = 16 << 10;
 
+  /** With more workers for each processor, their rehearsals would hold up a load for minutes. */
+  private static final int MOST_REHEARSING = 8;
+
   static Machine current() {
     long memory =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
@@ -74,6 +77,10 @@ record Machine(int processors, long memory, long threadLimit) {
     int threads = Math.min(processors, Math.ceilDiv(2 * processors, workers));
     return new JvmSize(
         heap(memory * HEAP_SHARE * 0.7 / workers), threads, new Size(memory / workers));
+  }
+
+  boolean canRehearse(int workers) {
+    return workers <= MOST_REHEARSING * processors;
   }
 
   /** Its heap does grow to the limit, so that depends on what a crowd of workers leaves. */

@@ -25,6 +25,9 @@ import org.slf4j.LoggerFactory;
  * after a load or a restart would otherwise wait for it.
  */
 public final class Rehearsal implements AutoCloseable {
+  /** A system property that is true on a worker whose idle time belongs to many others. */
+  public static final String SKIP_PROPERTY = "geoquilt.skipRehearsal";
+
   /** With less than this, even slow code answers quickly. */
   static final long LEAST_STORED_BYTES = 8 << 20;
 
@@ -57,7 +60,8 @@ public final class Rehearsal implements AutoCloseable {
    * goes to its foresight.
    */
   public void schedule(Store real, Path directory, Foresight foresight) {
-    if (Runtime.getRuntime().maxMemory() >= LEAST_HEAP_BYTES) {
+    if (Runtime.getRuntime().maxMemory() >= LEAST_HEAP_BYTES
+        && !Boolean.getBoolean(SKIP_PROPERTY)) {
       real.onceItHolds(LEAST_STORED_BYTES, () -> begin(directory, foresight));
     }
   }
