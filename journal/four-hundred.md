@@ -46,12 +46,7 @@ At 10 the run with shares came first, and was less warm. They reach the target f
 nothing: keys move to scattered replicas, where shapes are cut oftener and join indexes are cold. They were
 removed (5cf5c62). Work should be evened out by moving borders, with weights from measured CPU; that is not built.
 
-## A thousand on one machine
+## Wrong guesses
 
-An idle worker took 103 MiB, and 128 MiB of its own after a short mix, so a thousand would not fit. From 200
-workers on, `up` leaves out the optimising compiler (100 MiB after the mix) and has them map one archive of
-classes at a fixed address (87 MiB). The first worker lists those classes, so there is no training run. Those figures
-are from 6 and 7 workers. A thousand then started in 80 s, but [did not get through the queries](../docs/scale.md#many-workers-on-one-machine).
-
-**Wrong guesses.** I expected merging at the gateway to break first. Gateways used under half a core each. And
+I expected merging at the gateway to break first. Gateways used under half a core each. And
 I expected the idle time to turn into throughput once the work was even.
