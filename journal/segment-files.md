@@ -49,6 +49,8 @@ Thread CPU time, the median of three runs, the two variants side by side:
 
 ## Checksums
 
+This and the next section are about mapped files, which a [buffer pool](buffer-pool.md) has since replaced.
+
 Checking on every read would cost more than the read, so a block of 64 KiB is checked when first
 touched, and marked. The options for when a mark stops being true, weighed on paper:
 
@@ -80,7 +82,7 @@ with different bad blocks are all set aside; the files are kept, as `PART.corrup
 ## Larger than memory
 
 Segments are mapped, and the kernel chooses what stays in memory. Under a memory limit that is
-[very slow](../docs/benchmarks.md#larger-than-memory). Each fault read the disk's whole `read_ahead_kb`, 8 MiB,
+very slow. Each fault read the disk's whole `read_ahead_kb`, 8 MiB,
 so we guessed that this was the cause. One worker with 3.3 GiB of segments and 1,500 MiB of memory, just
 restarted, had 40 analysts for 25 s; one run each, the same traffic, on a shared machine:
 
