@@ -11,9 +11,9 @@ that each must end as PostgreSQL's behaviour or as an error, whichever is smalle
 | reading the code | most of those below, and the worst: in `DELETE FROM a USING b WHERE id = b.id`, `id` meant `b`'s, so every row went. PostgreSQL calls it ambiguous |
 | 150 hand-written cases against PostGIS | `jsonb` and `char` keys that let duplicates in; `INCREMENT BY +5` counting by 1; a `search_path` without `public` that still reached its tables |
 | the black-box check | a retyping that ignored its label, so a retry applied `USING` twice |
-| random scripts (`peers.changes`) | a check that changed its meaning with its column's type; three statements that PostgreSQL rejects; no wrong row |
+| random scripts (`peers.changes`) | a check that changed its meaning with its column's type; three statements that PostgreSQL rejects; the two failures told of below |
 
-We expected the random scripts to find the most, in tombstones of giants and in races. They found nothing there.
+We expected the random scripts to find the most, in tombstones of giants and in races. They found no wrong row there.
 Nearly all the bugs had two causes, both in the SQL layer.
 
 ## NULL meant "give me a number"
@@ -57,6 +57,11 @@ On a shared machine, 40 scripts of 60 steps passed: 2,774 statements that succee
 92 refusals, 424 races and 189 disturbances. Of 20 scripts of 150 steps, two failed. One retyped a column twice in
 one statement, which is now refused. In the other we refused an unfilled materialised view that PostgreSQL's plan never
 read; the test now takes that 55000 as a refusal.
+
+Of 40 more with the races described below, two failed. An `ALTER` that kept no old column gave its new one the hidden
+`true` of an empty select list, which the work above had brought in; that is fixed. **The other is not**: after a rebalance inside a
+block, a read got 58000 with every worker up. We reason that `Load.snapshot` pairs the pinned parts with the latest layout, to which
+a move does not copy parts that were compacted meanwhile. Sending the load's own parts by the pinned layout too should mend it.
 
 With the conflict between two deletions planted out, 8 scripts of the first version all passed: two racing statements
 seldom met on a row. Races now start with a fresh load and prefer `UPDATE`, and 1 of the same 8 seeds fails. So the

@@ -12,6 +12,7 @@ import org.geoquilt.expression.Expr;
 import org.geoquilt.expression.Functions;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.sql.algebra.Algebra;
+import org.geoquilt.sql.syntax.ColumnNames;
 import org.geoquilt.sql.translation.Relations;
 import org.geoquilt.sql.unnesting.Plans;
 
@@ -61,10 +62,15 @@ record ChangePlanning(Planning planning) {
             : insert.columns();
     DefaultValues defaults = new DefaultValues(insert.query(), table, names);
     Algebra algebra = planning.algebra(defaults.query());
-    List<Column> targets = targets(table, insert.columns(), algebra.names().size());
+    // A query of no columns has a hidden one, which fills nothing.
+    int width =
+        (int) algebra.names().stream().filter(name -> !ColumnNames.shown(name).isEmpty()).count();
+    List<Column> targets = targets(table, insert.columns(), width);
     Plan rows =
         new Relations(planning.bindings(), List.of())
-            .converted(algebra.root(), (i, value) -> Functions.assign(value, targets.get(i)));
+            .converted(
+                algebra.root(),
+                (i, value) -> i < width ? Functions.assign(value, targets.get(i)) : value);
     List<Expr> given = Plans.columns(rows);
     List<Expr> values = new ArrayList<>();
     List<Column> columns = new ArrayList<>();
