@@ -145,7 +145,7 @@ final class Dispatch implements BatchSource {
     accepted.add(winner.rows);
     completed++;
     slowestAcceptedNanos = Math.max(slowestAcceptedNanos, winner.elapsedNanos());
-    if (bulkNanos == Stragglers.NOT_YET && Stragglers.areFew(running.size(), completed)) {
+    if (bulkNanos == Stragglers.NOT_YET && Stragglers.areTail(running.size(), completed)) {
       bulkNanos = slowestAcceptedNanos;
     }
     if (hedges.isEmpty()) {

@@ -22,6 +22,14 @@ record Outlook(Set<String> usable, Map<String, Double> speeds, Set<String> laggi
 
   private static final double LAGGING_FACTOR = 3;
 
+  /**
+   * Queues of a few tasks come and go, and must not move work about, since a key costs more on a
+   * replica that seldom reads it. Among many workers, longer ones come and go.
+   */
+  private static final double LEAST_SLACK = 8;
+
+  private static final double MOST_SLACK = 32;
+
   /** From the pressure on some of the usable workers, and what to assume of the others. */
   static Outlook of(Set<String> usable, Map<String, Pressure> pressures, Pressure assumed) {
     int others = usable.size() - pressures.size();
@@ -32,11 +40,12 @@ record Outlook(Set<String> usable, Map<String, Double> speeds, Set<String> laggi
                 Stream.concat(
                         pressures.values().stream(), Collections.nCopies(others, assumed).stream())
                     .toList());
+    double slack = Math.clamp(usable.size() / 2.0, LEAST_SLACK, MOST_SLACK);
     Map<String, Double> speeds = new HashMap<>();
     Set<String> lagging = new HashSet<>();
     pressures.forEach(
         (worker, pressure) -> {
-          double overMedian = pressure.over(median);
+          double overMedian = pressure.over(median, slack);
           if (overMedian > TOLERANCE) {
             speeds.put(worker, TOLERANCE / overMedian);
           }

@@ -12,9 +12,6 @@ import java.util.function.ToDoubleFunction;
 record Pressure(double queue, double slowness) {
   static final Pressure NONE = new Pressure(0, 1);
 
-  /** Queues of a few tasks come and go, and must not move work about. */
-  private static final double QUEUE_SLACK = 8;
-
   /** Workers that share a machine differ by less than this from moment to moment. */
   private static final double NOTABLE_SLOWNESS = 2;
 
@@ -29,11 +26,13 @@ record Pressure(double queue, double slowness) {
     return pressures.stream().mapToDouble(measure).sorted().toArray()[(pressures.size() - 1) / 2];
   }
 
-  /** How many times as long a piece of work can expect to take here as under the usual pressure. */
-  double over(Pressure usual) {
+  /**
+   * How many times as long a piece of work can expect to take here as under the usual pressure.
+   *
+   * @param slack added to both queues, so that much smaller differences count for little
+   */
+  double over(Pressure usual, double slack) {
     double slower = slowness / usual.slowness;
-    return (queue + QUEUE_SLACK)
-        / (usual.queue + QUEUE_SLACK)
-        * (slower < NOTABLE_SLOWNESS ? 1 : slower);
+    return (queue + slack) / (usual.queue + slack) * (slower < NOTABLE_SLOWNESS ? 1 : slower);
   }
 }

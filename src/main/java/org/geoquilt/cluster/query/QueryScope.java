@@ -31,6 +31,7 @@ import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.plan.Gather;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.tiling.Layout;
+import org.geoquilt.tiling.ReplicaChoice;
 import org.geoquilt.tiling.ReplicaChoice.Division;
 import org.geoquilt.tiling.ReplicaChoice.Terms;
 import org.slf4j.Logger;
@@ -159,9 +160,10 @@ abstract class QueryScope implements TaskContext, AutoCloseable {
             HashCommon.murmurHash3(HashCommon.murmurHash3(node().hashCode()) + worker.hashCode()));
   }
 
+  /** Not the usable ones, of which a gateway may know few at its first query. */
   @Override
   public final int workers() {
-    return dispatcher.peers().outlook().usable().size();
+    return ReplicaChoice.workersOf(layout()).size();
   }
 
   @Override

@@ -18,12 +18,16 @@ record Stragglers(Outlook outlook, boolean healthyAreDone, long slowestAcceptedN
   /** The last few attempts are at most one for so many that have completed. */
   private static final int FEW = 16;
 
+  /** Hedging more at once makes new stragglers of the replicas that take their keys. */
+  private static final int LONGEST_TAIL = 6;
+
   private static final long SILENT_GRACE_NANOS = Duration.ofMillis(500).toNanos();
   private static final long LAGGING_GRACE_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long LATE_GRACE_NANOS = Duration.ofMillis(100).toNanos();
 
-  static boolean areFew(int running, int completed) {
-    return running * FEW <= completed;
+  /** Whether the attempts that still run may be {@link #isLate late}. */
+  static boolean areTail(int running, int completed) {
+    return running <= LONGEST_TAIL && running * FEW <= completed;
   }
 
   /**
@@ -41,7 +45,7 @@ record Stragglers(Outlook outlook, boolean healthyAreDone, long slowestAcceptedN
    * here, and yet be waiting for peers that it alone cannot reach.
    */
   boolean isStuck(long quietNanos, int running, int completed) {
-    return areFew(running, completed)
+    return running * FEW <= completed
         && quietNanos > LAGGING_GRACE_NANOS + 2 * slowestAcceptedNanos;
   }
 

@@ -2,8 +2,10 @@ package org.geoquilt.cluster.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class OutlookTest {
@@ -39,6 +41,16 @@ class OutlookTest {
     Set<String> usable = Set.of("a", "b", "c");
     assertThat(Outlook.of(usable, news, Pressure.NONE).lagging()).containsExactly("a");
     assertThat(Outlook.of(usable, news, new Pressure(0, 10)).lagging()).isEmpty();
+  }
+
+  @Test
+  void aShortQueueShedsWorkOnlyAmongFewWorkers() {
+    Map<String, Pressure> pressures = new HashMap<>();
+    pressures.putAll(Map.of("short", new Pressure(5, 1), "long", new Pressure(25, 1)));
+    IntStream.range(0, 8).forEach(worker -> pressures.put("idle" + worker, Pressure.NONE));
+    assertThat(knowingAll(pressures).speeds()).containsOnlyKeys("short", "long");
+    IntStream.range(0, 398).forEach(worker -> pressures.put("idle" + worker, Pressure.NONE));
+    assertThat(knowingAll(pressures).speeds()).containsOnlyKeys("long");
   }
 
   private static Outlook knowingAll(Map<String, Pressure> pressures) {

@@ -11,6 +11,14 @@ class StragglersTest {
   private static final long SECOND = Duration.ofSeconds(1).toNanos();
 
   @Test
+  void theTailIsShortHoweverManyWorkersThereAre() {
+    assertThat(Stragglers.areTail(1, 9)).isFalse();
+    assertThat(Stragglers.areTail(2, 48)).isTrue();
+    assertThat(Stragglers.areTail(6, 394)).isTrue();
+    assertThat(Stragglers.areTail(20, 380)).isFalse();
+  }
+
+  @Test
   void nothingIsLateUntilTheBulkHasEnded() {
     assertThat(Stragglers.isLate(60 * SECOND, Stragglers.NOT_YET)).isFalse();
     assertThat(Stragglers.isLate(2 * SECOND, SECOND)).isFalse();

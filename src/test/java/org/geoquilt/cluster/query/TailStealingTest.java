@@ -100,6 +100,15 @@ class TailStealingTest {
     workers.freed.acquireUninterruptibly(2);
   }
 
+  /** It decides whether a grouping is merged at the gateway or exchanged among all workers. */
+  @Test
+  void theClusterKeepsItsSizeWhileWorkersSeemUnreachable() {
+    try (GatewayScope query = workers.newQuery()) {
+      IntStream.range(0, WORKERS).forEach(w -> query.dispatcher().peers().couldNotReach(name(w)));
+      assertThat(query.workers()).isEqualTo(WORKERS);
+    }
+  }
+
   private void assertEveryTileOnce() {
     try (GatewayScope query = workers.newQuery()) {
       assertThat(DispatchTest.rows(query.delegate(KeyRanges.ALL, PLAN)))
