@@ -1,10 +1,11 @@
 # What broke at 400 machines
 
 **Problem.** At 50 machines the mix ran nearly as fast as at 10. The first cluster of 400 loaded in 9
-minutes and passed the audit, and then answered 1.6 queries a second, with most workers idle. There were only
+minutes and passed the audit, and then answered 1.6 queries a second, with most workers idle. There were then only
 two such clusters, so the first three changes below were made together and are not measured apart. With them
 the first mix ran at 10.1 a second, on other machines and after each query had been asked once.
-[Scale](../docs/scale.md) has the hardware and all the figures.
+Warm, it reached 18.5, against 50.3 at 10 workers. A worker that the controller could not reach then kept 596 tiles
+at two replicas for 8 minutes. [Scale](../docs/scale.md) has the hardware, and the figures of a third cluster.
 
 **Ever new peers.** A worker asks others whether a river has a partner, in an order that was drawn from its
 task's key ranges ([fan-out](fan-out.md)). Steering changes those with every query, so each worker went on
@@ -44,7 +45,7 @@ Commit a73cb8d gave each worker a *share*, corrected every second by how busy it
 
 At 10 the run with shares came first, and was less warm. They reach the target for balance at 50 and gain
 nothing: keys move to scattered replicas, where shapes are cut oftener and join indexes are cold. They were
-removed (5cf5c62). Work should be evened out by moving borders, with weights from measured CPU; that is not built.
+removed (5cf5c62). [Other ways](balance.md) were tried later.
 
 ## Wrong guesses
 

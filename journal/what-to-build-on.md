@@ -49,7 +49,7 @@ training at about 320 workers. Without it, 1,000 workers should need about 85 s 
 inside the targets, so it is not used. That is extrapolated: the largest cluster started here had 64 workers.
 Those had larger starting heaps and took 112 MiB and 20 threads each, and 7 ms of CPU a second when idle,
 mostly to answer the controller, which asks less often as the cluster grows. Real crowds later needed
-[an archive after all](four-hundred.md#a-thousand-on-one-machine).
+[an archive after all](thousand.md).
 
 Workers use the serial or parallel collector, and gateways G1, because ZooKeeper takes a long pause for a
 crash. That choice was not measured.
