@@ -45,6 +45,10 @@ rows the table never has 14 parts, and rows are rewritten under 8 times (`Decisi
   of any size, paying 16,384 rows a worker for each quiet second. Ten seconds after the same loads it
   was one part, and the last six of twelve joins took 359 to 427 ms against 369 to 405. The join itself
   had changed between the two measurements, and the first had only six runs to warm up.
+- With join indexes, what is left is their cost. Three runs of 2,000 loads of 2,000 rows, on an overloaded machine: the first join afterwards took 768, 1,469 and 566 ms of CPU
+  against 43 to 63, since the newest parts have no index, and each later merge of them made the next few joins dear again. A plain scan never took over 1.3 times as long.
+  In the last run the table was one part after 39 s, and all three queries then cost the same as on the other table. Merging everything at the first pause would
+  shorten that, but a table that gets a load every half minute would then be rewritten whole each time. That was not built.
 
 ## Seen on real processes
 

@@ -43,5 +43,6 @@ Planning took under 5 s. But the last column matters, and so did five other thin
    all six (`SlowWorkersTest`). The claim now grows with the cluster, and doubles with each lost round, up to 16 s.
 6. **A worker fetched its parts one by one**, and waited for a dead peer again for each. The black-box check found that: on starved cores, a drain of
    six small workers took 116 s, and `system.reserve` waited behind such moves for over three minutes. A worker now fetches three parts at a time, and `reserve` goes on after two minutes.
+   With 100 small tables on 6 workers, three drains took 4.1 to 5.9 s against 11.8 to 15.3, one run after the other on an overloaded machine.
 
 A fresh sample alone moves 1.7 shares at 400 workers, when a placement is made. That is not mended.
