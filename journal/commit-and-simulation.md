@@ -95,7 +95,8 @@ Nor does it have the real routing: its reader asks every worker. The black-box c
 stay on the *old* replicas, but after one "missing" a query followed the newest layout alone. It now tries the layout of its own
 version before it fails (`ControllerTest`). Asking every worker would also do, but takes too long among a thousand (reasoned).
 Repair also ignored the parts that only old snapshots have, so such a snapshot could depend on one replica. It now mends every
-version that may be pinned, on that version's own layout.
+version that may be pinned, on that version's own layout. Random changes then found a third case, with no fault at all: a transaction's own rows went to the new replicas
+alone, so no worker had both. Before it reads, it now sends them to its snapshot's replicas too, if tiles have moved and parts have gone since.
 
 ## What a review found
 

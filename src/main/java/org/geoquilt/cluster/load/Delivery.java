@@ -11,6 +11,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.geoquilt.catalog.Catalog;
 import org.geoquilt.catalog.Member;
 import org.geoquilt.catalog.Part;
@@ -60,16 +61,18 @@ final class Delivery {
    * Returns once a quorum has synced the cargo, or fails within about half a minute of the last
    * progress.
    *
+   * @param target gives the snapshot whose layout counts, and is asked again and again
    * @param kept of a snapshot, the committed parts that the load will leave in it
    */
-  void deliver(List<Cargo> cargo, Function<Snapshot, List<PartRef>> kept) {
+  void deliver(
+      List<Cargo> cargo, Supplier<Snapshot> target, Function<Snapshot, List<PartRef>> kept) {
     recipients.values().forEach(Recipient::forgetProbe);
     long started = courier.nanoTime();
     Watch hopeless = new Watch();
     Watch stalled = new Watch();
     Watch saved = new Watch();
     Watch sinceRead = new Watch();
-    Snapshot latest = catalog.latest();
+    Snapshot latest = target.get();
     while (true) {
       look(latest.layout());
       Optional<Tile> awaited = unsaved(cargo).or(() -> unreached(false));
@@ -88,7 +91,7 @@ final class Delivery {
         throw refusal(awaited.get(), latest);
       }
       if (sinceRead.lasted(true).compareTo(ROUND) >= 0) {
-        latest = catalog.latest();
+        latest = target.get();
         sinceRead.lasted(false);
       }
     }

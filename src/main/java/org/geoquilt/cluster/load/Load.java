@@ -102,9 +102,10 @@ public final class Load implements AutoCloseable {
 
   /** Sends the rows written so far to the workers, and returns a snapshot that includes them. */
   public Snapshot snapshot() {
-    boolean delivered = deliver(seal());
+    List<Delivery.Cargo> cargo = seal();
+    boolean onlyAtNewReplicas = deliver(cargo) && !deliverToOldReplicas(cargo);
     Snapshot own = Edit.applyAll(edits.values(), base);
-    return delivered ? own.withLayout(catalog.layout()) : own;
+    return onlyAtNewReplicas ? own.withLayout(catalog.layout()) : own;
   }
 
   /** Fails with 42P07 if the name is taken, now or at the commit. */
@@ -322,9 +323,31 @@ public final class Load implements AutoCloseable {
   /** A load without rows asks nothing of the workers, so lost tables can always be dropped. */
   private boolean deliver(List<Delivery.Cargo> cargo) {
     if (!cargo.isEmpty()) {
-      delivery.deliver(cargo, this::keptParts);
+      delivery.deliver(cargo, catalog::latest, this::keptParts);
     }
     return !cargo.isEmpty();
+  }
+
+  /**
+   * Parts that were merged or removed since the snapshot do not move with their tiles, and a query
+   * needs them on one worker with this load's. False if that was not needed, or not possible.
+   */
+  private boolean deliverToOldReplicas(List<Delivery.Cargo> cargo) {
+    Snapshot latest = catalog.latest();
+    if (latest.layout().equals(base.layout())
+        || Set.copyOf(latest.parts()).containsAll(base.parts())) {
+      return false;
+    }
+    try {
+      delivery.deliver(cargo, () -> base, this::keptParts);
+      return true;
+    } catch (SqlException e) {
+      if (e.state() != SqlState.UNAVAILABLE && e.state() != SqlState.DISK_FULL) {
+        throw e;
+      }
+      LOG.info("load {} is read without its snapshot's replicas: {}", lease.id(), e.getMessage());
+      return false;
+    }
   }
 
   private List<PartRef> keptParts(Snapshot snapshot) {

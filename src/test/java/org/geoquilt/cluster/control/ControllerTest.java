@@ -175,6 +175,24 @@ class ControllerTest {
     }
   }
 
+  @Test
+  void aTransactionReadsItsOwnRowsBesidePartsThatDidNotMove() throws SQLException {
+    String dots =
+        "SELECT ST_MakePoint(8 + n % 40 * 0.1, 49 + n / 40 * 0.1) g FROM generate_series(1, 800) n";
+    try (Analyst open = new Analyst(cluster.connect());
+        Analyst other = new Analyst(cluster.connect())) {
+      other.run("CREATE TABLE dots AS " + dots);
+      open.run("BEGIN; INSERT INTO dots " + dots);
+      other.run("TRUNCATE dots");
+      cluster.start("worker-6", "worker-7", "worker-8");
+      IntStream.rangeClosed(1, 5).forEach(number -> control.drain("worker-" + number, () -> {}));
+
+      assertThat(open.run("SELECT count(*) FROM dots WHERE ST_X(g) > 0")).containsExactly("1600");
+      open.run("COMMIT");
+      assertThat(other.run("SELECT count(*) FROM dots WHERE ST_X(g) > 0")).containsExactly("800");
+    }
+  }
+
   private long appendUntil(AtomicBoolean stop) {
     long rows = 0;
     for (; !stop.get(); rows += 50) {
