@@ -202,6 +202,15 @@ class Episodes(Director):
         for node in nodes:
             self.cluster.kill(node)
 
+    def one_replica_is_left(self):
+        """Just two workers die, so no tile is lost, and only the lack of a second copy can make a load fail."""
+        for _ in range(3):  # The tile may move meanwhile.
+            dead = self._await("the landmark's tile", self._landmark_replicas)[:2]
+            with self._fault(faults.kill, dead[0]), self._fault(faults.kill, dead[1]):
+                if self._probe_outage(set(dead)):
+                    return
+            self._heal()
+
     def tile_is_lost(self):
         """A tile's replicas die one after another: first loads must be refused, and then queries too."""
         dead = set()
@@ -242,8 +251,10 @@ class Episodes(Director):
         # With no replica, even a load that does not touch the tile is refused.
         load = self.clients.load(gateway, self.clients.new_load({"nests" if alive else "fields": 1}))
         query = self.clients.query(gateway, "census")
-        if before and alive < 2 and self._landmark_replicas() == before:
+        lasted = before and alive < 2 and self._landmark_replicas() == before
+        if lasted:
             self.history.tell("outage", alive=alive, load=load["error"], query=query["error"])
+        return lasted
 
     def _looks_lost(self, replicas):
         tile = self._landmark_tile()
@@ -262,5 +273,5 @@ class Episodes(Director):
 ALL = """worker_stops storm disk_is_lost tile_is_lost leader_fails storm disk_is_damaged node_fails storm
 all_crash storm spill_is_interrupted controller_is_cut_off storm worker_joins lagging_coordinator storm
 coordinator_was_full log_is_damaged storm coordinator_is_gone log_is_damaged catalog_goes_back
-rolling_restart snapshots_age tile_is_gone""".split()
+rolling_restart snapshots_age one_replica_is_left tile_is_gone""".split()
 LAST = "tile_is_gone"
