@@ -13,6 +13,7 @@ Each target's last complete run, on a shared machine. The commit is the nearest 
 | target | inputs | near | findings then | earlier findings |
 |---|--:|---|--:|--:|
 | `login`: a stranger's bytes, without TLS | 1,000,000 | 6fc92bc | 0 | 0 |
+| the same, after the last change to logins | 1,000,000 | b547b71 | 0 | |
 | `protocol`: messages after login, COPY included | 1,000,000 | 03ccc12 | 0 | 0 |
 | the same, after passwords and limits, from the seeds alone | 1,000,000 | a4992f5 | 0 | |
 | `sql`: mutated text | 1,000,000 | 99271d9 | 0 | 1 |
