@@ -2,6 +2,7 @@ package org.geoquilt.cluster.query;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
@@ -216,12 +217,18 @@ final class Dispatch implements BatchSource {
     Outlook outlook = dispatcher.peers().outlook();
     boolean healthyAreDone = running.stream().noneMatch(other -> outlook.isHealthy(other.worker));
     Stragglers stragglers = new Stragglers(outlook, healthyAreDone, slowestAcceptedNanos);
+    int awaited = workersOf(running).size();
+    List<Attempt> stuck =
+        running.stream()
+            .filter(each -> stragglers.isStuck(each.quietNanos(), awaited, completed))
+            .toList();
     for (Attempt attempt : List.copyOf(running)) {
       dispatcher.peers().watch(attempt.worker);
       if (stragglers.includes(attempt.worker, attempt.elapsedNanos())) {
         hedge(attempt, outlook.betterThan(attempt.worker));
-      } else if (stragglers.isStuck(attempt.quietNanos(), running.size(), completed)) {
-        hedge(attempt, outlook.without(Set.of(attempt.worker)));
+      } else if (stuck.contains(attempt)) {
+        // Without all of them, or two that share a tile would each count on the other.
+        hedge(attempt, outlook.without(workersOf(stuck)));
       }
     }
     stealTail(outlook);
@@ -231,9 +238,12 @@ final class Dispatch implements BatchSource {
   private void stealTail(Outlook outlook) {
     List<Attempt> late =
         running.stream().filter(each -> Stragglers.isLate(each.quietNanos(), bulkNanos)).toList();
-    Outlook prompt =
-        outlook.without(late.stream().map(each -> each.worker).collect(Collectors.toSet()));
+    Outlook prompt = outlook.without(workersOf(late));
     late.stream().filter(each -> !hedges.contains(each)).forEach(each -> hedge(each, prompt));
+  }
+
+  private static Set<String> workersOf(Collection<Attempt> attempts) {
+    return attempts.stream().map(each -> each.worker).collect(Collectors.toSet());
   }
 
   /**

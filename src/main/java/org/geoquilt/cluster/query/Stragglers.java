@@ -43,9 +43,11 @@ record Stragglers(Outlook outlook, boolean healthyAreDone, long slowestAcceptedN
   /**
    * Whether one of the last few attempts, even a hedge, does nothing. Its worker may look well from
    * here, and yet be waiting for peers that it alone cannot reach.
+   *
+   * @param awaited how many workers have attempts running
    */
-  boolean isStuck(long quietNanos, int running, int completed) {
-    return running * FEW <= completed
+  boolean isStuck(long quietNanos, int awaited, int completed) {
+    return awaited * FEW <= completed
         && quietNanos > LAGGING_GRACE_NANOS + 2 * slowestAcceptedNanos;
   }
 

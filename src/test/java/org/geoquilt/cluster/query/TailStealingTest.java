@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -86,18 +87,32 @@ class TailStealingTest {
 
   @Test
   void twoStragglersThatShareTilesAreBothReplaced() {
-    for (int worker = 0; worker < WORKERS; worker++) {
-      workers.scripts.put(
-          name(worker),
-          (task, call) -> {
-            sendRows(task, call);
-            end(call, new Reply.Complete());
-          });
-    }
+    answerEverywhere();
     workers.scripts.put(name(0), workers::hang);
     workers.scripts.put(name(1), workers::hang);
     assertEveryTileOnce();
     workers.freed.acquireUninterruptibly(2);
+  }
+
+  /** One seems well when the other's keys are stolen, and so is given some of them. */
+  @Test
+  void aThiefThatHangsIsReplacedToo() {
+    CountDownLatch stolen = new CountDownLatch(1);
+    answerEverywhere();
+    workers.scripts.put(name(0), workers::hang);
+    workers.scripts.put(
+        name(1),
+        (task, call) -> {
+          if (task.ranges().intersects(KeyRanges.of(List.of(CELLS.getFirst())))) {
+            stolen.countDown();
+          }
+          for (int sent = 0; sent < 100 && stolen.getCount() > 0; sent++) {
+            sendRows(task, call);
+            LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
+          }
+          workers.hang(task, call);
+        });
+    assertEveryTileOnce();
   }
 
   /** It decides whether a grouping is merged at the gateway or exchanged among all workers. */
@@ -113,6 +128,17 @@ class TailStealingTest {
     try (GatewayScope query = workers.newQuery()) {
       assertThat(DispatchTest.rows(query.delegate(KeyRanges.ALL, PLAN)))
           .isEqualTo(LongStream.range(0, CELLS.size()).boxed().toList());
+    }
+  }
+
+  private void answerEverywhere() {
+    for (int worker = 0; worker < WORKERS; worker++) {
+      workers.scripts.put(
+          name(worker),
+          (task, call) -> {
+            sendRows(task, call);
+            end(call, new Reply.Complete());
+          });
     }
   }
 }
