@@ -56,5 +56,6 @@ queries: `burned_reserves` then took 15 s.
 
 **Not mended.** On so small a map, a worker's tiles have their other replicas on dozens of workers. One that had missed
 a load fetched it from 26 of them in turn, so 30 kills took up to 80 s each, and 11 minutes in all.
+Fetching three parts at once (66bf657) left the worst at 70 s.
 
 **Wrong guesses.** I suspected small heaps and the decoding of the layout. Collecting was 3% of the profile, and decoding no more.
