@@ -59,9 +59,9 @@ one statement, which is now refused. In the other we refused an unfilled materia
 read; the test now takes that 55000 as a refusal.
 
 Of 40 more with the races described below, two failed. An `ALTER` that kept no old column gave its new one the hidden
-`true` of an empty select list, which the work above had brought in; that is fixed. **The other is not**: after a rebalance inside a
-block, a read got 58000 with every worker up. We reason that `Load.snapshot` pairs the pinned parts with the latest layout, to which
-a move does not copy parts that were compacted meanwhile. A rerun of the first seed met it too, so it struck 2 scripts of 41. Sending the load's own parts by the pinned layout too should mend it.
+`true` of an empty select list, which the work above had brought in; that is fixed. So is the other: after a rebalance inside a
+block, a read got 58000 with every worker up. `Load.snapshot` paired the pinned parts with the latest layout, to which
+a move does not copy parts that were compacted meanwhile. A rerun of the first seed met it too, so it struck 2 scripts of 41. The load's own parts now go by the pinned layout too; `ControllerTest` failed before that, and passes.
 
 With the conflict between two deletions planted out, 8 scripts of the first version all passed: two racing statements
 seldom met on a row. Races now start with a fresh load and prefer `UPDATE`, and 1 of the same 8 seeds fails. So the
