@@ -223,12 +223,19 @@ public final class Catalog implements AutoCloseable {
    */
   public LoadRecord commit(Lease load, String label, long rows, Function<Snapshot, Change> decide) {
     return Entries.retry(
-        () -> loads.labelled(label).or(() -> tryCommit(load, label, rows, decide)));
+        () -> {
+          // In this order, so that nothing is decided on a head that already has the label's load.
+          Entries.Read<Stored.Root> head = versions.head();
+          return loads.labelled(label).or(() -> tryCommit(head, load, label, rows, decide));
+        });
   }
 
   private Optional<LoadRecord> tryCommit(
-      Lease lease, String label, long rows, Function<Snapshot, Change> decide) {
-    Entries.Read<Stored.Root> head = versions.head();
+      Entries.Read<Stored.Root> head,
+      Lease lease,
+      String label,
+      long rows,
+      Function<Snapshot, Change> decide) {
     Change change = decide.apply(versions.load(head.value()).snapshot());
     Commit commit = new Commit(entries, versions, head, change);
     LoadRecord load =
