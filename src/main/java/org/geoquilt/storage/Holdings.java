@@ -53,8 +53,10 @@ final class Holdings {
         .orElse(KeyRanges.NONE);
   }
 
-  Inventory inventory(long incarnation) {
+  /** Parts with only corrupt files are listed as covering nothing, so that clean-up finds them. */
+  Inventory inventory(long incarnation, List<Long> corrupt) {
     Map<Long, KeyRanges> coverage = new HashMap<>();
+    corrupt.forEach(part -> coverage.put(part, KeyRanges.NONE));
     byPart.forEach((part, segments) -> coverage.put(part, coverage(segments)));
     return new Inventory(
         incarnation, all().stream().mapToLong(StoredSegment::bytes).sum(), coverage);

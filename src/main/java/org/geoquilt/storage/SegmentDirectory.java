@@ -3,6 +3,7 @@ package org.geoquilt.storage;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -10,7 +11,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -34,6 +38,8 @@ final class SegmentDirectory {
   private final BufferPool pool;
   private final AtomicLong unreadable = new AtomicLong();
 
+  private final Set<Path> quarantined = ConcurrentHashMap.newKeySet();
+
   SegmentDirectory(Path directory, BufferPool pool) {
     this.pool = pool;
     this.directory = directory.toAbsolutePath();
@@ -53,6 +59,8 @@ final class SegmentDirectory {
           reopen(file).ifPresent(segments::add);
         } else if (file.toString().endsWith(PARTIAL)) {
           delete(file);
+        } else if (file.toString().endsWith(CORRUPT)) {
+          quarantined.add(file);
         }
       }
       // A process that died between a rename and this sync left a name that power loss would undo.
@@ -123,19 +131,33 @@ final class SegmentDirectory {
 
   void quarantine(Path file) {
     unreadable.incrementAndGet();
-    String part = file.getFileName().toString().split("-", 2)[0];
-    Path aside = directory.resolve(part + CORRUPT);
+    Path aside = directory.resolve(partOf(file) + CORRUPT);
     LOG.warn(
         "setting aside {} as {}; its rows are missing here until they are copied", file, aside);
     try {
       Files.move(file, aside, StandardCopyOption.ATOMIC_MOVE);
+      quarantined.add(aside);
     } catch (IOException e) {
       LOG.warn("could not set aside {}: {}", file, e.toString());
     }
   }
 
+  private static String partOf(Path file) {
+    return file.getFileName().toString().split("[-.]", 2)[0];
+  }
+
+  /** The parts of which a corrupt file is here. */
+  List<Long> quarantinedParts() {
+    return quarantined.stream()
+        .map(file -> Longs.tryParse(partOf(file)))
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
   void deleteQuarantined(long part) {
-    delete(directory.resolve(part + CORRUPT));
+    Path file = directory.resolve(part + CORRUPT);
+    quarantined.remove(file);
+    delete(file);
   }
 
   /** A file that cannot be deleted only takes room, and is tried again after a restart. */

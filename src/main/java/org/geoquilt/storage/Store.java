@@ -92,7 +92,7 @@ public final class Store implements AutoCloseable {
     quarantineUnless(StoredSegment::isIntact, all);
     all.forEach(StoredSegment::release);
     synchronized (this) {
-      return holdings.inventory(incarnation);
+      return holdings.inventory(incarnation, directory.quarantinedParts());
     }
   }
 

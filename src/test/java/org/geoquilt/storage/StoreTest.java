@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.geoquilt.data.Rows;
@@ -127,6 +128,20 @@ class StoreTest {
 
     store.trim(1, KeyRanges.of(0, keys[72_000]), 0, () -> {});
     assertThat(held(FIRST)).isEqualTo(KeyRanges.of(0, keys[72_000]));
+  }
+
+  @Test
+  void aCorruptFileIsListedUntilItsPartIsDeleted() throws IOException {
+    add(rows, 1, KeyRanges.ALL);
+    Files.writeString(files().getFirst(), "cut short");
+    restart();
+    restart();
+    assertThat(store.inventory(0).coverage()).isEqualTo(Map.of(1L, KeyRanges.NONE));
+
+    store.trim(1, KeyRanges.NONE, 0, () -> {});
+
+    assertThat(store.inventory(0).coverage()).isEmpty();
+    assertThat(directory).isEmptyDirectory();
   }
 
   @Test
