@@ -42,13 +42,13 @@ late, sessions expire, and the clock jumps. After every catalog version and ever
 compares the disks with a plain set of values. When the faults stop, the cluster must become tidy
 and take a load.
 
-Every test run tries 2,000 seeds. Seeds 0 to 999,999 all passed at commit 204e07a, in 27 minutes on
-shared cores: 8,414,604 faults, 6,918,751 acknowledged loads, 5,749,428 changes of layout,
-1,958,140 compactions and 5,608,054 answered queries. 55,974 commits had an unknown
-outcome, and 24,177 retries found their label committed.
+Every test run tries 2,000 seeds. Seeds 0 to 999,999 all passed on the sources of a0318b8, in 34 minutes on
+shared cores: 8,537,853 faults, 6,920,669 acknowledged loads, 5,902,894 changes of layout,
+1,955,024 compactions and 5,635,526 answered queries. 55,749 commits had an unknown
+outcome, and 24,227 retries found their label committed.
 
 `faults/planted/simulation.sh` plants twelve bugs in the real sources, one at a time. All were
-caught again at c3ba331; the seeds here are those of ae0ee8d:
+caught again at d360b86; the seeds here are those of ae0ee8d:
 
 | planted bug | a seed that caught it | as |
 |---|---|---|
