@@ -86,9 +86,21 @@ final class Blocks {
     if (source.size() >= Long.BYTES) {
       MemorySegment head = read(0, Long.BYTES);
       int version = head.get(INT, Integer.BYTES);
-      if (head.get(INT, 0) == MAGIC && version != VERSION) {
+      if (head.get(INT, 0) == MAGIC && version != VERSION && !hasOnlyItsVersionDamaged()) {
         throw unknown("format version " + version + ", not " + VERSION);
       }
+    }
+  }
+
+  /** Whether the first block would pass its checksum with our version in it. */
+  private boolean hasOnlyItsVersionDamaged() {
+    try {
+      long body = verifyFooter();
+      MemorySegment first = read(0, Math.clamp(body, Long.BYTES, BLOCK_BYTES));
+      first.set(INT, Integer.BYTES, VERSION);
+      return checksum(first) == read(body, Integer.BYTES).get(INT, 0);
+    } catch (SqlException _) {
+      return false;
     }
   }
 

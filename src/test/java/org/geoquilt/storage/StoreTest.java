@@ -133,7 +133,9 @@ class StoreTest {
   @Test
   void aCorruptFileIsListedUntilItsPartIsDeleted() throws IOException {
     add(rows, 1, KeyRanges.ALL);
-    Files.writeString(files().getFirst(), "cut short");
+    byte[] bytes = Files.readAllBytes(files().getFirst());
+    bytes[Integer.BYTES] ^= 2; // Even in its version.
+    Files.write(files().getFirst(), bytes);
     restart();
     restart();
     assertThat(store.inventory(0).coverage()).isEqualTo(Map.of(1L, KeyRanges.NONE));
