@@ -45,7 +45,8 @@ and take a load.
 Every test run tries 2,000 seeds. Seeds 0 to 999,999 all passed on the sources of a0318b8, in 34 minutes on
 shared cores: 8,537,853 faults, 6,920,669 acknowledged loads, 5,902,894 changes of layout,
 1,955,024 compactions and 5,635,526 answered queries. 55,749 commits had an unknown
-outcome, and 24,227 retries found their label committed.
+outcome, and 24,227 retries found their label committed. Later changes touched a load's delivery and commit,
+and the next 100,000 seeds passed at ccf9c39.
 
 `faults/planted/simulation.sh` plants twelve bugs in the real sources, one at a time. All were
 caught again at d360b86; the seeds here are those of ae0ee8d:
