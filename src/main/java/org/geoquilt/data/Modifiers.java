@@ -41,8 +41,10 @@ public sealed interface Modifiers {
       case GEOMETRY -> Shape.parse(words.getFirst(), Math.max(second, 0));
       case GEOGRAPHY -> Shape.parse(words.getFirst(), second > 0 ? second : Shapes.WGS_84);
       default ->
-          throw new SqlException(
-              SqlState.SYNTAX_ERROR, "type modifier is not allowed for type " + type.sqlName());
+          throw type == Type.INTERVAL || type.element() != null
+              ? SqlException.unsupported("a modifier for type " + type.sqlName())
+              : new SqlException(
+                  SqlState.SYNTAX_ERROR, "type modifier is not allowed for type " + type.sqlName());
     };
   }
 

@@ -39,7 +39,8 @@ final class DataStatements {
     while (tokens.at("with") && tokens.peek(end).kind() != Token.Kind.END) {
       boolean closes = tokens.peek(end).is("(");
       end = tokens.pastBrackets(end);
-      if (closes && Stream.of("insert", "update", "delete").anyMatch(tokens.peek(end)::is)) {
+      if (closes
+          && Stream.of("insert", "update", "delete", "merge").anyMatch(tokens.peek(end)::is)) {
         return Stream.generate(tokens::next).limit(end).toList();
       }
     }

@@ -21,7 +21,7 @@ final class SchemaStatements {
   static Statement create(Tokens tokens) {
     tokens.expect("create");
     boolean orReplace = tokens.accept("or", "replace");
-    boolean temporary = !tokens.accept("unlogged") && tokens.acceptAny("temp", "temporary");
+    boolean temporary = temporary(tokens);
     if (tokens.atAny("table", "view", "materialized")) {
       Statement.Definition creation =
           tokens.accept("table") ? createTable(tokens) : createView(tokens, orReplace);
@@ -48,6 +48,14 @@ final class SchemaStatements {
       return withoutEffect("CREATE EXTENSION", List.of(), tokens);
     }
     throw SqlException.unsupported("CREATE " + tokens.label().toUpperCase(Locale.ROOT));
+  }
+
+  /** As in PostgreSQL, GLOBAL and LOCAL mean nothing; and here every table is logged. */
+  private static boolean temporary(Tokens tokens) {
+    if (tokens.peek(1).is("temp") || tokens.peek(1).is("temporary")) {
+      tokens.acceptAny("global", "local");
+    }
+    return !tokens.accept("unlogged") && tokens.acceptAny("temp", "temporary");
   }
 
   private static Statement.Definition createView(Tokens tokens, boolean orReplace) {
@@ -80,7 +88,7 @@ final class SchemaStatements {
     if (!ahead.accept("into")) {
       return DataStatements.query(tokens);
     }
-    boolean temporary = ahead.acceptAny("temp", "temporary");
+    boolean temporary = temporary(ahead);
     ahead.accept("table");
     String table = DataStatements.storedTable(ahead);
     query.addAll(ahead.rest());

@@ -60,6 +60,10 @@ final class CallGrammar {
       // PostGIS's variants that skip the index are the same predicates.
       return nodes.headed(name, ordinary(name.substring(1)));
     }
+    if (name.matches("treat|normalize|xml(element|exists|forest|parse|pi|root|serialize|table)")) {
+      // These have keywords between their arguments.
+      throw SqlException.unsupported(name + "()");
+    }
     return switch (name) {
       case "extract" -> nodes.headed(name, tokens.bracketed(this::extract));
       case "position" -> nodes.headed(name, tokens.bracketed(this::position));

@@ -192,8 +192,9 @@ final class ExpressionGrammar {
 
   private SqlNode pattern(SqlNode value, boolean negated) {
     if (tokens.accept("similar", "to")) {
-      return nodes.function(
-          negated ? "!~" : "~", value, nodes.function("similar_to_escape", term()));
+      SqlNode pattern = nodes.function("similar_to_escape", term());
+      tokens.refuse("escape");
+      return nodes.function(negated ? "!~" : "~", value, pattern);
     }
     if (tokens.accept("between")) {
       return nodes.negatedIf(negated, between(value));

@@ -121,6 +121,8 @@ final class OperandGrammar {
         && (tokens.peek(1).kind() == Kind.STRING
             || tokens.at("double", "precision")
             || tokens.at("character", "varying")
+            || tokens.at("char", "varying")
+            || tokens.at("time", "with")
             || tokens.at("time", "without")
             || tokens.at("timestamp", "with")
             || tokens.at("timestamp", "without"));

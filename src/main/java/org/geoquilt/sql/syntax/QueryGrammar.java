@@ -20,7 +20,7 @@ import org.geoquilt.data.SqlState;
 public final class QueryGrammar {
   private static final List<String> FIRST_WORDS = List.of("select", "values", "with", "table");
   private static final List<String> AFTER_A_QUERY =
-      List.of("union", "intersect", "except", "order", "limit", "offset", "fetch", ")");
+      List.of("union", "intersect", "except", "order", "limit", "offset", "fetch", "for", ")");
 
   private final Tokens tokens;
   private final Nodes nodes;

@@ -20,6 +20,10 @@ final class SelectGrammar {
   /** Each such key can double the number of groupings, and each grouping reads the input. */
   private static final int MAX_KEYS_IN_SETS = 10;
 
+  private static final String[] AFTER_THE_LIST =
+      "from where group having window order limit offset fetch for union intersect except on returning with )"
+          .split(" ");
+
   private final Tokens tokens;
   private final Nodes nodes;
   private final QueryGrammar queries;
@@ -40,6 +44,9 @@ final class SelectGrammar {
             : List.of();
     boolean distinct = !tokens.accept("all") && tokens.accept("distinct");
     List<SqlNode> items = items();
+    if (items.isEmpty() && (distinct || !distinctOn.isEmpty())) {
+      throw tokens.unexpected();
+    }
 
     SqlSelect select = Nodes.select(items, tokens.accept("from") ? relations.from() : null);
     if (distinct) {
@@ -58,7 +65,7 @@ final class SelectGrammar {
   }
 
   private List<SqlNode> items() {
-    return tokens.atEnd() || tokens.atAny("from", "where", ")")
+    return tokens.atEnd() || tokens.atAny(AFTER_THE_LIST)
         ? List.of()
         : tokens.list(this::item).stream().flatMap(List::stream).toList();
   }

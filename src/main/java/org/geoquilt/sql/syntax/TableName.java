@@ -8,8 +8,13 @@ public record TableName(String schema, String name) {
   public static final String PUBLIC = "public";
 
   public static TableName parse(Tokens tokens) {
-    tokens.accept("only");
-    List<String> parts = tokens.dottedName();
+    // No table inherits from another, so ONLY and * change nothing.
+    boolean only = tokens.accept("only");
+    List<String> parts =
+        only && tokens.at("(") ? tokens.bracketed(tokens::dottedName) : tokens.dottedName();
+    if (!only) {
+      tokens.accept("*");
+    }
     if (parts.size() > 2) {
       throw SqlException.unsupported("a reference to another database");
     }

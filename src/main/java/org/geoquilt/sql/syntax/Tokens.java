@@ -221,7 +221,12 @@ public final class Tokens {
     return result;
   }
 
+  /** The error for the next token: 0A000 if PostgreSQL could go on from here, or else 42601. */
   public SqlException unexpected() {
+    return UnsupportedSyntax.at(tokens, at).map(SqlException::unsupported).orElseGet(this::mistake);
+  }
+
+  private SqlException mistake() {
     String text = peek().text();
     String written =
         switch (peek().kind()) {

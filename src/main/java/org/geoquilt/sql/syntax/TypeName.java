@@ -69,24 +69,13 @@ public record TypeName(String name, List<String> modifiers, boolean array) {
 
   private static final Set<String> ONLY_IN_POSTGRESQL =
       Set.of(
-          "timetz",
-          "int4range",
-          "numrange",
-          "tsrange",
-          "tstzrange",
-          "xml",
-          "money",
-          "bit",
-          "varbit",
-          "inet",
-          "cidr",
-          "point",
-          "box",
-          "polygon",
-          "raster",
-          "tsvector",
-          "hstore",
-          "daterange");
+          """
+          timetz xml money bit varbit inet cidr macaddr macaddr8 point line lseg box path polygon circle
+          int4range int8range numrange tsrange tstzrange daterange int4multirange int8multirange
+          nummultirange tsmultirange tstzmultirange datemultirange tsvector tsquery jsonpath refcursor
+          record unknown void cstring aclitem cid tid xid xid8 int2vector oidvector pg_lsn pg_snapshot
+          txid_snapshot raster spheroid hstore"""
+              .split("\\s", -1));
 
   public static TypeName parse(Tokens tokens) {
     TypeName type = parseElement(tokens);
