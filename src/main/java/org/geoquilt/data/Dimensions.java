@@ -6,7 +6,6 @@ import org.locationtech.jts.geom.GeometryCollection;
 import org.locationtech.jts.geom.LineString;
 import org.locationtech.jts.geom.Point;
 import org.locationtech.jts.geom.Polygon;
-import org.locationtech.jts.geom.impl.PackedCoordinateSequence;
 
 /** Which ordinates a geometry's vertices have. All parts of one geometry have the same. */
 public enum Dimensions {
@@ -76,7 +75,7 @@ public enum Dimensions {
 
   /** Vertices made of these interleaved ordinates, which are not copied. */
   public CoordinateSequence vertices(double... ordinates) {
-    return new PackedCoordinateSequence.Double(ordinates, count(), hasM() ? 1 : 0);
+    return new PackedVertices(ordinates, count(), hasM() ? 1 : 0);
   }
 
   /** A vertex's ordinate at a position below {@link #count}; 0 if it has no such Z or M. */

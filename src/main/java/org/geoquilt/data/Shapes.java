@@ -25,8 +25,9 @@ public final class Shapes {
   public static final int MAX_NESTING = 64;
 
   private static final int MAX_SRID = 999_999;
-  private static final GeometryFactory UNREFERENCED = new GeometryFactory();
-  private static final GeometryFactory LON_LAT = new GeometryFactory(new PrecisionModel(), WGS_84);
+  private static final GeometryFactory UNREFERENCED = new GeometryFactory(PackedVertices.FACTORY);
+  private static final GeometryFactory LON_LAT =
+      new GeometryFactory(new PrecisionModel(), WGS_84, PackedVertices.FACTORY);
 
   /** Lon/lat systems on WGS 84 or on GRS 80, whose axes differ by a tenth of a millimetre. */
   private static final Set<Integer> GEOGRAPHIC = Set.of(WGS_84, 4167, 4258, 4269, 4283, 4617, 4674);
@@ -43,7 +44,7 @@ public final class Shapes {
     }
     return srid <= 0
         ? UNREFERENCED
-        : new GeometryFactory(UNREFERENCED.getPrecisionModel(), (int) srid);
+        : new GeometryFactory(UNREFERENCED.getPrecisionModel(), (int) srid, PackedVertices.FACTORY);
   }
 
   public static Point point(double x, double y, int srid) {
@@ -145,7 +146,7 @@ public final class Shapes {
    * As PostGIS casts: WGS 84 by default, and folded into range. The same object if it all holds.
    */
   public static Geometry toGeography(Geometry geometry) {
-    int srid = geometry.getSRID() == 0 ? WGS_84 : geometry.getSRID();
+    int srid = geographySrid(geometry.getSRID());
     if (srid != WGS_84 && !GEOGRAPHIC.contains(srid)) {
       throw invalid(
           "Only lon/lat coordinate systems on WGS 84 or GRS 80 are supported in geography.");
@@ -161,6 +162,20 @@ public final class Shapes {
           double latitude = Math.IEEEremainder(vertex[1], 360);
           vertex[1] = Math.abs(latitude) > 90 ? Math.copySign(180, latitude) - latitude : latitude;
         });
+  }
+
+  /** The SRID that a geometry has once it is cast to geography. */
+  public static int geographySrid(int srid) {
+    return srid == 0 ? WGS_84 : srid;
+  }
+
+  /** PostGIS's error for two shapes, each described by its SRID at least. */
+  public static SqlException mixedSrids(String one, String other) {
+    return new SqlException(
+        SqlState.INVALID_PARAMETER_VALUE,
+        "Operation on mixed SRID geometries (%s) != (%s)".formatted(one, other),
+        "Use ST_Transform, or ST_SetSRID if the coordinates are already alike.",
+        null);
   }
 
   private static SqlException invalid(String message) {

@@ -7,11 +7,11 @@ import java.util.function.Supplier;
 import net.sf.geographiclib.Geodesic;
 import org.geoquilt.data.Headroom;
 import org.geoquilt.data.ShapeKind;
-import org.geoquilt.data.SqlException;
-import org.geoquilt.data.SqlState;
+import org.geoquilt.data.Shapes;
 import org.geoquilt.geometry.GeodesicShape;
 import org.geoquilt.geometry.Geodesy;
 import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.IntersectionMatrix;
 import org.locationtech.jts.geom.Point;
 import org.locationtech.jts.operation.distance.IndexedFacetDistance;
 import org.locationtech.jts.operation.relateng.RelateNG;
@@ -52,7 +52,7 @@ final class ShapePair {
     }
 
     Geometry relatable() {
-      relatable = relatable == null ? RingTouches.asVertices(shape) : relatable;
+      relatable = relatable == null ? Topology.operand(shape) : relatable;
       return relatable;
     }
 
@@ -98,16 +98,9 @@ final class ShapePair {
 
   static void requireSameSrid(Geometry one, Geometry other) {
     if (one.getSRID() != other.getSRID()) {
-      throw new SqlException(
-          SqlState.INVALID_PARAMETER_VALUE,
-          "Operation on mixed SRID geometries (%s, %d) != (%s, %d)"
-              .formatted(
-                  ShapeKind.of(one).title(),
-                  one.getSRID(),
-                  ShapeKind.of(other).title(),
-                  other.getSRID()),
-          "Use ST_Transform, or ST_SetSRID if the coordinates are already alike.",
-          null);
+      throw Shapes.mixedSrids(
+          ShapeKind.of(one).title() + ", " + one.getSRID(),
+          ShapeKind.of(other).title() + ", " + other.getSRID());
     }
   }
 
@@ -151,13 +144,17 @@ final class ShapePair {
             new WatchedPredicate((larger.equals(first) ? predicate : converse).get()));
   }
 
+  IntersectionMatrix matrix() {
+    return Topology.matrix(first.relatable(), second.relatable());
+  }
+
   /** Collections are taken apart, since RelateNG can fail on the nodes between their members. */
   boolean intersects() {
     if (!isCollection(first.shape) && !isCollection(second.shape)) {
       return relate(RelatePredicate::intersects, RelatePredicate::intersects);
     }
-    List<Geometry> others = Geodesy.simpleParts(second.shape);
-    return Geodesy.simpleParts(first.shape).stream()
+    List<Geometry> others = Geodesy.simpleParts(Topology.flat(second.shape));
+    return Geodesy.simpleParts(Topology.flat(first.shape)).stream()
         .anyMatch(
             part ->
                 others.stream()
@@ -174,7 +171,7 @@ final class ShapePair {
       return null;
     }
     if ((long) first.shape.getNumPoints() * second.shape.getNumPoints() <= FEW_PAIRS) {
-      return first.shape.distance(second.shape);
+      return Topology.flat(first.shape).distance(Topology.flat(second.shape));
     }
     return intersects()
         ? 0
@@ -204,6 +201,6 @@ final class ShapePair {
   }
 
   private static Geometry withoutEmptyParts(Geometry shape) {
-    return shape.getFactory().buildGeometry(Geodesy.simpleParts(shape));
+    return shape.getFactory().buildGeometry(Geodesy.simpleParts(Topology.flat(shape)));
   }
 }

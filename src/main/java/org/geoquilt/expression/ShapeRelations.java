@@ -1,16 +1,23 @@
 package org.geoquilt.expression;
 
 import static org.geoquilt.data.Type.BOOLEAN;
+import static org.geoquilt.data.Type.BYTEA;
 import static org.geoquilt.data.Type.DOUBLE;
 import static org.geoquilt.data.Type.GEOGRAPHY;
 import static org.geoquilt.data.Type.GEOMETRY;
+import static org.geoquilt.data.Type.INTEGER;
 import static org.geoquilt.data.Type.TEXT;
 
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import org.geoquilt.data.Ordering;
+import org.geoquilt.data.Shapes;
 import org.geoquilt.data.SqlException;
+import org.geoquilt.data.Type;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.GeocentricBox;
 import org.locationtech.jts.geom.Geometry;
@@ -50,13 +57,13 @@ final class ShapeRelations {
         .returns(BOOLEAN, row -> Ordering.equal(GEOMETRY, row.get(0), row.get(1)));
     library
         .define("st_relate", GEOMETRY, GEOMETRY)
-        .remembers(TEXT, ShapePair.bodies((_, row) -> matrix(row).toString()));
+        .remembers(TEXT, ShapePair.bodies((pair, _) -> pair.matrix().toString()));
     library
         .define("st_relate", GEOMETRY, GEOMETRY, TEXT)
         .remembers(
             BOOLEAN,
             ShapePair.bodies(
-                (_, row) -> matrix(row).matches(row.text(2).toUpperCase(Locale.ROOT))));
+                (pair, row) -> pair.matrix().matches(row.text(2).toUpperCase(Locale.ROOT))));
     library
         .define("st_relatematch", TEXT, TEXT)
         .returns(BOOLEAN, row -> IntersectionMatrix.matches(row.text(0), row.text(1)));
@@ -70,8 +77,31 @@ final class ShapeRelations {
     ofBoxes(library, ">>", (a, b) -> a.minX() > b.maxX());
     ofBoxes(library, "<<|", (a, b) -> a.maxY() < b.minY());
     ofBoxes(library, "|>>", (a, b) -> a.minY() > b.maxY());
-    ofBoxes(library, "~=", (a, b) -> a.contains(b) && b.contains(a));
+    library
+        .define("~=", GEOMETRY, GEOMETRY)
+        .returns(BOOLEAN, row -> Arrays.equals(boxKey(row.shape(0)), boxKey(row.shape(1))));
     defineOnGeography(library);
+    defineForPlanner(library);
+  }
+
+  private static void defineForPlanner(Library library) {
+    library.define("box_key", GEOMETRY).returns(BYTEA, row -> boxKey(row.shape(0)));
+    for (Type type : List.of(GEOMETRY, GEOGRAPHY)) {
+      library
+          .define("srid_unless_empty", type)
+          .returns(
+              INTEGER, row -> row.shape(0).isEmpty() ? null : Long.valueOf(row.shape(0).getSRID()));
+    }
+    library
+        .define("fail_on_mixed_srids", INTEGER, INTEGER)
+        .returns(
+            BOOLEAN,
+            row -> {
+              if (!row.get(0).equals(row.get(1))) {
+                throw Shapes.mixedSrids(row.get(0).toString(), row.get(1).toString());
+              }
+              return false;
+            });
   }
 
   private static void defineOnGeography(Library library) {
@@ -135,13 +165,14 @@ final class ShapeRelations {
         : pair.relate(RelatePredicate::equalsTopo, RelatePredicate::equalsTopo);
   }
 
-  private static IntersectionMatrix matrix(Arguments row) {
-    return WatchedPredicate.matrix(relatable(row.shape(0)), relatable(row.shape(1)));
-  }
-
-  /** RelateNG fails on an empty collection, which has no dimension. */
-  private static Geometry relatable(Geometry shape) {
-    return shape.isEmpty() ? shape.getFactory().createPoint() : RingTouches.asVertices(shape);
+  /** What {@code ~=} compares: the box in single precision, as bytes. Every empty shape has one. */
+  private static byte[] boxKey(Geometry shape) {
+    Box box = Box.of(shape).inSinglePrecision();
+    ByteBuffer key = ByteBuffer.allocate(4 * Float.BYTES);
+    for (double side : new double[] {box.minX(), box.minY(), box.maxX(), box.maxY()}) {
+      key.putFloat((float) side + 0f);
+    }
+    return key.array();
   }
 
   private static boolean isWithin(ShapePair pair, Arguments row) {

@@ -64,6 +64,11 @@ public record GeometrySummary(
         : area / ((extent.maxX() - extent.minX()) * (extent.maxY() - extent.minY()));
   }
 
+  public GeometrySummary withSrids(Set<Integer> others) {
+    return new GeometrySummary(
+        extent, hasPoints, hasEmpties, shapes, giants, area, span, bulge, others, widest);
+  }
+
   public GeometrySummary merge(GeometrySummary other) {
     Set<Integer> both = srids;
     if (!srids.containsAll(other.srids)) {

@@ -6,8 +6,6 @@ import java.util.BitSet;
 import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.geoquilt.data.Rows;
 import org.geoquilt.data.Vector;
 import org.geoquilt.geometry.Box;
@@ -107,15 +105,9 @@ final class BatchLayer implements Layer {
     return boxes.length;
   }
 
-  /** The SRIDs of the geometries; at least two, if they differ. */
+  /** Of the shapes that have a place. */
   Set<Integer> srids() {
-    if (stored != null) {
-      return stored.segment.srids();
-    }
-    return IntStream.range(0, size())
-        .filter(row -> !boxes[row].isEmpty())
-        .mapToObj(row -> decoded(row).getSRID())
-        .collect(Collectors.toSet());
+    return SridCheck.sridsOf(geometry);
   }
 
   /** The form of a stored row, whatever the predicate; null for one that was computed. */

@@ -30,21 +30,14 @@ final class Candidates {
   private static final int ITEMS_A_STEP = 512;
 
   private final PairCheck test;
-  private final boolean sameSrid;
   private final Probes probes;
   private final PartnerLayer partner;
   private final PairList certain = new PairList();
   private final PairList doubtful = new PairList();
   private final IntArrayList found = new IntArrayList();
 
-  /**
-   * Starts with none.
-   *
-   * @param sameSrid if not, every pair is evaluated, which raises the error that PostGIS would
-   */
-  Candidates(PairCheck test, boolean sameSrid, Probes probes, PartnerLayer partner) {
+  Candidates(PairCheck test, Probes probes, PartnerLayer partner) {
     this.test = test;
-    this.sameSrid = sameSrid;
     this.probes = probes;
     this.partner = partner;
   }
@@ -57,14 +50,12 @@ final class Candidates {
       list =
           !probeShape.meets(rowShape)
               ? null
-              : !sameSrid
-                  ? doubtful
-                  : test.isContact() ? certain : listForMeeting(probeLayer, probe, row);
+              : test.isContact() ? certain : listForMeeting(probeLayer, probe, row);
     } else if (probeShape != null) {
       Layer layer = partner.layer();
       double distance = probeLayer.distance(probe) + layer.distance(row);
       Nearness nearness = new Nearness(distance, probeLayer.reach(probe).union(layer.reach(row)));
-      if (sameSrid && nearness.isUsable()) {
+      if (nearness.isUsable()) {
         list =
             probeShape.meets(rowShape) ? certain : listFor(nearness.ofShapes(probeShape, rowShape));
       }
@@ -126,14 +117,13 @@ final class Candidates {
     PairList list = doubtful;
     if (shape != null) {
       Where where = test.wherePointMustBeInArea(pointsProbe);
-      boolean settles = sameSrid && where != null && (where == Where.ANYWHERE || shape.isArea());
+      boolean settles = where != null && (where == Where.ANYWHERE || shape.isArea());
       points.findIn(shape, settles ? where : Where.ANYWHERE, found);
       list = settles ? certain : doubtful;
     } else {
       points.findIn(shapes.reach(row), box -> shapes.mayReach(row, box), found);
       Nearness nearness = new Nearness(shapes.distance(row), shapes.reach(row));
-      if (sameSrid
-          && test.isPlanarDistance()
+      if (test.isPlanarDistance()
           && nearness.isUsable()
           && !found.isEmpty()
           && shapes.shape(row) != null) {

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.geoquilt.data.Batch;
 import org.geoquilt.data.BatchSource;
 import org.geoquilt.data.Vector;
@@ -153,12 +152,13 @@ final class OpenLink implements AutoCloseable {
   }
 
   boolean canUseIndex(StoredColumn probes) {
-    return stored != null && !stored.geometry().hasPoints() && sameSrid(probes.segment.srids());
+    return stored != null
+        && !stored.geometry().hasPoints()
+        && srids().accepts(probes.segment.srids());
   }
 
-  /** Whether the probes and the partner have one SRID between them. */
-  boolean sameSrid(Set<Integer> probeSrids) {
-    return probeSrids.size() == 1 && probeSrids.equals(partner().srids);
+  SridCheck srids() {
+    return partner().srids;
   }
 
   BatchSource delegate(KeyRanges ranges, Plan question) {

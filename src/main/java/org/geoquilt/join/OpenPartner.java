@@ -2,7 +2,6 @@ package org.geoquilt.join;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.geoquilt.data.Batch;
 import org.geoquilt.data.BatchSource;
 import org.geoquilt.expression.Evaluator;
@@ -17,7 +16,7 @@ import org.geoquilt.plan.SpatialPredicate.Reach;
 /** All that one task holds of a link's partner. */
 final class OpenPartner implements AutoCloseable {
   final List<PartnerLayer> layers = new ArrayList<>();
-  final Set<Integer> srids;
+  final SridCheck srids;
 
   /** Holds the reach of every row, here or elsewhere. */
   final Box extent;
@@ -31,12 +30,12 @@ final class OpenPartner implements AutoCloseable {
     switch (link.partner()) {
       case Partner.Computed computed -> {
         BatchLayer layer = open(computed, reach);
-        srids = layer.srids();
+        srids = new SridCheck(reach, layer.srids());
         extent = layer.extent();
       }
       case Partner.Stored stored -> {
         open(stored, reach);
-        srids = stored.geometry().srids();
+        srids = new SridCheck(reach, stored.geometry().srids());
         extent = stored.geometry().extent();
       }
     }

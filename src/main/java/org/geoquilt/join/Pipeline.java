@@ -97,6 +97,7 @@ final class Pipeline implements BatchSource {
       if (link.plan.needsPartner()
           && link.plan.probesWith(tiled)
           && pieces.stream().allMatch(piece -> link.isLocalForPoints(piece.segment))
+          && pieces.stream().allMatch(piece -> link.srids().accepts(piece.segment.srids()))
           && (points
               ? !isDense(link.plan.partner())
               : computed && link.plan.predicate().reach() != Reach.GEODESIC)) {

@@ -42,8 +42,7 @@ final class PointSearch {
     Where where = link.test.wherePointMustBeInArea(true);
     if (!(partner.layer() instanceof BatchLayer windows && windows.size() == 1)
         || where == null
-        || where == Where.BOUNDARY
-        || !link.sameSrid(probes.segment.srids())) {
+        || where == Where.BOUNDARY) {
       return null;
     }
     Box bounds = probes.boundsOfPoints();
@@ -60,10 +59,8 @@ final class PointSearch {
     }
     PointTree points = tree.get();
     int[] rows = partner.resolve(partner.layer().search(points::mayTouch));
-    boolean sameSrid = link.sameSrid(probes.segment.srids());
     Candidates candidates =
-        new Candidates(
-            link.test, sameSrid, new Candidates.Probes(probes::take, _ -> null), partner);
+        new Candidates(link.test, new Candidates.Probes(probes::take, _ -> null), partner);
     Iterator<Found> found =
         candidates.collect(rows, row -> candidates.addProbePoints(points, row), link.context);
     return partner.piece() == null || partner.piece().isAllOfItsPart

@@ -69,6 +69,9 @@ public final class Pruning {
       return KeyRanges.ALL;
     }
     BatchLayer windows = ComputedPartner.index(partner.operand(), reach, values.rows());
+    if (!new SridCheck(reach, windows.srids()).accepts(probes.srids())) {
+      return KeyRanges.ALL;
+    }
     List<Cell> cells = new ArrayList<>();
     for (int window = 0; window < windows.size(); window++) {
       Box box = windows.reach(window).widen(probes.span(), probes.span());

@@ -32,7 +32,6 @@ final class ShapeSearch {
   final Scope scope;
 
   private final OpenLink link;
-  private final boolean sameSrid;
 
   /** The probes that need no partners, or no more. */
   private final BitSet settled = new BitSet();
@@ -44,7 +43,6 @@ final class ShapeSearch {
     this.probes = probes;
     this.region = region;
     this.scope = scope;
-    sameSrid = link.sameSrid(probes.srids());
   }
 
   /** The key of the reference point of two boxes that meet. */
@@ -98,7 +96,7 @@ final class ShapeSearch {
 
   private Candidates candidates(PartnerLayer partner) {
     return new Candidates(
-        link.test, sameSrid, new Candidates.Probes(probes::geometry, probes::distance), partner);
+        link.test, new Candidates.Probes(probes::geometry, probes::distance), partner);
   }
 
   private Iterator<Found> amongShapes(PartnerLayer partner) {

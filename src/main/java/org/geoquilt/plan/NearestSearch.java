@@ -31,6 +31,10 @@ public record NearestSearch(
     implements Plan {
   public static final List<Type> ADDED_COLUMNS = List.of(Type.INTEGER, Type.DOUBLE);
 
+  public NearestSearch withLink(Link other) {
+    return new NearestSearch(input, kind, other, condition, keys, order, count, partnerRows);
+  }
+
   @Override
   public List<Type> types() {
     return Stream.concat(input.types().stream(), link.partner().types().stream()).toList();

@@ -1,6 +1,7 @@
 package org.geoquilt.plan;
 
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.geoquilt.data.Batch;
@@ -44,6 +45,10 @@ public sealed interface Partner {
       implements Partner {
     public Stored withLinks(List<Link> others) {
       return new Stored(scan, geometry, others, filter, outputs, listed);
+    }
+
+    public Stored withSrids(Set<Integer> srids) {
+      return new Stored(scan, geometry.withSrids(srids), links, filter, outputs, listed);
     }
 
     public Stored withListed(Listed other) {

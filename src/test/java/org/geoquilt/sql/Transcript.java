@@ -23,7 +23,7 @@ import org.geoquilt.sql.syntax.Tokens;
  */
 record Transcript(List<Exchange> exchanges) {
   static final List<String> NAMES =
-      List.of("expressions", "joins", "grouping", "subqueries", "changes");
+      List.of("expressions", "joins", "grouping", "subqueries", "predicates", "changes");
 
   private static final String ANSWER = "  -- ";
 

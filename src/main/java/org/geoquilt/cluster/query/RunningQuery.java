@@ -13,6 +13,7 @@ import org.geoquilt.data.Quoting;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 import org.geoquilt.expression.Checkpoint;
+import org.geoquilt.join.SridCensus;
 import org.geoquilt.plan.Plan;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,7 +74,7 @@ final class RunningQuery implements Query {
   private Batch advance() {
     scope.throwIfCancelled();
     if (rows == null) {
-      rows = scope.open(plan);
+      rows = scope.open(new SridCensus(scope::open).applyTo(plan));
     }
     Batch batch = rows.next();
     if (batch == null) {

@@ -3,17 +3,22 @@ package org.geoquilt.join.planning;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.Column;
 import org.geoquilt.data.Type;
 import org.geoquilt.expression.Expr;
 import org.geoquilt.expression.Functions;
+import org.geoquilt.geometry.GeometrySummary;
+import org.geoquilt.join.SridCensus;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Join;
+import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Scan;
+import org.geoquilt.plan.Union;
 
 /** Gives a join whose condition cannot be searched by a weaker one that can. */
 record ImpliedConditions(Estimates estimates) {
@@ -26,37 +31,47 @@ record ImpliedConditions(Estimates estimates) {
       return rewritten;
     }
     List<Expr> conditions = new ArrayList<>();
+    List<Plan> branches = new ArrayList<>();
     for (Expr condition : join.condition().conjuncts()) {
       if (condition instanceof Expr.Call(String function, List<Expr> shapes, _)
-          && function.equals("st_equals")) {
-        conditions.addAll(ofEquals(join, shapes));
+          && (function.equals("st_equals") || function.equals("~="))) {
+        boolean ofBoxes = function.equals("~=");
+        // Equal shapes meet, and so do equal boxes, unless both are empty.
+        if (eitherIsNeverEmpty(join, shapes)) {
+          conditions.add(Functions.call(ofBoxes ? "&&" : "st_intersects", shapes));
+        } else if (shapes.stream().noneMatch(Functions::isVolatile)) {
+          conditions.add(sameBox(shapes));
+          branches.addAll(ofBoxes ? List.of() : sridGuard(join, shapes));
+        }
       } else if (condition instanceof Expr.Call call && call.function().equals("st_dwithin")) {
         conditions.addAll(withDistanceInTwo(call, join.left().types().size()));
       } else if (SpatialCondition.of(condition).isEmpty()) {
-        conditions.addAll(searchable(condition));
+        conditions.addAll(searchable(join, condition));
       }
       conditions.add(condition);
     }
-    return new Join(join.kind(), join.left(), join.right(), Expr.and(conditions));
+    branches.add(new Join(join.kind(), join.left(), join.right(), Expr.and(conditions)));
+    return branches.size() == 1 ? branches.getFirst() : new Union(branches);
   }
 
   /** Spatial conditions that hold whenever the condition does. */
-  private static List<Expr> searchable(Expr condition) {
+  private List<Expr> searchable(Join join, Expr condition) {
     if (!(condition instanceof Expr.Call(String function, List<Expr> arguments, _))) {
       return List.of();
     }
     return switch (function) {
-      case "and" -> arguments.stream().flatMap(term -> searchable(term).stream()).toList();
+      case "and" -> arguments.stream().flatMap(term -> searchable(join, term).stream()).toList();
       case "or" ->
           arguments.stream()
-              .map(ImpliedConditions::searchable)
+              .map(term -> searchable(join, term))
               .reduce((some, others) -> some.stream().filter(others::contains).toList())
               .orElseThrow();
       case "&&" ->
           arguments.getFirst().type() == Type.GEOGRAPHY
               ? ofGeocentricBoxes(arguments)
               : onPlane("&&", arguments);
-      case "~", "@", "~=" -> onPlane("&&", arguments);
+      case "~", "@" -> onPlane("&&", arguments);
+      case "~=" -> eitherIsNeverEmpty(join, arguments) ? onPlane("&&", arguments) : List.of();
       case "st_relate" ->
           demandsContact(arguments) ? onPlane("st_intersects", arguments) : List.of();
       default ->
@@ -137,47 +152,68 @@ record ImpliedConditions(Estimates estimates) {
         && IntStream.of(0, 1, 3, 4).anyMatch(cell -> "Tt012".indexOf(pattern.charAt(cell)) >= 0);
   }
 
-  /**
-   * Equal shapes touch, unless both are empty. So when one side has no empty geometry the join is
-   * spatial, and otherwise it is by the corners of their boxes.
-   */
-  private List<Expr> ofEquals(Join join, List<Expr> shapes) {
-    if (shapes.stream()
-        .anyMatch(
-            shape -> shape instanceof Expr.Input input && isNeverEmpty(join, input.index()))) {
-      return List.of(Functions.call("st_intersects", shapes));
-    }
-    return List.of(sameEdge("st_xmin", shapes), sameEdge("st_ymin", shapes));
-  }
-
-  private static Expr sameEdge(String edge, List<Expr> shapes) {
-    Expr zero = new Expr.Constant(0.0, Type.DOUBLE);
+  private static Expr sameBox(List<Expr> shapes) {
     return Functions.call(
-        "=",
-        shapes.stream()
-            .map(shape -> Functions.call("coalesce", Functions.call(edge, shape), zero))
-            .toList());
+        "=", shapes.stream().map(shape -> Functions.call("box_key", shape)).toList());
   }
 
-  /** For a join, the column is one that its condition reads. */
-  private boolean isNeverEmpty(Plan plan, int column) {
+  /**
+   * A relation with the join's columns and no rows, which fails if the shapes of the two sides have
+   * different SRIDs, since a hash join would never compare them. None if the catalog rules that
+   * out.
+   */
+  private List<Plan> sridGuard(Join join, List<Expr> shapes) {
+    int width = join.left().types().size();
+    List<Expr> sides =
+        shapes.stream().sorted(Comparator.comparingInt(shape -> shape.inputs().length())).toList();
+    Expr left = sides.getFirst();
+    Expr right = sides.getLast();
+    boolean agree =
+        summary(join, left)
+            .flatMap(one -> summary(join, right).map(one::merge))
+            .filter(both -> both.srids().size() <= 1)
+            .isPresent();
+    if (agree || left.inputs().length() > width || right.inputs().nextSetBit(0) < width) {
+      return List.of();
+    }
+    Plan clashes =
+        new Join(
+            JoinKind.INNER,
+            SridCensus.distinctSrids(join.left(), left),
+            SridCensus.distinctSrids(join.right(), right.renumber(column -> column - width)),
+            Functions.call(
+                "fail_on_mixed_srids", Plans.columns(List.of(Type.INTEGER, Type.INTEGER), 0)));
+    return List.of(
+        new Project(
+            clashes,
+            join.types().stream().<Expr>map(type -> new Expr.Constant(null, type)).toList()));
+  }
+
+  private boolean eitherIsNeverEmpty(Join join, List<Expr> shapes) {
+    return shapes.stream()
+        .flatMap(shape -> summary(join, shape).stream())
+        .anyMatch(summary -> !summary.hasEmpties());
+  }
+
+  /** Of a table's tiled column, if the shape is one. For a join, the shape is of its condition. */
+  private Optional<GeometrySummary> summary(Plan plan, Expr shape) {
+    if (!(shape instanceof Expr.Input(int column, Type type))) {
+      return Optional.empty();
+    }
     return switch (plan) {
-      case Scan scan -> {
-        Table table = estimates.table(scan);
-        yield scan.columns().get(column) == Column.tiledAmong(table.columns())
-            && !table.geometry().hasEmpties();
-      }
-      case Filter filter -> isNeverEmpty(filter.input(), column);
-      case Project project ->
-          project.expressions().get(column) instanceof Expr.Input input
-              && isNeverEmpty(project.input(), input.index());
+      case Scan scan ->
+          Optional.of(estimates.table(scan))
+              .filter(table -> scan.columns().get(column) == Column.tiledAmong(table.columns()))
+              .map(Table::geometry);
+      case Filter filter -> summary(filter.input(), shape);
+      case Project project -> summary(project.input(), project.expressions().get(column));
       case Join join -> {
         int width = join.left().types().size();
         yield column < width
-            ? isNeverEmpty(join.left(), column)
-            : isNeverEmpty(join.right(), column - width);
+            ? summary(join.left(), shape)
+            : summary(join.right(), new Expr.Input(column - width, type));
       }
-      default -> false;
+      default -> Optional.empty();
     };
   }
 }

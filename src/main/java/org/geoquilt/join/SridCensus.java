@@ -1,0 +1,72 @@
+package org.geoquilt.join;
+
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import org.geoquilt.data.Batch;
+import org.geoquilt.data.BatchSource;
+import org.geoquilt.expression.Expr;
+import org.geoquilt.expression.Functions;
+import org.geoquilt.operator.Distribution;
+import org.geoquilt.plan.Aggregate;
+import org.geoquilt.plan.Filter;
+import org.geoquilt.plan.Link;
+import org.geoquilt.plan.NearestSearch;
+import org.geoquilt.plan.Partner;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.Project;
+import org.geoquilt.plan.Scan;
+import org.geoquilt.plan.SpatialJoin;
+import org.geoquilt.plan.SpatialPredicate.Reach;
+
+/**
+ * Counts which SRIDs a stored partner really has, once before a query runs. The catalog also lists
+ * those of rows that are deleted or filtered out, for which {@link SridCheck} must not fail. A
+ * table for which it lists one SRID is not read.
+ *
+ * @param gateway runs a distributed plan
+ */
+public record SridCensus(Function<Plan, BatchSource> gateway) {
+  /** A plan with the same rows. */
+  public Plan applyTo(Plan plan) {
+    return switch (plan.mapInputs(this::applyTo)) {
+      case SpatialJoin(Plan input, Link link) -> new SpatialJoin(input, applyTo(link));
+      case NearestSearch search -> search.withLink(applyTo(search.link()));
+      case Plan other -> other;
+    };
+  }
+
+  private Link applyTo(Link link) {
+    if (!(link.partner() instanceof Partner.Stored stored)) {
+      return link;
+    }
+    Partner.Stored branch = stored.withLinks(stored.links().stream().map(this::applyTo).toList());
+    boolean inDoubt =
+        stored.geometry().srids().size() > 1
+            && link.predicate().reach() != Reach.BOXES
+            && !Functions.isVolatile(stored.scan().filter());
+    return link.withPartner(inDoubt ? branch.withSrids(sridsOf(stored.scan())) : branch);
+  }
+
+  private Set<Integer> sridsOf(Scan scan) {
+    Set<Integer> srids = new TreeSet<>();
+    Plan distinct = distinctSrids(scan, new Expr.Input(0, scan.types().getFirst()));
+    try (BatchSource rows = gateway.apply(Distribution.plan(distinct))) {
+      for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
+        for (int row = 0; row < batch.size(); row++) {
+          srids.add(((Long) batch.column(0).get(row)).intValue());
+        }
+      }
+    }
+    return srids;
+  }
+
+  /** One row for each SRID that the shapes have, leaving out those that are NULL or empty. */
+  public static Plan distinctSrids(Plan rows, Expr shape) {
+    Plan srids = new Project(rows, List.of(Functions.call("srid_unless_empty", shape)));
+    Plan distinct = new Aggregate(srids, List.of(0), List.of());
+    Expr srid = new Expr.Input(0, distinct.types().getFirst());
+    return new Filter(distinct, Functions.call("=", srid, srid));
+  }
+}

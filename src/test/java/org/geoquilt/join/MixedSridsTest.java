@@ -1,0 +1,143 @@
+package org.geoquilt.join;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.geoquilt.node.TestCluster;
+import org.geoquilt.session.Analyst;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Shapes in degrees and in metres lie far apart, so no search brings them together. */
+class MixedSridsTest {
+  private static final String WINDOW = "ST_MakeEnvelope(5000, 5000, 5001, 5001, 3857)";
+
+  private static TestCluster cluster;
+  private static Analyst analyst;
+
+  @BeforeAll
+  static void load() throws SQLException {
+    cluster = new TestCluster(3);
+    analyst = new Analyst(cluster.connect());
+    analyst.run(
+        """
+        CREATE TABLE degrees (id int, g geometry(Point, 4326));
+        CREATE TABLE metres (id int, g geometry(Polygon, 3857));
+        INSERT INTO degrees SELECT i, ST_Point(i % 40, i / 40, 4326) FROM generate_series(0, 1599) i;
+        INSERT INTO metres
+          SELECT i, ST_MakeEnvelope(1e6 * i, 1e6, 1e6 * i + 9, 2e6, 3857) FROM generate_series(1, 9) i;
+        CREATE TABLE cells AS SELECT id, ST_Expand(g, 0.25) AS g FROM degrees;
+        CREATE TABLE strays AS
+          SELECT * FROM cells UNION ALL SELECT -1, ST_MakeEnvelope(9e5, 9e5, 1e6, 1e6, 3857);
+        CREATE TABLE stray_points AS SELECT * FROM degrees UNION ALL SELECT -1, ST_Point(9e5, 9e5, 3857);
+        CREATE TABLE mended AS SELECT id, ST_SetSRID(g, 3857) AS g FROM cells;
+        CREATE TABLE gaps AS SELECT * FROM cells UNION ALL SELECT -1, 'POINT EMPTY'::geometry
+        """);
+    analyst.run("UPDATE mended SET g = ST_SetSRID(g, 4326)");
+    cluster.catalog().setMinTiles(16);
+    analyst.run("CALL system.rebalance()");
+  }
+
+  @AfterAll
+  static void stop() throws SQLException {
+    analyst.close();
+    cluster.close();
+  }
+
+  /** Queries of a and b. */
+  private static Stream<String> joins() {
+    Stream<String> byCondition =
+        Stream.of(
+                "ST_Intersects(a.g, b.g)",
+                "ST_Within(a.g, b.g)",
+                "ST_Equals(a.g, b.g)",
+                "ST_Relate(a.g, b.g, 'T********')",
+                "(ST_Touches(a.g, b.g) OR ST_Overlaps(a.g, b.g))",
+                "ST_DWithin(a.g, b.g, 0.1)",
+                "a.g <-> b.g < 0.1",
+                "ST_Intersects(ST_Centroid(a.g), b.g)",
+                "ST_Intersects(a.g, ST_Envelope(b.g))",
+                "ST_Equals(ST_Envelope(a.g), ST_Envelope(b.g))")
+            .flatMap(
+                on ->
+                    Stream.of(
+                        "SELECT count(*) FROM %s a JOIN %s b ON " + on,
+                        "SELECT count(b.id) FROM %s a LEFT JOIN %s b ON " + on,
+                        "SELECT count(a.id + b.id) FROM %s a FULL JOIN %s b ON " + on,
+                        "SELECT count(*) FROM %s a WHERE EXISTS (SELECT FROM %s b WHERE "
+                            + on
+                            + ")",
+                        "SELECT count(*) FROM %s a WHERE NOT EXISTS (SELECT FROM %s b WHERE "
+                            + on
+                            + ")"));
+    String nearest =
+        "SELECT sum(n.id) FROM %s a, LATERAL (SELECT id FROM %s b ORDER BY a.g <-> b.g, id LIMIT 1) n";
+    return Stream.concat(byCondition, Stream.of(nearest));
+  }
+
+  @ParameterizedTest
+  @MethodSource("joins")
+  void aJoinFailsIfAnyTwoRowsDiffer(String join) {
+    for (List<String> tables :
+        List.of(
+            List.of("degrees", "metres"),
+            List.of("metres", "cells"),
+            List.of("degrees", "strays"),
+            List.of("stray_points", "cells"))) {
+      assertFails(join.formatted(tables.toArray()));
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("joins")
+  void rowsThatAreDeletedOrFilteredOutDoNotCount(String join) throws SQLException {
+    List<String> expected = analyst.run(join.formatted("cells", "cells"));
+    String filtered = "(SELECT * FROM strays WHERE ST_SRID(g) = 4326)";
+    assertThat(analyst.run(join.formatted("mended", filtered))).isEqualTo(expected);
+    assertThat(analyst.run(join.formatted(filtered, "mended"))).isEqualTo(expected);
+  }
+
+  @Test
+  void aConstantFailsEvenWhereItWouldPruneTheWholeScan() {
+    for (String table : List.of("degrees", "cells")) {
+      assertFails("SELECT count(*) FROM %s WHERE ST_Intersects(g, %s)".formatted(table, WINDOW));
+      assertFails("SELECT count(*) FROM %s WHERE ST_DWithin(g, %s, 1)".formatted(table, WINDOW));
+      assertFails("SELECT id FROM %s ORDER BY g <-> %s LIMIT 1".formatted(table, WINDOW));
+      assertFails(
+          "SELECT id FROM (VALUES (%s)) v(w) JOIN %s ON ST_Covers(w, g)".formatted(WINDOW, table));
+    }
+    assertFails("SELECT id FROM stray_points WHERE ST_Intersects(g, ST_Point(1, 1, 4326))");
+  }
+
+  @Test
+  void theFarEndOfAChainFailsToo() {
+    assertFails(
+        "SELECT count(*) FROM degrees a JOIN cells b ON ST_Intersects(a.g, b.g)"
+            + " JOIN metres c ON ST_Intersects(b.g, c.g)");
+  }
+
+  @Test
+  void boxesEmptyShapesAndACastToGeographyNeedNoEqualSrids() throws SQLException {
+    assertThat(analyst.run("SELECT count(*) FROM degrees a JOIN metres b ON a.g && b.g"))
+        .containsExactly("0");
+    assertThat(analyst.run("SELECT count(*) FROM degrees a JOIN gaps b ON ST_Within(a.g, b.g)"))
+        .containsExactly("1600");
+    assertThat(
+            analyst.run(
+                "SELECT count(*) FROM degrees a JOIN degrees b"
+                    + " ON ST_DWithin(ST_SetSRID(a.g, 0)::geography, b.g::geography, 1)"))
+        .containsExactly("1600");
+  }
+
+  private static void assertFails(String query) {
+    assertThatThrownBy(() -> analyst.run(query), query)
+        .as(query)
+        .hasMessageContainingAll("Operation on mixed SRID geometries", "4326", "3857");
+  }
+}
