@@ -22,6 +22,7 @@ import org.geoquilt.expression.Evaluator;
 import org.geoquilt.expression.Expr;
 import org.geoquilt.expression.Functions;
 import org.geoquilt.geometry.AwkwardShapes;
+import org.geoquilt.geometry.Disguise;
 import org.geoquilt.join.planning.JoinPlanner;
 import org.geoquilt.operator.Distribution;
 import org.geoquilt.plan.Filter;
@@ -32,6 +33,7 @@ import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Project;
 import org.geoquilt.tiling.Layout;
 import org.junit.jupiter.api.Test;
+import org.locationtech.jts.geom.Geometry;
 
 /**
  * Random joins on random tilings, planned and run in full, against nested loops in written order.
@@ -115,7 +117,7 @@ class RandomJoinsTest {
               Arrays.stream(shown).mapToObj(column -> column(known.plan.types(), column)).toList());
       List<String> expected =
           known.rows.stream()
-              .map(row -> Arrays.stream(shown).mapToObj(column -> row[column]).toList().toString())
+              .map(row -> line(Arrays.stream(shown).mapToObj(column -> row[column])))
               .sorted()
               .toList();
       try {
@@ -258,11 +260,18 @@ class RandomJoinsTest {
       for (Batch batch = source.next(); batch != null; batch = source.next()) {
         for (int row = 0; row < batch.size(); row++) {
           int at = row;
-          rows.add(batch.columns().stream().map(column -> column.get(at)).toList().toString());
+          rows.add(line(batch.columns().stream().map(column -> column.get(at))));
         }
       }
     }
     return rows.stream().sorted().toList();
+  }
+
+  private static String line(Stream<Object> values) {
+    return values
+        .map(value -> value instanceof Geometry shape ? Disguise.seenThrough(shape) : value)
+        .toList()
+        .toString();
   }
 
   private static List<Object[]> nestedLoops(

@@ -12,6 +12,7 @@ import org.geoquilt.data.Column;
 import org.geoquilt.data.Type;
 import org.geoquilt.expression.Expr;
 import org.geoquilt.geometry.AwkwardShapes;
+import org.geoquilt.geometry.Disguise;
 import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.Presence;
@@ -30,7 +31,7 @@ final class RandomTable {
   final List<TestSegments> parts = new ArrayList<>();
   final List<TestSegments> tombstones = new ArrayList<>();
 
-  /** Those that are not deleted. */
+  /** Those that are not deleted. The segments have them in disguise. */
   final List<Object[]> rows = new ArrayList<>();
 
   private final List<Part> records = new ArrayList<>();
@@ -61,6 +62,7 @@ final class RandomTable {
             .map(row -> 1000L * Math.ceilDiv(rowLimit, 1000) * part + row)
             .toArray();
     List<Object[]> added = new ArrayList<>();
+    List<Object[]> stored = new ArrayList<>();
     List<Presence> where = new ArrayList<>();
     GeometrySummary summary = GeometrySummary.NONE;
     Geometry geometry = null;
@@ -68,12 +70,14 @@ final class RandomTable {
       geometry = random.nextInt(20) == 0 ? null : random.nextInt(6) == 0 ? geometry : kind.get();
       added.add(
           new Object[] {rowId, random.nextInt(10) == 0 ? null : random.nextLong(5), geometry});
-      where.add(Presence.of(geometry, rowId, ordinaryVertices, 3));
-      summary = summary.merge(GeometrySummary.of(geometry, where.getLast()));
+      Geometry disguised = Disguise.of(geometry);
+      stored.add(new Object[] {rowId, added.getLast()[N], disguised});
+      where.add(Presence.of(disguised, rowId, ordinaryVertices, 3));
+      summary = summary.merge(GeometrySummary.of(disguised, where.getLast()));
     }
     parts.add(
         new TestSegments(
-            part, new Schema(TYPES, GEOMETRY), Batch.ofRows(TYPES, added), rowIds, where));
+            part, new Schema(TYPES, GEOMETRY), Batch.ofRows(TYPES, stored), rowIds, where));
     records.add(new Part(part, false, rowIds.length, KeyRanges.ALL, summary));
     presences.addAll(where);
     int deleted = random.nextInt(3) == 0 ? rowIds.length / 4 : 0;

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import org.geoquilt.data.Ewkb;
+import org.geoquilt.geometry.Disguise;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.io.WKBWriter;
 
@@ -113,8 +115,8 @@ final class Table {
     return "%d,%d,%s%s\n".formatted(row.serial(), row.id(), row.n() == null ? "" : row.n(), shapes);
   }
 
-  /** As PostGIS prints it; nothing for NULL. */
+  /** In its disguise, as PostGIS prints it; nothing for NULL. */
   static String hex(Geometry geometry) {
-    return geometry == null ? "" : WKBWriter.toHex(new WKBWriter(2, 2).write(geometry));
+    return geometry == null ? "" : WKBWriter.toHex(Ewkb.write(Disguise.of(geometry)));
   }
 }
