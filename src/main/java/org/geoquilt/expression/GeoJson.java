@@ -38,7 +38,7 @@ final class GeoJson {
     requireShallow(text);
     try {
       Geometry shape = new GeoJsonReader().read(text);
-      return Shapes.rebuild(shape, shape.getSRID(), vertices -> vertices);
+      return Shapes.move(shape, shape.getSRID(), _ -> {});
     } catch (ParseException | ClassCastException e) {
       throw new SqlException(
           SqlState.INVALID_TEXT_REPRESENTATION,
