@@ -8,6 +8,7 @@ import java.util.UUID;
 import java.util.function.Function;
 import org.geoquilt.catalog.ledger.Ledger;
 import org.geoquilt.catalog.ledger.Step;
+import org.geoquilt.catalog.proto.CatalogProto;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 import org.geoquilt.tiling.Layout;
@@ -33,10 +34,8 @@ public final class Catalog implements AutoCloseable {
   private final Loads loads;
   private final Members members;
   private final Users users;
-
-  private record Identity(String cluster, int recoveries) {}
-
-  private record MinTiles(int count) {}
+  private final CatalogMigration migration;
+  private volatile UUID cluster;
 
   public Catalog(Ledger ledger) {
     entries = new Entries(ledger);
@@ -46,35 +45,64 @@ public final class Catalog implements AutoCloseable {
     loads = new Loads(entries);
     members = new Members(entries);
     users = new Users(entries);
+    migration = new CatalogMigration(entries);
   }
 
-  /** Creates an empty catalog, unless there is one. */
+  /** The members that still run release 0.1, and keep its catalog from being migrated. */
+  public List<String> membersToStop() {
+    return migration.obstacles();
+  }
+
+  /** Fails with 58000 while nodes of release 0.1 may be using it. Ask before any write. */
+  public void requireMigrated() {
+    migration.requireDone();
+  }
+
+  /** Creates an empty catalog if there is none, and migrates one of release 0.1. */
   public void create() {
+    migration.run();
     Entries.insist(() -> lineage().isPresent() || entries.apply(firstEntries()));
   }
 
   private static List<Step> firstEntries() {
     List<Step> steps = new ArrayList<>();
-    Identity identity = new Identity(UUID.randomUUID().toString(), 0);
+    CatalogProto.Identity identity =
+        CatalogProto.Identity.newBuilder().setCluster(UUID.randomUUID().toString()).build();
     steps.add(new Step.Create(Entries.TOP, Entries.encode(identity), false));
     Entries.DIRECTORIES.forEach(path -> steps.add(new Step.Create(path, Entries.NO_DATA, false)));
-    steps.add(new Step.Create(Entries.IDS, Entries.encode(new Leases.Counter(1)), false));
+    steps.add(new Step.Create(Entries.IDS, Entries.encode(Entries.scalar(1)), false));
     VersionWriter first = new VersionWriter();
     steps.add(new Step.Create(Entries.HEAD, Entries.encode(first.root()), false));
     steps.addAll(first.steps());
     return steps;
   }
 
-  /** Nothing if there is no catalog yet. It never goes back, unless the catalog itself has. */
+  /**
+   * Nothing if there is no catalog yet, and 58000 while it awaits its migration. It never goes
+   * back, unless the catalog itself has.
+   */
   public Optional<Lineage> lineage() {
-    return entries
-        .value(Entries.TOP, Identity.class)
+    requireMigrated();
+    return identity()
         .map(
             top -> {
               // In this order: a start that is not listed comes at this version or a later one.
-              long version = versions.readHead().value().version();
-              return new Lineage(top.cluster, top.recoveries, version, Starts.read(entries));
+              long version = versions.readHead().value().getVersion();
+              return new Lineage(
+                  top.getCluster(), top.getRecoveries(), version, Starts.read(entries));
             });
+  }
+
+  private Optional<CatalogProto.Identity> identity() {
+    return entries.value(Entries.TOP, CatalogProto.Identity.parser());
+  }
+
+  /** What tells this cluster from all others. Only the first call asks the catalog. */
+  public UUID cluster() {
+    if (cluster == null) {
+      cluster = UUID.fromString(identity().orElseThrow().getCluster());
+    }
+    return cluster;
   }
 
   /** For a coordinator, before it makes any version; see {@link Lineage.Start}. */
@@ -88,8 +116,9 @@ public final class Catalog implements AutoCloseable {
    */
   public void acceptLoss() {
     leases.takeIds(IDS_SKIPPED_AFTER_LOSS);
-    Lineage before = lineage().orElseThrow();
-    entries.put(Entries.TOP, new Identity(before.cluster(), before.recoveries() + 1), false);
+    CatalogProto.Identity before = identity().orElseThrow();
+    entries.put(
+        Entries.TOP, before.toBuilder().setRecoveries(before.getRecoveries() + 1).build(), false);
   }
 
   /** For a node that has learned of an accepted loss, after which versions are numbered anew. */
@@ -185,7 +214,7 @@ public final class Catalog implements AutoCloseable {
   public Snapshot update(Lease lease, Function<Snapshot, Change> decide) {
     return Entries.retry(
         () -> {
-          Entries.Read<Stored.Root> head = versions.head();
+          Entries.Read<CatalogProto.Root> head = versions.head();
           Snapshot base = versions.load(head.value()).snapshot();
           Change change = decide.apply(base);
           if (change.next().equals(base)) {
@@ -204,7 +233,7 @@ public final class Catalog implements AutoCloseable {
   public Snapshot freeze(Lease write, Set<Long> tables) {
     Entries.insist(
         () -> {
-          Entries.Read<Stored.Root> head = versions.head();
+          Entries.Read<CatalogProto.Root> head = versions.head();
           Step touch =
               new Step.Replace(Entries.HEAD, Entries.encode(head.value()), head.revision());
           requireHeld(write);
@@ -225,13 +254,13 @@ public final class Catalog implements AutoCloseable {
     return Entries.retry(
         () -> {
           // In this order, so that nothing is decided on a head that already has the label's load.
-          Entries.Read<Stored.Root> head = versions.head();
+          Entries.Read<CatalogProto.Root> head = versions.head();
           return loads.labelled(label).or(() -> tryCommit(head, load, label, rows, decide));
         });
   }
 
   private Optional<LoadRecord> tryCommit(
-      Entries.Read<Stored.Root> head,
+      Entries.Read<CatalogProto.Root> head,
       Lease lease,
       String label,
       long rows,
@@ -278,11 +307,11 @@ public final class Catalog implements AutoCloseable {
   public Retention retention() {
     // In this order: a write that has ended by now is in the head that is read next, or aborted.
     long firstOpenId = leases.firstOpenId();
-    long head = versions.head().value().version();
+    long head = versions.head().value().getVersion();
     long oldest = pins.oldestAnywhere(head);
     List<Snapshot> snapshots = new ArrayList<>();
     for (long version = head; version >= oldest; version--) {
-      Optional<Stored.Root> root = versions.root(version);
+      Optional<CatalogProto.Root> root = versions.root(version);
       if (root.isEmpty() && version == head) {
         throw Versions.forgotten();
       } else if (root.isEmpty()) {
@@ -293,22 +322,22 @@ public final class Catalog implements AutoCloseable {
     return new Retention(firstOpenId, snapshots.reversed());
   }
 
-  /** A small record that is kept outside the versions, such as a setting. */
-  public <T extends Record> Optional<T> note(String name, Class<T> type) {
-    return entries.value(Entries.escapedPath(Entries.NOTES, name), type);
+  /** A number that is kept outside the versions, such as a setting. */
+  public Optional<Long> note(String name) {
+    return entries.number(Entries.escapedPath(Entries.NOTES, name));
   }
 
-  public void putNote(String name, Record value) {
-    entries.put(Entries.escapedPath(Entries.NOTES, name), value, false);
+  public void putNote(String name, long value) {
+    entries.put(Entries.escapedPath(Entries.NOTES, name), Entries.scalar(value), false);
   }
 
   /** The fewest tiles that the administrator wants, however little data there is. */
   public int minTiles() {
-    return note(MIN_TILES, MinTiles.class).map(MinTiles::count).orElse(1);
+    return note(MIN_TILES).map(Math::toIntExact).orElse(1);
   }
 
   public void setMinTiles(int count) {
-    putNote(MIN_TILES, new MinTiles(count));
+    putNote(MIN_TILES, count);
   }
 
   /** Tells the catalog about pins and leases that have ended. With none, it sends nothing. */
@@ -321,7 +350,7 @@ public final class Catalog implements AutoCloseable {
 
   /** Deletes old versions, load records and counters. It is safe on any node, at any time. */
   public void trim() {
-    long head = versions.head().value().version();
+    long head = versions.head().value().getVersion();
     versions.forgetBefore(Math.min(pins.oldestAnywhere(head), head - SPARE_VERSIONS));
     loads.keepLast(REMEMBERED_LOADS);
     long firstOpenId = leases.firstOpenId();

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import org.geoquilt.catalog.ledger.Ledger;
 import org.geoquilt.catalog.ledger.Step;
+import org.geoquilt.catalog.proto.CatalogProto;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 
@@ -23,7 +24,7 @@ final class Commit {
   private final VersionWriter writer;
   private final List<Step> steps = new ArrayList<>();
 
-  Commit(Entries entries, Versions versions, Entries.Read<Stored.Root> head, Change change) {
+  Commit(Entries entries, Versions versions, Entries.Read<CatalogProto.Root> head, Change change) {
     this.entries = entries;
     this.versions = versions;
     writer = new VersionWriter(versions.load(head.value()), change.next());
@@ -69,9 +70,9 @@ final class Commit {
   }
 
   private boolean wasAppliedEarlier() {
-    return versions.head().value().version() >= version()
-        && versions.root(version()).orElseThrow(Versions::forgotten).author()
-            == writer.root().author();
+    return versions.head().value().getVersion() >= version()
+        && versions.root(version()).orElseThrow(Versions::forgotten).getAuthor()
+            == writer.root().getAuthor();
   }
 
   private static SqlException unknown(Throwable cause) {

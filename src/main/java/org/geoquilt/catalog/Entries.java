@@ -2,6 +2,8 @@ package org.geoquilt.catalog;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,54 +14,55 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.ledger.Ledger;
 import org.geoquilt.catalog.ledger.Step;
-import org.geoquilt.data.RecordCodec;
+import org.geoquilt.catalog.proto.CatalogProto;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 
-/** Where the catalog keeps what in the ledger, and how it reads and writes records there. */
+/** Where the catalog keeps what in the ledger, and how it reads and writes messages there. */
 record Entries(Ledger ledger) {
+  /** The Identity. */
   static final String TOP = "/geoquilt";
 
-  /** The root of the latest version. */
+  /** The Root of the latest version. */
   static final String HEAD = TOP + "/head";
 
-  /** The next id to hand out. */
+  /** A Scalar: the next id to hand out. */
   static final String IDS = TOP + "/ids";
 
-  /** Ephemeral: the elected controller. */
+  /** Ephemeral: the Lease of the elected controller. */
   static final String CONTROLLER = TOP + "/controller";
 
-  /** The root of each version that is still kept, by number. */
+  /** The Root of each version that is still kept, by number. */
   static final String VERSIONS = TOP + "/versions";
 
   /** The immutable pieces that roots point to. */
   static final String CHUNKS = TOP + "/chunks";
 
-  /** Ephemeral: the oldest version that each node has pinned. */
+  /** Ephemeral: for each node a Scalar, the oldest version that it has pinned. */
   static final String PINS = TOP + "/pins";
 
-  /** Ephemeral: the writes in progress, by id. */
+  /** Ephemeral: the Lease of each write in progress, by id. */
   static final String WRITES = TOP + "/writes";
 
-  /** Ephemeral: the controller's term, by id. */
+  /** Ephemeral: the Lease of the controller's term, by id. */
   static final String TERMS = TOP + "/terms";
 
-  /** Committed loads, by version. */
+  /** Each committed Load, by version. */
   static final String LOADS = TOP + "/loads";
 
   /** The same, by label. */
   static final String LABELS = TOP + "/labels";
 
-  /** Every node that has joined, by name. */
+  /** Each Member that has joined, by name. */
   static final String MEMBERS = TOP + "/members";
 
   /** Ephemeral: the members that are up. */
   static final String ALIVE = TOP + "/alive";
 
-  /** The counters of SERIAL columns, by table id. */
+  /** For each table with a SERIAL column a Scalar, by table id. */
   static final String SEQUENCES = TOP + "/sequences";
 
-  /** Settings and other small records, by name. */
+  /** Scalars such as settings, by name; also the Starts, the Accounts and the AccountsStamp. */
   static final String NOTES = TOP + "/notes";
 
   static final List<String> DIRECTORIES =
@@ -84,23 +87,31 @@ record Entries(Ledger ledger) {
     return directory + "/=" + URLEncoder.encode(text, UTF_8);
   }
 
-  @SuppressWarnings("unchecked")
-  static byte[] encode(Object value) {
-    return RecordCodec.of((Class<Object>) value.getClass()).encode(value);
+  static byte[] encode(MessageLite message) {
+    return EntryFormat.encode(message);
   }
 
-  <T> Optional<Read<T>> read(String path, Class<T> type) {
+  static CatalogProto.Scalar scalar(long value) {
+    return CatalogProto.Scalar.newBuilder().setValue(value).build();
+  }
+
+  <T> Optional<Read<T>> read(String path, Parser<T> type) {
     return ledger
         .read(path)
-        .map(entry -> new Read<>(RecordCodec.of(type).decode(entry.data()), entry.revision()));
+        .map(entry -> new Read<>(EntryFormat.decode(path, entry.data(), type), entry.revision()));
   }
 
-  <T> Optional<T> value(String path, Class<T> type) {
+  /** The number in an entry that is a scalar. */
+  Optional<Long> number(String path) {
+    return value(path, CatalogProto.Scalar.parser()).map(CatalogProto.Scalar::getValue);
+  }
+
+  <T> Optional<T> value(String path, Parser<T> type) {
     return read(path, type).map(Read::value);
   }
 
   /** The records in a directory, without those that are deleted while it is read. */
-  <T> List<T> values(String directory, Class<T> type) {
+  <T> List<T> values(String directory, Parser<T> type) {
     List<T> values = new ArrayList<>();
     for (String name : ledger.list(directory)) {
       value(path(directory, name), type).ifPresent(values::add);
@@ -124,7 +135,7 @@ record Entries(Ledger ledger) {
   }
 
   /** Creates or replaces an entry, with a transaction that begins during this call. */
-  void put(String path, Object value, boolean ephemeral) {
+  void put(String path, MessageLite value, boolean ephemeral) {
     byte[] data = encode(value);
     insist(
         () ->

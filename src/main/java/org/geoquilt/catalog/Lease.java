@@ -1,6 +1,7 @@
 package org.geoquilt.catalog;
 
 import java.util.List;
+import org.geoquilt.catalog.proto.CatalogProto;
 
 /**
  * The right to change the catalog: one write in progress, or the controller's term. It ends when it
@@ -10,11 +11,11 @@ import java.util.List;
 public final class Lease implements AutoCloseable {
   private final Leases leases;
   private final long id;
-  private final Leases.Holder holder;
+  private final CatalogProto.Lease holder;
   private final List<String> paths;
   private volatile boolean ended;
 
-  Lease(Leases leases, long id, Leases.Holder holder, List<String> paths) {
+  Lease(Leases leases, long id, CatalogProto.Lease holder, List<String> paths) {
     this.holder = holder;
     this.leases = leases;
     this.id = id;
@@ -31,7 +32,7 @@ public final class Lease implements AutoCloseable {
     return !ended && leases.exists(this);
   }
 
-  Leases.Holder holder() {
+  CatalogProto.Lease holder() {
     return holder;
   }
 

@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.LongFunction;
 import org.geoquilt.catalog.ledger.Ledger;
 import org.geoquilt.catalog.ledger.Step;
+import org.geoquilt.catalog.proto.CatalogProto;
 import org.geoquilt.data.SqlException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,25 +22,16 @@ final class Leases {
   private final Entries entries;
   private final Queue<Lease> unreleased = new ConcurrentLinkedQueue<>();
 
-  record Counter(long next) {}
-
-  /**
-   * @param name a load's label, which may be null, or the controller's name
-   * @param token by which the holder knows its lease after losing the answer
-   * @param frozen the tables that must not be compacted while it lasts
-   */
-  record Holder(String name, boolean load, String token, Set<Long> frozen) {}
-
   Leases(Entries entries) {
     this.entries = entries;
   }
 
-  private Entries.Read<Counter> counter() {
-    return entries.read(Entries.IDS, Counter.class).orElseThrow();
+  private Entries.Read<CatalogProto.Scalar> counter() {
+    return entries.read(Entries.IDS, CatalogProto.Scalar.parser()).orElseThrow();
   }
 
-  private static Step advance(Entries.Read<Counter> counter, long count) {
-    byte[] advanced = Entries.encode(new Counter(counter.value().next + count));
+  private static Step advance(Entries.Read<CatalogProto.Scalar> counter, long count) {
+    byte[] advanced = Entries.encode(Entries.scalar(counter.value().getValue() + count));
     return new Step.Replace(Entries.IDS, advanced, counter.revision());
   }
 
@@ -49,7 +41,7 @@ final class Leases {
         () ->
             Optional.of(counter())
                 .filter(counter -> entries.apply(List.of(advance(counter, count))))
-                .map(counter -> counter.value().next));
+                .map(counter -> counter.value().getValue()));
   }
 
   Lease openWrite(String label, boolean load) {
@@ -64,14 +56,18 @@ final class Leases {
   }
 
   Optional<String> controller() {
-    return entries.value(Entries.CONTROLLER, Holder.class).map(Holder::name);
+    return entries
+        .value(Entries.CONTROLLER, CatalogProto.Lease.parser())
+        .map(CatalogProto.Lease::getName);
   }
 
   /** Takes an id and creates the lease's entries in the same transaction. */
   private Optional<Lease> tryOpen(String name, boolean load, LongFunction<List<String>> paths) {
-    Entries.Read<Counter> counter = counter();
-    long id = counter.value().next;
-    Holder holder = new Holder(name, load, UUID.randomUUID().toString(), Set.of());
+    Entries.Read<CatalogProto.Scalar> counter = counter();
+    long id = counter.value().getValue();
+    CatalogProto.Lease.Builder draft = CatalogProto.Lease.newBuilder();
+    Optional.ofNullable(name).ifPresent(draft::setName);
+    CatalogProto.Lease holder = draft.setLoad(load).setToken(UUID.randomUUID().toString()).build();
     Lease lease = new Lease(this, id, holder, paths.apply(id));
     List<Step> steps = new ArrayList<>(List.of(advance(counter, 1)));
     lease.paths().forEach(path -> steps.add(new Step.Create(path, Entries.encode(holder), true)));
@@ -84,21 +80,20 @@ final class Leases {
 
   boolean exists(Lease lease) {
     return entries
-        .value(lease.path(), Holder.class)
-        .filter(stored -> stored.token.equals(lease.holder().token))
+        .value(lease.path(), CatalogProto.Lease.parser())
+        .filter(stored -> stored.getToken().equals(lease.holder().getToken()))
         .isPresent();
   }
 
   /** The step that makes these the tables that the lease keeps from compaction. */
   static Step freezing(Lease lease, Set<Long> tables) {
-    Holder old = lease.holder();
-    Holder holder = new Holder(old.name, old.load, old.token, tables);
+    CatalogProto.Lease holder = lease.holder().toBuilder().addAllFrozenTables(tables).build();
     return new Step.Replace(lease.path(), Entries.encode(holder), Step.ANY);
   }
 
   boolean isFrozen(long table) {
-    return entries.values(Entries.WRITES, Holder.class).stream()
-        .anyMatch(holder -> holder.frozen.contains(table));
+    return entries.values(Entries.WRITES, CatalogProto.Lease.parser()).stream()
+        .anyMatch(holder -> holder.getFrozenTablesList().contains(table));
   }
 
   void release(Lease lease) {
@@ -126,7 +121,7 @@ final class Leases {
   }
 
   long nextId() {
-    return counter().value().next;
+    return counter().value().getValue();
   }
 
   /** Every write that took an id below this one has ended. */

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.geoquilt.catalog.ledger.Step;
+import org.geoquilt.catalog.proto.CatalogProto;
 
 /** The records of recent loads. */
 final class Loads {
@@ -25,7 +26,7 @@ final class Loads {
 
   /** Steps that store the record, and that are refused if its label is taken. */
   static List<Step> store(LoadRecord load) {
-    byte[] data = Entries.encode(load);
+    byte[] data = Entries.encode(message(load));
     return pathsOf(load).stream().<Step>map(path -> new Step.Create(path, data, false)).toList();
   }
 
@@ -37,14 +38,33 @@ final class Loads {
   }
 
   Optional<LoadRecord> labelled(String label) {
-    return label == null
-        ? Optional.empty()
-        : entries.value(Entries.escapedPath(Entries.LABELS, label), LoadRecord.class);
+    return label == null ? Optional.empty() : read(Entries.escapedPath(Entries.LABELS, label));
   }
 
   private Optional<LoadRecord> at(long version) {
     return Optional.ofNullable(known.get(version))
-        .or(() -> entries.value(Entries.path(Entries.LOADS, version), LoadRecord.class));
+        .or(() -> read(Entries.path(Entries.LOADS, version)));
+  }
+
+  private Optional<LoadRecord> read(String path) {
+    return entries.value(path, CatalogProto.Load.parser()).map(Loads::committed);
+  }
+
+  private static CatalogProto.Load message(LoadRecord load) {
+    CatalogProto.Load.Builder message = CatalogProto.Load.newBuilder().setId(load.id());
+    Optional.ofNullable(load.label()).ifPresent(message::setLabel);
+    return message.setVersion(load.version()).setRows(load.rows()).build();
+  }
+
+  private static LoadRecord committed(CatalogProto.Load load) {
+    String label = load.hasLabel() ? load.getLabel() : null;
+    return new LoadRecord(
+        load.getId(), label, LoadRecord.State.COMMITTED, load.getVersion(), load.getRows());
+  }
+
+  private static LoadRecord running(long id, CatalogProto.Lease lease) {
+    String label = lease.hasName() ? lease.getName() : null;
+    return new LoadRecord(id, label, LoadRecord.State.RUNNING, 0, 0);
   }
 
   /**
@@ -55,9 +75,9 @@ final class Loads {
     Map<Long, LoadRecord> running = new LinkedHashMap<>();
     for (long id : entries.numbers(Entries.WRITES)) {
       entries
-          .value(Entries.path(Entries.WRITES, id), Leases.Holder.class)
-          .filter(Leases.Holder::load)
-          .map(holder -> new LoadRecord(id, holder.name(), LoadRecord.State.RUNNING, 0, 0))
+          .value(Entries.path(Entries.WRITES, id), CatalogProto.Lease.parser())
+          .filter(CatalogProto.Lease::getLoad)
+          .map(lease -> running(id, lease))
           .ifPresent(load -> running.put(id, load));
     }
     List<LoadRecord> loads = new ArrayList<>();

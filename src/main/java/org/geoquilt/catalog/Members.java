@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
 import org.geoquilt.catalog.ledger.Ledger;
 import org.geoquilt.catalog.ledger.Step;
+import org.geoquilt.catalog.proto.CatalogProto;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 
@@ -33,8 +34,6 @@ public final class Members {
   private volatile boolean listed;
   private volatile List<Member> all;
   private volatile long announcedIn;
-
-  private record Standing(Registration registration, boolean draining) {}
 
   Members(Entries entries) {
     this.entries = entries;
@@ -134,7 +133,7 @@ public final class Members {
     return standing(name)
         .map(
             read -> {
-              Registration node = read.value().registration;
+              Registration node = registration(read.value());
               boolean up = ledger.read(Entries.path(Entries.ALIVE, name)).isPresent();
               return new Member(
                   name,
@@ -143,13 +142,42 @@ public final class Members {
                   node.host(),
                   node.incarnation(),
                   up,
-                  read.value().draining,
+                  read.value().getDraining(),
                   read.revision());
             });
   }
 
-  private Optional<Entries.Read<Standing>> standing(String name) {
-    return entries.read(Entries.path(Entries.MEMBERS, name), Standing.class);
+  private Optional<Entries.Read<CatalogProto.Member>> standing(String name) {
+    return entries.read(Entries.path(Entries.MEMBERS, name), CatalogProto.Member.parser());
+  }
+
+  private static CatalogProto.Member message(Registration node, boolean draining) {
+    CatalogProto.Member.Role role =
+        switch (node.role()) {
+          case WORKER -> CatalogProto.Member.Role.ROLE_WORKER;
+          case GATEWAY -> CatalogProto.Member.Role.ROLE_GATEWAY;
+          case COORDINATOR -> CatalogProto.Member.Role.ROLE_COORDINATOR;
+        };
+    return CatalogProto.Member.newBuilder()
+        .setName(node.name())
+        .setRole(role)
+        .setAddress(node.address())
+        .setHost(node.host())
+        .setIncarnation(node.incarnation())
+        .setDraining(draining)
+        .build();
+  }
+
+  private static Registration registration(CatalogProto.Member node) {
+    Member.Role role =
+        switch (node.getRole()) {
+          case ROLE_WORKER -> Member.Role.WORKER;
+          case ROLE_GATEWAY -> Member.Role.GATEWAY;
+          case ROLE_COORDINATOR -> Member.Role.COORDINATOR;
+          case ROLE_UNSPECIFIED, UNRECOGNIZED -> throw EntryFormat.unknown(node.getName());
+        };
+    return new Registration(
+        node.getName(), role, node.getAddress(), node.getHost(), node.getIncarnation());
   }
 
   /** Joins as this node, in place of any earlier process of its name. */
@@ -157,9 +185,9 @@ public final class Members {
     String path = Entries.path(Entries.MEMBERS, node.name());
     Entries.insist(
         () -> {
-          Optional<Entries.Read<Standing>> old = standing(node.name());
+          Optional<Entries.Read<CatalogProto.Member>> old = standing(node.name());
           byte[] data =
-              Entries.encode(new Standing(node, old.isPresent() && old.get().value().draining));
+              Entries.encode(message(node, old.isPresent() && old.get().value().getDraining()));
           return announce(
               node,
               old.isPresent()
@@ -180,8 +208,8 @@ public final class Members {
    * @return false if another process has joined under its name since, so that this one must stop
    */
   public boolean rejoin(Registration node) {
-    Optional<Entries.Read<Standing>> current =
-        standing(node.name()).filter(read -> read.value().registration.equals(node));
+    Optional<Entries.Read<CatalogProto.Member>> current =
+        standing(node.name()).filter(read -> registration(read.value()).equals(node));
     String path = Entries.path(Entries.MEMBERS, node.name());
     current.ifPresent(read -> announce(node, new Step.Check(path, read.revision())));
     return current.isPresent();
@@ -205,12 +233,12 @@ public final class Members {
   public void setDraining(String name, boolean draining) {
     Entries.insist(
         () -> {
-          Entries.Read<Standing> old =
+          Entries.Read<CatalogProto.Member> old =
               named(name)
                   .flatMap(_ -> standing(name))
                   .orElseThrow(
                       () -> new SqlException(SqlState.UNDEFINED_OBJECT, name + " is not a member"));
-          byte[] data = Entries.encode(new Standing(old.value().registration, draining));
+          byte[] data = Entries.encode(old.value().toBuilder().setDraining(draining).build());
           String path = Entries.path(Entries.MEMBERS, name);
           return entries.apply(List.of(new Step.Replace(path, data, old.revision())));
         });

@@ -11,11 +11,23 @@ import org.geoquilt.storage.PartRef;
  * parts merged. Workers hold it as segments.
  *
  * @param id never used again, in any table
+ * @param nonce random, and in each of its segments, in case a catalog that went back gives the id
+ *     out again
  * @param tombstones whether it names rows of other parts that are deleted
  * @param footprint a few ranges, outside which none of its rows is present
  */
 public record Part(
-    long id, boolean tombstones, long rows, KeyRanges footprint, GeometrySummary geometry) {
+    long id,
+    long nonce,
+    boolean tombstones,
+    long rows,
+    KeyRanges footprint,
+    GeometrySummary geometry) {
+  /** One that no catalog will list, and that needs no nonce. */
+  public Part(
+      long id, boolean tombstones, long rows, KeyRanges footprint, GeometrySummary geometry) {
+    this(id, 0, tombstones, rows, footprint, geometry);
+  }
 
   /** What some parts become. Tombstones are applied, unless there is nothing else. */
   public static Part merging(List<Part> sources, long id) {
@@ -23,6 +35,7 @@ public record Part(
     List<Part> kept = live.isEmpty() ? sources : live;
     return new Part(
         id,
+        sources.stream().mapToLong(Part::nonce).sum(),
         live.isEmpty(),
         rows(kept) - (rows(sources) - rows(kept)),
         Footprint.around(

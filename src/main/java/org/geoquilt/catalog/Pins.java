@@ -3,6 +3,7 @@ package org.geoquilt.catalog;
 import com.google.common.collect.TreeMultiset;
 import java.util.UUID;
 import java.util.concurrent.locks.ReentrantLock;
+import org.geoquilt.catalog.proto.CatalogProto;
 
 /**
  * One node's pins, which the ledger sees as a single <em>floor</em>: no pin here is older.
@@ -24,8 +25,6 @@ final class Pins {
   private final TreeMultiset<Long> held = TreeMultiset.create();
   private Round next = new Round();
   private Published published = new Published(NONE, 0);
-
-  private record Floor(long version) {}
 
   private record Published(long floor, long session) {}
 
@@ -87,7 +86,7 @@ final class Pins {
   private void publish(long floor) {
     // Until the write is known to be done, the ledger may hold either floor.
     published = null;
-    entries.put(path, new Floor(floor), true);
+    entries.put(path, Entries.scalar(floor), true);
     published = new Published(floor, entries.ledger().session());
   }
 
@@ -110,8 +109,8 @@ final class Pins {
 
   /** The oldest version that any node has pinned or will pin, given a head that was read before. */
   long oldestAnywhere(long head) {
-    return entries.values(Entries.PINS, Floor.class).stream()
-        .mapToLong(Floor::version)
+    return entries.values(Entries.PINS, CatalogProto.Scalar.parser()).stream()
+        .mapToLong(CatalogProto.Scalar::getValue)
         .reduce(head, Math::min);
   }
 }

@@ -3,6 +3,7 @@ package org.geoquilt.catalog;
 import java.util.List;
 import java.util.Optional;
 import org.geoquilt.catalog.ledger.Step;
+import org.geoquilt.catalog.proto.CatalogProto;
 
 /**
  * One counter for each table that has SERIAL columns. Like PostgreSQL's sequences they are outside
@@ -10,8 +11,6 @@ import org.geoquilt.catalog.ledger.Step;
  */
 public final class Sequences {
   private final Entries entries;
-
-  private record Counter(long last) {}
 
   Sequences(Entries entries) {
     this.entries = entries;
@@ -22,9 +21,10 @@ public final class Sequences {
     String path = Entries.path(Entries.SEQUENCES, table);
     return Entries.retry(
         () -> {
-          Optional<Entries.Read<Counter>> read = entries.read(path, Counter.class);
-          long last = Math.max(used, read.map(counter -> counter.value().last).orElse(0L));
-          byte[] next = Entries.encode(new Counter(Math.addExact(last, count)));
+          Optional<Entries.Read<CatalogProto.Scalar>> read =
+              entries.read(path, CatalogProto.Scalar.parser());
+          long last = Math.max(used, read.map(counter -> counter.value().getValue()).orElse(0L));
+          byte[] next = Entries.encode(Entries.scalar(Math.addExact(last, count)));
           Step step =
               read.isPresent()
                   ? new Step.Replace(path, next, read.get().revision())
@@ -35,10 +35,7 @@ public final class Sequences {
 
   /** The greatest number that has been taken or used; 0 if none. */
   public long last(long table) {
-    return entries
-        .value(Entries.path(Entries.SEQUENCES, table), Counter.class)
-        .map(Counter::last)
-        .orElse(0L);
+    return entries.number(Entries.path(Entries.SEQUENCES, table)).orElse(0L);
   }
 
   /** Deletes the counters of tables that are gone, or whose creation was aborted. */

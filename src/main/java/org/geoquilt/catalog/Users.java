@@ -15,6 +15,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.geoquilt.catalog.ledger.Step;
+import org.geoquilt.catalog.proto.CatalogProto;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 import org.geoquilt.security.Accounts;
@@ -36,11 +37,9 @@ public final class Users {
   private final ReentrantLock catchingUp = new ReentrantLock(true);
   private final AtomicLong roundsBegun = new AtomicLong();
   private final Set<Runnable> listeners = ConcurrentHashMap.newKeySet();
-  private volatile Stamped copy = new Stamped(new Stamp(""), Accounts.none());
+  private volatile Stamped copy = new Stamped("", Accounts.none());
 
-  private record Stamp(String random) {}
-
-  private record Stamped(Stamp stamp, Accounts accounts) {}
+  private record Stamped(String stamp, Accounts accounts) {}
 
   Users(Entries entries) {
     this.entries = entries;
@@ -53,7 +52,7 @@ public final class Users {
 
   /** Reads them again. After a pin, that shows every change that ended before the pin began. */
   public void refresh() {
-    if (entries.value(STAMP, Stamp.class).filter(stamp -> !stamp.equals(copy.stamp)).isPresent()) {
+    if (stamp().filter(stamp -> !stamp.equals(copy.stamp)).isPresent()) {
       reread();
       listeners.forEach(Runnable::run);
     }
@@ -94,8 +93,16 @@ public final class Users {
     }
   }
 
+  private Optional<String> stamp() {
+    return entries
+        .value(STAMP, CatalogProto.AccountsStamp.parser())
+        .map(CatalogProto.AccountsStamp::getRandom);
+  }
+
   private synchronized void reread() {
-    entries.value(ACCOUNTS, Stamped.class).ifPresent(read -> copy = read);
+    entries
+        .value(ACCOUNTS, CatalogProto.Accounts.parser())
+        .ifPresent(read -> copy = new Stamped(read.getStamp(), AccountMessages.accounts(read)));
   }
 
   /** Runs the listener, which must not block, whenever the copy changes. Returns its removal. */
@@ -108,7 +115,7 @@ public final class Users {
   public void found(Supplier<Verifier> verifier) {
     Entries.insist(
         () ->
-            entries.value(STAMP, Stamp.class).isPresent()
+            stamp().isPresent()
                 || entries.apply(steps(Optional.empty(), Accounts.none().readmit(verifier.get()))));
   }
 
@@ -123,8 +130,11 @@ public final class Users {
   }
 
   private boolean tryUpdate(UnaryOperator<Accounts> decide) {
-    Optional<Entries.Read<Stamped>> old = entries.read(ACCOUNTS, Stamped.class);
-    Accounts next = decide.apply(old.map(read -> read.value().accounts).orElseGet(Accounts::none));
+    Optional<Entries.Read<CatalogProto.Accounts>> old =
+        entries.read(ACCOUNTS, CatalogProto.Accounts.parser());
+    Accounts next =
+        decide.apply(
+            old.map(read -> AccountMessages.accounts(read.value())).orElseGet(Accounts::none));
     return switch (entries.ledger().apply(steps(old.map(Entries.Read::revision), next))) {
       case APPLIED -> true;
       case REFUSED -> false;
@@ -138,8 +148,9 @@ public final class Users {
   }
 
   private static List<Step> steps(Optional<Integer> revision, Accounts next) {
-    Stamp stamp = new Stamp(Secrets.random());
-    byte[] accounts = Entries.encode(new Stamped(stamp, next));
+    CatalogProto.AccountsStamp stamp =
+        CatalogProto.AccountsStamp.newBuilder().setRandom(Secrets.random()).build();
+    byte[] accounts = Entries.encode(AccountMessages.message(stamp.getRandom(), next));
     return revision.isPresent()
         ? List.of(
             new Step.Replace(ACCOUNTS, accounts, revision.get()),

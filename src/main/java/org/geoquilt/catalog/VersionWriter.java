@@ -1,5 +1,6 @@
 package org.geoquilt.catalog;
 
+import com.google.protobuf.MessageLite;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import org.geoquilt.catalog.Chunking.Chunk;
 import org.geoquilt.catalog.ledger.Step;
+import org.geoquilt.catalog.proto.CatalogProto;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
 
@@ -16,7 +18,7 @@ import org.geoquilt.tiling.Tile;
  * are all created in one transaction, so a write that fails leaves nothing behind.
  */
 final class VersionWriter {
-  /** About 12 KiB. */
+  /** About 16 KiB. */
   private static final int TILES_PER_CHUNK = 512;
 
   /** Few, because every load rewrites the last chunk. */
@@ -24,7 +26,7 @@ final class VersionWriter {
 
   private final List<Step> steps = new ArrayList<>();
   private final Version version;
-  private final Stored.Root root;
+  private final CatalogProto.Root root;
 
   /** The first version. */
   VersionWriter() {
@@ -53,7 +55,7 @@ final class VersionWriter {
     return version;
   }
 
-  Stored.Root root() {
+  CatalogProto.Root root() {
     return root;
   }
 
@@ -68,8 +70,8 @@ final class VersionWriter {
             table.parts(),
             old,
             PARTS_PER_CHUNK,
-            parts -> new Chunk<>(storeChunk(new Stored.PartRun(parts)), parts));
-    long id = storeChunk(new Stored.TableIndex(table.withParts(List.of()), idsOf(runs)));
+            parts -> new Chunk<>(storeChunk(ChunkMessages.partRun(parts)), parts));
+    long id = storeChunk(ChunkMessages.tableIndex(table, idsOf(runs)));
     return new Stored<>(id, table, runs);
   }
 
@@ -79,29 +81,31 @@ final class VersionWriter {
             layout.tiles(),
             old,
             TILES_PER_CHUNK,
-            tiles -> new Chunk<>(storeChunk(new Stored.TileRun(tiles)), tiles));
-    return new Stored<>(storeChunk(new Stored.LayoutIndex(idsOf(runs))), layout, runs);
+            tiles -> new Chunk<>(storeChunk(ChunkMessages.tileRun(tiles)), tiles));
+    long id = storeChunk(CatalogProto.LayoutIndex.newBuilder().addAllTileRuns(idsOf(runs)).build());
+    return new Stored<>(id, layout, runs);
   }
 
   private static <T> List<Long> idsOf(List<Chunk<T>> chunks) {
     return chunks.stream().map(Chunk::id).toList();
   }
 
-  private long storeChunk(Record value) {
+  private long storeChunk(MessageLite value) {
     long id = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
     steps.add(new Step.Create(Entries.path(Entries.CHUNKS, id), Entries.encode(value), false));
     return id;
   }
 
-  private Stored.Root storeRoot(Set<Long> earlierChunks) {
+  private CatalogProto.Root storeRoot(Set<Long> earlierChunks) {
     Set<Long> used = version.chunkIds();
-    Stored.Root stored =
-        new Stored.Root(
-            version.number(),
-            ThreadLocalRandom.current().nextLong(),
-            version.tableIds(),
-            version.layout().id(),
-            earlierChunks.stream().filter(id -> !used.contains(id)).toList());
+    CatalogProto.Root stored =
+        CatalogProto.Root.newBuilder()
+            .setVersion(version.number())
+            .setAuthor(ThreadLocalRandom.current().nextLong())
+            .addAllTables(version.tableIds())
+            .setLayout(version.layout().id())
+            .addAllDropped(earlierChunks.stream().filter(id -> !used.contains(id)).toList())
+            .build();
     String path = Entries.path(Entries.VERSIONS, version.number());
     steps.add(new Step.Create(path, Entries.encode(stored), false));
     return stored;

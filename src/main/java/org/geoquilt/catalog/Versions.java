@@ -1,6 +1,7 @@
 package org.geoquilt.catalog;
 
 import com.google.common.collect.MapMaker;
+import com.google.protobuf.Parser;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +10,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.Chunking.Chunk;
 import org.geoquilt.catalog.ledger.Step;
+import org.geoquilt.catalog.proto.CatalogProto;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 import org.geoquilt.tiling.Layout;
@@ -29,27 +31,27 @@ final class Versions {
   }
 
   /** The head, unless it is older than a version that this process has seen. */
-  Entries.Read<Stored.Root> head() {
+  Entries.Read<CatalogProto.Root> head() {
     long seen = highestSeen();
-    Entries.Read<Stored.Root> head = readHead();
-    if (head.value().version() < seen) {
+    Entries.Read<CatalogProto.Root> head = readHead();
+    if (head.value().getVersion() < seen) {
       throw new SqlException(
           SqlState.UNAVAILABLE,
-          "the catalog went back from version " + seen + " to " + head.value().version(),
+          "the catalog went back from version " + seen + " to " + head.value().getVersion(),
           "Restore the coordinators' newest directories.",
           null);
     }
     return head;
   }
 
-  Entries.Read<Stored.Root> readHead() {
+  Entries.Read<CatalogProto.Root> readHead() {
     return entries
-        .read(Entries.HEAD, Stored.Root.class)
+        .read(Entries.HEAD, CatalogProto.Root.parser())
         .orElseThrow(() -> new SqlException(SqlState.UNAVAILABLE, "there is no catalog yet"));
   }
 
-  Optional<Stored.Root> root(long version) {
-    return entries.value(Entries.path(Entries.VERSIONS, version), Stored.Root.class);
+  Optional<CatalogProto.Root> root(long version) {
+    return entries.value(Entries.path(Entries.VERSIONS, version), CatalogProto.Root.parser());
   }
 
   /** The highest version that this node has read or written. */
@@ -58,9 +60,9 @@ final class Versions {
     return known == null ? 0 : known.number();
   }
 
-  Version load(Stored.Root root) {
-    List<Stored<Table, Part>> tables = root.tables().stream().map(this::table).toList();
-    Version version = Version.of(root.version(), tables, layout(root.layout()));
+  Version load(CatalogProto.Root root) {
+    List<Stored<Table, Part>> tables = root.getTablesList().stream().map(this::table).toList();
+    Version version = Version.of(root.getVersion(), tables, layout(root.getLayout()));
     Version known = newest;
     if (known != null && known.isStoredLike(version)) {
       return known;
@@ -94,22 +96,23 @@ final class Versions {
   }
 
   Layout refreshLayout() {
-    Stored<Layout, Tile> layout = layout(head().value().layout());
+    Stored<Layout, Tile> layout = layout(head().value().getLayout());
     lastLayout = layout;
     return layout.value();
   }
 
   Layout layoutAt(long version) {
-    return layout(root(version).orElseThrow(Versions::forgotten).layout()).value();
+    return layout(root(version).orElseThrow(Versions::forgotten).getLayout()).value();
   }
 
   private Stored<Table, Part> table(long id) {
     return once(
         id,
         () -> {
-          Stored.TableIndex index = chunk(id, Stored.TableIndex.class);
-          List<Chunk<Part>> runs = runs(index.runs(), Stored.PartRun.class, Stored.PartRun::parts);
-          return new Stored<>(id, index.table().withParts(joined(runs)), runs);
+          CatalogProto.TableIndex index = chunk(id, CatalogProto.TableIndex.parser());
+          List<Chunk<Part>> runs =
+              runs(index.getPartRunsList(), CatalogProto.PartRun.parser(), ChunkMessages::parts);
+          return new Stored<>(id, ChunkMessages.table(index, joined(runs)), runs);
         });
   }
 
@@ -117,13 +120,15 @@ final class Versions {
     return once(
         id,
         () -> {
-          Stored.LayoutIndex index = chunk(id, Stored.LayoutIndex.class);
-          List<Chunk<Tile>> runs = runs(index.runs(), Stored.TileRun.class, Stored.TileRun::tiles);
+          CatalogProto.LayoutIndex index = chunk(id, CatalogProto.LayoutIndex.parser());
+          List<Chunk<Tile>> runs =
+              runs(index.getTileRunsList(), CatalogProto.TileRun.parser(), ChunkMessages::tiles);
           return new Stored<>(id, new Layout(joined(runs)), runs);
         });
   }
 
-  private <R, T> List<Chunk<T>> runs(List<Long> ids, Class<R> type, Function<R, List<T>> elements) {
+  private <R, T> List<Chunk<T>> runs(
+      List<Long> ids, Parser<R> type, Function<R, List<T>> elements) {
     List<Chunk<T>> runs = new ArrayList<>();
     for (long id : ids) {
       runs.add(once(id, () -> new Chunk<>(id, elements.apply(chunk(id, type)))));
@@ -146,7 +151,7 @@ final class Versions {
     return raced == null ? fresh : (T) raced;
   }
 
-  private <T> T chunk(long id, Class<T> type) {
+  private <T> T chunk(long id, Parser<T> type) {
     return entries.value(Entries.path(Entries.CHUNKS, id), type).orElseThrow(Versions::forgotten);
   }
 
@@ -158,13 +163,13 @@ final class Versions {
   /** Deletes the versions before this one, oldest first, and the chunks that only they use. */
   void forgetBefore(long limit) {
     for (long version : entries.numbers(Entries.VERSIONS)) {
-      Optional<Stored.Root> next = version < limit ? root(version + 1) : Optional.empty();
+      Optional<CatalogProto.Root> next = version < limit ? root(version + 1) : Optional.empty();
       if (next.isEmpty()) {
         return;
       }
       List<Step> steps = new ArrayList<>();
       steps.add(new Step.Delete(Entries.path(Entries.VERSIONS, version), Step.ANY));
-      for (long chunk : next.get().dropped()) {
+      for (long chunk : next.get().getDroppedList()) {
         steps.add(new Step.Delete(Entries.path(Entries.CHUNKS, chunk), Step.ANY));
       }
       if (!entries.apply(steps)) {

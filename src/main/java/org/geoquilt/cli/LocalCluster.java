@@ -210,6 +210,7 @@ final class LocalCluster {
   /** Once there is data, new workers get their share in the background, and nobody waits. */
   private void awaitPlacement(ClusterShape shape, Integer minTiles) throws InterruptedException {
     try (Catalog catalog = connect(shape, ZooKeeperLedger.PATIENCE)) {
+      catalog.requireMigrated();
       if (minTiles != null) {
         catalog.setMinTiles(minTiles);
       }

@@ -65,6 +65,7 @@ final class PasswordCommand implements Callable<Integer> {
       String servers, Optional<Certificates> certificates, String password) {
     try (Catalog catalog =
         new Catalog(new ZooKeeperLedger(servers, ZooKeeperLedger.PATIENCE, certificates))) {
+      catalog.requireMigrated();
       catalog.users().update(accounts -> accounts.readmit(Verifier.of(password)));
     }
   }

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.geoquilt.bench.client.Server;
+import org.geoquilt.catalog.Catalog;
+import org.geoquilt.catalog.ledger.ZooKeeperLedger;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -38,6 +40,9 @@ final class RestartCommand implements Callable<Integer> {
     Map<String, ProcessHandle> running = cluster.processes().running();
     if (running.isEmpty()) {
       throw new IllegalStateException("nothing is running; use `up`");
+    }
+    try (Catalog catalog = cluster.connect(shape, ZooKeeperLedger.PATIENCE)) {
+      catalog.requireMigrated();
     }
     Settling settling = new Settling(Server.of(cluster.keys().variables(shape)));
     settling.await(Duration.ofSeconds(timeout));

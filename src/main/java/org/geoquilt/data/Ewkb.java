@@ -97,7 +97,8 @@ public final class Ewkb {
   private void putHeader(ShapeKind kind, int srid) {
     out.put((byte) (out.order() == ByteOrder.LITTLE_ENDIAN ? 1 : 0));
     if (iso) {
-      out.putInt(kind.code() + ISO_STEP * dimensions.ordinal());
+      out.putInt(
+          kind.code() + ISO_STEP * ((dimensions.hasZ() ? 1 : 0) + (dimensions.hasM() ? 2 : 0)));
       return;
     }
     int flags = (dimensions.hasZ() ? HAS_Z : 0) | (dimensions.hasM() ? HAS_M : 0);

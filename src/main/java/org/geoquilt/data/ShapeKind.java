@@ -1,5 +1,7 @@
 package org.geoquilt.data;
 
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryFactory;
@@ -12,19 +14,23 @@ import org.locationtech.jts.geom.Polygon;
 
 /** The OGC types of geometry, in the order of their codes in well-known binary. */
 public enum ShapeKind {
-  POINT("Point"),
-  LINESTRING("LineString"),
-  POLYGON("Polygon"),
-  MULTIPOINT("MultiPoint"),
-  MULTILINESTRING("MultiLineString"),
-  MULTIPOLYGON("MultiPolygon"),
-  GEOMETRYCOLLECTION("GeometryCollection");
+  POINT(1, "Point"),
+  LINESTRING(2, "LineString"),
+  POLYGON(3, "Polygon"),
+  MULTIPOINT(4, "MultiPoint"),
+  MULTILINESTRING(5, "MultiLineString"),
+  MULTIPOLYGON(6, "MultiPolygon"),
+  GEOMETRYCOLLECTION(7, "GeometryCollection");
 
-  static final List<ShapeKind> ALL = List.of(values());
+  /** By code. */
+  static final List<ShapeKind> ALL =
+      Arrays.stream(values()).sorted(Comparator.comparingInt(ShapeKind::code)).toList();
 
+  private final int code;
   private final String title;
 
-  ShapeKind(String title) {
+  ShapeKind(int code, String title) {
+    this.code = code;
     this.title = title;
   }
 
@@ -41,7 +47,7 @@ public enum ShapeKind {
   }
 
   public int code() {
-    return ordinal() + 1;
+    return code;
   }
 
   /** The name in mixed case. */

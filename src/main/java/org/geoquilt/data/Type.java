@@ -1,5 +1,8 @@
 package org.geoquilt.data;
 
+import java.util.Arrays;
+import java.util.Optional;
+
 /** A PostgreSQL type. Each constant says how one of its values is held in Java. */
 public enum Type {
   /** A Long: 0 or 1. */
@@ -119,7 +122,14 @@ public enum Type {
     throw SqlException.unsupported("an array of " + sqlName);
   }
 
-  /** The number by which PostgreSQL's protocol knows the type. PostGIS's are ours to choose. */
+  public static Optional<Type> withOid(int oid) {
+    return Arrays.stream(values()).filter(type -> type.oid() == oid).findAny();
+  }
+
+  /**
+   * The number by which PostgreSQL's protocol knows the type. PostGIS's were ours to choose. The
+   * catalog and segments store it, so it never changes.
+   */
   public int oid() {
     return switch (this) {
       case BOOLEAN -> 16;

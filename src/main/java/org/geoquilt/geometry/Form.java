@@ -6,17 +6,28 @@ package org.geoquilt.geometry;
  */
 public enum Form {
   /** NULL or empty. The row is present only at its home, {@link Grid#placelessKey}. */
-  PLACELESS,
+  PLACELESS(0),
 
   /** One point. The row is present only at its home: the point's key, in the row's slice. */
-  POINT,
+  POINT(1),
 
   /** Present, whole, at every key that its box touches. Its home is the centre of its box. */
-  ORDINARY,
+  ORDINARY(2),
 
   /**
    * Present in the cells of its {@link Fragment}s. Only its home, which is its first vertex, also
    * holds the whole geometry.
    */
-  GIANT
+  GIANT(3);
+
+  private final int code;
+
+  Form(int code) {
+    this.code = code;
+  }
+
+  /** What segments store, so it never changes. Forms without an extent have the lowest. */
+  public int code() {
+    return code;
+  }
 }

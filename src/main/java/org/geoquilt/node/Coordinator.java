@@ -2,10 +2,13 @@ package org.geoquilt.node;
 
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
+import org.geoquilt.catalog.Catalog;
 import org.geoquilt.catalog.Member;
 import org.geoquilt.catalog.ledger.Ensemble;
 import org.geoquilt.catalog.ledger.ZooKeeperLedger;
@@ -63,6 +66,7 @@ public final class Coordinator {
             ZooKeeperLedger.PATIENCE,
             node.options().certificates()),
         catalog -> {
+          reportOldNodes(node, catalog);
           catalog.create();
           catalog.noteStart();
           options.firstPassword.ifPresent(
@@ -85,6 +89,18 @@ public final class Coordinator {
         .addTo(node.metrics());
     options.ensemble.ifPresent(ensemble -> awaitVote(node, ensemble.server(options.number)));
     membership.join(Member.Role.COORDINATOR, ThreadLocalRandom.current().nextLong());
+  }
+
+  /** The catalog is not migrated under a node that cannot read it. */
+  private static void reportOldNodes(Node node, Catalog catalog) {
+    List<String> old = catalog.membersToStop();
+    if (!old.isEmpty()) {
+      node.directory()
+          .report(
+              NodeStatus.WAITING
+                  + "all nodes of release 0.1 to stop, such as "
+                  + Collections.min(old));
+    }
   }
 
   /** It is shown as up only once its own copy has caught up, since then another may be stopped. */

@@ -1,17 +1,22 @@
 package org.geoquilt.security;
 
 import java.util.Arrays;
-import java.util.Locale;
 import java.util.Optional;
 
 /** What a user may do. Each role includes those before it. */
 public enum Role {
-  READER,
-  LOADER,
-  ADMINISTRATOR;
+  READER("reader"),
+  LOADER("loader"),
+  ADMINISTRATOR("administrator");
+
+  private final String sqlName;
+
+  Role(String sqlName) {
+    this.sqlName = sqlName;
+  }
 
   public String sqlName() {
-    return name().toLowerCase(Locale.ROOT);
+    return sqlName;
   }
 
   public static Optional<Role> named(String name) {

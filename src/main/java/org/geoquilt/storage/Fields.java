@@ -68,6 +68,6 @@ record Fields(List<? extends Numbers> numbers, List<? extends Blobs> blobs) {
   }
 
   boolean onlyPoints() {
-    return number(FORM).greatest() <= Form.POINT.ordinal();
+    return number(FORM).greatest() <= Form.POINT.code();
   }
 }

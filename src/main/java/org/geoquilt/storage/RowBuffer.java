@@ -56,11 +56,11 @@ final class RowBuffer {
   void addRow(long rowId, Presence presence, Geometry geometry) {
     boolean placeless = presence.form() == Form.PLACELESS;
     Box box = presence.box();
-    if (onlyPoints && presence.form().compareTo(Form.POINT) > 0) {
+    if (onlyPoints && presence.form().code() > Form.POINT.code()) {
       keepHighCorners();
     }
     numbers[ROW_ID].add(rowId);
-    numbers[FORM].add(presence.form().ordinal());
+    numbers[FORM].add(presence.form().code());
     numbers[HOME_KEY].add(presence.homeKey());
     numbers[MIN_X].addDouble(placeless ? Double.NaN : box.minX());
     numbers[MIN_Y].addDouble(placeless ? Double.NaN : box.minY());

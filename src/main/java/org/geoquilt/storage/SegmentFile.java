@@ -17,6 +17,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import org.geoquilt.data.Ewkb;
@@ -33,7 +34,8 @@ import org.locationtech.jts.geom.Geometry;
 
 /** A segment, read from the bytes of its file. See {@link Blocks} for the format. */
 final class SegmentFile implements Segment {
-  private static final Form[] FORMS = Form.values();
+  private static final Form[] FORMS =
+      Arrays.stream(Form.values()).sorted(Comparator.comparingInt(Form::code)).toArray(Form[]::new);
 
   private final Blocks blocks;
   private final Descriptor descriptor;
@@ -279,7 +281,7 @@ final class SegmentFile implements Segment {
     for (int side = 0; side < 4; side++) {
       numbers[MIN_X + side].readDoubles(from, to, boxes, side, 4);
     }
-    if (numbers[FORM].least() == Form.PLACELESS.ordinal()) {
+    if (numbers[FORM].least() == Form.PLACELESS.code()) {
       for (int at = 0; at < 4 * (to - from); at += 4) {
         if (Double.isNaN(boxes[at])) {
           Arrays.fill(boxes, at, at + 2, Double.POSITIVE_INFINITY);

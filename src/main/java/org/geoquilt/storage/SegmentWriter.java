@@ -81,7 +81,7 @@ final class SegmentWriter {
         out,
         rows,
         row ->
-            forms.get(row) == Form.GIANT.ordinal() && !coverage.contains(keys.get(row))
+            forms.get(row) == Form.GIANT.code() && !coverage.contains(keys.get(row))
                 ? List.of()
                 : List.of(shapes.get(row)));
   }

@@ -55,11 +55,20 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public TestCluster(int coordinators, int workers) {
+    this(newDirectory(), coordinators, workers);
+  }
+
+  private static Path newDirectory() {
     try {
-      directory = Files.createTempDirectory("geoquilt-");
+      return Files.createTempDirectory("geoquilt-");
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** On the nodes' directories that are in this one, which it deletes at the end. */
+  public TestCluster(Path directory, int coordinators, int workers) {
+    this.directory = directory;
     ensemble =
         new Ensemble(
             IntStream.range(0, coordinators)
@@ -73,7 +82,7 @@ public final class TestCluster implements AutoCloseable {
     catalog =
         new Catalog(
             new ZooKeeperLedger(ensemble.servers(), ZooKeeperLedger.PATIENCE, Optional.empty()));
-    await(() -> catalog.refreshLayout().workers().size() == workers);
+    await(() -> catalog.refreshLayout().workers().size() >= workers);
   }
 
   /** Starts the nodes, new or stopped, and waits until they serve. */

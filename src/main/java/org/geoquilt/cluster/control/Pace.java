@@ -17,20 +17,13 @@ record Pace(int workers, long bytesPerSecond) {
   /** A quarter of a gigabit link. */
   private static final long USUAL_BYTES_PER_SECOND = 32 << 20;
 
-  private record Throttle(long bytesPerSecond) {}
-
   /** For a move, at the rate that the administrator has set. */
   static Pace throttled(Catalog catalog, int workers) {
-    return new Pace(
-        workers,
-        catalog
-            .note(NOTE, Throttle.class)
-            .map(Throttle::bytesPerSecond)
-            .orElse(USUAL_BYTES_PER_SECOND));
+    return new Pace(workers, catalog.note(NOTE).orElse(USUAL_BYTES_PER_SECOND));
   }
 
   /** Sets the rate of the moves that start from now on. */
   static void throttle(Catalog catalog, long bytesPerSecond) {
-    catalog.putNote(NOTE, new Throttle(bytesPerSecond));
+    catalog.putNote(NOTE, bytesPerSecond);
   }
 }

@@ -8,20 +8,21 @@ import org.geoquilt.catalog.Catalog;
  * look like an imbalance, so while it stands their weights move no tile, and tables that were
  * created since are not compacted. It lasts as long as the write that made it, and like {@link
  * RightOfWay} it only saves work.
- *
- * @param write the id of that write's lease
  */
-record Reservation(long write) {
+final class Reservation {
+  /** The id of that write's lease. */
   private static final String NOTE = "reservation";
 
+  private Reservation() {}
+
   static void make(Catalog catalog, long write) {
-    catalog.putNote(NOTE, new Reservation(write));
+    catalog.putNote(NOTE, write);
   }
 
   /** The write of the one that stands, if any does. */
   static OptionalLong standing(Catalog catalog) {
-    return catalog.note(NOTE, Reservation.class).stream()
-        .mapToLong(Reservation::write)
+    return catalog.note(NOTE).stream()
+        .mapToLong(Long::longValue)
         .filter(write -> catalog.openWrites().contains(write))
         .findAny();
   }

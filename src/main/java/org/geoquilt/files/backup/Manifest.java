@@ -5,17 +5,28 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Function;
 import org.geoquilt.files.Draft;
 
 /**
- * What a backup holds. Its file is JSON: the format's version, this, and the SHA-256 of this.
+ * What a backup holds. Its file is JSON, and its checksum is of Backup without white space.
+ *
+ * <pre>
+ * File       := {"format": 1, "sha256": hex, "backup": Backup}
+ * Backup     := {"snapshot": number, "taken": text, "definitions": [Definition*],
+ *                "tables": [Rows*], "labels": [text*]}
+ * Definition := {"kind": text, "name": text, "sql": text}
+ * Rows       := {"table": text, "file": text, "count": number, "sha256": hex}
+ * </pre>
  *
  * @param snapshot the catalog's version
  * @param definitions in the order in which they must be run
@@ -47,12 +58,57 @@ public record Manifest(
   }
 
   void writeTo(Path directory) throws IOException {
-    JsonNode content = JSON.valueToTree(this);
+    JsonNode content = toJson();
     ObjectNode file = JSON.createObjectNode().put("format", FORMAT).put("sha256", digest(content));
     try (Draft draft = new Draft(directory.resolve(FILE))) {
       Files.writeString(draft.path(), file.set("backup", content).toPrettyString());
       draft.publish();
     }
+  }
+
+  private JsonNode toJson() {
+    ObjectNode backup = JSON.createObjectNode().put("snapshot", snapshot).put("taken", taken);
+    ArrayNode statements = backup.putArray("definitions");
+    for (Definition each : definitions) {
+      statements.addObject().put("kind", each.kind).put("name", each.name).put("sql", each.sql);
+    }
+    ArrayNode files = backup.putArray("tables");
+    for (Rows each : tables) {
+      files
+          .addObject()
+          .put("table", each.table)
+          .put("file", each.file)
+          .put("count", each.count)
+          .put("sha256", each.sha256);
+    }
+    labels.forEach(backup.putArray("labels")::add);
+    return backup;
+  }
+
+  private static Manifest of(JsonNode backup) {
+    return new Manifest(
+        backup.path("snapshot").asLong(),
+        text(backup, "taken"),
+        list(
+            backup.path("definitions"),
+            each -> new Definition(text(each, "kind"), text(each, "name"), text(each, "sql"))),
+        list(
+            backup.path("tables"),
+            each ->
+                new Rows(
+                    text(each, "table"),
+                    text(each, "file"),
+                    each.path("count").asLong(),
+                    text(each, "sha256"))),
+        list(backup.path("labels"), JsonNode::asText));
+  }
+
+  private static String text(JsonNode object, String key) {
+    return object.path(key).asText();
+  }
+
+  private static <T> List<T> list(JsonNode array, Function<JsonNode, T> element) {
+    return Streams.stream(array).map(element).toList();
   }
 
   /** The manifest in a directory, once every file that it names has passed its checksum. */
@@ -80,7 +136,7 @@ public record Manifest(
       } else if (!file.path("sha256").asText().equals(digest(file.path("backup")))) {
         throw damaged(path);
       }
-      return JSON.treeToValue(file.get("backup"), Manifest.class);
+      return of(file.get("backup"));
     } catch (JacksonException e) {
       throw damaged(path);
     }

@@ -2,6 +2,7 @@ package org.geoquilt.catalog.ledger;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -29,6 +30,16 @@ public final class MemoryEnsemble {
   /** With an empty catalog in it. */
   public MemoryEnsemble() {
     new Catalog(connect()).create();
+  }
+
+  /** With these entries, whose sessions never end. */
+  public MemoryEnsemble(Map<String, Ledger.Entry> stored) {
+    entries.putAll(stored);
+  }
+
+  /** By path. */
+  public synchronized Map<String, Ledger.Entry> entries() {
+    return new TreeMap<>(entries);
   }
 
   public synchronized Client connect() {

@@ -1,0 +1,16 @@
+SELECT * FROM scalars ORDER BY id;
+SELECT * FROM arrays ORDER BY id;
+SELECT * FROM ruled ORDER BY id;
+SELECT id, ST_NPoints(geom), md5(ST_AsEWKB(geom)) FROM areas ORDER BY id;
+SELECT id, ST_NPoints(geom), md5(ST_AsEWKB(geom)) FROM rivers ORDER BY id;
+SELECT count(*), count(geom), sum(id), sum(id * ST_X(geom)), sum(id * ST_Y(geom)) FROM spots;
+SELECT count(*), sum(id) FROM spots WHERE ST_Intersects(geom, ST_MakeEnvelope(0, 0, 1, 1, 4326));
+SELECT a.id, count(*), sum(s.id) FROM areas a JOIN spots s ON ST_Intersects(ST_SetSRID(a.geom, 4326), s.geom) WHERE a.id IN (1, 2, 8, 10) GROUP BY 1 ORDER BY 1;
+SELECT r.id, a.id FROM rivers r JOIN areas a ON ST_Intersects(a.geom, r.geom) ORDER BY 1, 2;
+SELECT * FROM kinds ORDER BY kind;
+SELECT * FROM frozen ORDER BY tens;
+SELECT * FROM notes ORDER BY n;
+SELECT relname, relkind FROM pg_class WHERE relname IN ('kinds', 'frozen', 'unfilled') ORDER BY 1;
+SELECT kind, name, sql FROM system.definitions WHERE sql NOT LIKE '%SCRAM%' ORDER BY kind, name, sql;
+SELECT rolname, rolcanlogin, rolsuper FROM pg_roles ORDER BY 1;
+SELECT label, state, rows FROM system.loads WHERE label <> '' ORDER BY version;
