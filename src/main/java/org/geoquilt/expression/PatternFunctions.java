@@ -5,9 +5,6 @@ import static org.geoquilt.data.Type.INTEGER;
 import static org.geoquilt.data.Type.TEXT;
 import static org.geoquilt.data.Type.TEXT_ARRAY;
 
-import com.google.re2j.Matcher;
-import com.google.re2j.Pattern;
-import com.google.re2j.PatternSyntaxException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -17,12 +14,13 @@ import java.util.stream.IntStream;
 import org.geoquilt.data.Headroom;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
+import org.geoquilt.expression.regex.Regex;
 
-/**
- * LIKE and regular expressions. Both run on RE2/J, which takes linear time whatever the pattern,
- * and like PostgreSQL can prefer the longest match.
- */
+/** LIKE, SIMILAR TO and regular expressions, which all run on {@link Regex} in linear time. */
 final class PatternFunctions {
+  /** Where regexp_replace, which alone knows the flag g, has its flags. */
+  private static final int REPLACE_FLAGS = 3;
+
   private PatternFunctions() {}
 
   static void defineIn(Library library) {
@@ -47,7 +45,7 @@ final class PatternFunctions {
     library
         .define("regexp_like", TEXT, TEXT)
         .optional(TEXT)
-        .remembers(BOOLEAN, () -> matching(2, (_, match) -> match.find()));
+        .remembers(BOOLEAN, () -> matching(2, (_, match) -> match.occurs()));
     library
         .define("regexp_match", TEXT, TEXT)
         .optional(TEXT)
@@ -68,7 +66,7 @@ final class PatternFunctions {
     library
         .define("regexp_replace", TEXT, TEXT, TEXT)
         .optional(TEXT)
-        .remembers(TEXT, () -> matching(3, PatternFunctions::replace));
+        .remembers(TEXT, () -> matching(REPLACE_FLAGS, PatternFunctions::replace));
   }
 
   private static void test(
@@ -84,23 +82,18 @@ final class PatternFunctions {
   }
 
   /** A body whose first argument is the text, its second the pattern, and another any flags. */
-  private static RowByRow.Body matching(int flagsAt, BiFunction<Arguments, Matcher, Object> use) {
-    Latest<List<String>, Pattern> patterns =
+  private static RowByRow.Body matching(int flagsAt, BiFunction<Arguments, Regex, Object> use) {
+    Latest<List<String>, Regex> patterns =
         new Latest<>(key -> regex(key.getFirst(), key.getLast()));
-    return row ->
-        use.apply(
-            row,
-            patterns
-                .of(List.of(row.text(1), row.text(flagsAt, "")))
-                .matcher(WatchedText.of(row.text(0))));
+    return row -> {
+      String flags = row.text(flagsAt, "");
+      String options = flagsAt == REPLACE_FLAGS ? flags.replace("g", "") : flags;
+      return use.apply(row, patterns.of(List.of(row.text(1), options)).in(row.text(0)));
+    };
   }
 
-  private static Predicate<String> wholly(Pattern pattern) {
-    return text -> pattern.matcher(WatchedText.of(text)).matches();
-  }
-
-  private static Predicate<String> finder(Pattern pattern) {
-    return text -> pattern.matcher(WatchedText.of(text)).find();
+  private static Predicate<String> finder(Regex pattern) {
+    return text -> pattern.in(text).occurs();
   }
 
   private static Predicate<String> ignoringCase(Predicate<String> test) {
@@ -112,7 +105,7 @@ final class PatternFunctions {
     int to = Math.max(from, pattern.length() - (pattern.endsWith("%") ? 1 : 0));
     String middle = pattern.substring(from, to);
     if (middle.chars().anyMatch(c -> c == '%' || c == '_' || c == '\\')) {
-      return wholly(Pattern.compile(likeToRegex(pattern), Pattern.DOTALL));
+      return finder(regex("^" + likeToRegex(pattern) + "$", ""));
     }
     if (from > 0) {
       return to < pattern.length() ? text -> text.contains(middle) : text -> text.endsWith(middle);
@@ -127,7 +120,7 @@ final class PatternFunctions {
       if (!escaped && (character == '%' || character == '_')) {
         regex.append(character == '%' ? ".*" : ".");
       } else if (escaped || character != '\\') {
-        regex.append(Pattern.quote(Character.toString(character)));
+        regex.append(Character.isLetterOrDigit(character) ? "" : "\\").appendCodePoint(character);
       }
       escaped = !escaped && character == '\\';
     }
@@ -154,60 +147,18 @@ final class PatternFunctions {
     return out.toString();
   }
 
-  private static Pattern regex(String pattern, String flags) {
-    if (!flags.matches("[gic]*")) {
-      throw SqlException.unsupported("a regular expression option among \"" + flags + "\"");
-    }
-    PatternSize.requireModest(pattern);
-    boolean reluctant = Pattern.matches(".*[^\\\\][*+?}]\\?.*", pattern);
-    int options =
-        Pattern.DOTALL
-            | (reluctant ? 0 : Pattern.LONGEST_MATCH)
-            | (flags.contains("i") ? Pattern.CASE_INSENSITIVE : 0);
-    try {
-      return Pattern.compile(inRe2Syntax(pattern), options);
-    } catch (PatternSyntaxException e) {
-      throw new SqlException(
-          SqlState.INVALID_REGULAR_EXPRESSION,
-          "invalid regular expression: " + e.getDescription(),
-          "Back references and lookaround are not supported.",
-          e);
-    }
-  }
-
-  /** Translates PostgreSQL's word boundaries, and its classes of letters, which cover Unicode. */
-  private static String inRe2Syntax(String pattern) {
-    StringBuilder out = new StringBuilder();
-    boolean inBrackets = false;
-    Matcher token = Pattern.compile("(?s)\\[:\\w+:\\]|\\\\?.").matcher(pattern);
-    while (token.find()) {
-      out.append(
-          switch (token.group()) {
-            case "\\y", "\\m", "\\M" -> "\\b";
-            case "\\Y" -> "\\B";
-            case "\\Z" -> "\\z";
-            case "\\b" -> "\\x08";
-            case "\\w" -> inBrackets ? "\\pL\\d_" : "[\\pL\\d_]";
-            case "\\W" -> inBrackets ? "\\W" : "[^\\pL\\d_]";
-            case "[:alpha:]" -> "\\pL";
-            case "[:alnum:]" -> "\\pL\\d";
-            case "[:upper:]" -> "\\p{Lu}";
-            case "[:lower:]" -> "\\p{Ll}";
-            default -> token.group();
-          });
-      inBrackets = token.group().equals("[") || (inBrackets && !token.group().equals("]"));
-    }
-    return out.toString();
+  private static Regex regex(String pattern, String flags) {
+    return new Regex(pattern, flags, Checkpoint::pass);
   }
 
   /** The parenthesised groups, or else the whole match. */
-  private static List<String> groups(Matcher match) {
+  private static List<String> groups(Regex match) {
     return IntStream.rangeClosed(Math.min(1, match.groupCount()), match.groupCount())
         .mapToObj(match::group)
         .toList();
   }
 
-  private static int count(Matcher match) {
+  private static int count(Regex match) {
     int count = 0;
     while (match.find()) {
       count++;
@@ -216,7 +167,7 @@ final class PatternFunctions {
   }
 
   /** An empty match separates nothing at either end, or right after another match. */
-  private static List<String> split(Arguments row, Matcher match) {
+  private static List<String> split(Arguments row, Regex match) {
     List<String> pieces = new ArrayList<>();
     int from = 0;
     while (match.find()) {
@@ -229,27 +180,32 @@ final class PatternFunctions {
     return pieces;
   }
 
+  /** In brackets, every character keeps the meaning that it has in a regular expression. */
   private static String similarToRegex(String pattern) {
     StringBuilder regex = new StringBuilder("^(?:");
-    Matcher token = Pattern.compile("(?s)\\[[^]]*]|\\\\?.").matcher(pattern);
+    Regex token = regex("\\[\\^?]?(?:\\[:[a-z]+:]|\\\\.|[^]\\\\])*]|\\\\?.", "").in(pattern);
     while (token.find()) {
       regex.append(
-          switch (token.group()) {
+          switch (token.group(0)) {
             case "%" -> ".*";
             case "_" -> ".";
-            case ".", "^", "$" -> "\\" + token.group();
-            default -> token.group();
+            case "(" -> "(?:";
+            case "\\" -> "";
+            case "\\\"" -> throw SqlException.unsupported("a separator in a SIMILAR TO pattern");
+            case ".", "^", "$" -> "\\" + token.group(0);
+            default -> token.group(0);
           });
     }
     return regex.append(")$").toString();
   }
 
-  private static String replace(Arguments row, Matcher match) {
+  private static String replace(Arguments row, Regex match) {
     StringBuilder out = new StringBuilder();
     String text = row.text(0);
+    boolean all = row.text(REPLACE_FLAGS, "").contains("g");
     Headroom headroom = new Headroom();
     int copied = 0;
-    for (int from = 0; match.find(from); ) {
+    for (boolean found = match.find(); found; found = all && match.find()) {
       int before = out.length();
       out.append(text, copied, match.start());
       expand(row.text(2), match, out);
@@ -257,16 +213,11 @@ final class PatternFunctions {
       headroom.took(3L * (out.length() - before));
       Checkpoint.pass();
       copied = match.end();
-      boolean stuck = match.start() == copied;
-      if (!row.text(3, "").contains("g") || (stuck && copied == text.length())) {
-        break;
-      }
-      from = stuck ? text.offsetByCodePoints(copied, 1) : copied;
     }
     return out.append(text, copied, text.length()).toString();
   }
 
-  private static void expand(String replacement, Matcher match, StringBuilder out) {
+  private static void expand(String replacement, Regex match, StringBuilder out) {
     for (int at = 0; at < replacement.length(); at++) {
       boolean escapes = replacement.charAt(at) == '\\' && at + 1 < replacement.length();
       int group = escapes ? "&123456789".indexOf(replacement.charAt(at + 1)) : -1;
