@@ -1,8 +1,10 @@
 package org.geoquilt.data;
 
+import java.util.Arrays;
 import org.locationtech.jts.geom.CoordinateSequence;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryCollection;
+import org.locationtech.jts.geom.GeometryFilter;
 import org.locationtech.jts.geom.LineString;
 import org.locationtech.jts.geom.Point;
 import org.locationtech.jts.geom.Polygon;
@@ -93,5 +95,26 @@ public enum Dimensions {
       geometry.setUserData(this);
     }
     return geometry;
+  }
+
+  /** The ordinates that either has. */
+  public Dimensions union(Dimensions other) {
+    return of(hasZ() || other.hasZ(), hasM() || other.hasM());
+  }
+
+  /** A copy of a shape with just these ordinates, in its empty parts too. A missing one is 0. */
+  public Geometry force(Geometry shape) {
+    Geometry copy =
+        Shapes.rebuild(
+            shape,
+            shape.getSRID(),
+            old -> {
+              double[] ordinates = new double[old.size() * count()];
+              Arrays.setAll(ordinates, i -> ordinate(old, i / count(), i % count()));
+              return vertices(ordinates);
+            });
+    copy.apply(
+        (GeometryFilter) part -> part.setUserData(this != XY && part.isEmpty() ? this : null));
+    return copy;
   }
 }

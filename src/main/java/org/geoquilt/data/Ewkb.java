@@ -61,7 +61,7 @@ public final class Ewkb {
     }
     int size = header + Integer.BYTES;
     if (geometry instanceof GeometryCollection) {
-      for (int part = 0; part < geometry.getNumGeometries(); part++) {
+      for (int part = 0; part < partCount(geometry); part++) {
         size = Math.addExact(size, size(geometry.getGeometryN(part)));
       }
       return size;
@@ -88,10 +88,17 @@ public final class Ewkb {
         rings.forEach(this::putVertices);
       }
       default -> {
-        out.putInt(geometry.getNumGeometries());
-        Shapes.parts(geometry).forEach(part -> put(part, 0));
+        out.putInt(partCount(geometry));
+        for (int part = 0; part < partCount(geometry); part++) {
+          put(geometry.getGeometryN(part), 0);
+        }
       }
     }
+  }
+
+  /** The standard form of a collection that holds only empty parts has none. */
+  private int partCount(Geometry collection) {
+    return iso && collection.isEmpty() ? 0 : collection.getNumGeometries();
   }
 
   private void putHeader(ShapeKind kind, int srid) {

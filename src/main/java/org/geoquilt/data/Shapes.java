@@ -32,6 +32,8 @@ public final class Shapes {
   /** Lon/lat systems on WGS 84 or on GRS 80, whose axes differ by a tenth of a millimetre. */
   private static final Set<Integer> GEOGRAPHIC = Set.of(WGS_84, 4167, 4258, 4269, 4283, 4617, 4674);
 
+  private static final double ROUNDING_DEGREES = 1e-10;
+
   private Shapes() {}
 
   /** A negative SRID means none, as 0 does. */
@@ -154,14 +156,23 @@ public final class Shapes {
     if (new Box(-180, -90, 180, 90).contains(Box.of(geometry))) {
       return withSrid(geometry, srid);
     }
-    return move(
-        geometry,
-        srid,
-        vertex -> {
-          vertex[0] = Math.IEEEremainder(vertex[0], 360);
-          double latitude = Math.IEEEremainder(vertex[1], 360);
-          vertex[1] = Math.abs(latitude) > 90 ? Math.copySign(180, latitude) - latitude : latitude;
-        });
+    return move(geometry, srid, Shapes::foldIntoRange);
+  }
+
+  /** What is out of range only by rounding is moved to the edge of the map, not across it. */
+  private static void foldIntoRange(double[] vertex) {
+    for (int axis = 0; axis < 2; axis++) {
+      double edge = axis == 0 ? 180 : 90;
+      if (Math.abs(vertex[axis]) <= edge + ROUNDING_DEGREES) {
+        vertex[axis] = Math.clamp(vertex[axis], -edge, edge);
+      }
+    }
+    if (Math.abs(vertex[0]) > 180 || Math.abs(vertex[1]) > 90) {
+      double longitude = Math.IEEEremainder(vertex[0], 360);
+      double latitude = Math.IEEEremainder(vertex[1], 360);
+      vertex[0] = longitude == -180 ? 180 : longitude;
+      vertex[1] = Math.abs(latitude) > 90 ? Math.copySign(180, latitude) - latitude : latitude;
+    }
   }
 
   /** The SRID that a geometry has once it is cast to geography. */

@@ -1,7 +1,9 @@
 package org.geoquilt.expression;
 
 import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.geoquilt.data.Interval;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
@@ -70,6 +72,15 @@ record Arguments(List<Type> types, Object[] values) {
 
   Geometry shape(int index) {
     return (Geometry) values[index];
+  }
+
+  /** All the shapes, those in arrays included. */
+  List<Geometry> shapes() {
+    return Arrays.stream(values)
+        .flatMap(value -> value instanceof List<?> array ? array.stream() : Stream.of(value))
+        .filter(Geometry.class::isInstance)
+        .map(Geometry.class::cast)
+        .toList();
   }
 
   static SqlException invalid(String message) {

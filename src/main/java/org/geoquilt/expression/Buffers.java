@@ -5,6 +5,8 @@ import static org.geoquilt.data.Type.GEOGRAPHY;
 import static org.geoquilt.data.Type.GEOMETRY;
 import static org.geoquilt.data.Type.INTEGER;
 import static org.geoquilt.data.Type.TEXT;
+import static org.geoquilt.expression.DimensionRule.FLAT;
+import static org.geoquilt.expression.DimensionRule.KEEP_Z;
 
 import com.google.common.base.Splitter;
 import java.util.ArrayList;
@@ -61,17 +63,25 @@ final class Buffers {
     library.define("st_buffer", GEOGRAPHY, DOUBLE, INTEGER).remembers(GEOGRAPHY, inMetres);
   }
 
+  /** At a distance of zero the vertices are the shape's own, and keep their Z. */
   private static Geometry buffer(Geometry shape, Arguments row) {
+    return (row.real(1) == 0 ? KEEP_Z : FLAT)
+        .apply(shape, shape, (plain, _) -> planarBuffer(plain, row));
+  }
+
+  private static Geometry planarBuffer(Geometry shape, Arguments row) {
     BufferParameters style = new BufferParameters();
     String options =
         row.size() < 3
             ? ""
             : row.get(2) instanceof Long segments ? "quad_segs=" + segments : row.text(2);
-    Splitter.on(' ')
-        .omitEmptyStrings()
-        .withKeyValueSeparator('=')
-        .split(options)
-        .forEach((key, value) -> set(style, key, value));
+    for (String option : Splitter.on(' ').omitEmptyStrings().split(options)) {
+      try {
+        set(style, option.replaceFirst("=.*", ""), option.replaceFirst("[^=]*=?", ""));
+      } catch (NumberFormatException _) {
+        throw Arguments.invalid("Invalid buffer parameter: " + option);
+      }
+    }
     double distance = row.real(1);
     if (!Double.isFinite(distance)) {
       throw Arguments.invalid("ST_Buffer: the distance must be finite");

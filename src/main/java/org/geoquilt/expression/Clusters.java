@@ -2,6 +2,7 @@ package org.geoquilt.expression;
 
 import static org.geoquilt.data.Type.DOUBLE;
 import static org.geoquilt.data.Type.GEOMETRY_ARRAY;
+import static org.geoquilt.expression.DimensionRule.KEEP_Z;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -38,10 +39,12 @@ public final class Clusters {
   static void defineIn(Library library) {
     library
         .define("st_clusterwithin", GEOMETRY_ARRAY, DOUBLE)
-        .returns(GEOMETRY_ARRAY, row -> collections(row));
+        .returns(GEOMETRY_ARRAY, row -> collections(row.shapes(), row.real(1)));
     library
         .define("st_clusterintersecting", GEOMETRY_ARRAY)
-        .returns(GEOMETRY_ARRAY, row -> collections(row));
+        .returns(
+            GEOMETRY_ARRAY,
+            row -> collections(row.shapes().stream().map(Clusters::withoutM).toList(), 0));
   }
 
   /**
@@ -95,9 +98,12 @@ public final class Clusters {
         .toList();
   }
 
-  private static List<Geometry> collections(Arguments row) {
-    List<Geometry> shapes = ShapeConstructors.shapes(row.array(0));
-    int[] cluster = of(shapes, row.real(1, 0), 1);
+  private static Geometry withoutM(Geometry shape) {
+    return KEEP_Z.apply(shape, shape, (plain, _) -> plain.copy());
+  }
+
+  private static List<Geometry> collections(List<Geometry> shapes, double distance) {
+    int[] cluster = of(ShapeConstructors.shapes(shapes), distance, 1);
     Map<Integer, List<Geometry>> groups = new LinkedHashMap<>();
     for (int i = 0; i < cluster.length; i++) {
       groups
@@ -107,8 +113,7 @@ public final class Clusters {
     return groups.isEmpty()
         ? null
         : groups.values().stream()
-            .map(
-                group -> ShapeKind.GEOMETRYCOLLECTION.collect(group.getFirst().getFactory(), group))
+            .map(group -> ShapeConstructors.collect(ShapeKind.GEOMETRYCOLLECTION, group))
             .toList();
   }
 }

@@ -1,21 +1,22 @@
 package org.geoquilt.expression;
 
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.DoubleBinaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.data.Dimensions;
 import org.geoquilt.data.ShapeKind;
 import org.geoquilt.data.Shapes;
-import org.geoquilt.data.SqlException;
-import org.geoquilt.data.SqlState;
 import org.geoquilt.data.WktWriter;
 import org.locationtech.jts.geom.CoordinateSequence;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.LineString;
 import org.locationtech.jts.geom.Point;
 import org.locationtech.jts.geom.Polygon;
-import org.locationtech.jts.io.ParseException;
-import org.locationtech.jts.io.geojson.GeoJsonReader;
 
 /** GeoJSON geometries, written character for character as PostGIS writes them. */
 final class GeoJson {
@@ -34,43 +35,7 @@ final class GeoJson {
     this.dimensions = Dimensions.of(Dimensions.of(shape).hasZ(), false);
   }
 
-  static Geometry read(String text) {
-    requireShallow(text);
-    try {
-      Geometry shape = new GeoJsonReader().read(text);
-      return Shapes.move(shape, shape.getSRID(), _ -> {});
-    } catch (ParseException | ClassCastException e) {
-      throw new SqlException(
-          SqlState.INVALID_TEXT_REPRESENTATION,
-          "invalid GeoJSON representation",
-          e.getMessage(),
-          e);
-    }
-  }
-
-  /** The parser recurses. Each collection is an object and an array; coordinates add a few. */
-  private static void requireShallow(String text) {
-    int depth = 0;
-    boolean quoted = false;
-    for (int at = 0; at < text.length(); at++) {
-      char next = text.charAt(at);
-      if (quoted && next == '\\') {
-        at++;
-      } else if (next == '"') {
-        quoted = !quoted;
-      } else if (!quoted && (next == ']' || next == '}')) {
-        depth--;
-      } else if (!quoted && (next == '[' || next == '{') && ++depth > 2 * Shapes.MAX_NESTING) {
-        throw Arguments.invalid(
-            "GeoJSON is nested more than " + 2 * Shapes.MAX_NESTING + " levels deep");
-      }
-    }
-  }
-
   static String write(Geometry shape, int decimals, int options) {
-    if ((options & BOUNDING_BOX) != 0) {
-      throw SqlException.unsupported("a bounding box in GeoJSON");
-    }
     int srid = shape.getSRID();
     boolean named =
         srid != 0
@@ -78,16 +43,40 @@ final class GeoJson {
                 || ((options & SHORT_CRS_UNLESS_WGS_84) != 0 && srid != Shapes.WGS_84));
     String name = ((options & LONG_CRS) != 0 ? "urn:ogc:def:crs:EPSG::" : "EPSG:") + srid;
     String crs = "\"crs\":{\"type\":\"name\",\"properties\":{\"name\":\"" + name + "\"}},";
-    return new GeoJson(shape, decimals).object(shape, named ? crs : "");
+    GeoJson writer = new GeoJson(shape, decimals);
+    return writer.object(
+        shape, (named ? crs : "") + ((options & BOUNDING_BOX) != 0 ? writer.box(shape) : ""));
   }
 
-  private String object(Geometry shape, String crs) {
+  /** The least of each ordinate, and then the greatest; zeros for an empty shape. */
+  private String box(Geometry shape) {
+    List<String> sides = new ArrayList<>();
+    for (DoubleBinaryOperator extreme : List.<DoubleBinaryOperator>of(Math::min, Math::max)) {
+      for (int axis : IntStream.range(0, dimensions.count()).toArray()) {
+        double side =
+            Stream.of(shape.getCoordinates())
+                .mapToDouble(at -> at.getOrdinate(axis))
+                .reduce(extreme)
+                .orElse(0);
+        sides.add(
+            Double.isFinite(side)
+                ? new BigDecimal(side)
+                    .setScale(
+                        Math.clamp(decimals, 0, WktWriter.DEFAULT_DECIMALS), RoundingMode.HALF_EVEN)
+                    .toPlainString()
+                : Double.toString(side));
+      }
+    }
+    return "\"bbox\":" + array(sides.stream()) + ",";
+  }
+
+  private String object(Geometry shape, String header) {
     ShapeKind kind = ShapeKind.of(shape);
     String content =
         kind == ShapeKind.GEOMETRYCOLLECTION
             ? "\"geometries\":" + array(Shapes.parts(shape).stream().map(part -> object(part, "")))
             : "\"coordinates\":" + coordinates(shape);
-    return "{\"type\":\"" + kind.title() + "\"," + crs + content + "}";
+    return "{\"type\":\"" + kind.title() + "\"," + header + content + "}";
   }
 
   private String coordinates(Geometry shape) {

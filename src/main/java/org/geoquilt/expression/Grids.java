@@ -12,7 +12,7 @@ import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 import org.geoquilt.data.Type;
 import org.geoquilt.geometry.Box;
-import org.locationtech.jts.geom.Polygon;
+import org.locationtech.jts.geom.GeometryFactory;
 
 /** Tilings of the plane by squares and by hexagons. Cell (0, 0) is at the origin. */
 final class Grids {
@@ -28,52 +28,53 @@ final class Grids {
   /** In heights, from the centre. */
   private static final double[] HEXAGON_Y = {0, -0.5, -0.5, 0, 0.5, 0.5, 0};
 
-  private interface Cell {
-    double[] ring(double size, long column, long row);
-  }
-
   private Grids() {}
 
   static void defineIn(Library library) {
     library
         .defineSet("st_squaregrid", DOUBLE, GEOMETRY)
-        .returns(Type.RECORD_ARRAY, row -> cells(row, 1, 1, Grids::square));
+        .returns(Type.RECORD_ARRAY, row -> cells(row, false));
     library
         .defineSet("st_hexagongrid", DOUBLE, GEOMETRY)
-        .returns(Type.RECORD_ARRAY, row -> cells(row, 1.5, 2 * HALF_HEIGHT, Grids::hexagon));
+        .returns(Type.RECORD_ARRAY, row -> cells(row, true));
   }
 
-  /** The cells that reach the box of a shape. They are so many sizes apart along each axis. */
-  private static List<Object> cells(Arguments row, double width, double height, Cell cell) {
+  /**
+   * The cells whose boxes reach that of a shape, as PostGIS chooses them: a cell's box holds its
+   * lower side and not its upper one, and a square's likewise its left side alone.
+   */
+  private static List<Object> cells(Arguments row, boolean hexagons) {
     double size = row.real(0);
     Box box = Box.of(row.shape(1));
     if (!(size > 0) || box.isEmpty()) {
       return List.of();
     }
-    double left = Math.floor(box.minX() / (width * size)) - 1;
-    double right = Math.floor(box.maxX() / (width * size)) + 1;
-    double bottom = Math.floor(box.minY() / (height * size)) - 1;
-    double top = Math.floor(box.maxY() / (height * size)) + 1;
-    double count = (right - left + 1) * (top - bottom + 1);
+    double width = hexagons ? 1.5 * size : size;
+    double height = hexagons ? 2 * HALF_HEIGHT * size : size;
+    double left = Math.floor(box.minX() / width);
+    double right = hexagons ? Math.ceil(box.maxX() / width) : Math.floor(box.maxX() / width);
+    if (hexagons) {
+      left += box.minX() - left * width > size ? 1 : 0;
+      right -= right * width - box.maxX() > size ? 1 : 0;
+    }
+    double bottom = box.minY() / height;
+    double top = box.maxY() / height;
+    double count = (right - left + 1) * (top - bottom + 2);
     if (!(count <= MAX_CELLS
         && Math.abs(left) + Math.abs(bottom) < Integer.MAX_VALUE - MAX_CELLS)) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED, "a grid can have at most a million cells");
     }
     Headroom.require((long) (count * CELL_BYTES));
+    GeometryFactory factory = Shapes.factory(row.shape(1).getSRID());
     List<Object> cells = new ArrayList<>();
     for (long i = (long) left; i <= (long) right; i++) {
-      for (long j = (long) bottom; j <= (long) top; j++) {
-        Polygon shape =
-            Shapes.factory(row.shape(1).getSRID())
-                .createPolygon(Dimensions.XY.vertices(cell.ring(size, i, j)));
-        Box own = Box.of(shape);
-        // As in PostGIS, a square that only touches the box from the left or from below is left
-        // out.
-        if (own.intersects(box)
-            && (width > 1 || (own.maxX() > box.minX() && own.maxY() > box.minY()))) {
-          cells.add(RecordType.CELL.of(shape, i, j));
-        }
+      double lowered = hexagons && i % 2 == 0 ? 0.5 : 0;
+      for (long j = (long) Math.floor(bottom + lowered);
+          j <= (long) Math.floor(top + lowered);
+          j++) {
+        double[] ring = hexagons ? hexagon(size, i, j) : square(size, i, j);
+        cells.add(RecordType.CELL.of(factory.createPolygon(Dimensions.XY.vertices(ring)), i, j));
       }
     }
     return cells;

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.Type;
@@ -78,6 +79,11 @@ final class Library {
 
   boolean has(String name) {
     return overloads.containsKey(name) || variadic.containsKey(name);
+  }
+
+  /** Each name with each of its signatures, but for the variadic functions. */
+  void forEach(BiConsumer<String, Overload> action) {
+    overloads.forEach((name, all) -> all.values().forEach(each -> action.accept(name, each)));
   }
 
   boolean isVolatile(String name) {

@@ -4,15 +4,17 @@ import static org.geoquilt.data.Type.DOUBLE;
 import static org.geoquilt.data.Type.GEOMETRY;
 import static org.geoquilt.data.Type.GEOMETRY_ARRAY;
 import static org.geoquilt.data.Type.INTEGER;
+import static org.geoquilt.expression.DimensionRule.AS_FIRST;
+import static org.geoquilt.expression.DimensionRule.FLAT;
+import static org.geoquilt.expression.DimensionRule.KEEP_Z;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
-import java.util.stream.DoubleStream;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.data.Dimensions;
+import org.geoquilt.data.ShapeKind;
 import org.geoquilt.data.Shapes;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.geometry.Geodesy;
@@ -20,13 +22,14 @@ import org.locationtech.jts.algorithm.locate.IndexedPointInAreaLocator;
 import org.locationtech.jts.algorithm.locate.SimplePointInAreaLocator;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.GeometryCollection;
 import org.locationtech.jts.geom.LineString;
 import org.locationtech.jts.geom.Lineal;
 import org.locationtech.jts.geom.Location;
+import org.locationtech.jts.geom.MultiPoint;
 import org.locationtech.jts.geom.Point;
 import org.locationtech.jts.geom.Polygon;
 import org.locationtech.jts.geom.Puntal;
-import org.locationtech.jts.linearref.LengthIndexedLine;
 import org.locationtech.jts.operation.buffer.OffsetCurve;
 import org.locationtech.jts.operation.overlay.snap.LineStringSnapper;
 import org.locationtech.jts.operation.overlayng.OverlayNG;
@@ -37,26 +40,36 @@ final class Linework {
   private Linework() {}
 
   static void defineIn(Library library) {
-    library
-        .define("st_node", GEOMETRY)
-        .returns(GEOMETRY, row -> ShapeConstructors.multi(Overlays.union(row.shape(0))));
+    library.define("st_node", GEOMETRY).returns(GEOMETRY, KEEP_Z.on(row -> node(row.shape(0))));
     library
         .define("st_polygonize", GEOMETRY_ARRAY)
-        .returns(GEOMETRY, row -> polygonize(ShapeConstructors.shapes(row.array(0))));
-    library.define("st_buildarea", GEOMETRY).returns(GEOMETRY, row -> buildArea(row.shape(0)));
+        .returns(GEOMETRY, KEEP_Z.on(row -> polygonize(ShapeConstructors.shapes(row.array(0)))));
+    library
+        .define("st_buildarea", GEOMETRY)
+        .returns(
+            GEOMETRY,
+            row ->
+                row.shape(0).isEmpty()
+                    ? noArea(row.shape(0))
+                    : KEEP_Z.apply(row, plain -> buildArea(plain.shape(0))));
     library
         .define("st_split", GEOMETRY, GEOMETRY)
-        .remembers(GEOMETRY, ShapePair.bodies((_, row) -> split(row.shape(0), row.shape(1))));
+        .remembers(
+            GEOMETRY,
+            ShapePair.bodies(
+                (_, row) ->
+                    (row.shape(1) instanceof Puntal ? AS_FIRST : zOfFirst(row))
+                        .apply(row, Linework::split)));
     library
         .define("st_snap", GEOMETRY, GEOMETRY, DOUBLE)
-        .remembers(GEOMETRY, ShapePair.bodies((_, row) -> snap(row)));
+        .remembers(
+            GEOMETRY, ShapePair.bodies((_, row) -> zOfFirst(row).apply(row, Linework::snap)));
     library
         .define("st_offsetcurve", GEOMETRY, DOUBLE)
-        .returns(
-            GEOMETRY, row -> OffsetCurve.getCurve(ShapeAccessors.line(row.shape(0)), row.real(1)));
+        .returns(GEOMETRY, FLAT.on(row -> offset(row.shape(0), row.real(1))));
     library
         .define("st_linefrommultipoint", GEOMETRY)
-        .returns(GEOMETRY, row -> lineLike(row.shape(0), List.of(row.shape(0).getCoordinates())));
+        .returns(GEOMETRY, row -> lineThrough(row.shape(0)));
     library
         .define("st_addpoint", GEOMETRY, GEOMETRY)
         .optional(INTEGER)
@@ -72,7 +85,51 @@ final class Linework {
     library
         .define("st_removepoint", GEOMETRY, INTEGER)
         .returns(
-            GEOMETRY, row -> edited(row, row.integer(1), 0, (all, at) -> all.remove((int) at)));
+            GEOMETRY,
+            row ->
+                edited(
+                    row,
+                    row.integer(1) < 0 ? Integer.MIN_VALUE : row.integer(1),
+                    0,
+                    (all, at) -> all.remove((int) at)));
+  }
+
+  /** A flat shape stays flat, whatever it is cut by or snapped to. */
+  private static DimensionRule zOfFirst(Arguments row) {
+    return Dimensions.of(row.shape(0)).hasZ() ? KEEP_Z : FLAT;
+  }
+
+  private static Geometry noArea(Geometry like) {
+    return Dimensions.of(Dimensions.of(like).hasZ(), false).mark(like.getFactory().createPolygon());
+  }
+
+  private static Geometry node(Geometry lines) {
+    if (lines.getDimension() != 1) {
+      throw Arguments.invalid("ST_Node takes only lines");
+    }
+    return lines.getFactory().buildGeometry(Geodesy.simpleParts(Overlays.union(lines)));
+  }
+
+  private static Geometry offset(Geometry lines, double distance) {
+    if (lines.isEmpty() || distance == 0) {
+      return lines;
+    }
+    return lines
+        .getFactory()
+        .buildGeometry(
+            Geodesy.simpleParts(lines).stream()
+                .flatMap(
+                    line ->
+                        Shapes.parts(OffsetCurve.getCurve(ShapeAccessors.line(line), distance))
+                            .stream())
+                .toList());
+  }
+
+  private static Geometry lineThrough(Geometry points) {
+    if (!(points instanceof MultiPoint)) {
+      throw Arguments.invalid("Argument must have type MULTIPOINT, not " + ShapeKind.of(points));
+    }
+    return ShapeConstructors.lineLike(points, List.of(points.getCoordinates()));
   }
 
   private static Geometry collection(Geometry like, Stream<Geometry> parts) {
@@ -115,12 +172,16 @@ final class Linework {
     return odd.isEmpty() ? null : Overlays.union(odd, lines.getFactory());
   }
 
-  private static Geometry split(Geometry shape, Geometry blade) {
-    return collection(
-        shape, Geodesy.simpleParts(shape).stream().flatMap(part -> pieces(part, blade).stream()));
+  private static Geometry split(Arguments row) {
+    Geometry shape = row.shape(0);
+    Geometry blade = row.shape(1);
+    return collection(shape, pieces(shape, blade).stream());
   }
 
   private static List<Geometry> pieces(Geometry part, Geometry blade) {
+    if (part instanceof GeometryCollection && !(part instanceof MultiPoint)) {
+      return Shapes.parts(part).stream().flatMap(each -> pieces(each, blade).stream()).toList();
+    }
     if (part instanceof Polygon && blade instanceof Lineal) {
       Geometry noded = Overlays.overlay(part.getBoundary(), blade, OverlayNG.UNION);
       IndexedPointInAreaLocator area = new IndexedPointInAreaLocator(part);
@@ -128,7 +189,7 @@ final class Linework {
           .filter(face -> area.locate(face.getInteriorPoint().getCoordinate()) == Location.INTERIOR)
           .toList();
     }
-    if (!(part instanceof LineString line)) {
+    if (!(part instanceof LineString line) || ShapeKind.of(blade) == ShapeKind.GEOMETRYCOLLECTION) {
       throw SqlException.unsupported(
           "splitting a " + part.getGeometryType() + " by a " + blade.getGeometryType());
     }
@@ -139,24 +200,18 @@ final class Linework {
     if (ShapeProcessing.intersection(line, edge).getLength() > 0) {
       throw Arguments.invalid("Splitter line has linear intersection with input");
     }
-    return Shapes.parts(Overlays.overlay(line, edge, OverlayNG.DIFFERENCE));
+    return Shapes.parts(ShapeProcessing.difference(line, edge));
   }
 
   /** At those of the points that lie exactly on the line. */
   private static List<Geometry> cutAt(LineString line, Geometry points) {
-    LengthIndexedLine along = new LengthIndexedLine(line);
-    double[] cuts =
-        DoubleStream.concat(
-                DoubleStream.of(0, line.getLength()),
-                Shapes.parts(points).stream()
-                    .filter(line::intersects)
-                    .mapToDouble(point -> along.project(point.getCoordinate())))
-            .sorted()
-            .distinct()
-            .toArray();
-    return IntStream.range(1, cuts.length)
-        .mapToObj(i -> along.extractLine(cuts[i - 1], cuts[i]))
-        .toList();
+    List<Geometry> pieces = List.of(line);
+    for (Coordinate place : points.getCoordinates()) {
+      Checkpoint.pass();
+      pieces =
+          pieces.stream().flatMap(piece -> LinearReferencing.split(piece, place).stream()).toList();
+    }
+    return pieces;
   }
 
   private static Geometry snap(Arguments row) {
@@ -164,25 +219,23 @@ final class Linework {
     List<Coordinate> targets =
         new ArrayList<>(new TreeSet<>(List.of(row.shape(1).getCoordinates())));
     targets.addAll(targets.stream().limit(1).toList());
-    Geometry shape = row.shape(0);
+    Geometry shape = ShapeConstructors.compact(row.shape(0));
     return Shapes.rebuild(
         shape,
         shape.getSRID(),
         path ->
             path.size() == 0
                 ? path
-                : ShapeConstructors.vertices(
-                    List.of(
+                : shape
+                    .getFactory()
+                    .getCoordinateSequenceFactory()
+                    .create(
                         new LineStringSnapper(path.toCoordinateArray(), row.real(2))
-                            .snapTo(targets.toArray(Coordinate[]::new))),
-                    Dimensions.of(shape)));
+                            .snapTo(targets.toArray(Coordinate[]::new))));
   }
 
   private static Coordinate vertex(Geometry point) {
-    if (point.isEmpty()) {
-      throw Arguments.invalid("the point must not be empty");
-    }
-    return ShapeAccessors.point(point).getCoordinate();
+    return ShapeAccessors.fullPoint(point).getCoordinate();
   }
 
   /** A negative index counts from the end, which may lie beyond the last vertex. */
@@ -192,14 +245,9 @@ final class Linework {
         new ArrayList<>(List.of(ShapeAccessors.line(row.shape(0)).getCoordinates()));
     long at = index < 0 ? index + all.size() + beyond : index;
     if (at < 0 || at >= all.size() + beyond) {
-      throw Arguments.invalid("point index " + index + " is out of range");
+      throw Arguments.invalid("the index of the point is out of range");
     }
     edit.accept(all, (int) at);
-    return lineLike(row.shape(0), all);
-  }
-
-  private static Geometry lineLike(Geometry shape, List<Coordinate> vertices) {
-    return Shapes.line(
-        shape.getFactory(), ShapeConstructors.vertices(vertices, Dimensions.of(shape)));
+    return ShapeConstructors.lineLike(row.shape(0), all);
   }
 }

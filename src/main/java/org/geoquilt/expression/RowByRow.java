@@ -11,7 +11,6 @@ import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 import org.geoquilt.data.Type;
 import org.geoquilt.data.Vector;
-import org.locationtech.jts.geom.TopologyException;
 
 /** Calls a function on the boxed arguments of one row at a time. */
 final class RowByRow extends Evaluator {
@@ -70,11 +69,24 @@ final class RowByRow extends Evaluator {
     } catch (DateTimeException e) {
       throw new SqlException(
           SqlState.DATETIME_OVERFLOW, "date/time field value out of range", e.getMessage(), e);
-    } catch (TopologyException | IllegalArgumentException e) {
-      throw new SqlException(
-          SqlState.INVALID_PARAMETER_VALUE, call.function() + ": " + e.getMessage(), null, e);
+    } catch (RuntimeException e) {
+      throw explain(e);
     }
     return Vector.of(call.type(), results);
+  }
+
+  /** The row that failed is still loaded. */
+  private RuntimeException explain(RuntimeException failure) {
+    if (!row.shapes().isEmpty() && ShapeFailures.isFromLibrary(failure)) {
+      return ShapeFailures.explain(call.function(), row.shapes(), failure);
+    }
+    return failure instanceof IllegalArgumentException
+        ? new SqlException(
+            SqlState.INVALID_PARAMETER_VALUE,
+            call.function() + ": " + failure.getMessage(),
+            null,
+            failure)
+        : failure;
   }
 
   /** Whether the body is to be called. */

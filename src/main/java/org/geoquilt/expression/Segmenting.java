@@ -9,8 +9,8 @@ import org.geoquilt.data.HeapSize;
 import org.geoquilt.data.Shapes;
 import org.geoquilt.geometry.Geodesy;
 import org.locationtech.jts.geom.Coordinate;
-import org.locationtech.jts.geom.CoordinateXYZM;
 import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.Puntal;
 
 /** {@code ST_Segmentize}: adds vertices, so that no edge is longer than a limit. */
 final class Segmenting {
@@ -20,6 +20,9 @@ final class Segmenting {
   private Segmenting() {}
 
   static Geometry of(Geometry shape, double longest, boolean onSphere) {
+    if (shape instanceof Puntal || (onSphere && shape.isEmpty())) {
+      return shape;
+    }
     double length = onSphere ? Geodesy.length(shape, Geodesy.SPHERE) : shape.getLength();
     if (!(longest > 0 && length / longest <= MAX_VERTICES)) {
       throw Arguments.invalid(
@@ -28,7 +31,7 @@ final class Segmenting {
     Headroom.require(2 * HeapSize.VERTEX_BYTES * (long) (shape.getLength() / longest));
     Dimensions dimensions = Dimensions.of(shape);
     return Shapes.rebuild(
-        shape,
+        Thinning.withoutRepeatsInPaths(shape),
         shape.getSRID(),
         path ->
             ShapeConstructors.vertices(
@@ -45,7 +48,7 @@ final class Segmenting {
       Coordinate from = vertices.isEmpty() ? to : vertices.getLast();
       double pieces = Math.ceil(from.distance(to) / longest);
       for (int piece = 1; piece < pieces; piece++) {
-        vertices.add(between(from, to, piece, pieces));
+        vertices.add(LinearReferencing.between(from, to, piece / pieces));
       }
       vertices.add(to);
     }
@@ -64,7 +67,7 @@ final class Segmenting {
       }
       for (int piece = 1; piece < pieces; piece++) {
         GeodesicData at = Geodesy.SPHERE.Direct(from.y, from.x, arc.azi1, arc.s12 * piece / pieces);
-        Coordinate vertex = between(from, to, piece, pieces);
+        Coordinate vertex = LinearReferencing.between(from, to, (double) piece / pieces);
         vertex.setX(at.lon2);
         vertex.setY(at.lat2);
         vertices.add(vertex);
@@ -72,13 +75,5 @@ final class Segmenting {
       vertices.add(to);
     }
     return vertices;
-  }
-
-  private static Coordinate between(Coordinate from, Coordinate to, int piece, double pieces) {
-    return new CoordinateXYZM(
-        from.x + (to.x - from.x) * piece / pieces,
-        from.y + (to.y - from.y) * piece / pieces,
-        from.getZ() + (to.getZ() - from.getZ()) * piece / pieces,
-        from.getM() + (to.getM() - from.getM()) * piece / pieces);
   }
 }

@@ -8,6 +8,7 @@ import static org.geoquilt.data.Type.GEOMETRY;
 import static org.geoquilt.data.Type.INTEGER;
 import static org.geoquilt.data.Type.SMALLINT;
 import static org.geoquilt.data.Type.TEXT;
+import static org.geoquilt.expression.DimensionRule.AS_FIRST;
 
 import java.util.List;
 import java.util.Map;
@@ -16,8 +17,8 @@ import java.util.function.ToDoubleFunction;
 import org.geoquilt.data.Dimensions;
 import org.geoquilt.data.ShapeKind;
 import org.geoquilt.data.Shapes;
-import org.geoquilt.data.TextForm;
 import org.geoquilt.data.Type;
+import org.geoquilt.data.WktWriter;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Geodesy;
 import org.locationtech.jts.geom.Coordinate;
@@ -56,11 +57,15 @@ final class ShapeAccessors {
         shape -> (Dimensions.of(shape).hasZ() ? 2 : 0) + (Dimensions.of(shape).hasM() ? 1 : 0));
     define(library, "st_isempty", BOOLEAN, Geometry::isEmpty);
     define(library, "st_iscollection", BOOLEAN, GeometryCollection.class::isInstance);
-    define(library, "st_issimple", BOOLEAN, Geometry::isSimple);
+    define(library, "st_issimple", BOOLEAN, ShapeAccessors::isSimple);
     define(library, "st_isvalid", BOOLEAN, Geometry::isValid);
     define(library, "st_isvalidreason", TEXT, ShapeAccessors::validity);
     define(library, "st_isclosed", BOOLEAN, ShapeAccessors::isClosed);
-    define(library, "st_isring", BOOLEAN, shape -> !shape.isEmpty() && line(shape).isRing());
+    define(
+        library,
+        "st_isring",
+        BOOLEAN,
+        shape -> !shape.isEmpty() && line(shape).isClosed() && isSimple(shape));
     define(library, "st_npoints", INTEGER, Geometry::getNumPoints);
     define(
         library,
@@ -114,11 +119,7 @@ final class ShapeAccessors {
         "st_numinteriorrings st_numinteriorring",
         INTEGER,
         shape -> shape instanceof Polygon polygon ? polygon.getNumInteriorRing() : null);
-    define(
-        library,
-        "st_startpoint",
-        GEOMETRY,
-        shape -> shape.isEmpty() ? null : firstVertex(Geodesy.simpleParts(shape).getFirst()));
+    define(library, "st_startpoint", GEOMETRY, ShapeAccessors::firstVertex);
     define(library, "st_endpoint", GEOMETRY, shape -> vertex(shape, -1));
     define(
         library,
@@ -130,7 +131,7 @@ final class ShapeAccessors {
         .returns(GEOMETRY, row -> vertex(row.shape(0), row.integer(1)));
     library
         .define("st_geometryn", GEOMETRY, INTEGER)
-        .returns(GEOMETRY, row -> part(row.shape(0), row.integer(1)));
+        .returns(GEOMETRY, AS_FIRST.on(row -> part(row.shape(0), row.integer(1))));
     library
         .define("st_interiorringn", GEOMETRY, INTEGER)
         .returns(GEOMETRY, row -> hole(row.shape(0), row.integer(1)));
@@ -147,7 +148,8 @@ final class ShapeAccessors {
 
   private static void define(
       Library library, String names, Type result, Function<Geometry, Object> function) {
-    library.define(names, GEOMETRY).returns(result, row -> function.apply(row.shape(0)));
+    RowByRow.Body body = row -> function.apply(row.shape(0));
+    library.define(names, GEOMETRY).returns(result, result == GEOMETRY ? AS_FIRST.on(body) : body);
   }
 
   static Point point(Geometry shape) {
@@ -155,6 +157,13 @@ final class ShapeAccessors {
       return point;
     }
     throw Arguments.invalid("Argument must have type POINT, not " + ShapeKind.of(shape));
+  }
+
+  static Point fullPoint(Geometry shape) {
+    if (point(shape).isEmpty()) {
+      throw Arguments.invalid("the point must not be empty");
+    }
+    return point(shape);
   }
 
   static LineString line(Geometry shape) {
@@ -171,26 +180,56 @@ final class ShapeAccessors {
         : Dimensions.of(shape).ordinate(vertices, 0, position);
   }
 
-  private static boolean isClosed(Geometry shape) {
+  /** A line with Z must also end at the height where it began. */
+  static boolean isClosed(Geometry shape) {
     return !shape.isEmpty()
-        && Geodesy.simpleParts(shape).stream()
-            .allMatch(part -> !(part instanceof LineString line) || line.isClosed());
+        && switch (shape) {
+          case GeometryCollection _ ->
+              Shapes.parts(shape).stream().allMatch(ShapeAccessors::isClosed);
+          case LineString line ->
+              line.getCoordinateN(0).equals3D(line.getCoordinateN(line.getNumPoints() - 1));
+          case Polygon polygon ->
+              Shapes.rings(polygon).stream()
+                  .map(shape.getFactory()::createLineString)
+                  .allMatch(ShapeAccessors::isClosed);
+          default -> true;
+        };
   }
 
-  private static String validity(Geometry shape) {
+  /** JTS takes a vertex that repeats at the end of a line for a crossing. */
+  private static boolean isSimple(Geometry shape) {
+    return Thinning.withoutRepeatsInPaths(Dimensions.XY.force(shape)).isSimple();
+  }
+
+  static Point location(TopologyValidationError error) {
+    Coordinate at = error.getCoordinate();
+    return Shapes.factory(0)
+        .createPoint(
+            ShapeConstructors.vertices(
+                List.of(at), Dimensions.of(!Double.isNaN(at.getZ()), false)));
+  }
+
+  /** In the words of GEOS. */
+  static String reason(TopologyValidationError error) {
+    return error.getMessage().replace("distinct ", "");
+  }
+
+  static String validity(Geometry shape) {
     TopologyValidationError error = new IsValidOp(shape).getValidationError();
     if (error == null) {
       return "Valid Geometry";
     }
-    Coordinate at = error.getCoordinate();
-    return "%s[%s %s]"
-        .formatted(error.getMessage(), TextForm.print(DOUBLE, at.x), TextForm.print(DOUBLE, at.y));
+    String place = WktWriter.iso(location(error), WktWriter.DEFAULT_DECIMALS);
+    return reason(error) + place.replaceFirst(".*\\((.*)\\)", "[$1]");
   }
 
-  private static Geometry firstVertex(Geometry simple) {
-    return simple instanceof Point
-        ? simple
-        : vertex(simple instanceof Polygon polygon ? polygon.getExteriorRing() : simple, 1);
+  private static Geometry firstVertex(Geometry shape) {
+    if (shape.isEmpty()) {
+      return null;
+    }
+    return shape instanceof GeometryCollection
+        ? firstVertex(shape.getGeometryN(0))
+        : ShapeConstructors.pointAt(shape.getCoordinate(), shape);
   }
 
   /** Counted from 1, or from -1 at the end. */

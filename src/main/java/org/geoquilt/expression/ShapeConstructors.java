@@ -6,8 +6,10 @@ import static org.geoquilt.data.Type.GEOGRAPHY;
 import static org.geoquilt.data.Type.GEOMETRY;
 import static org.geoquilt.data.Type.GEOMETRY_ARRAY;
 import static org.geoquilt.data.Type.INTEGER;
+import static org.geoquilt.expression.DimensionRule.AS_FIRST;
 
 import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -15,11 +17,14 @@ import java.util.stream.Stream;
 import org.geoquilt.data.Dimensions;
 import org.geoquilt.data.ShapeKind;
 import org.geoquilt.data.Shapes;
+import org.geoquilt.data.SqlException;
+import org.geoquilt.data.SqlState;
 import org.geoquilt.data.Type;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Geodesy;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.CoordinateSequence;
+import org.locationtech.jts.geom.CoordinateXYZM;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryCollection;
 import org.locationtech.jts.geom.LineString;
@@ -97,7 +102,14 @@ final class ShapeConstructors {
     library.define("st_points", GEOMETRY).returns(GEOMETRY, row -> points(row.shape(0)));
     library
         .define("st_makeline", GEOMETRY, GEOMETRY)
-        .returns(GEOMETRY, row -> line(shapes(List.of(row.values()))));
+        .returns(
+            GEOMETRY,
+            row ->
+                line(
+                    shapes(
+                        Stream.of(row.shape(0), row.shape(1))
+                            .map(ShapeConstructors::pointOrLine)
+                            .toList())));
     library
         .define("st_makeline", GEOMETRY_ARRAY)
         .returns(GEOMETRY, row -> line(shapes(row.array(0))));
@@ -109,7 +121,7 @@ final class ShapeConstructors {
     library
         .define("st_collectionextract", GEOMETRY)
         .optional(INTEGER)
-        .returns(GEOMETRY, ShapeConstructors::collectionExtract);
+        .returns(GEOMETRY, AS_FIRST.on(ShapeConstructors::collectionExtract));
     library
         .define("st_envelope", GEOMETRY)
         .returns(GEOMETRY, row -> row.shape(0).isEmpty() ? row.get(0) : envelope(row.shape(0)));
@@ -120,7 +132,11 @@ final class ShapeConstructors {
         .define("st_makebox2d", GEOMETRY, GEOMETRY)
         .returns(
             BOX2D,
-            row -> Casts.convert(collect(List.of(row.shape(0), row.shape(1))), GEOMETRY, BOX2D));
+            row -> {
+              ShapePair.requireSameSrid(row.shape(0), row.shape(1));
+              return Box.of(ShapeAccessors.fullPoint(row.shape(0)))
+                  .union(Box.of(ShapeAccessors.fullPoint(row.shape(1))));
+            });
     library
         .define("st_expand", BOX2D, DOUBLE)
         .optional(DOUBLE)
@@ -128,12 +144,7 @@ final class ShapeConstructors {
     library
         .define("st_expand", GEOMETRY, DOUBLE)
         .optional(DOUBLE)
-        .returns(
-            GEOMETRY,
-            row ->
-                row.shape(0).isEmpty()
-                    ? row.get(0)
-                    : rectangle(expand(Box.of(row.shape(0)), row), row.shape(0).getSRID()));
+        .returns(GEOMETRY, row -> row.shape(0).isEmpty() ? row.get(0) : expand(row.shape(0), row));
   }
 
   /** The shapes of an array that are not NULL. They must share an SRID. */
@@ -147,6 +158,12 @@ final class ShapeConstructors {
   /** A point with the SRID and the dimensions of another shape. */
   static Point pointAt(Coordinate at, Geometry like) {
     return like.getFactory().createPoint(vertices(List.of(at), Dimensions.of(like)));
+  }
+
+  /** A line with the SRID and the dimensions of another shape. */
+  static Geometry lineLike(Geometry like, List<Coordinate> path) {
+    Dimensions dimensions = Dimensions.of(like);
+    return dimensions.mark(Shapes.line(like.getFactory(), vertices(path, dimensions)));
   }
 
   static CoordinateSequence vertices(List<Coordinate> coordinates, Dimensions dimensions) {
@@ -192,18 +209,19 @@ final class ShapeConstructors {
     return ofBox(Box.of(shape), shape.getSRID());
   }
 
+  /** Type 0 stands for the highest dimension that the shape has. */
   private static Geometry collectionExtract(Arguments row) {
     Geometry shape = row.shape(0);
-    int dimension = (int) row.integer(1, Math.max(0, shape.getDimension()) + 1L) - 1;
-    if (dimension < 0 || dimension > 2) {
+    long type = row.integer(1, 0);
+    if (type < 0 || type > 3) {
       throw Arguments.invalid(
           "ST_CollectionExtract: only point, linestring and polygon may be extracted");
     }
+    int dimension = type == 0 ? shape.getDimension() : (int) type - 1;
     if (shape instanceof GeometryCollection) {
-      boolean untyped = shape.isEmpty() && row.size() == 1;
-      return Dimensions.of(shape)
-          .mark(
-              untyped ? shape.getFactory().createGeometryCollection() : extract(shape, dimension));
+      return shape.isEmpty() && type == 0
+          ? shape.getFactory().createGeometryCollection()
+          : extract(shape, dimension);
     }
     return shape.getDimension() == dimension ? shape : shape.getFactory().createEmpty(dimension);
   }
@@ -249,14 +267,74 @@ final class ShapeConstructors {
     return new Box(box.minX() - byX, box.minY() - byY, box.maxX() + byX, box.maxY() + byY);
   }
 
+  /** Z and M go from their least on the west side to their greatest on the east, as in PostGIS. */
+  private static Geometry expand(Geometry shape, Arguments row) {
+    double by = row.size() == 2 ? row.real(1) : 0;
+    DoubleSummaryStatistics z =
+        Stream.of(shape.getCoordinates()).mapToDouble(Coordinate::getZ).summaryStatistics();
+    DoubleSummaryStatistics m =
+        Stream.of(shape.getCoordinates()).mapToDouble(Coordinate::getM).summaryStatistics();
+    List<Coordinate> ring = new ArrayList<>();
+    for (Coordinate at : rectangle(expand(Box.of(shape), row), 0).getCoordinates()) {
+      ring.add(
+          ring.size() == 2 || ring.size() == 3
+              ? new CoordinateXYZM(at.x, at.y, z.getMax() + by, m.getMax() + by)
+              : new CoordinateXYZM(at.x, at.y, z.getMin() - by, m.getMin() - by));
+    }
+    return Shapes.polygon(shape.getFactory(), List.of(vertices(ring, Dimensions.of(shape))));
+  }
+
   private static Geometry collect(List<Geometry> parts) {
     if (shapes(parts).isEmpty()) {
       return null;
     }
     ShapeKind kind = ShapeKind.of(parts.getFirst());
     boolean alike = parts.stream().allMatch(part -> ShapeKind.of(part) == kind);
-    return (alike ? kind.multi() : ShapeKind.GEOMETRYCOLLECTION)
-        .collect(parts.getFirst().getFactory(), parts);
+    return collect(alike ? kind.multi() : ShapeKind.GEOMETRYCOLLECTION, parts);
+  }
+
+  /** Of one or more shapes from anywhere, which must have the same dimensions. */
+  static Geometry collect(ShapeKind kind, List<Geometry> parts) {
+    return sharedDimensions(parts).mark(kind.collect(parts.getFirst().getFactory(), parts));
+  }
+
+  private static Dimensions sharedDimensions(List<Geometry> shapes) {
+    Dimensions first = Dimensions.of(shapes.getFirst());
+    for (Geometry shape : shapes) {
+      if (Dimensions.of(shape) != first) {
+        throw new SqlException(
+            SqlState.INVALID_PARAMETER_VALUE,
+            "can not mix dimensionality in a geometry: %s and %s"
+                .formatted(first, Dimensions.of(shape)),
+            "Use ST_Force2D or ST_Force3D.",
+            null);
+      }
+    }
+    return first;
+  }
+
+  /** Of the same kind and dimensions. */
+  static Geometry emptyLike(Geometry shape) {
+    return Dimensions.of(shape)
+        .mark(
+            shape instanceof GeometryCollection
+                ? ShapeKind.of(shape).collect(shape.getFactory(), List.of())
+                : shape.getFactory().createEmpty(shape.getDimension()));
+  }
+
+  /** As GEOS rebuilds a shape: without empty parts, and a multi-part shape of one as that part. */
+  static Geometry compact(Geometry shape) {
+    if (!(shape instanceof GeometryCollection)) {
+      return shape;
+    }
+    List<Geometry> parts =
+        Shapes.parts(shape).stream()
+            .filter(part -> !part.isEmpty())
+            .map(ShapeConstructors::compact)
+            .toList();
+    return ShapeKind.of(shape) == ShapeKind.GEOMETRYCOLLECTION
+        ? ShapeKind.GEOMETRYCOLLECTION.collect(shape.getFactory(), parts)
+        : shape.getFactory().buildGeometry(parts);
   }
 
   private static Geometry points(Geometry shape) {
@@ -274,28 +352,43 @@ final class ShapeConstructors {
                     .collect(shape.getFactory(), Geodesy.simpleParts(shape)));
   }
 
-  /** A line that starts where the one before it ended does not repeat that vertex. */
-  private static Geometry line(List<Geometry> pieces) {
+  private static Geometry pointOrLine(Geometry shape) {
+    return shape instanceof Point ? shape : ShapeAccessors.line(shape);
+  }
+
+  /**
+   * Of the points and simple lines, with every ordinate that any has. A line that starts where the
+   * one before it ended does not repeat that vertex.
+   */
+  private static Geometry line(List<Geometry> shapes) {
+    List<Geometry> pieces =
+        shapes.stream()
+            .filter(shape -> shape instanceof Puntal || shape instanceof LineString)
+            .toList();
     List<Coordinate> path = new ArrayList<>();
+    Dimensions dimensions = Dimensions.XY;
     for (Geometry piece : pieces) {
-      List<Coordinate> more =
-          List.of((piece instanceof Puntal ? piece : ShapeAccessors.line(piece)).getCoordinates());
+      List<Coordinate> more = List.of(piece.getCoordinates());
       boolean joins =
           piece instanceof LineString
               && !path.isEmpty()
               && !more.isEmpty()
               && path.getLast().equals2D(more.getFirst());
       path.addAll(more.subList(joins ? 1 : 0, more.size()));
+      dimensions = dimensions.union(Dimensions.of(piece));
     }
     return pieces.isEmpty()
         ? null
-        : Shapes.line(
-            pieces.getFirst().getFactory(), vertices(path, Dimensions.of(pieces.getFirst())));
+        : dimensions.mark(Shapes.line(pieces.getFirst().getFactory(), vertices(path, dimensions)));
   }
 
   private static Geometry polygon(Arguments row) {
     List<Object> rings = new ArrayList<>(List.of(row.get(0)));
     rings.addAll(row.size() > 1 ? row.array(1) : List.of());
+    if (rings.contains(null)) {
+      throw Arguments.invalid("a hole must not be NULL");
+    }
+    sharedDimensions(shapes(rings));
     return Shapes.polygon(
         row.shape(0).getFactory(),
         shapes(rings).stream()

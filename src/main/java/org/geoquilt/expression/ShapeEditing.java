@@ -4,7 +4,10 @@ import static org.geoquilt.data.Type.BOOLEAN;
 import static org.geoquilt.data.Type.DOUBLE;
 import static org.geoquilt.data.Type.GEOGRAPHY;
 import static org.geoquilt.data.Type.GEOMETRY;
+import static org.geoquilt.expression.DimensionRule.AS_FIRST;
+import static org.geoquilt.expression.DimensionRule.KEEP_Z;
 
+import com.google.common.collect.Comparators;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,6 +21,7 @@ import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.CoordinateSequence;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryCollection;
+import org.locationtech.jts.geom.LineString;
 import org.locationtech.jts.geom.LinearRing;
 import org.locationtech.jts.geom.Polygon;
 
@@ -27,10 +31,16 @@ final class ShapeEditing {
   private ShapeEditing() {}
 
   static void defineIn(Library library) {
-    define(library, "st_force2d st_force_2d", shape -> withDimensions(shape, Dimensions.XY));
-    define(library, "st_force3d st_force3dz", shape -> withDimensions(shape, Dimensions.XYZ));
+    library
+        .define("st_force2d st_force_2d", GEOMETRY)
+        .returns(GEOMETRY, row -> withDimensions(row.shape(0), Dimensions.XY));
+    library
+        .define("st_force3d st_force3dz", GEOMETRY)
+        .returns(GEOMETRY, row -> withDimensions(row.shape(0), Dimensions.XYZ));
     define(library, "st_reverse", ShapeEditing::reverse);
-    define(library, "st_normalize", ShapeEditing::normalize);
+    library
+        .define("st_normalize", GEOMETRY)
+        .returns(GEOMETRY, KEEP_Z.on(row -> normalize(row.shape(0))));
     define(library, "st_forcerhr st_forcepolygoncw", shape -> clockwise(shape));
     define(library, "st_forcepolygonccw", shape -> reverse(clockwise(shape)));
     library
@@ -68,9 +78,9 @@ final class ShapeEditing {
         .returns(
             GEOMETRY,
             row ->
-                row.shape(2).isEmpty()
+                ShapeAccessors.point(row.shape(2)).isEmpty()
                     ? null
-                    : rotate(row, ShapeAccessors.point(row.shape(2)).getCoordinate()));
+                    : rotate(row, row.shape(2).getCoordinate()));
     library
         .define("st_segmentize", GEOGRAPHY, DOUBLE)
         .returns(GEOGRAPHY, row -> Segmenting.of(row.shape(0), row.real(1), true));
@@ -86,20 +96,13 @@ final class ShapeEditing {
   }
 
   private static void define(Library library, String names, UnaryOperator<Geometry> function) {
-    library.define(names, GEOMETRY).returns(GEOMETRY, row -> function.apply(row.shape(0)));
+    library
+        .define(names, GEOMETRY)
+        .returns(GEOMETRY, AS_FIRST.on(row -> function.apply(row.shape(0))));
   }
 
   private static Geometry withDimensions(Geometry shape, Dimensions dimensions) {
-    if (Dimensions.of(shape) == dimensions) {
-      return shape;
-    }
-    Geometry changed =
-        Shapes.rebuild(
-            shape,
-            shape.getSRID(),
-            old -> ShapeConstructors.vertices(List.of(old.toCoordinateArray()), dimensions));
-    changed.setUserData(null);
-    return dimensions.mark(changed);
+    return Dimensions.of(shape) == dimensions ? shape : dimensions.force(shape);
   }
 
   /** JTS's normal form, but with parts and holes in descending order of size, as in GEOS. */
@@ -112,6 +115,11 @@ final class ShapeEditing {
               .sorted(ShapeEditing::descending)
               .toList());
     }
+    if (shape instanceof LineString line && line.isClosed() && line.getNumPoints() >= 4) {
+      Polygon inside =
+          (Polygon) shape.getFactory().createPolygon(line.getCoordinateSequence()).norm();
+      return shape.getFactory().createLineString(inside.getExteriorRing().getCoordinateSequence());
+    }
     Geometry normal = shape.norm();
     if (!(normal instanceof Polygon polygon) || polygon.isEmpty()) {
       return normal;
@@ -123,6 +131,10 @@ final class ShapeEditing {
   }
 
   private static int descending(Geometry one, Geometry other) {
+    if (one instanceof GeometryCollection && ShapeKind.of(one) == ShapeKind.of(other)) {
+      return Comparators.lexicographical((Geometry a, Geometry b) -> descending(b, a))
+          .compare(Shapes.parts(other), Shapes.parts(one));
+    }
     int bySize = ShapeKind.of(one) == ShapeKind.of(other) ? outline(other) - outline(one) : 0;
     return bySize != 0 ? bySize : other.compareTo(one);
   }

@@ -3,28 +3,33 @@ package org.geoquilt.expression;
 import static org.geoquilt.data.Type.BOOLEAN;
 import static org.geoquilt.data.Type.DOUBLE;
 import static org.geoquilt.data.Type.GEOMETRY;
+import static org.geoquilt.expression.DimensionRule.FLAT;
+import static org.geoquilt.expression.DimensionRule.KEEP_Z;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.geoquilt.data.Dimensions;
 import org.geoquilt.data.Headroom;
 import org.geoquilt.data.Shapes;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.Type;
 import org.locationtech.jts.algorithm.MinimumBoundingCircle;
+import org.locationtech.jts.algorithm.MinimumDiameter;
 import org.locationtech.jts.algorithm.hull.ConcaveHull;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryFactory;
-import org.locationtech.jts.geom.Point;
+import org.locationtech.jts.geom.LineString;
 import org.locationtech.jts.geom.Polygon;
 import org.locationtech.jts.triangulate.DelaunayTriangulationBuilder;
 import org.locationtech.jts.triangulate.VoronoiDiagramBuilder;
 
 /** Shapes that are drawn around, or between, the vertices of another. */
 final class ShapeEnclosures {
-  private static final int CIRCLE_SEGMENTS_PER_QUARTER = 48;
+  private static final int CIRCLE_SEGMENTS = 192;
 
   /** Roughly what a triangulation takes for each vertex. */
   private static final long SITE_BYTES = 1000;
@@ -33,29 +38,32 @@ final class ShapeEnclosures {
 
   static void defineIn(Library library) {
     library
+        .define("st_orientedenvelope", GEOMETRY)
+        .returns(GEOMETRY, FLAT.on(row -> orientedEnvelope(row.shape(0))));
+    library
         .define("st_minimumboundingcircle", GEOMETRY)
-        .returns(GEOMETRY, row -> circle(row.shape(0)));
+        .returns(GEOMETRY, FLAT.on(row -> circle(row.shape(0))));
     library
         .define("st_minimumboundingradius", GEOMETRY)
         .returns(
             Type.RECORD,
             row -> {
-              MinimumBoundingCircle circle = new MinimumBoundingCircle(row.shape(0));
+              MinimumBoundingCircle circle = smallestCircle(row.shape(0));
               return RecordType.BOUNDING_CIRCLE.of(
                   row.shape(0).getFactory().createPoint(circle.getCentre()), circle.getRadius());
             });
     library
         .define("st_concavehull", GEOMETRY, DOUBLE)
         .optional(BOOLEAN)
-        .returns(GEOMETRY, ShapeEnclosures::concaveHull);
+        .returns(GEOMETRY, KEEP_Z.on(ShapeEnclosures::concaveHull));
     library
         .define("st_voronoipolygons", GEOMETRY)
         .optional(DOUBLE, GEOMETRY)
-        .returns(GEOMETRY, ShapeEnclosures::voronoi);
+        .returns(GEOMETRY, FLAT.on(ShapeEnclosures::voronoi));
     library
         .define("st_delaunaytriangles", GEOMETRY)
         .optional(DOUBLE)
-        .returns(GEOMETRY, ShapeEnclosures::delaunay);
+        .returns(GEOMETRY, KEEP_Z.on(ShapeEnclosures::delaunay));
     library
         .define("st_maxdistance", GEOMETRY, GEOMETRY)
         .remembers(
@@ -73,12 +81,59 @@ final class ShapeEnclosures {
                     longestLine(row).filter(line -> line.getLength() <= row.real(2)).isPresent()));
   }
 
-  /** Its edges touch the circle from outside, so that it covers the shape. */
+  /** That of just two places runs from the first of them. */
+  static Geometry convexHull(Geometry shape) {
+    return inOrderOf(shape, shape.convexHull());
+  }
+
+  private static Geometry inOrderOf(Geometry shape, Geometry hull) {
+    boolean backwards =
+        hull instanceof LineString line
+            && line.getCoordinateN(1).equals2D(shape.getCoordinate())
+            && Stream.of(shape.getCoordinates()).distinct().count() == 2;
+    return backwards ? hull.reverse() : hull;
+  }
+
+  private static Geometry orientedEnvelope(Geometry shape) {
+    return shape.isEmpty()
+        ? shape.getFactory().createPolygon()
+        : new MinimumDiameter(shape).getMinimumRectangle();
+  }
+
+  /** Of the hull, since JTS finds no centre for a place that is given twice. */
+  private static MinimumBoundingCircle smallestCircle(Geometry shape) {
+    return new MinimumBoundingCircle(Dimensions.XY.force(shape).convexHull());
+  }
+
+  /**
+   * Clockwise from the top. Its edges touch the circle from outside, so that it covers the shape.
+   */
   private static Geometry circle(Geometry shape) {
-    MinimumBoundingCircle circle = new MinimumBoundingCircle(shape);
-    double radius = circle.getRadius() / Math.cos(Math.PI / 4 / CIRCLE_SEGMENTS_PER_QUARTER);
-    Point centre = shape.getFactory().createPoint(circle.getCentre());
-    return radius == 0 ? centre : centre.buffer(radius, CIRCLE_SEGMENTS_PER_QUARTER);
+    MinimumBoundingCircle circle = smallestCircle(shape);
+    Coordinate centre = circle.getCentre();
+    double step = 2 * Math.PI / CIRCLE_SEGMENTS;
+    double radius = circle.getRadius() / StrictMath.cos(step / 2);
+    if (radius == 0) {
+      return shape.getFactory().createPoint(centre);
+    }
+    return shape
+        .getFactory()
+        .createPolygon(
+            IntStream.rangeClosed(0, CIRCLE_SEGMENTS)
+                .mapToDouble(i -> i % CIRCLE_SEGMENTS * step)
+                .mapToObj(
+                    angle ->
+                        new Coordinate(
+                            centre.x + radius * StrictMath.sin(angle),
+                            centre.y + radius * StrictMath.cos(angle)))
+                .toArray(Coordinate[]::new));
+  }
+
+  private static double tolerance(Arguments row) {
+    if (!(row.real(1, 0) >= 0)) {
+      throw Arguments.invalid("Tolerance must be a positive number.");
+    }
+    return row.real(1, 0);
   }
 
   private static Geometry sites(Arguments row) {
@@ -90,7 +145,12 @@ final class ShapeEnclosures {
     if (row.shape(0).getDimension() == 2) {
       throw SqlException.unsupported("ST_ConcaveHull of polygons");
     }
-    return ConcaveHull.concaveHullByLengthRatio(sites(row), row.real(1), row.truth(2, false));
+    if (!(row.real(1) >= 0 && row.real(1) <= 1)) {
+      throw Arguments.invalid("ST_ConcaveHull: the ratio must be within [0,1]");
+    }
+    return inOrderOf(
+        row.shape(0),
+        ConcaveHull.concaveHullByLengthRatio(sites(row), row.real(1), row.truth(2, false)));
   }
 
   /** It reaches as far beyond the sites' box as that is long, or to the third argument. */
@@ -98,11 +158,14 @@ final class ShapeEnclosures {
     Envelope reach = row.shape(0).getEnvelopeInternal();
     reach.expandBy(reach.maxExtent());
     if (row.size() > 2) {
+      if (row.shape(2).isEmpty()) {
+        throw Arguments.invalid("Could not determine envelope of clipping geometry.");
+      }
       reach.expandToInclude(row.shape(2).getEnvelopeInternal());
     }
     VoronoiDiagramBuilder diagram = new VoronoiDiagramBuilder();
     diagram.setSites(sites(row));
-    diagram.setTolerance(row.real(1, 0));
+    diagram.setTolerance(tolerance(row));
     diagram.setClipEnvelope(reach);
     GeometryFactory factory = row.shape(0).getFactory();
     // Rebuilt, since JTS leaves each cell's site where a shape's dimensions are marked.
@@ -110,6 +173,7 @@ final class ShapeEnclosures {
         row.shape(0).getNumPoints() < 2
             ? new Geometry[0]
             : Shapes.parts(diagram.getDiagram(factory)).stream()
+                .filter(Polygon.class::isInstance)
                 .map(cell -> Shapes.polygon(factory, Shapes.rings((Polygon) cell)))
                 .toArray(Geometry[]::new));
   }

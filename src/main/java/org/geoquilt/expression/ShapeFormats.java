@@ -15,12 +15,10 @@ import java.util.Map;
 import org.geoquilt.data.Ewkb;
 import org.geoquilt.data.ShapeKind;
 import org.geoquilt.data.Shapes;
-import org.geoquilt.data.SqlException;
 import org.geoquilt.data.Type;
 import org.geoquilt.data.WktWriter;
 import org.geoquilt.geometry.Box;
 import org.locationtech.jts.geom.Geometry;
-import org.locationtech.jts.geom.Point;
 
 /** Shapes to and from text, well-known binary, GeoJSON and geohashes. */
 final class ShapeFormats {
@@ -94,9 +92,15 @@ final class ShapeFormats {
     library
         .define("st_asgeojson", TEXT)
         .returns(TEXT, row -> GeoJson.write(read(row), GEOJSON_DECIMALS, 0));
-    library.define("st_geomfromgeojson", TEXT).returns(GEOMETRY, row -> GeoJson.read(row.text(0)));
-    library.define("st_geomfromgeojson", JSONB).returns(GEOMETRY, row -> GeoJson.read(row.text(0)));
-    library.define("st_geomfromgeojson", JSON).returns(GEOMETRY, row -> GeoJson.read(row.text(0)));
+    library
+        .define("st_geomfromgeojson", TEXT)
+        .returns(GEOMETRY, row -> GeoJsonParser.parse(row.text(0)));
+    library
+        .define("st_geomfromgeojson", JSONB)
+        .returns(GEOMETRY, row -> GeoJsonParser.parse(row.text(0)));
+    library
+        .define("st_geomfromgeojson", JSON)
+        .returns(GEOMETRY, row -> GeoJsonParser.parse(row.text(0)));
     Map.of(
             "point",
             ShapeKind.POINT,
@@ -152,17 +156,29 @@ final class ShapeFormats {
     if (!new Box(-180, -90, 180, 90).contains(box)) {
       throw Arguments.invalid("Geohash requires inputs in decimal degrees");
     }
-    if (length > 0) {
-      double x = box.minX() + (box.maxX() - box.minX()) / 2;
-      return geohash(
-          x,
-          box.minY() + (box.maxY() - box.minY()) / 2,
-          (int) Math.min(length, 4L * GEOHASH_LENGTH));
+    return geohash(
+        box.minX() + (box.maxX() - box.minX()) / 2,
+        box.minY() + (box.maxY() - box.minY()) / 2,
+        length > 0 ? (int) Math.min(length, 4L * GEOHASH_LENGTH) : lengthToHold(box));
+  }
+
+  /** Halves the world for as long as the box lies in one half, and does not touch the cut. */
+  private static int lengthToHold(Box box) {
+    double[] least = {box.minX(), box.minY()};
+    double[] greatest = {box.maxX(), box.maxY()};
+    if (box.margin() == 0) {
+      return GEOHASH_LENGTH;
     }
-    if (!(shape instanceof Point)) {
-      throw SqlException.unsupported("ST_GeoHash of a shape other than a point, without a length,");
+    double[] low = {-180, -90};
+    double[] high = {180, 90};
+    for (int bit = 0; ; bit++) {
+      int axis = bit % 2;
+      double middle = (low[axis] + high[axis]) / 2;
+      if (least[axis] <= middle && greatest[axis] >= middle) {
+        return bit / 5;
+      }
+      (least[axis] > middle ? low : high)[axis] = middle;
     }
-    return geohash(box.minX(), box.minY(), GEOHASH_LENGTH);
   }
 
   private static String geohash(double x, double y, int length) {

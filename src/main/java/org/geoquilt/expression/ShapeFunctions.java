@@ -27,8 +27,9 @@ public final class ShapeFunctions {
         call(transform, Vector.of(Type.GEOMETRY, shape), Vector.of(Type.INTEGER, (long) srid));
   }
 
+  /** Unlike {@code ST_MakeValid}, it leaves a valid shape its M. */
   public Geometry makeValid(Geometry shape) {
-    return (Geometry) call(makeValid, Vector.of(Type.GEOMETRY, shape));
+    return shape.isValid() ? shape : (Geometry) call(makeValid, Vector.of(Type.GEOMETRY, shape));
   }
 
   public Geometry fromGeoJson(String text) {

@@ -161,6 +161,9 @@ final class ShapeMeasures {
     if (from.isEmpty()) {
       return null;
     }
+    if (row.real(1) == 0) {
+      return from;
+    }
     GeodesicData way =
         Geodesic.WGS84.Direct(from.getY(), from.getX(), Math.toDegrees(row.real(2)), row.real(1));
     return Shapes.point(way.lon2, way.lat2, from.getSRID());

@@ -6,25 +6,24 @@ import static org.geoquilt.data.Type.DOUBLE;
 import static org.geoquilt.data.Type.GEOGRAPHY;
 import static org.geoquilt.data.Type.GEOMETRY;
 import static org.geoquilt.data.Type.GEOMETRY_ARRAY;
+import static org.geoquilt.expression.DimensionRule.AS_FIRST;
+import static org.geoquilt.expression.DimensionRule.FLAT;
+import static org.geoquilt.expression.DimensionRule.KEEP_Z;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.BinaryOperator;
 import java.util.function.UnaryOperator;
-import java.util.stream.LongStream;
 import org.geoquilt.data.Dimensions;
-import org.geoquilt.data.Headroom;
 import org.geoquilt.data.ShapeKind;
-import org.geoquilt.data.Shapes;
 import org.geoquilt.data.Type;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.GeodesicCentroid;
-import org.locationtech.jts.algorithm.MinimumDiameter;
+import org.geoquilt.geometry.Geodesy;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.Point;
 import org.locationtech.jts.geom.PrecisionModel;
-import org.locationtech.jts.geom.Puntal;
-import org.locationtech.jts.linearref.LengthIndexedLine;
 import org.locationtech.jts.operation.distance.DistanceOp;
 import org.locationtech.jts.operation.linemerge.LineMerger;
 import org.locationtech.jts.operation.overlayng.OverlayNG;
@@ -35,49 +34,42 @@ import org.locationtech.jts.precision.GeometryPrecisionReducer;
 /** Functions that compute new shapes: overlays, hulls, and places along a line. */
 final class ShapeProcessing {
 
-  private static final long POINT_BYTES = 150;
-
   private ShapeProcessing() {}
 
   static void defineIn(Library library) {
-    unary(library, "st_centroid", Geometry::getCentroid);
-    unary(library, "st_pointonsurface", Geometry::getInteriorPoint);
-    unary(library, "st_convexhull", shape -> shape.isEmpty() ? shape : shape.convexHull());
-    unary(
-        library, "st_orientedenvelope", shape -> new MinimumDiameter(shape).getMinimumRectangle());
-    unary(
-        library,
-        "st_boundary",
-        shape -> shape instanceof Puntal ? emptyLike(shape) : shape.getBoundary());
-
-    unary(library, "st_makevalid", ShapeRepair::of);
-    unary(library, "st_unaryunion", shape -> shape.isEmpty() ? shape : Overlays.union(shape));
+    library
+        .define("st_centroid", GEOMETRY)
+        .returns(GEOMETRY, FLAT.on(ShapeProcessing::noPoint, row -> row.shape(0).getCentroid()));
+    library
+        .define("st_pointonsurface", GEOMETRY)
+        .returns(
+            GEOMETRY, KEEP_Z.on(ShapeProcessing::noPoint, row -> row.shape(0).getInteriorPoint()));
+    unary(library, "st_convexhull", ShapeEnclosures::convexHull);
+    library
+        .define("st_boundary", GEOMETRY)
+        .returns(GEOMETRY, AS_FIRST.on(row -> Boundaries.of(row.shape(0))));
+    library
+        .define("st_makevalid", GEOMETRY)
+        .returns(GEOMETRY, KEEP_Z.on(row -> ShapeRepair.of(row.shape(0))));
+    unary(library, "st_unaryunion", shape -> union(List.of(shape), shape));
     unary(library, "st_linemerge", ShapeProcessing::mergeLines);
-
     library
         .define("st_reduceprecision", GEOMETRY, DOUBLE)
         .returns(
-            GEOMETRY,
-            row ->
-                GeometryPrecisionReducer.reduce(row.shape(0), new PrecisionModel(1 / row.real(1))));
+            GEOMETRY, KEEP_Z.on(empty -> empty, row -> reducePrecision(row.shape(0), row.real(1))));
     library
         .define("st_centroid", GEOGRAPHY)
         .optional(BOOLEAN)
         .returns(GEOGRAPHY, ShapeProcessing::geodesicCentroid);
     library
         .define("st_clipbybox2d", GEOMETRY, BOX2D)
-        .returns(
-            GEOMETRY,
-            row ->
-                intersection(
-                    row.shape(0),
-                    ShapeConstructors.ofBox((Box) row.get(1), row.shape(0).getSRID())));
+        .returns(GEOMETRY, row -> clip(row.shape(0), (Box) row.get(1)));
     library
         .define("st_isvaliddetail", GEOMETRY)
         .returns(Type.RECORD, row -> validity(row.shape(0)));
     defineOverlays(library);
     Buffers.defineIn(library);
-    defineAlongLines(library);
+    LinearReferencing.defineIn(library);
     Thinning.defineIn(library);
     Projections.defineIn(library);
   }
@@ -87,7 +79,7 @@ final class ShapeProcessing {
     binary(library, "st_difference", ShapeProcessing::difference);
     library
         .define("st_union", GEOMETRY_ARRAY)
-        .returns(GEOMETRY, row -> unionOf(ShapeConstructors.shapes(row.array(0))));
+        .returns(GEOMETRY, KEEP_Z.on(row -> unionOf(ShapeConstructors.shapes(row.array(0)))));
     binary(
         library,
         "st_union",
@@ -103,9 +95,11 @@ final class ShapeProcessing {
         library,
         "st_symdifference",
         (a, b) ->
-            isMixed(a) || isMixed(b)
-                ? union(List.of(difference(a, b), difference(b, a)), a)
-                : Overlays.overlay(a, b, OverlayNG.SYMDIFFERENCE));
+            a.isEmpty() || b.isEmpty()
+                ? (b.isEmpty() ? a : b)
+                : isMixed(a) || isMixed(b)
+                    ? union(List.of(difference(a, b), difference(b, a)), a)
+                    : Overlays.overlay(a, b, OverlayNG.SYMDIFFERENCE));
     binary(
         library,
         "st_closestpoint",
@@ -130,51 +124,68 @@ final class ShapeProcessing {
             GEOGRAPHY,
             () ->
                 Projections.inMetres(
-                    2, (shapes, _) -> intersection(shapes.getFirst(), shapes.getLast())));
+                    2,
+                    (shapes, _) ->
+                        KEEP_Z.apply(
+                            shapes.getFirst(), shapes.getLast(), ShapeProcessing::intersection)));
   }
 
-  private static void defineAlongLines(Library library) {
-    library
-        .define("st_lineinterpolatepoint", GEOMETRY, DOUBLE)
-        .returns(
-            GEOMETRY,
-            row ->
-                row.shape(0).isEmpty()
-                    ? row.shape(0).getFactory().createPoint()
-                    : ShapeConstructors.pointAt(
-                        indexed(row).extractPoint(along(row, 1)), row.shape(0)));
-    library
-        .define("st_lineinterpolatepoints", GEOMETRY, DOUBLE)
-        .returns(GEOMETRY, ShapeProcessing::pointsAlong);
-    library
-        .define("st_linesubstring", GEOMETRY, DOUBLE, DOUBLE)
-        .returns(GEOMETRY, ShapeProcessing::substring);
-    library
-        .define("st_linelocatepoint", GEOMETRY, GEOMETRY)
-        .remembers(DOUBLE, ShapePair.bodies((_, row) -> locate(row)));
-  }
-
+  /** An empty shape is its own result. */
   private static void unary(Library library, String name, UnaryOperator<Geometry> function) {
-    library.define(name, GEOMETRY).returns(GEOMETRY, row -> function.apply(row.shape(0)));
+    library
+        .define(name, GEOMETRY)
+        .returns(GEOMETRY, KEEP_Z.on(empty -> empty, row -> function.apply(row.shape(0))));
   }
 
   private static void binary(Library library, String name, BinaryOperator<Geometry> function) {
     library
         .define(name, GEOMETRY, GEOMETRY)
         .remembers(
-            GEOMETRY, ShapePair.bodies((_, row) -> function.apply(row.shape(0), row.shape(1))));
+            GEOMETRY,
+            ShapePair.bodies((_, row) -> KEEP_Z.apply(row.shape(0), row.shape(1), function)));
   }
 
-  private static Geometry emptyLike(Geometry points) {
-    return points instanceof Point
-        ? points.getFactory().createPoint()
-        : points.getFactory().createMultiPoint();
+  private static Geometry noPoint(Geometry like) {
+    return like.getFactory().createPoint();
+  }
+
+  private static Geometry reducePrecision(Geometry shape, double grid) {
+    return grid == 0
+        ? shape.copy()
+        : GeometryPrecisionReducer.reduce(shape, new PrecisionModel(1 / grid));
+  }
+
+  /** What lies inside the box. As in PostGIS, a piece that lies wholly on its rim does not. */
+  private static Geometry clip(Geometry shape, Box box) {
+    if (shape.isEmpty() || box.contains(Box.of(shape))) {
+      return shape;
+    }
+    if (!box.intersects(Box.of(shape))) {
+      return Dimensions.XY.force(ShapeConstructors.emptyLike(shape));
+    }
+    if (box.area() == 0) {
+      return null;
+    }
+    return KEEP_Z.apply(
+        shape,
+        ShapeConstructors.ofBox(box, shape.getSRID()),
+        (plain, window) ->
+            plain
+                .getFactory()
+                .buildGeometry(
+                    Geodesy.simpleParts(plain).stream()
+                        .flatMap(part -> Geodesy.simpleParts(intersection(part, window)).stream())
+                        .filter(window::contains)
+                        .toList()));
   }
 
   private static Geometry geodesicCentroid(Arguments row) {
     Geometry shape = row.shape(0);
-    return shape.isEmpty()
-        ? shape.getFactory().createGeometryCollection()
+    if (shape.isEmpty()) {
+      return shape.getFactory().createGeometryCollection();
+    }
+    return shape instanceof Point
+        ? shape
         : shape
             .getFactory()
             .createPoint(GeodesicCentroid.of(shape, ShapePair.earth(row.truth(1, true))));
@@ -194,21 +205,21 @@ final class ShapeProcessing {
       return b.isEmpty() ? b : a;
     }
     if (isMixed(a)) {
-      return union(Shapes.parts(a).stream().map(part -> intersection(part, b)).toList(), a);
+      return union(Geodesy.simpleParts(a).stream().map(part -> intersection(part, b)).toList(), a);
     }
     return isMixed(b) ? intersection(b, a) : Overlays.overlay(a, b, OverlayNG.INTERSECTION);
   }
 
-  private static Geometry difference(Geometry a, Geometry b) {
+  static Geometry difference(Geometry a, Geometry b) {
     if (a.isEmpty() || b.isEmpty()) {
       return a;
     }
     if (isMixed(a)) {
-      return union(Shapes.parts(a).stream().map(part -> difference(part, b)).toList(), a);
+      return union(Geodesy.simpleParts(a).stream().map(part -> difference(part, b)).toList(), a);
     }
     if (isMixed(b)) {
       Geometry rest = a;
-      for (Geometry part : Shapes.parts(b)) {
+      for (Geometry part : Geodesy.simpleParts(b)) {
         rest = difference(rest, part);
       }
       return rest;
@@ -217,7 +228,10 @@ final class ShapeProcessing {
   }
 
   private static Geometry unionOf(List<Geometry> shapes) {
-    return shapes.isEmpty() ? null : union(shapes, shapes.getFirst());
+    if (shapes.stream().allMatch(Geometry::isEmpty)) {
+      return shapes.stream().max(Comparator.comparing(ShapeKind::of)).orElse(null);
+    }
+    return union(shapes, shapes.getFirst());
   }
 
   private static Geometry union(List<Geometry> shapes, Geometry like) {
@@ -228,68 +242,14 @@ final class ShapeProcessing {
 
   private static Geometry mergeLines(Geometry shape) {
     LineMerger merger = new LineMerger();
-    merger.add(shape);
-    return shape.isEmpty()
-        ? shape
-        : shape.getFactory().buildGeometry(merger.getMergedLineStrings());
-  }
-
-  private static LengthIndexedLine indexed(Arguments row) {
-    return new LengthIndexedLine(ShapeAccessors.line(row.shape(0)));
-  }
-
-  /** The length along the line that an argument gives as a fraction. */
-  private static double along(Arguments row, int argument) {
-    if (!(row.real(argument) >= 0 && row.real(argument) <= 1)) {
-      throw Arguments.invalid("a fraction of a line must be within [0,1]");
-    }
-    return row.real(argument) * row.shape(0).getLength();
+    merger.add(ShapeConstructors.extract(shape, 1));
+    return shape.getFactory().buildGeometry(merger.getMergedLineStrings());
   }
 
   private static Object validity(Geometry shape) {
     TopologyValidationError error = new IsValidOp(shape).getValidationError();
     return error == null
         ? RecordType.VALIDITY.of(1L, null, null)
-        : RecordType.VALIDITY.of(
-            0L,
-            error.getMessage(),
-            Shapes.point(error.getCoordinate().x, error.getCoordinate().y, 0));
-  }
-
-  private static Geometry pointsAlong(Arguments row) {
-    double step = along(row, 1);
-    long count = step == 0 ? 1 : (long) (1 / row.real(1));
-    Headroom.require(Math.min(count, Integer.MAX_VALUE) * POINT_BYTES);
-    LengthIndexedLine line = indexed(row);
-    return row.shape(0).isEmpty()
-        ? row.shape(0).getFactory().createPoint()
-        : row.shape(0)
-            .getFactory()
-            .buildGeometry(
-                LongStream.rangeClosed(1, count)
-                    .mapToObj(
-                        i -> ShapeConstructors.pointAt(line.extractPoint(i * step), row.shape(0)))
-                    .toList());
-  }
-
-  private static Geometry substring(Arguments row) {
-    if (row.real(1) > row.real(2)) {
-      throw Arguments.invalid("2nd arg must be smaller than 3rd arg");
-    }
-    if (row.shape(0).isEmpty()) {
-      return null;
-    }
-    return row.real(1) == row.real(2)
-        ? ShapeConstructors.pointAt(indexed(row).extractPoint(along(row, 1)), row.shape(0))
-        : indexed(row).extractLine(along(row, 1), along(row, 2));
-  }
-
-  private static Double locate(Arguments row) {
-    Coordinate place = ShapeAccessors.point(row.shape(1)).getCoordinate();
-    if (place == null || row.shape(0).isEmpty()) {
-      return null;
-    }
-    double length = row.shape(0).getLength();
-    return length == 0 ? 0 : indexed(row).project(place) / length;
+        : RecordType.VALIDITY.of(0L, ShapeAccessors.reason(error), ShapeAccessors.location(error));
   }
 }

@@ -1,11 +1,17 @@
 package org.geoquilt.expression;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.geoquilt.data.ShapeKind;
 import org.geoquilt.data.Shapes;
+import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.GeometryCollection;
 import org.locationtech.jts.geom.GeometryFactory;
+import org.locationtech.jts.geom.LineString;
 import org.locationtech.jts.geom.MultiPolygon;
+import org.locationtech.jts.geom.Polygon;
 import org.locationtech.jts.geom.Polygonal;
 import org.locationtech.jts.geom.util.GeometryFixer;
 import org.locationtech.jts.operation.overlayng.OverlayNG;
@@ -20,7 +26,10 @@ final class ShapeRepair {
 
   static Geometry of(Geometry shape) {
     if (shape.isValid()) {
-      return shape;
+      return shape.copy(); // Even this has lost its M, as in PostGIS.
+    }
+    if (!Stream.of(shape.getCoordinates()).allMatch(Coordinate::isValid)) {
+      return of(withFiniteVertices(shape));
     }
     if (ShapeKind.of(shape) == ShapeKind.GEOMETRYCOLLECTION) {
       return ShapeKind.GEOMETRYCOLLECTION.collect(
@@ -33,6 +42,38 @@ final class ShapeRepair {
     }
     Geometry repaired = ofLinework(shape);
     return shape instanceof MultiPolygon ? ShapeConstructors.multi(repaired) : repaired;
+  }
+
+  /** A path that is then too short repeats its first vertex, and collapses in the repair. */
+  private static Geometry withFiniteVertices(Geometry shape) {
+    GeometryFactory factory = shape.getFactory();
+    return switch (shape) {
+      case GeometryCollection all ->
+          ShapeKind.of(all)
+              .collect(
+                  factory,
+                  Shapes.parts(all).stream().map(ShapeRepair::withFiniteVertices).toList());
+      case Polygon polygon ->
+          Shapes.polygon(
+              factory,
+              Shapes.rings(polygon).stream()
+                  .map(ring -> finite(ring.toCoordinateArray(), 4))
+                  .filter(ring -> ring.length > 0)
+                  .map(factory.getCoordinateSequenceFactory()::create)
+                  .toList());
+      case LineString line -> factory.createLineString(finite(line.getCoordinates(), 2));
+      default -> shape.isValid() ? shape : factory.createPoint();
+    };
+  }
+
+  /** None, or at least so many vertices. A ring, which needs four, is closed again. */
+  private static Coordinate[] finite(Coordinate[] path, int fewest) {
+    List<Coordinate> kept = new ArrayList<>(Stream.of(path).filter(Coordinate::isValid).toList());
+    while (!kept.isEmpty()
+        && (kept.size() < fewest || (fewest > 2 && !kept.getLast().equals2D(kept.getFirst())))) {
+      kept.add(kept.getFirst());
+    }
+    return kept.toArray(Coordinate[]::new);
   }
 
   /** Peels off the outermost area until no edges enclose one. Each round uses up some edges. */

@@ -3,6 +3,7 @@ package org.geoquilt.expression;
 import static org.geoquilt.data.Type.GEOMETRY;
 import static org.geoquilt.data.Type.GEOMETRY_ARRAY;
 import static org.geoquilt.data.Type.INTEGER;
+import static org.geoquilt.expression.DimensionRule.KEEP_Z;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -117,6 +118,9 @@ final class ShapeSets {
 
   private static List<Geometry> subdivide(Arguments row) {
     long most = row.integer(1, USUAL_VERTICES);
+    if (row.shape(0).isEmpty()) {
+      return List.of();
+    }
     if (most < 5) {
       throw Arguments.invalid("cannot subdivide to fewer than 5 vertices per output");
     }
@@ -125,13 +129,19 @@ final class ShapeSets {
     return pieces.stream().map(piece -> Shapes.withSrid(piece, row.shape(0).getSRID())).toList();
   }
 
-  /** Cuts across the longer side of the box, at the vertex nearest to its middle. */
+  /**
+   * Cuts across the longer side of the box, at the vertex nearest to its middle. As in PostGIS,
+   * only the parts of the highest dimension count.
+   */
   private static void halve(Geometry shape, long most, int depth, List<Geometry> pieces) {
     if (shape instanceof GeometryCollection && !(shape instanceof Puntal)) {
-      Shapes.parts(shape).forEach(part -> halve(part, most, depth, pieces));
+      Shapes.parts(shape).stream()
+          .filter(part -> part.getDimension() == shape.getDimension())
+          .forEach(part -> halve(part, most, depth, pieces));
     } else if (shape.getNumPoints() > most && depth < MAX_SUBDIVISIONS) {
       for (Box half : halves(shape)) {
-        Geometry inside = ShapeProcessing.intersection(shape, ShapeConstructors.ofBox(half, 0));
+        Geometry inside =
+            KEEP_Z.apply(shape, ShapeConstructors.ofBox(half, 0), ShapeProcessing::intersection);
         halve(ShapeConstructors.extract(inside, shape.getDimension()), most, depth + 1, pieces);
       }
     } else if (!shape.isEmpty()) {

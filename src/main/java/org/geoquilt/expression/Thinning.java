@@ -3,15 +3,17 @@ package org.geoquilt.expression;
 import static org.geoquilt.data.Type.BOOLEAN;
 import static org.geoquilt.data.Type.DOUBLE;
 import static org.geoquilt.data.Type.GEOMETRY;
+import static org.geoquilt.expression.DimensionRule.KEEP_Z;
 
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.TreeSet;
 import org.geoquilt.data.Dimensions;
 import org.geoquilt.data.ShapeKind;
 import org.geoquilt.data.Shapes;
+import org.geoquilt.geometry.Geodesy;
 import org.locationtech.jts.algorithm.Distance;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.CoordinateSequence;
@@ -45,26 +47,22 @@ final class Thinning {
         .returns(
             GEOMETRY,
             row ->
-                thin(
+                ifThinner(
                     row.shape(0),
-                    row.truth(2, false),
-                    (path, fewest) -> simplify(path, row.real(1), fewest)));
+                    thin(
+                        row.shape(0),
+                        row.truth(2, false),
+                        (path, fewest) -> simplify(path, row.real(1), fewest))));
     library
         .define("st_simplifypreservetopology", GEOMETRY, DOUBLE)
-        .returns(GEOMETRY, row -> simplifyTogether(row.shape(0), row.real(1)));
-    library
-        .define("st_removerepeatedpoints", GEOMETRY)
         .returns(
             GEOMETRY,
-            row ->
-                row.shape(0) instanceof MultiPoint points
-                    ? ShapeKind.MULTIPOINT.collect(
-                        points.getFactory(), Shapes.parts(points).stream().distinct().toList())
-                    : thin(
-                        row.shape(0),
-                        true,
-                        (path, least) ->
-                            withoutRepeats(path).size() < least ? path : withoutRepeats(path)));
+            KEEP_Z.on(
+                empty -> empty,
+                row -> simplifyTogether(ShapeConstructors.compact(row.shape(0)), row.real(1))));
+    library
+        .define("st_removerepeatedpoints", GEOMETRY)
+        .returns(GEOMETRY, row -> ifThinner(row.shape(0), withoutRepeats(row.shape(0))));
     library
         .define("st_snaptogrid", GEOMETRY, DOUBLE)
         .optional(DOUBLE)
@@ -85,6 +83,9 @@ final class Thinning {
 
   /** JTS gets the rings as closed lines, since it would drop the first vertex of a ring. */
   private static Geometry simplifyTogether(Geometry shape, double tolerance) {
+    if (!(tolerance >= 0)) {
+      throw Arguments.invalid("Tolerance must be non-negative");
+    }
     List<LineString> paths = new ArrayList<>();
     for (Object line : LinearComponentExtracter.getLines(shape, true)) {
       paths.add((LineString) line);
@@ -100,6 +101,9 @@ final class Thinning {
   }
 
   private static Geometry snap(Geometry shape, double[] origin, double... sizes) {
+    if (sizes[0] == 0 && sizes[1] == 0) {
+      return shape;
+    }
     // Adding the origin also turns -0 into 0, or one node of the grid would make two groups.
     Geometry snapped =
         Shapes.move(
@@ -114,13 +118,8 @@ final class Thinning {
                         : at[axis];
               }
             });
-    Geometry thinned = thin(snapped, false, (path, _) -> withoutRepeats(path));
-    if (thinned != null) {
-      return thinned;
-    }
-    return shape instanceof GeometryCollection
-        ? ShapeKind.of(shape).collect(shape.getFactory(), List.of())
-        : shape.getFactory().createEmpty(shape.getDimension());
+    Geometry thinned = thin(snapped, false, (path, _) -> withoutRepeats(path, 1));
+    return thinned == null ? ShapeConstructors.emptyLike(shape) : thinned;
   }
 
   /** Null if all of it collapses. */
@@ -130,7 +129,9 @@ final class Thinning {
     }
     if (shape instanceof LineString) {
       List<Coordinate> kept = rule.apply(List.of(shape.getCoordinates()), 2);
-      return !keepCollapsed && withoutRepeats(kept).size() < 2
+      return !keepCollapsed
+              && kept.size() < shape.getNumPoints()
+              && withoutRepeats(kept, 1).size() < 2
           ? null
           : Shapes.line(shape.getFactory(), ShapeConstructors.vertices(kept, Dimensions.of(shape)));
     }
@@ -161,11 +162,57 @@ final class Thinning {
     return Shapes.polygon(polygon.getFactory(), rings);
   }
 
-  private static List<Coordinate> withoutRepeats(List<Coordinate> path) {
-    return IntStream.range(0, path.size())
-        .filter(i -> i == 0 || !path.get(i).equals2D(path.get(i - 1)))
-        .mapToObj(path::get)
-        .toList();
+  /** A shape that has lost no vertex stays just as it was. */
+  private static Geometry ifThinner(Geometry shape, Geometry thinned) {
+    return thinned != null && thinned.getNumPoints() == shape.getNumPoints() ? shape : thinned;
+  }
+
+  /** The points of a multipoint count by their place alone, and come out sorted, as in PostGIS. */
+  private static Geometry withoutRepeats(Geometry shape) {
+    if (!(shape instanceof GeometryCollection)) {
+      return withoutRepeatsInPaths(shape);
+    }
+    return ShapeKind.of(shape)
+        .collect(
+            shape.getFactory(),
+            shape instanceof MultiPoint
+                ? List.copyOf(new TreeSet<Geometry>(Geodesy.simpleParts(shape)))
+                : Shapes.parts(shape).stream().map(Thinning::withoutRepeats).toList());
+  }
+
+  /** No line or ring loses so many vertices that it ceases to be one. */
+  static Geometry withoutRepeatsInPaths(Geometry shape) {
+    if (shape instanceof GeometryCollection && !shape.isEmpty()) {
+      return ShapeKind.of(shape)
+          .collect(
+              shape.getFactory(),
+              Shapes.parts(shape).stream().map(Thinning::withoutRepeatsInPaths).toList());
+    }
+    return thin(
+        shape,
+        true,
+        (path, _) -> withoutRepeats(path, shape instanceof Polygon ? RING_VERTICES : 2));
+  }
+
+  /** Drops each vertex that equals the one before it, in Z and M too, while enough remain. */
+  static List<Coordinate> withoutRepeats(List<Coordinate> path, int fewest) {
+    List<Coordinate> kept = new ArrayList<>();
+    for (int i = 0; i < path.size(); i++) {
+      Coordinate vertex = path.get(i);
+      boolean repeats =
+          i > 0
+              && vertex.equals2D(kept.getLast())
+              && ordinates(vertex).equals(ordinates(kept.getLast()));
+      if (!repeats || kept.size() + path.size() - i <= fewest) {
+        kept.add(vertex);
+      }
+    }
+    return kept;
+  }
+
+  /** Equal for vertices that are alike in all they have. */
+  static List<Double> ordinates(Coordinate vertex) {
+    return List.of(vertex.x + 0.0, vertex.y + 0.0, vertex.getZ() + 0.0, vertex.getM() + 0.0);
   }
 
   /** Douglas and Peucker's algorithm, from the start of the path on, without recursion. */

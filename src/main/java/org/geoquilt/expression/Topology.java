@@ -4,10 +4,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.geoquilt.data.Dimensions;
-import org.geoquilt.data.Shapes;
 import org.geoquilt.geometry.Geodesy;
 import org.locationtech.jts.geom.Coordinate;
-import org.locationtech.jts.geom.CoordinateSequence;
 import org.locationtech.jts.geom.Dimension;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.IntersectionMatrix;
@@ -27,18 +25,7 @@ final class Topology {
 
   /** Without Z and M, which JTS would try to give to the other shape's vertices. */
   static Geometry flat(Geometry shape) {
-    return Dimensions.of(shape) == Dimensions.XY
-        ? shape
-        : Shapes.rebuild(shape, shape.getSRID(), Topology::flat);
-  }
-
-  private static CoordinateSequence flat(CoordinateSequence vertices) {
-    double[] xy = new double[2 * vertices.size()];
-    for (int vertex = 0; vertex < vertices.size(); vertex++) {
-      xy[2 * vertex] = vertices.getX(vertex);
-      xy[2 * vertex + 1] = vertices.getY(vertex);
-    }
-    return Dimensions.XY.vertices(xy);
+    return Dimensions.of(shape) == Dimensions.XY ? shape : Dimensions.XY.force(shape);
   }
 
   /** Of two {@link #operand}s. */

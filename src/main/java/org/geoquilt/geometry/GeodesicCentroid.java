@@ -35,7 +35,10 @@ public final class GeodesicCentroid {
         }
       }
     }
-    return new Coordinate(sum.longitude(), sum.latitude());
+    // A shape without length or area gives no weights.
+    return sum.dot(sum) == 0
+        ? new Coordinate(apex.x, apex.y)
+        : new Coordinate(sum.longitude(), sum.latitude());
   }
 
   private static Direction edge(Coordinate from, Coordinate to, Geodesic earth) {

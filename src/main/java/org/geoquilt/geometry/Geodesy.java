@@ -64,13 +64,13 @@ public final class Geodesy {
     return area;
   }
 
-  /** The metres of all lines and rings. */
+  /** The metres of all lines and rings. Where they have Z, it is a height in metres and counts. */
   public static double length(Geometry geometry, Geodesic earth) {
     double length = 0;
     for (Geometry part : simpleParts(geometry)) {
       for (CoordinateSequence path : paths(part)) {
         for (int i = 1; i < path.size(); i++) {
-          length +=
+          double level =
               earth.Inverse(
                       path.getY(i - 1),
                       path.getX(i - 1),
@@ -78,6 +78,8 @@ public final class Geodesy {
                       path.getX(i),
                       GeodesicMask.DISTANCE)
                   .s12;
+          double rise = path.getZ(i) - path.getZ(i - 1);
+          length += Double.isNaN(rise) ? level : Math.sqrt(level * level + rise * rise);
         }
       }
     }

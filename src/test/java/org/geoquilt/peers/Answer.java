@@ -69,7 +69,7 @@ record Answer(String state, String types, String text) {
             || (tolerance != null && isClose(text, postgis.text, tolerance)));
   }
 
-  private static boolean isClose(String one, String other, double tolerance) {
+  static boolean isClose(String one, String other, double tolerance) {
     if (!NUMBER.matcher(one).replaceAll("#").equals(NUMBER.matcher(other).replaceAll("#"))) {
       return false;
     }

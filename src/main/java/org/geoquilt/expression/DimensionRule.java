@@ -1,0 +1,146 @@
+package org.geoquilt.expression;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.OptionalDouble;
+import java.util.function.BinaryOperator;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.geoquilt.data.Dimensions;
+import org.geoquilt.data.Shapes;
+import org.geoquilt.data.Type;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.CoordinateSequence;
+import org.locationtech.jts.geom.Geometry;
+
+/**
+ * Dimension propagation: which of Z and M the result of a function has, as in PostGIS. A function's
+ * body is wrapped in its rule, and need not look at either.
+ *
+ * <p>JTS's algorithms are planar. They interpolate Z, but only on vertices of their own kind, and
+ * know nothing of M. So {@link #FLAT} and {@link #KEEP_Z} convert the arguments first. A body that
+ * returns an argument itself, as many do for an empty one, returns it with all that it had. Calls
+ * without Z or M go straight to the body.
+ */
+enum DimensionRule {
+  /** The result has neither: a centroid, a buffer. */
+  FLAT,
+  /**
+   * The result loses M, and has Z if any of its vertices comes from an argument that has: an
+   * overlay, a hull. A new vertex gets its Z from the edges that meet there.
+   */
+  KEEP_Z,
+  /**
+   * The result has the dimensions of the first argument, even if it is empty: a part, an edited
+   * shape. The body sees all ordinates, and makes new vertices with {@link
+   * LinearReferencing#between}.
+   */
+  AS_FIRST;
+
+  RowByRow.Body on(RowByRow.Body body) {
+    return row -> apply(row, body);
+  }
+
+  /**
+   * As {@link #on}, but an empty first argument gives {@code ofEmpty}'s shape, with its own Z and
+   * M.
+   */
+  RowByRow.Body on(UnaryOperator<Geometry> ofEmpty, RowByRow.Body body) {
+    return row ->
+        row.shape(0).isEmpty()
+            ? AS_FIRST.apply(row, _ -> ofEmpty.apply(row.shape(0)))
+            : apply(row, body);
+  }
+
+  /** For a step inside a function. */
+  Geometry apply(Geometry one, Geometry other, BinaryOperator<Geometry> operation) {
+    Arguments pair =
+        new Arguments(List.of(Type.GEOMETRY, Type.GEOMETRY), new Object[] {one, other});
+    return (Geometry) apply(pair, row -> operation.apply(row.shape(0), row.shape(1)));
+  }
+
+  /** The body may return a shape, a list of shapes, or null. */
+  Object apply(Arguments row, RowByRow.Body body) {
+    if (isPlanar(Arrays.asList(row.values()))) {
+      return body.apply(row);
+    }
+    if (this == AS_FIRST) {
+      Dimensions wanted = Dimensions.of(row.shape(0));
+      return mapShapes(
+          body.apply(row), shape -> Dimensions.of(shape) == wanted ? shape : wanted.force(shape));
+    }
+    IdentityHashMap<Geometry, Geometry> originals = new IdentityHashMap<>();
+    Object[] converted = new Object[row.size()];
+    for (int i = 0; i < converted.length; i++) {
+      converted[i] =
+          mapShapes(
+              row.get(i),
+              shape -> {
+                Geometry plain =
+                    this == FLAT ? Dimensions.XY.force(shape) : withPlainVertices(shape);
+                originals.put(plain, shape);
+                return plain;
+              });
+    }
+    return mapShapes(
+        body.apply(new Arguments(row.types(), converted)),
+        shape -> originals.containsKey(shape) ? originals.get(shape) : restore(shape));
+  }
+
+  private Geometry restore(Geometry result) {
+    OptionalDouble meanZ =
+        Stream.of(result.getCoordinates())
+            .mapToDouble(Coordinate::getZ)
+            .filter(z -> !Double.isNaN(z))
+            .average();
+    if (this == FLAT || meanZ.isEmpty()) {
+      return Dimensions.XY.force(result);
+    }
+    return Dimensions.XYZ.force(
+        Shapes.rebuild(result, result.getSRID(), path -> withAllZ(path, meanZ.getAsDouble())));
+  }
+
+  /** A vertex that JTS left without Z gets that of its neighbour on the path, or else the mean. */
+  private static CoordinateSequence withAllZ(CoordinateSequence path, double meanZ) {
+    List<Coordinate> vertices = new ArrayList<>();
+    double z =
+        IntStream.range(0, path.size())
+            .mapToDouble(path::getZ)
+            .filter(known -> !Double.isNaN(known))
+            .findFirst()
+            .orElse(meanZ);
+    for (int i = 0; i < path.size(); i++) {
+      z = Double.isNaN(path.getZ(i)) ? z : path.getZ(i);
+      vertices.add(new Coordinate(path.getX(i), path.getY(i), z));
+    }
+    return ShapeConstructors.vertices(vertices, Dimensions.XYZ);
+  }
+
+  private static boolean isPlanar(Object value) {
+    return value instanceof List<?> array
+        ? array.stream().allMatch(DimensionRule::isPlanar)
+        : !(value instanceof Geometry shape) || Dimensions.of(shape) == Dimensions.XY;
+  }
+
+  private static Object mapShapes(Object value, UnaryOperator<Geometry> change) {
+    if (value instanceof List<?> array) {
+      return array.stream().map(element -> mapShapes(element, change)).toList();
+    }
+    return value instanceof Geometry shape ? change.apply(shape) : value;
+  }
+
+  /** Vertices whose Z can be set, and is NaN where it is not known. */
+  private static Geometry withPlainVertices(Geometry shape) {
+    return Shapes.rebuild(
+        shape,
+        shape.getSRID(),
+        path -> {
+          Coordinate[] plain = new Coordinate[path.size()];
+          Arrays.setAll(plain, i -> new Coordinate(path.getX(i), path.getY(i), path.getZ(i)));
+          return shape.getFactory().getCoordinateSequenceFactory().create(plain);
+        });
+  }
+}

@@ -1,0 +1,44 @@
+package org.geoquilt.expression;
+
+import java.util.List;
+import org.geoquilt.data.ShapeKind;
+import org.geoquilt.data.SqlException;
+import org.geoquilt.data.SqlState;
+import org.locationtech.jts.geom.Geometry;
+
+/**
+ * Error translation for JTS: what it throws becomes an error that names the cause in the client's
+ * terms. Its algorithms assume valid shapes and do not check, so that is looked at only afterwards.
+ */
+final class ShapeFailures {
+  private ShapeFailures() {}
+
+  /** Whether this is a failure of an algorithm, and not the end of the query. */
+  static boolean isFromLibrary(RuntimeException failure) {
+    return failure.getClass().getPackageName().startsWith("org.locationtech.jts")
+        || failure instanceof IllegalArgumentException
+        || failure instanceof IllegalStateException
+        || failure instanceof IndexOutOfBoundsException
+        || failure instanceof NullPointerException
+        || failure instanceof ClassCastException;
+  }
+
+  static SqlException explain(String function, List<Geometry> shapes, RuntimeException failure) {
+    String name = function.replace(Functions.allOf(""), "");
+    for (Geometry shape : shapes) {
+      if (!shape.isValid()) {
+        return new SqlException(
+            SqlState.INVALID_PARAMETER_VALUE,
+            "%s cannot work with an invalid %s: %s"
+                .formatted(name, ShapeKind.of(shape).title(), ShapeAccessors.validity(shape)),
+            "Repair it with ST_MakeValid.",
+            failure);
+      }
+    }
+    return new SqlException(
+        SqlState.FEATURE_NOT_SUPPORTED,
+        name + " could not be computed for these shapes",
+        "Rounding may be the cause. Try ST_ReducePrecision on them first.",
+        failure);
+  }
+}
