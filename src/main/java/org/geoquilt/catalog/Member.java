@@ -1,5 +1,7 @@
 package org.geoquilt.catalog;
 
+import java.util.Optional;
+
 /**
  * A node that has joined the cluster. It is remembered while it is down.
  *
@@ -7,6 +9,7 @@ package org.geoquilt.catalog;
  * @param host a label that nodes share if they may fail together
  * @param incarnation differs after every start, since the disk may have been changed meanwhile
  * @param revision of this record in the catalog
+ * @param sickness why it is not up although its process runs; it then serves what it can
  */
 public record Member(
     String name,
@@ -16,7 +19,8 @@ public record Member(
     long incarnation,
     boolean up,
     boolean draining,
-    int revision) {
+    int revision,
+    Optional<String> sickness) {
   public enum Role {
     WORKER,
     GATEWAY,
@@ -24,9 +28,15 @@ public record Member(
     COORDINATOR
   }
 
+  /** Whether its process runs, so that it is worth asking. */
+  public boolean isAlive() {
+    return up || sickness.isPresent();
+  }
+
   /** For one who cannot reach it, whatever the catalog says. */
   public Member asDown() {
-    return new Member(name, role, address, host, incarnation, false, draining, revision);
+    return new Member(
+        name, role, address, host, incarnation, false, draining, revision, Optional.empty());
   }
 
   /** As {@code system.workers} shows it. */

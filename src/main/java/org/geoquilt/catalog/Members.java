@@ -35,6 +35,9 @@ public final class Members {
   private volatile List<Member> all;
   private volatile long announcedIn;
 
+  /** What this node's entry among the living says of its sickness; null if that is not known. */
+  private volatile String shownSickness = "";
+
   Members(Entries entries) {
     this.entries = entries;
     ledger = entries.ledger();
@@ -134,16 +137,25 @@ public final class Members {
         .map(
             read -> {
               Registration node = registration(read.value());
-              boolean up = ledger.read(Entries.path(Entries.ALIVE, name)).isPresent();
+              String path = Entries.path(Entries.ALIVE, name);
+              Optional<byte[]> alive = ledger.read(path).map(Ledger.Entry::data);
+              Optional<String> sickness =
+                  alive
+                      .filter(data -> data.length > 0)
+                      .map(
+                          data ->
+                              EntryFormat.decode(path, data, CatalogProto.Sickness.parser())
+                                  .getReason());
               return new Member(
                   name,
                   node.role(),
                   node.address(),
                   node.host(),
                   node.incarnation(),
-                  up,
+                  alive.isPresent() && sickness.isEmpty(),
                   read.value().getDraining(),
-                  read.revision());
+                  read.revision(),
+                  sickness);
             });
   }
 
@@ -215,6 +227,27 @@ public final class Members {
     return current.isPresent();
   }
 
+  /**
+   * Tries to show the node that joined here as down for this reason, or with none as up again.
+   * Costs nothing if it is shown so already.
+   */
+  public void reportSickness(String name, Optional<String> sickness) {
+    String text = sickness.orElse("");
+    if (!text.equals(shownSickness)) {
+      shownSickness = null;
+      byte[] data =
+          text.isEmpty()
+              ? Entries.NO_DATA
+              : Entries.encode(CatalogProto.Sickness.newBuilder().setReason(text).build());
+      String path = Entries.path(Entries.ALIVE, name);
+      ledger
+          .read(path)
+          .filter(entry -> entry.owner() == announcedIn)
+          .filter(entry -> entries.apply(List.of(new Step.Replace(path, data, entry.revision()))))
+          .ifPresent(_ -> shownSickness = text);
+    }
+  }
+
   private boolean announce(Registration node, Step condition) {
     String alive = Entries.path(Entries.ALIVE, node.name());
     List<Step> steps = new ArrayList<>(List.of(condition));
@@ -223,6 +256,7 @@ public final class Members {
     long session = ledger.session();
     boolean applied = entries.apply(steps);
     announcedIn = applied ? session : 0;
+    shownSickness = "";
     stale.add(node.name());
     return applied;
   }

@@ -1,6 +1,9 @@
 package org.geoquilt.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.net.HostAndPort;
+import java.io.PrintStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
@@ -102,7 +105,9 @@ abstract class NodeCommand implements Callable<Integer> {
       return 0;
     }
     Node node = new Node(options());
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node)));
+    AsyncLog log = new AsyncLog(System.err).start();
+    System.setErr(new PrintStream(log, true, UTF_8));
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, log)));
     if (monitor != null) {
       node.serveMonitor(new InetSocketAddress(monitor.getHost(), monitor.getPort()));
     }
@@ -146,10 +151,11 @@ abstract class NodeCommand implements Callable<Integer> {
         anywhere ? InetAddress.getLocalHost().getHostName() : bind.getHost(), port);
   }
 
-  private void stop(Node node) {
+  private void stop(Node node, AsyncLog log) {
     node.finishWork(Duration.ofSeconds(grace));
     try {
       Thread.ofPlatform().daemon().start(node::close).join(GOODBYE_LIMIT);
+      log.awaitWritten(GOODBYE_LIMIT);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

@@ -7,9 +7,11 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.geoquilt.bench.client.Server;
 import org.geoquilt.catalog.Catalog;
+import org.geoquilt.catalog.Member;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.files.Answers;
@@ -31,7 +33,8 @@ final class StatusCommand implements Callable<Integer> {
       """
       SELECT name, state, CASE WHEN leader THEN 'the controller' ELSE '' END
       FROM system.coordinators UNION ALL
-      SELECT name, state, tiles || ' tiles on ' || host FROM system.workers
+      SELECT name, state, tiles || ' tiles on ' || host || coalesce('; sick: ' || sickness, '')
+      FROM system.workers
       """;
 
   @Mixin ServerOption options;
@@ -59,12 +62,13 @@ final class StatusCommand implements Callable<Integer> {
     LocalCluster cluster = target.cluster();
     ClusterShape shape = cluster.existingShape();
     Map<String, ProcessHandle> running = cluster.processes().running();
-    Map<String, String> states = running.isEmpty() ? Map.of() : askCatalog(cluster, shape);
+    Map<String, Member> members = running.isEmpty() ? Map.of() : askCatalog(cluster, shape);
     boolean healthy = true;
     System.out.printf(ROW, "node", "pid", "catalog", "monitor", "process");
     for (String node : shape.nodes()) {
       ProcessHandle process = running.get(node);
-      String state = states.getOrDefault(node, "-");
+      Optional<Member> member = Optional.ofNullable(members.get(node));
+      String state = member.map(Member::state).orElse("-");
       NodeStatus status =
           process == null
               ? null
@@ -76,15 +80,17 @@ final class StatusCommand implements Callable<Integer> {
           status == null ? "-" : status.pid(),
           state,
           shape.monitor(node),
-          status == null ? "not running" : status.text());
+          status == null
+              ? "not running"
+              : member.flatMap(Member::sickness).map(why -> "sick: " + why).orElse(status.text()));
       healthy &= status != null && status.isServing() && state.matches("up|draining");
     }
     return healthy;
   }
 
-  /** Prints what the catalog holds, and returns each member's state. */
-  private static Map<String, String> askCatalog(LocalCluster cluster, ClusterShape shape) {
-    Map<String, String> states = new HashMap<>();
+  /** Prints what the catalog holds, and returns its members. */
+  private static Map<String, Member> askCatalog(LocalCluster cluster, ClusterShape shape) {
+    Map<String, Member> members = new HashMap<>();
     try (Catalog catalog = cluster.connect(shape, PATIENCE)) {
       Snapshot latest = catalog.latest();
       System.out.printf(
@@ -93,10 +99,10 @@ final class StatusCommand implements Callable<Integer> {
           latest.tables().size(),
           latest.layout().tiles().size(),
           catalog.controller().orElse("being elected"));
-      catalog.members().all().forEach(member -> states.put(member.name(), member.state()));
+      catalog.members().all().forEach(member -> members.put(member.name(), member));
     } catch (SqlException e) {
       System.out.println(e.getMessage());
     }
-    return states;
+    return members;
   }
 }

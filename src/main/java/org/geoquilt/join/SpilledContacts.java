@@ -1,9 +1,10 @@
 package org.geoquilt.join;
 
-import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.stream.IntStream;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.operator.memory.MemoryBudget;
-import org.geoquilt.operator.memory.ScratchFile;
+import org.geoquilt.storage.ScratchFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -12,28 +13,26 @@ import org.slf4j.LoggerFactory;
  * or two a point, where testing it again would read sixteen, and the shapes.
  *
  * <p>They can all be worked out again, so a disk that is full or damaged fails no query: the file
- * is given up, and nothing more is put in it. Thread-safe.
+ * is given up, and nothing more is put in it. Thread-safe, and without a lock, so a write that
+ * hangs holds up no reader.
  */
 final class SpilledContacts {
   private static final Logger LOG = LoggerFactory.getLogger(SpilledContacts.class);
-  private static final long ABSENT = -1;
+  private static final int ABSENT = -1;
 
   private final ScratchFile file;
-  private final long[] positions;
+  private final AtomicIntegerArray entries;
   private volatile boolean open = true;
-  private volatile long bytes;
 
   SpilledContacts(int blocks, MemoryBudget budget) {
-    file = new ScratchFile(budget);
-    positions = new long[blocks];
-    Arrays.fill(positions, ABSENT);
+    file = budget.newScratchFile();
+    entries = new AtomicIntegerArray(IntStream.range(0, blocks).map(_ -> ABSENT).toArray());
   }
 
-  synchronized void put(int block, Contacts contacts) {
+  void put(int block, Contacts contacts) {
     try {
       if (open) {
-        positions[block] = file.append(contacts.encode());
-        bytes = file.bytes();
+        entries.set(block, file.append(contacts.encode()));
       }
     } catch (SqlException e) {
       giveUp(e);
@@ -46,9 +45,9 @@ final class SpilledContacts {
     return encoded == null ? null : Contacts.decode(encoded);
   }
 
-  private synchronized byte[] read(int block) {
+  private byte[] read(int block) {
     try {
-      return open && positions[block] != ABSENT ? file.read(positions[block]) : null;
+      return open && entries.get(block) != ABSENT ? file.read(entries.get(block)) : null;
     } catch (SqlException e) {
       giveUp(e);
       return null;
@@ -56,7 +55,9 @@ final class SpilledContacts {
   }
 
   private void giveUp(SqlException cause) {
-    LOG.warn("a join index does without its file: {}", cause.getMessage());
+    if (open) {
+      LOG.warn("a join index does without its file: {}", cause.getMessage());
+    }
     close();
   }
 
@@ -65,12 +66,12 @@ final class SpilledContacts {
   }
 
   long bytes() {
-    return bytes;
+    return open ? file.bytes() : 0;
   }
 
-  synchronized void close() {
+  void close() {
     open = false;
-    bytes = 0;
+
     file.close();
   }
 }

@@ -66,10 +66,10 @@ public final class Gateway {
             node.name(),
             node.client(),
             CatalogDirectory.forGateway(catalog),
-            MemoryBudget.ofNode(node.path("spill")));
+            MemoryBudget.ofNode(node.volume().resolve("spill")));
     driver.serveOn(node.server());
     ControlClient control = new ControlClient(catalog, node.client());
-    Loader loader = new Loader(catalog, node.client(), control, node.path("scratch"));
+    Loader loader = new Loader(catalog, node.client(), control, node.volume().resolve("scratch"));
     GatewayMetrics metrics = new GatewayMetrics(node.metrics());
     driver.reportTo(metrics::queryEnded);
     Services services = new Services(catalog, driver, loader, control, metrics);

@@ -10,7 +10,10 @@ import org.geoquilt.catalog.Registration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps a node listed as up through lost sessions, and stops it when it no longer belongs. */
+/**
+ * Keeps a node listed as up through lost sessions, or as sick, and stops it when it no longer
+ * belongs.
+ */
 final class Membership {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
 
@@ -89,6 +92,7 @@ final class Membership {
         node.fail("another process has joined the cluster as " + self.name());
       }
     }
+    catalog.members().reportSickness(self.name(), node.sickness());
     catalog.maintain();
   }
 

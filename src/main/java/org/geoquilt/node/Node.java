@@ -25,6 +25,10 @@ import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 import org.geoquilt.monitoring.Metrics;
 import org.geoquilt.monitoring.Monitor;
+import org.geoquilt.storage.DiskFile;
+import org.geoquilt.storage.LocalFile;
+import org.geoquilt.storage.Volume;
+import org.geoquilt.storage.WatchedDisk;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +42,8 @@ public final class Node implements AutoCloseable {
 
   private final NodeOptions options;
   private final NodeDirectory directory;
+  private final Volume volume;
+  private volatile Optional<String> sickness = Optional.empty();
   private final RpcServer server;
   private final Deque<AutoCloseable> owned = new ConcurrentLinkedDeque<>();
   private final CountDownLatch closed = new CountDownLatch(1);
@@ -50,11 +56,15 @@ public final class Node implements AutoCloseable {
 
   /** Locks the directory and takes the port, but serves nothing yet. */
   public Node(NodeOptions options) {
-    this(options, Member::address);
+    this(options, Member::address, LocalFile::new);
   }
 
-  /** The same, on a network where the function says where this node finds each other one. */
-  Node(NodeOptions options, Function<Member, String> addressOf) {
+  /**
+   * The same, on a network where the function says where this node finds each other one, and on any
+   * kind of disk.
+   */
+  Node(NodeOptions options, Function<Member, String> addressOf, DiskFile.Opener files) {
+    volume = new Volume(new WatchedDisk(files), options.directory());
     this.options = options;
     this.addressOf = addressOf;
     directory = own(new NodeDirectory(options.directory()));
@@ -78,6 +88,24 @@ public final class Node implements AutoCloseable {
   /** A file or subdirectory of the node's directory. */
   public Path path(String name) {
     return directory.resolve(name);
+  }
+
+  /** The node's directory, for files that are read and written while it serves. */
+  Volume volume() {
+    return volume;
+  }
+
+  /** Why the node is unfit for service although it runs, if it is. */
+  Optional<String> sickness() {
+    return sickness;
+  }
+
+  /** For one thread. It does not wait. */
+  void reportSickness(Optional<String> latest) {
+    if (!latest.equals(sickness)) {
+      sickness = latest;
+      LOG.warn("{} is {}", name(), latest.map(why -> "sick: " + why).orElse("well again"));
+    }
   }
 
   public RpcServer server() {
@@ -118,7 +146,9 @@ public final class Node implements AutoCloseable {
     if (!status.equals(NodeStatus.SERVING)) {
       return Optional.of(status);
     }
-    return catalog.isConnected() ? Optional.empty() : Optional.of("cut off from the catalog");
+    return catalog.isConnected()
+        ? sickness.map(why -> "sick: " + why)
+        : Optional.of("cut off from the catalog");
   }
 
   NodeDirectory directory() {
@@ -181,7 +211,9 @@ public final class Node implements AutoCloseable {
 
   /** Runs a chore again and again, with a pause before each run, until the node stops. */
   void repeat(String what, Duration pause, Runnable chore) {
-    Thread.ofVirtual()
+    // Not a virtual thread, which would hold on to its carrier while the disk hangs.
+    Thread.ofPlatform()
+        .daemon()
         .name(what)
         .start(
             () -> {

@@ -1,5 +1,6 @@
 package org.geoquilt.node;
 
+import java.util.function.Consumer;
 import org.geoquilt.catalog.Member;
 import org.geoquilt.catalog.Pin;
 import org.geoquilt.cluster.control.Controller;
@@ -12,6 +13,8 @@ import org.geoquilt.cluster.rehearsal.Rehearsal;
 import org.geoquilt.expression.Functions;
 import org.geoquilt.monitoring.Metrics;
 import org.geoquilt.operator.memory.MemoryBudget;
+import org.geoquilt.storage.DiskChecker;
+import org.geoquilt.storage.DiskHealth;
 import org.geoquilt.storage.Store;
 
 /** A node that stores segments and runs tasks on them. */
@@ -21,7 +24,7 @@ public final class Worker {
   /** Returns when it serves, which may be never if the catalog cannot be reached. */
   public static void start(Node node) {
     Thread.ofPlatform().daemon().name("warm-up").start(Functions::warmUp);
-    Store store = node.own(Store.open(node.path("segments")));
+    Store store = node.own(Store.open(node.volume().resolve("segments")));
     node.connect();
     Membership membership = new Membership(node, store.newestPart());
     renewPromises(node, store);
@@ -33,10 +36,11 @@ public final class Worker {
             store,
             node.client(),
             CatalogDirectory.forWorker(node.catalog()),
-            MemoryBudget.ofNode(node.path("spill")),
+            MemoryBudget.ofNode(node.volume().resolve("spill")),
             Runtime.getRuntime().availableProcessors());
     tasks.serveOn(node.server());
     measure(node.metrics(), store, tasks);
+    checkDisk(node, tasks);
     Foresight foresight = new Foresight(node.name(), store, node.catalog()::latest);
     node.own(
         new SegmentService(
@@ -57,6 +61,20 @@ public final class Worker {
             return true;
           }
         });
+  }
+
+  private static void checkDisk(Node node, TaskService tasks) {
+    Consumer<DiskHealth> listener =
+        health -> {
+          tasks.follow(health);
+          node.reportSickness(health.sickness());
+        };
+    node.own(new DiskChecker(node.volume(), listener)).start();
+    node.metrics()
+        .gauge(
+            "sick",
+            "1 while its disk hangs or cannot be written.",
+            () -> node.sickness().isPresent() ? 1 : 0);
   }
 
   private static void measure(Metrics metrics, Store store, TaskService tasks) {

@@ -32,7 +32,10 @@ public record SystemTables(Services services, Access access) {
         new View(
             "system",
             "workers",
-            "name text, host text, state text, tiles int8, weight float8, bytes int8, cpu_ms float8",
+            """
+            name text, host text, state text, tiles int8, weight float8, bytes int8, cpu_ms float8,
+            sickness text
+            """,
             this::workers),
         new View(
             "system", "coordinators", "name text, state text, leader bool", this::coordinators),
@@ -90,7 +93,8 @@ public record SystemTables(Services services, Access access) {
                       tiles.getOrDefault(worker.name(), 0L),
                       weights.getOrDefault(worker.name(), 0.0),
                       disks.containsKey(worker.name()) ? disks.get(worker.name()).bytes() : null,
-                      cpu.get(worker.name())));
+                      cpu.get(worker.name()),
+                      worker.sickness().orElse(null)));
     }
   }
 

@@ -1,6 +1,7 @@
 package org.geoquilt.storage;
 
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
@@ -10,13 +11,19 @@ final class DiskErrors {
   private DiskErrors() {}
 
   static SqlException of(String action, Path directory, IOException cause) {
-    // The JDK passes on errno only as the C library's message.
-    String reason = String.valueOf(cause.getMessage());
+    String reason = reason(cause);
     boolean full = reason.contains("No space left") || reason.contains("quota exceeded");
     return new SqlException(
         full ? SqlState.DISK_FULL : SqlState.IO_ERROR,
         "could not " + action + " in " + directory + ": " + reason,
         full ? "Free some space or add workers, then try again." : null,
         cause);
+  }
+
+  /** The JDK passes on errno only as the C library's message, or as the exception's class. */
+  static String reason(IOException failure) {
+    String reason =
+        failure instanceof FileSystemException named ? named.getReason() : failure.getMessage();
+    return reason == null ? failure.toString() : reason;
   }
 }

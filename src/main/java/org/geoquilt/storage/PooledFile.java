@@ -2,18 +2,11 @@ package org.geoquilt.storage;
 
 import static java.nio.file.StandardOpenOption.READ;
 
-import com.google.common.util.concurrent.MoreExecutors;
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
-import java.nio.channels.AsynchronousFileChannel;
 import java.nio.file.Path;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -24,16 +17,14 @@ import java.util.stream.Stream;
 final class PooledFile implements BlockSource {
   private final BufferPool pool;
 
-  /** Reads on the caller's thread. An ordinary channel would close if a reader is interrupted. */
-  private final AsynchronousFileChannel file;
+  private final DiskFile file;
 
   private final long size;
 
-  PooledFile(Path path, long size, BufferPool pool) throws IOException {
+  PooledFile(WatchedDisk disk, Path path, long size, BufferPool pool) throws IOException {
     this.pool = pool;
     this.size = size;
-    file =
-        AsynchronousFileChannel.open(path, Set.of(READ), MoreExecutors.newDirectExecutorService());
+    file = disk.open(path, READ);
   }
 
   @Override
@@ -43,16 +34,10 @@ final class PooledFile implements BlockSource {
 
   @Override
   public void read(long position, MemorySegment into) {
-    ByteBuffer buffer = into.asByteBuffer();
     try {
-      while (buffer.hasRemaining()) {
-        long at = position + buffer.position();
-        if (Uninterruptibles.getUninterruptibly(file.read(buffer, at)) < 0) {
-          throw new UncheckedIOException(new EOFException("it is cut short"));
-        }
-      }
-    } catch (ExecutionException e) {
-      throw new UncheckedIOException(new IOException(e.getCause()));
+      file.read(position, into.asByteBuffer());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -16,7 +16,6 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -132,19 +131,14 @@ final class RowBuffer {
   }
 
   /** Writes all the rows as a segment that covers every key. */
-  void writeSorted(long part, Path scratch, OutputStream out) throws IOException {
+  void writeSorted(long part, OutputStream out) throws IOException {
     int[] sorted = Rows.range(0, rows);
     LongArrays.radixSortIndirect(
         sorted, numbers[HOME_KEY].toArray(), numbers[ROW_ID].toArray(), false);
     Arrays.stream(numbers).forEach(field -> field.reorder(sorted));
     Arrays.stream(blobs).forEach(field -> field.reorder(sorted));
-    try (Spill order = new Spill(scratch)) {
-      for (int row = 0; row < rows; row++) {
-        order.writeLong(Selection.entry(0, row));
-      }
-      List<Fields> source = List.of(new Fields(List.of(numbers), List.of(blobs)));
-      Selection selection = new Selection(source, order.finish(), Map.of());
-      SegmentWriter.write(part, schema, KeyRanges.ALL, selection, new BlockOutput(out, () -> {}));
-    }
+    List<Fields> source = List.of(new Fields(List.of(numbers), List.of(blobs)));
+    Selection selection = new Selection(source, MergeOrder.identity(rows), Map.of());
+    SegmentWriter.write(part, schema, KeyRanges.ALL, selection, new BlockOutput(out, () -> {}));
   }
 }

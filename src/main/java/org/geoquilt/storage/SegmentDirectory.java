@@ -34,20 +34,22 @@ final class SegmentDirectory {
   private static final String SEGMENT = ".segment";
   private static final String CORRUPT = ".corrupt";
 
+  private final WatchedDisk disk;
   private final Path directory;
   private final BufferPool pool;
   private final AtomicLong unreadable = new AtomicLong();
 
   private final Set<Path> quarantined = ConcurrentHashMap.newKeySet();
 
-  SegmentDirectory(Path directory, BufferPool pool) {
+  SegmentDirectory(Volume volume, BufferPool pool) {
     this.pool = pool;
-    this.directory = directory.toAbsolutePath();
+    disk = volume.disk();
+    directory = volume.path().toAbsolutePath();
   }
 
-  /** Where {@link Spill}s go. */
-  Path scratch() {
-    return directory;
+  /** Where {@link ScratchFile}s go. */
+  Volume scratch() {
+    return new Volume(disk, directory);
   }
 
   /** Removes unfinished files, sets aside damaged ones, and opens the others. */
@@ -58,7 +60,7 @@ final class SegmentDirectory {
         if (file.toString().endsWith(SEGMENT)) {
           reopen(file).ifPresent(segments::add);
         } else if (file.toString().endsWith(PARTIAL)) {
-          delete(file);
+          disk.delete(file);
         } else if (file.toString().endsWith(CORRUPT)) {
           quarantined.add(file);
         }
@@ -74,7 +76,7 @@ final class SegmentDirectory {
 
   private Optional<StoredSegment> reopen(Path file) throws IOException {
     try {
-      return Optional.of(new StoredSegment(file, pool));
+      return Optional.of(new StoredSegment(disk, file, pool));
     } catch (SqlException e) {
       switch (e.state()) {
         case DATA_CORRUPTED -> quarantine(file);
@@ -94,27 +96,28 @@ final class SegmentDirectory {
     Path partial = directory.resolve(name + PARTIAL);
     Path finished = directory.resolve(name + SEGMENT);
     try {
-      try (FileChannel file = FileChannel.open(partial, CREATE_NEW, WRITE)) {
-        content.writeTo(new SyncingOutput(file));
-        if (file.size() == 0) {
+      try (DiskFile file = disk.open(partial, CREATE_NEW, WRITE)) {
+        SyncingOutput out = new SyncingOutput(file);
+        content.writeTo(out);
+        if (out.size() == 0) {
           return Optional.empty();
         }
-        file.force(true);
+        file.sync();
       }
       verify(partial, part);
       Files.move(partial, finished, StandardCopyOption.ATOMIC_MOVE);
       sync(directory);
-      return Optional.of(new StoredSegment(finished, pool));
+      return Optional.of(new StoredSegment(disk, finished, pool));
     } catch (IOException e) {
-      delete(finished);
+      disk.delete(finished);
       throw DiskErrors.of("write a segment", directory, e);
     } finally {
-      delete(partial);
+      disk.delete(partial);
     }
   }
 
   private void verify(Path file, long part) throws IOException {
-    StoredSegment written = new StoredSegment(file, pool);
+    StoredSegment written = new StoredSegment(disk, file, pool);
     try {
       if (written.segment().part() != part) {
         throw written.segment().blocks().corruption("it is not of part " + part);
@@ -157,16 +160,7 @@ final class SegmentDirectory {
   void deleteQuarantined(long part) {
     Path file = directory.resolve(part + CORRUPT);
     quarantined.remove(file);
-    delete(file);
-  }
-
-  /** A file that cannot be deleted only takes room, and is tried again after a restart. */
-  static void delete(Path file) {
-    try {
-      Files.deleteIfExists(file);
-    } catch (IOException e) {
-      LOG.warn("could not delete {}: {}", file, e.toString());
-    }
+    disk.delete(file);
   }
 
   private static void sync(Path directory) throws IOException {

@@ -5,7 +5,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +46,7 @@ final class SegmentMerge {
       KeyRanges coverage,
       List<SegmentFile> rows,
       List<SegmentFile> tombstones,
-      Path scratch,
+      Volume scratch,
       OutputStream out)
       throws IOException {
     write(part, coverage, rows, tombstones, scratch, out, () -> {});
@@ -59,20 +58,21 @@ final class SegmentMerge {
       KeyRanges coverage,
       List<SegmentFile> rows,
       List<SegmentFile> tombstones,
-      Path scratch,
+      Volume scratch,
       OutputStream out,
       Runnable pause)
       throws IOException {
     List<SegmentFile> filled = rows.stream().filter(segment -> segment.rows() > 0).toList();
     // With no rows at all the schema does not matter: no view shows such a segment.
     Schema schema = filled.isEmpty() ? Schema.TOMBSTONES : filled.getFirst().schema();
-    try (Spill order = new Spill(scratch)) {
-      Selection selection = new SegmentMerge(filled, tombstones, coverage).select(order, pause);
+    try (ScratchFile file = new ScratchFile(scratch)) {
+      Selection selection =
+          new SegmentMerge(filled, tombstones, coverage).select(new Spill(file), pause);
       SegmentWriter.write(part, schema, coverage, selection, new BlockOutput(out, pause));
     }
   }
 
-  private Selection select(Spill order, Runnable pause) throws IOException {
+  private Selection select(Spill order, Runnable pause) {
     int selected = 0;
     while (!queue.isEmpty()) {
       int source = queue.firstInt();
@@ -96,8 +96,10 @@ final class SegmentMerge {
         }
       }
     }
-    return new Selection(
-        sources.stream().map(SegmentFile::fields).toList(), order.finish(), otherCopies);
+    order.finish();
+    MergeOrder ordering =
+        new MergeOrder(selected, order.reader(new Spill.BlockBuffer())::copyLongs);
+    return new Selection(sources.stream().map(SegmentFile::fields).toList(), ordering, otherCopies);
   }
 
   /** Copies differ only for a giant. Returns the one to write: one that is whole, if any is. */

@@ -1,7 +1,5 @@
 package org.geoquilt.storage;
 
-import static org.geoquilt.storage.Blocks.LONG;
-
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
@@ -14,7 +12,7 @@ import java.util.Map;
  * @param order for each row an {@link #entry}
  * @param otherCopies for a giant that is in several sources, the entries of the others
  */
-record Selection(List<Fields> sources, MemorySegment order, Map<Integer, LongList> otherCopies) {
+record Selection(List<Fields> sources, MergeOrder order, Map<Integer, LongList> otherCopies) {
 
   private static final long MOST_ROWS_READ_FOR_EACH = 4;
 
@@ -23,7 +21,7 @@ record Selection(List<Fields> sources, MemorySegment order, Map<Integer, LongLis
   }
 
   int rows() {
-    return Math.toIntExact(order.byteSize() / Long.BYTES);
+    return order.rows;
   }
 
   boolean onlyPoints() {
@@ -45,13 +43,13 @@ record Selection(List<Fields> sources, MemorySegment order, Map<Integer, LongLis
 
       @Override
       public long get(int row) {
-        long entry = order.getAtIndex(LONG, row);
+        long entry = order.get(row);
         return bySource[(int) (entry >>> Integer.SIZE)].get((int) entry);
       }
 
       @Override
       public void copy(int from, int to, long[] values, int at) {
-        MemorySegment.copy(order, LONG, (long) Long.BYTES * from, values, at, to - from);
+        order.entries.copy(from, to, values, at);
         resolve(bySource, values, at, at + to - from);
       }
     };
@@ -115,7 +113,7 @@ record Selection(List<Fields> sources, MemorySegment order, Map<Integer, LongLis
 
       @Override
       public MemorySegment get(int row) {
-        long entry = order.getAtIndex(LONG, row);
+        long entry = order.get(row);
         return bySource[(int) (entry >>> Integer.SIZE)].get((int) entry);
       }
     };

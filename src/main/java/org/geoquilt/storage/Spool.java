@@ -2,10 +2,11 @@ package org.geoquilt.storage;
 
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.file.Path;
+import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.List;
 import org.geoquilt.data.Batch;
+import org.geoquilt.data.SqlException;
 import org.geoquilt.data.Vector;
 import org.geoquilt.geometry.Form;
 import org.geoquilt.geometry.Fragment;
@@ -35,20 +36,23 @@ public final class Spool implements AutoCloseable {
 
   private final long part;
   private final Schema schema;
-  private final Path scratch;
+  private final Volume scratch;
   private final Observer observer;
-  private final List<Spill> spills = new ArrayList<>();
-  private final List<SegmentFile> runs = new ArrayList<>();
+  private final ScratchFile file;
+  private final Arena mappings = Arena.ofShared();
+  private final List<Spill> runs = new ArrayList<>();
   private final Footprint footprint = new Footprint();
   private RowBuffer buffer;
   private GeometrySummary summary = GeometrySummary.NONE;
   private long rows;
+  private volatile SqlException damage;
 
-  public Spool(long part, Schema schema, Path scratch, Observer observer) {
+  public Spool(long part, Schema schema, Volume scratch, Observer observer) {
     this.part = part;
     this.schema = schema;
     this.scratch = scratch;
     this.observer = observer;
+    file = new ScratchFile(scratch, true);
     buffer = new RowBuffer(schema);
   }
 
@@ -116,13 +120,14 @@ public final class Spool implements AutoCloseable {
     if (buffer.rows() == 0) {
       return;
     }
-    Spill run = new Spill(scratch);
-    spills.add(run);
+    Spill run = new Spill(file);
     try {
-      buffer.writeSorted(part, scratch, run);
-      runs.add(new SegmentFile(run.finish(), "run " + runs.size() + " of part " + part));
+      buffer.writeSorted(part, run);
+      run.finish();
+      run.map(mappings);
+      runs.add(run);
     } catch (IOException e) {
-      throw DiskErrors.of("spool a load", scratch, e);
+      throw DiskErrors.of("spool a load", scratch.path(), e);
     }
     buffer = new RowBuffer(schema);
   }
@@ -145,18 +150,46 @@ public final class Spool implements AutoCloseable {
     return summary;
   }
 
-  /** Writes the segment of this part for some ranges. */
+  /** Writes the segment of this part for some ranges. The bytes count only if this returns. */
   public void writeSegment(KeyRanges coverage, OutputStream out) {
+    Spill.BlockBuffer block = new Spill.BlockBuffer();
+    List<Spill.Reader> readers = runs.stream().map(run -> run.reader(block)).toList();
     try {
-      SegmentMerge.write(part, coverage, runs, List.of(), scratch, out);
+      List<SegmentFile> sources =
+          readers.stream().map(run -> new SegmentFile(run, "a run of part " + part)).toList();
+      SegmentMerge.write(part, coverage, sources, List.of(), scratch, out);
     } catch (IOException e) {
-      throw DiskErrors.of("merge a load", scratch, e);
+      throw DiskErrors.of("merge a load", scratch.path(), e);
+    } catch (RuntimeException | InternalError e) {
+      // Damaged bytes can cause any failure, and a mapped file that was cut short the latter.
+      validate(readers);
+      throw e;
+    }
+    validate(readers);
+  }
+
+  private void validate(List<Spill.Reader> readers) {
+    try {
+      readers.forEach(Spill.Reader::validate);
+    } catch (SqlException e) {
+      damage = e;
+      throw e;
+    }
+  }
+
+  /** Throws if a run was found damaged. Its rows are nowhere else, so no retry can help. */
+  public void requireIntact() {
+    if (damage != null) {
+      throw damage;
     }
   }
 
   /** Frees the runs. A thread that is still writing a segment fails. */
   @Override
   public void close() {
-    spills.forEach(Spill::close);
+    file.close();
+    if (mappings.scope().isAlive()) {
+      mappings.close();
+    }
   }
 }

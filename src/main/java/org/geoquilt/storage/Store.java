@@ -45,11 +45,16 @@ public final class Store implements AutoCloseable {
   }
 
   /** Recovers the store in a directory that is its own, which may be empty, old or absent. */
-  public static Store open(Path directory) {
+  public static Store open(Volume directory) {
     return open(directory, BufferPool.COMMON);
   }
 
-  static Store open(Path directory, BufferPool pool) {
+  /** The same, on a disk that nobody checks. */
+  public static Store open(Path directory) {
+    return open(Volume.of(directory));
+  }
+
+  static Store open(Volume directory, BufferPool pool) {
     return new Store(new SegmentDirectory(directory, pool));
   }
 
@@ -71,6 +76,10 @@ public final class Store implements AutoCloseable {
       awaiting.run();
       awaiting = null;
     }
+  }
+
+  public WatchedDisk disk() {
+    return directory.scratch().disk();
   }
 
   public Lease lease() {
@@ -172,7 +181,7 @@ public final class Store implements AutoCloseable {
         SegmentMerge.write(part, coverage, sources, List.of(), directory.scratch(), out, pause);
       }
     } catch (IOException e) {
-      throw DiskErrors.of("copy a segment", directory.scratch(), e);
+      throw DiskErrors.of("copy a segment", directory.scratch().path(), e);
     }
   }
 
@@ -189,7 +198,7 @@ public final class Store implements AutoCloseable {
       List<SegmentFile> rows = files(onlyTombstones ? view.tombstones() : view.rows());
       List<SegmentFile> tombstones = onlyTombstones ? List.of() : files(view.tombstones());
       if (!coverage.isEmpty()) {
-        Path scratch = directory.scratch();
+        Volume scratch = directory.scratch();
         add(into, out -> SegmentMerge.write(into, coverage, rows, tombstones, scratch, out, pause));
       }
     }

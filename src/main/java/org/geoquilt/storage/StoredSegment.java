@@ -31,15 +31,17 @@ final class StoredSegment {
   private final PooledFile file;
   private final SegmentFile segment;
   private final AtomicInteger references = new AtomicInteger(1);
+  private final WatchedDisk disk;
   private final Path path;
   private volatile Stamp stamp;
   private volatile boolean unwanted;
 
   /** Opens the file, and checks its footer. The caller holds the one reference. */
-  StoredSegment(Path path, BufferPool pool) throws IOException {
+  StoredSegment(WatchedDisk disk, Path path, BufferPool pool) throws IOException {
+    this.disk = disk;
     this.path = path;
-    stamp = Stamp.of(path);
-    file = new PooledFile(path, stamp.size(), pool);
+    stamp = disk.timed(() -> Stamp.of(path));
+    file = new PooledFile(disk, path, stamp.size(), pool);
     try {
       segment = new SegmentFile(file, path.toString());
     } catch (RuntimeException | Error e) {
@@ -71,7 +73,7 @@ final class StoredSegment {
       return false;
     }
     try {
-      Stamp now = Stamp.of(path);
+      Stamp now = disk.timed(() -> Stamp.of(path));
       if (!now.equals(stamp)) {
         verifyChanged(now);
       }
@@ -106,7 +108,7 @@ final class StoredSegment {
     }
     file.close(segment.blocks().pages());
     if (unwanted) {
-      SegmentDirectory.delete(path);
+      disk.delete(path);
     }
   }
 }

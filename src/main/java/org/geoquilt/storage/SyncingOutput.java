@@ -3,7 +3,6 @@ package org.geoquilt.storage;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 
 /**
  * Writes a file, and syncs it every so often. A slow disk then slows the sender down as it goes,
@@ -12,10 +11,11 @@ import java.nio.channels.FileChannel;
 final class SyncingOutput extends OutputStream {
   private static final long SYNC_BYTES = 1 << 25;
 
-  private final FileChannel file;
-  private long unsynced;
+  private final DiskFile file;
+  private long size;
+  private long synced;
 
-  SyncingOutput(FileChannel file) {
+  SyncingOutput(DiskFile file) {
     this.file = file;
   }
 
@@ -26,13 +26,15 @@ final class SyncingOutput extends OutputStream {
 
   @Override
   public void write(byte[] bytes, int offset, int length) throws IOException {
-    ByteBuffer remaining = ByteBuffer.wrap(bytes, offset, length);
-    while (remaining.hasRemaining()) {
-      unsynced += file.write(remaining);
+    file.write(size, ByteBuffer.wrap(bytes, offset, length));
+    size += length;
+    if (size - synced >= SYNC_BYTES) {
+      file.sync();
+      synced = size;
     }
-    if (unsynced >= SYNC_BYTES) {
-      file.force(false);
-      unsynced = 0;
-    }
+  }
+
+  long size() {
+    return size;
   }
 }

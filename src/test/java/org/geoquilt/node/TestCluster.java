@@ -26,6 +26,7 @@ import org.geoquilt.catalog.ledger.Ensemble;
 import org.geoquilt.catalog.ledger.ZooKeeperLedger;
 import org.geoquilt.cluster.control.ControlSettings;
 import org.geoquilt.security.Secrets;
+import org.geoquilt.storage.FaultyDisk;
 
 /**
  * Real nodes on real sockets, each with its own directory, all in the test's process. Nodes are
@@ -44,6 +45,7 @@ public final class TestCluster implements AutoCloseable {
   private final Ensemble ensemble;
   private final int firstGatewayPort;
   private final Map<String, Node> running = new ConcurrentHashMap<>();
+  private final Map<String, FaultyDisk> disks = new ConcurrentHashMap<>();
   private final Catalog catalog;
 
   /** For each caller and the node it calls, the address that takes the place of that node's. */
@@ -110,7 +112,8 @@ public final class TestCluster implements AutoCloseable {
                 "localhost",
                 ensemble.servers(),
                 Optional.empty()),
-            peer -> diversions.getOrDefault(List.of(name, peer.name()), peer.address()));
+            peer -> diversions.getOrDefault(List.of(name, peer.name()), peer.address()),
+            disk(name));
     running.put(name, node);
     return CompletableFuture.runAsync(
         worker ? () -> Worker.start(node) : () -> startCoordinator(node, number, forceRecover),
@@ -139,6 +142,11 @@ public final class TestCluster implements AutoCloseable {
   /** From now on, one node's new calls to another go to a port that does not answer. */
   public void cut(String caller, String called, int deadPort) {
     diversions.put(List.of(caller, called), LOOPBACK + ":" + deadPort);
+  }
+
+  /** What the node's segments and scratch files are on. */
+  public FaultyDisk disk(String name) {
+    return disks.computeIfAbsent(name, _ -> new FaultyDisk());
   }
 
   public Node node(String name) {
@@ -216,6 +224,7 @@ public final class TestCluster implements AutoCloseable {
   /** Workers first, so that each can still say goodbye. */
   @Override
   public void close() {
+    disks.values().forEach(FaultyDisk::heal);
     catalog.close();
     running.keySet().stream().sorted().toList().reversed().forEach(this::kill);
     delete(directory);

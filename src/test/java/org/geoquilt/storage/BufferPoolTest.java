@@ -25,7 +25,8 @@ class BufferPoolTest {
   @Test
   void readersThatEvictEachOthersPagesStillGetTheirOwnBytes() throws Exception {
     Path path = writeWordsThatHoldTheirPosition();
-    PooledFile file = new PooledFile(path, Files.size(path), new BufferPool(2));
+    PooledFile file =
+        new PooledFile(new WatchedDisk(LocalFile::new), path, Files.size(path), new BufferPool(2));
     Blocks blocks = new Blocks(file, "words");
     List<Future<?>> readers = new ArrayList<>();
     try (ExecutorService threads = Executors.newCachedThreadPool()) {

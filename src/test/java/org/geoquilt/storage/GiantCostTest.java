@@ -31,7 +31,8 @@ class GiantCostTest {
   @Test
   void aGiantCostsAtMostTwoAndAHalfTimesItsSizeForEachReplica() {
     Geometry coast = coast();
-    try (Spool spool = new Spool(1, new Schema(List.of(Type.GEOMETRY), 0), scratch, (_, _) -> {})) {
+    try (Spool spool =
+        new Spool(1, new Schema(List.of(Type.GEOMETRY), 0), Volume.of(scratch), (_, _) -> {})) {
       spool.append(new Batch(1, List.of(Vector.of(Type.GEOMETRY, coast))));
       spool.finish();
       CountingOutputStream replica = new CountingOutputStream(OutputStream.nullOutputStream());

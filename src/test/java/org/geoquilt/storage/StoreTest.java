@@ -251,7 +251,7 @@ class StoreTest {
   void aSpoolOfManyRunsGivesWhatOneSortWould() throws IOException {
     RandomRows points = RandomRows.of(random, 3000, 1L << 28, true);
     KeyRanges ranges = RandomRows.ranges(random);
-    try (Spool spool = new Spool(1, RandomRows.SCHEMA, directory, (_, _) -> {})) {
+    try (Spool spool = new Spool(1, RandomRows.SCHEMA, Volume.of(directory), (_, _) -> {})) {
       for (int first = 0; first < 3000; first += 1000) {
         spool.append(points.batch().take(Rows.range(first, first + 1000)));
         spool.flush();
@@ -275,7 +275,7 @@ class StoreTest {
 
   private void restart(BufferPool pool) {
     store.close();
-    store = Store.open(directory, pool);
+    store = Store.open(Volume.of(directory), pool);
   }
 
   private KeyRanges held(PartRef... parts) {

@@ -14,7 +14,7 @@ import org.locationtech.jts.geom.Geometry;
 
 /** Builds segments in memory, for tests of the layers that read them. */
 public final class TestSegments {
-  private static final Path SCRATCH = Path.of(System.getProperty("java.io.tmpdir"));
+  private static final Volume SCRATCH = Volume.of(Path.of(System.getProperty("java.io.tmpdir")));
 
   private final long part;
   private final SegmentFile whole;
@@ -29,7 +29,7 @@ public final class TestSegments {
       buffer.addRow(rowIds[row], presences.get(row), (Geometry) geometry);
     }
     buffer.addColumns(rows);
-    whole = (SegmentFile) build(out -> buffer.writeSorted(part, SCRATCH, out));
+    whole = (SegmentFile) build(out -> buffer.writeSorted(part, out));
   }
 
   /** A part of tombstones. */

@@ -25,6 +25,7 @@ import org.geoquilt.plan.AggregateSignature;
 import org.geoquilt.plan.PartialAggregate;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Values;
+import org.geoquilt.storage.Volume;
 
 /**
  * Times partial aggregation on the kinds of batch that a spatial join produces, beside a hash map
@@ -124,7 +125,7 @@ public final class GroupingBenchmark {
   }
 
   private long aggregate(PartialAggregate plan) {
-    MemoryBudget memory = MemoryBudget.ofNode(Path.of("."));
+    MemoryBudget memory = MemoryBudget.ofNode(Volume.of(Path.of(".")));
     try (BatchSource states = new PartialAggregation(plan, input(), memory)) {
       return states.next().size();
     }

@@ -17,6 +17,7 @@ import org.geoquilt.storage.Schema;
 import org.geoquilt.storage.Segment;
 import org.geoquilt.storage.Spool;
 import org.geoquilt.storage.Store;
+import org.geoquilt.storage.Volume;
 import org.locationtech.jts.geom.Geometry;
 
 /**
@@ -54,7 +55,7 @@ public final class StorageBenchmark {
   private static PartRef load(Atlas atlas, Store store, Path directory) {
     long rows = atlas.ids(AtlasTable.SIGHTINGS);
     long spooling = 0;
-    try (Spool spool = new Spool(1, SIGHTINGS, directory, (_, _) -> {})) {
+    try (Spool spool = new Spool(1, SIGHTINGS, Volume.of(directory), (_, _) -> {})) {
       for (long first = 0; first < rows; first += Batch.TARGET_ROWS) {
         Batch batch = sightings(atlas, first, Math.min(rows, first + Batch.TARGET_ROWS));
         spooling -= cpuNanos();

@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.control;
 
+import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -12,11 +13,14 @@ import org.geoquilt.catalog.Members;
 import org.geoquilt.tiling.Layout;
 
 /**
- * Knows for how long each worker has been absent: down, or up but out of reach by every route.
- * Every coordinator keeps count, so that an election does not start the wait again. One thread
- * only.
+ * Knows for how long each worker has been absent: down, sick, or up but out of reach by every
+ * route. Every coordinator keeps count, so that an election does not start the wait again. One
+ * thread only.
  */
 final class Attendance {
+  /** More sick workers than one in so many are not given up. */
+  private static final int WORKERS_PER_SICK_ONE = 3;
+
   private final Members members;
   private final Fleet fleet;
   private final Duration patience;
@@ -55,13 +59,25 @@ final class Attendance {
         absentSince.keySet().stream()
             .filter(worker -> now - absentSince.get(worker) < patience.toNanos())
             .collect(Collectors.toSet());
-    return Roster.of(workers, layout.workers(), awaited);
+    return Roster.of(workers, layout.workers(), Sets.union(awaited, spared(workers)));
   }
 
   /** Of the workers that answer now. */
   Roster presentRoster(Layout layout) {
     members.doubt();
     fleet.callRoll();
-    return Roster.of(take(), layout.workers(), Set.of());
+    List<Member> workers = take();
+    return Roster.of(workers, layout.workers(), spared(workers));
+  }
+
+  /** When many disks are full, moving their tiles would only fill the others. */
+  static Set<String> spared(List<Member> workers) {
+    Set<String> sick =
+        workers.stream()
+            .filter(worker -> worker.sickness().isPresent())
+            .map(Member::name)
+            .collect(Collectors.toSet());
+    long alive = workers.stream().filter(Member::isAlive).count();
+    return sick.size() > Math.max(1, alive / WORKERS_PER_SICK_ONE) ? sick : Set.of();
   }
 }

@@ -59,7 +59,9 @@ class Fleet {
   /** No discard that was decided before this catalog version acts on what is reported. */
   Census census(long version) {
     Map<Boolean, List<String>> up =
-        members.workersUp().stream()
+        members.workers().stream()
+            .filter(Member::isAlive)
+            .map(Member::name)
             .collect(Collectors.partitioningBy(worker -> silent.getOrDefault(worker, 0) > 0));
     Function<String, Inventory> ask = worker -> replicas.inventory(worker, version);
     Map<String, Inventory> answers = new TreeMap<>(each(up.get(true), DOUBTFUL_LIMIT, ask));
@@ -85,9 +87,9 @@ class Fleet {
     silent.clear();
   }
 
-  /** Whether a worker is up, and answered when it was last asked. */
+  /** Whether a worker runs, and answered when it was last asked. */
   boolean isPresent(Member worker) {
-    return worker.up() && !silent.containsKey(worker.name());
+    return worker.isAlive() && !silent.containsKey(worker.name());
   }
 
   /** Only so many workers make their copies at once. */
@@ -142,7 +144,7 @@ class Fleet {
   }
 
   private void abandonIfDown(String worker, Future<?> call) {
-    if (!members.named(worker).map(Member::up).orElse(false)) {
+    if (!members.named(worker).map(Member::isAlive).orElse(false)) {
       call.cancel(true);
     }
   }

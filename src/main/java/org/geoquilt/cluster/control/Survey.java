@@ -1,6 +1,8 @@
 package org.geoquilt.cluster.control;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import org.geoquilt.cluster.rpc.RpcMethod;
 import org.geoquilt.cluster.rpc.RpcServer;
@@ -39,6 +41,8 @@ public final class Survey {
 
   private static final int BYTES_PER_VERTEX = 2 * Double.BYTES;
 
+  private static final Executor READER = Thread.ofPlatform().daemon().name("survey")::start;
+
   private final KeyRanges ranges;
   private final Sampler sampler;
 
@@ -49,7 +53,13 @@ public final class Survey {
 
   /** Lets the controller survey this worker. */
   public static void serve(RpcServer server, Store store) {
-    server.serve(METHOD, request -> answer(store, request));
+    server.serve(
+        METHOD,
+        request ->
+            store
+                .disk()
+                .unlessHung(
+                    () -> CompletableFuture.supplyAsync(() -> answer(store, request), READER)));
   }
 
   static Sample answer(Store store, Request request) {

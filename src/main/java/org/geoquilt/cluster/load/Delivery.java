@@ -74,6 +74,7 @@ final class Delivery {
     Watch sinceRead = new Watch();
     Snapshot latest = target.get();
     while (true) {
+      cargo.forEach(each -> each.spool.requireIntact());
       look(latest.layout());
       Optional<Tile> awaited = unsaved(cargo).or(() -> unreached(false));
       Optional<Tile> lost = unsavable(cargo).or(() -> unreached(true));

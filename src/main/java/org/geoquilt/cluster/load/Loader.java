@@ -1,6 +1,5 @@
 package org.geoquilt.cluster.load;
 
-import java.nio.file.Path;
 import java.util.List;
 import org.geoquilt.catalog.Catalog;
 import org.geoquilt.catalog.Change;
@@ -8,6 +7,7 @@ import org.geoquilt.catalog.Lease;
 import org.geoquilt.catalog.Pin;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.rpc.RpcClient;
+import org.geoquilt.storage.Volume;
 
 /** Starts a gateway's loads. */
 public final class Loader {
@@ -17,7 +17,7 @@ public final class Loader {
   private final SpoolRoom room;
 
   /** Loads that outgrow their share of the heap are spooled in the scratch directory. */
-  public Loader(Catalog catalog, RpcClient client, Preparation preparation, Path scratch) {
+  public Loader(Catalog catalog, RpcClient client, Preparation preparation, Volume scratch) {
     this.catalog = catalog;
     this.client = client;
     this.preparation = preparation;

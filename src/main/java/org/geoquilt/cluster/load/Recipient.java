@@ -15,6 +15,9 @@ final class Recipient {
   /** Failed segments after which a worker that answers probes is given up, as with a full disk. */
   private static final int MAX_FAILED_SHIPMENTS = 3;
 
+  /** So that one worker that takes nothing in cannot occupy all of a load's senders. */
+  private static final int MAX_SHIPMENTS = 4;
+
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final Map<Long, KeyRanges> synced = new HashMap<>();
@@ -61,7 +64,7 @@ final class Recipient {
 
   /** Whether to start a shipment of the part now. If so, it counts as started. */
   boolean beginShipment(long part) {
-    boolean begins = failure == null && shipping.add(part);
+    boolean begins = failure == null && shipping.size() < MAX_SHIPMENTS && shipping.add(part);
     if (begins) {
       offered.add(part);
     }

@@ -2,11 +2,14 @@ package org.geoquilt.cluster.load;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.RateLimiter;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -20,6 +23,7 @@ import org.geoquilt.cluster.rpc.Nothing;
 import org.geoquilt.cluster.rpc.Relay;
 import org.geoquilt.cluster.rpc.Routes;
 import org.geoquilt.cluster.rpc.RpcClient;
+import org.geoquilt.cluster.rpc.RpcException;
 import org.geoquilt.cluster.rpc.RpcMethod;
 import org.geoquilt.cluster.rpc.RpcServer;
 import org.geoquilt.geometry.KeyRanges;
@@ -35,13 +39,15 @@ import org.slf4j.LoggerFactory;
  * <p>Work on files runs on platform threads, so that it never keeps a carrier from the calls of
  * queries. Each kind of work has its own: a copy waits for a peer's export, so if they shared
  * threads, two workers that copy from each other could wait forever. Nor does a repair queue behind
- * a rewrite that nobody waits for.
+ * a rewrite that nobody waits for. While the disk hangs, the calls of the controller and of peers
+ * fail, as if the worker were down.
  */
 public final class SegmentService implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentService.class);
   private static final int RECEIVING_THREADS = 16;
   private static final int REWRITING_THREADS = 2;
 
+  private static final int LISTING_THREADS = 4;
   private static final int THREADS_A_FETCH = 3;
 
   /** For a move, a repair, and a merged part that follows its tiles. */
@@ -64,11 +70,12 @@ public final class SegmentService implements AutoCloseable {
   private final AfterMerging afterMerging;
   private final Routes peers;
   private final BooleanSupplier coresAreBusy;
-  private final ExecutorService receivers = threads("receive-", RECEIVING_THREADS);
+  private final ThreadPoolExecutor receivers = threads("receive-", RECEIVING_THREADS);
   private final ExecutorService exporters = threads("export-", EXPORTING_THREADS);
   private final ExecutorService rewriters = threads("rewrite-", REWRITING_THREADS);
   private final ExecutorService fetchers = threads("fetch-", FETCHING_THREADS);
-  private final Thread scrubber = Thread.ofVirtual().name("scrub").unstarted(this::scrub);
+  private final ExecutorService listers = threads("list-", LISTING_THREADS);
+  private final Thread scrubber = Thread.ofPlatform().daemon().name("scrub").unstarted(this::scrub);
 
   /** Starts to serve the store, and to scrub it in the background. */
   public SegmentService(
@@ -81,10 +88,10 @@ public final class SegmentService implements AutoCloseable {
     this.store = store;
     this.coresAreBusy = coresAreBusy;
     this.peers = peers;
-    server.serve(SegmentProtocol.RECEIVE, call -> on(receivers, () -> receive(call)));
+    server.serve(SegmentProtocol.RECEIVE, this::receive);
     server.serve(SegmentProtocol.EXPORT, (share, call) -> on(exporters, () -> export(share, call)));
     server.serve(SegmentProtocol.PROBE, this::probe);
-    server.serve(SegmentProtocol.LIST, asOf -> store.inventory(asOf.version()));
+    server.serve(SegmentProtocol.LIST, asOf -> on(listers, () -> store.inventory(asOf.version())));
     server.serve(SegmentProtocol.COPY, this::copy);
     server.serve(SegmentProtocol.MERGE, merge -> on(rewriters, () -> merge(merge)));
     server.serve(SegmentProtocol.DISCARD, discard -> on(rewriters, () -> discard(discard)));
@@ -104,7 +111,7 @@ public final class SegmentService implements AutoCloseable {
   }
 
   /** Its queue has at most a few entries for each open call, and its threads end when idle. */
-  private static ExecutorService threads(String name, int count) {
+  private static ThreadPoolExecutor threads(String name, int count) {
     ThreadFactory factory = Thread.ofPlatform().name(name, 0).daemon().factory();
     ThreadPoolExecutor pool =
         new ThreadPoolExecutor(
@@ -113,20 +120,33 @@ public final class SegmentService implements AutoCloseable {
     return pool;
   }
 
-  private static <T> T on(ExecutorService threads, Supplier<T> work) {
-    return await(CompletableFuture.supplyAsync(work, threads));
+  private <T> T on(ExecutorService threads, Supplier<T> work) {
+    return store.disk().unlessHung(() -> CompletableFuture.supplyAsync(work, threads));
   }
 
-  private static <T> T await(CompletableFuture<T> work) {
+  /**
+   * This outwaits a disk that hangs, since a load goes on as soon as two other replicas have it.
+   */
+  private Inventory receive(IncomingCall<SegmentProtocol.Chunk, Inventory> call) {
+    FutureTask<Inventory> work = new FutureTask<>(() -> store(call));
+    receivers.execute(work);
+    call.onCancel(
+        () -> {
+          if (receivers.remove(work)) {
+            work.cancel(false);
+          }
+        });
     try {
-      return work.join();
-    } catch (CompletionException e) {
+      return Uninterruptibles.getUninterruptibly(work);
+    } catch (CancellationException e) {
+      throw new RpcException("the caller", "cancelled", e);
+    } catch (ExecutionException e) {
       Throwables.throwIfUnchecked(e.getCause());
-      throw e;
+      throw new IllegalStateException(e.getCause());
     }
   }
 
-  private Inventory receive(IncomingCall<SegmentProtocol.Chunk, Inventory> call) {
+  private Inventory store(IncomingCall<SegmentProtocol.Chunk, Inventory> call) {
     long part = call.next().part();
     store.add(part, SegmentProtocol.receiving(call::next));
     return store.inventoryOf(part);
@@ -146,11 +166,14 @@ public final class SegmentService implements AutoCloseable {
   private void copy(SegmentProtocol.Fetch order, IncomingCall<?, ?> call) {
     Fetching fetching = new Fetching(store, peers, order);
     call.onCancel(fetching::cancel);
-    await(
-        CompletableFuture.allOf(
-            Stream.generate(() -> CompletableFuture.runAsync(fetching::work, fetchers))
-                .limit(Math.min(THREADS_A_FETCH, order.copies().size()))
-                .toArray(CompletableFuture<?>[]::new)));
+    store
+        .disk()
+        .unlessHung(
+            () ->
+                CompletableFuture.allOf(
+                    Stream.generate(() -> CompletableFuture.runAsync(fetching::work, fetchers))
+                        .limit(Math.min(THREADS_A_FETCH, order.copies().size()))
+                        .toArray(CompletableFuture<?>[]::new)));
   }
 
   private Inventory merge(Replicas.Merge merge) {
@@ -188,6 +211,7 @@ public final class SegmentService implements AutoCloseable {
   @Override
   public void close() {
     scrubber.interrupt();
-    List.of(receivers, exporters, rewriters, fetchers).forEach(ExecutorService::shutdownNow);
+    List.of(receivers, exporters, rewriters, fetchers, listers)
+        .forEach(ExecutorService::shutdownNow);
   }
 }

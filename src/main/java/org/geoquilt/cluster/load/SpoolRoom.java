@@ -1,7 +1,7 @@
 package org.geoquilt.cluster.load;
 
-import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.geoquilt.storage.Volume;
 
 /** The disk and the heap that one gateway's loads share for their spools. Thread-safe. */
 final class SpoolRoom {
@@ -13,14 +13,14 @@ final class SpoolRoom {
 
   private static final long MOST_BYTES = 1 << 25;
 
-  private final Path directory;
+  private final Volume directory;
   private final AtomicInteger loads = new AtomicInteger();
 
-  SpoolRoom(Path directory) {
+  SpoolRoom(Volume directory) {
     this.directory = directory;
   }
 
-  Path directory() {
+  Volume directory() {
     return directory;
   }
 

@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.query;
 
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.geoquilt.cluster.rpc.OutgoingCall;
@@ -25,6 +26,7 @@ final class Attempt implements AutoCloseable {
   private volatile OutgoingCall<Task, Reply> call;
   private volatile long lastArrival = started;
   private volatile boolean cancelled;
+  private volatile boolean failedHere;
   private volatile Reply.Outcome outcome;
 
   Attempt(QueryScope scope, Intake intake, String worker, KeyRanges ranges) {
@@ -85,7 +87,7 @@ final class Attempt implements AutoCloseable {
       for (Reply reply = call.next(); reply != null; reply = call.next()) {
         scope.meter().add(reply.usage());
         share.reach(reply.progress());
-        reply.batches().forEach(rows::add);
+        keep(reply.batches());
         if (reply.ending() != null) {
           return end(reply.ending());
         }
@@ -104,6 +106,20 @@ final class Attempt implements AutoCloseable {
       intake.ended(this);
       scope.meter().addBytes(call.bytesSent() + call.bytesReceived());
     }
+  }
+
+  private void keep(List<byte[]> batches) {
+    try {
+      batches.forEach(rows::add);
+    } catch (SqlException e) {
+      failedHere = true;
+      throw e;
+    }
+  }
+
+  /** Whether this node could not keep the rows, so that asking another worker would not help. */
+  boolean failedHere() {
+    return failedHere;
   }
 
   private Reply.Outcome end(Reply.Ending ending) {

@@ -53,8 +53,11 @@ final class Dispatch implements BatchSource {
   private int chancesLeft = SECOND_CHANCES;
   private long lastTick = System.nanoTime();
 
-  /** A task's own 58000. It names the tile that is really lost, unless its worker is cut off. */
-  private SqlException delegationFailure;
+  /**
+   * A task's own error, which another replica may not have: a full disk, or a 58000 that names the
+   * tile that is really lost, unless its worker is cut off.
+   */
+  private SqlException taskFailure;
 
   Dispatch(QueryScope scope, Work work) {
     this.scope = scope;
@@ -133,10 +136,11 @@ final class Dispatch implements BatchSource {
       case Reply.Failed(SqlState state, String message, String hint) -> {
         attempt.close();
         SqlException error = new SqlException(state, message, hint, null);
-        if (state != SqlState.UNAVAILABLE) {
+        if (attempt.failedHere()
+            || (state != SqlState.UNAVAILABLE && state != SqlState.DISK_FULL)) {
           throw error;
         }
-        delegationFailure = error;
+        taskFailure = error;
         retry(attempt, attempt.ranges, message);
       }
     }
@@ -199,8 +203,8 @@ final class Dispatch implements BatchSource {
   }
 
   private void pauseOrGiveUp(Division division) {
-    if (delegationFailure != null) {
-      throw delegationFailure;
+    if (taskFailure != null) {
+      throw taskFailure;
     }
     if (chancesLeft-- == 0) {
       throw routing.unavailable(division.stranded().getFirst(), scope.tableNames(work));

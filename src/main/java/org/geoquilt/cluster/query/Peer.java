@@ -48,14 +48,14 @@ final class Peer {
     answerNanos = now - askedAt;
     quietNanos = Math.min(2 * quietNanos, MOST_QUIET_NANOS);
     pressure = latest;
-    return note(false, now);
+    return note(latest.degraded(), now);
   }
 
   synchronized boolean endedTask(Pressure latest, long now) {
     answerNanos = now - askedAt - answerNanos > MEMORY_NANOS ? 0 : answerNanos;
     quietNanos = LEAST_QUIET_NANOS;
     pressure = latest;
-    return note(false, now);
+    return note(latest.degraded(), now);
   }
 
   synchronized boolean failed(long now) {
@@ -70,7 +70,7 @@ final class Peer {
     return changed;
   }
 
-  /** It stays so until it is heard from. */
+  /** It stays so until it is heard from, with a sound disk. */
   synchronized boolean isSuspect(long now, long patienceNanos) {
     suspect |= beingAsked && Math.min(now - askedAt, now - lastContact) > patienceNanos;
     return suspect;

@@ -8,12 +8,17 @@ import java.util.function.ToDoubleFunction;
  *
  * @param queue the tasks that are running or ready to, for each core
  * @param slowness the wall time that a unit of CPU time has lately taken there; 1 at best
+ * @param degraded whether its disk is in trouble, so that it should be the last resort
  */
-record Pressure(double queue, double slowness) {
+record Pressure(double queue, double slowness, boolean degraded) {
   static final Pressure NONE = new Pressure(0, 1);
 
   /** Workers that share a machine differ by less than this from moment to moment. */
   private static final double NOTABLE_SLOWNESS = 2;
+
+  Pressure(double queue, double slowness) {
+    this(queue, slowness, false);
+  }
 
   /** The median queue and the median slowness of some workers. */
   static Pressure median(Collection<Pressure> pressures) {

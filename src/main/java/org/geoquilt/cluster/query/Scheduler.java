@@ -2,6 +2,8 @@ package org.geoquilt.cluster.query;
 
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.SynchronousQueue;
@@ -9,6 +11,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.geoquilt.storage.DiskHealth;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,6 +47,7 @@ final class Scheduler {
   private final ReadyQueue<Turn> outside = new ReadyQueue<>(turn -> turn.standing);
   private int running;
   private int tasks;
+  private DiskHealth disk = DiskHealth.SOUND;
 
   Scheduler(int cores) {
     this(cores, Thread.ofPlatform().name("task-", 0).daemon().factory());
@@ -188,15 +192,35 @@ final class Scheduler {
     return new Turn(Standing.onArrival(System.nanoTime(), queryAgeNanos, narrow));
   }
 
+  /**
+   * While the disk is stalled, the tasks that have the cores may be waiting for it, or for each
+   * other. So all that are admitted run, and those that need no disk get through.
+   */
+  void follow(DiskHealth latest) {
+    List<Turn> started = new ArrayList<>();
+    synchronized (this) {
+      disk = latest;
+      for (Turn next = fillFreeCore(); next != null; next = fillFreeCore()) {
+        started.add(next);
+      }
+    }
+    started.forEach(this::wake);
+  }
+
+  private int runningLimit() {
+    return disk.stalled() ? ADMITTED_PER_CORE * cores : cores;
+  }
+
   Pressure pressure() {
     double slowness = speedometer.slowness(System.nanoTime());
     synchronized (this) {
-      return new Pressure((double) (running + ready.size() + outside.size()) / cores, slowness);
+      return new Pressure(
+          (double) (running + ready.size() + outside.size()) / cores, slowness, disk.isDegraded());
     }
   }
 
   synchronized boolean isFull() {
-    return running == cores;
+    return running >= cores;
   }
 
   /** The CPU time of all tasks so far. */
@@ -218,7 +242,7 @@ final class Scheduler {
 
   /** The task that now has a core, which the caller must wake, or null. */
   private Turn fillFreeCore() {
-    Turn next = running < cores ? ready.poll(System.nanoTime()) : null;
+    Turn next = running < runningLimit() ? ready.poll(System.nanoTime()) : null;
     running += next == null ? 0 : 1;
     return next;
   }

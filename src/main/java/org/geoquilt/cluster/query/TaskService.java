@@ -18,6 +18,7 @@ import org.geoquilt.data.SqlState;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.storage.DiskHealth;
 import org.geoquilt.storage.Store;
 
 /** A worker's service that runs tasks on the segments in its store. */
@@ -66,6 +67,11 @@ public final class TaskService {
     server.serveDetached(Task.RUN, this::queue);
     server.serve(
         WorkerStatus.ASK, _ -> new WorkerStatus(scheduler.pressure(), scheduler.cpuNanos()));
+  }
+
+  /** Tells those who send tasks, with every answer, whether they had better go elsewhere. */
+  public void follow(DiskHealth disk) {
+    scheduler.follow(disk);
   }
 
   /** Whether every core has a task. */
@@ -126,6 +132,10 @@ public final class TaskService {
     TaskRun run = new TaskRun(scope);
     Reply.Outcome outcome = run.run(task.plan());
     turn.account();
+    if (outcome instanceof Reply.Failed failed && failed.state() == SqlState.DISK_FULL) {
+      // They can be computed again, and those of this query would keep the room for minutes.
+      dispatcher.outboxes().close();
+    }
     finish(task, scope, call, run.lastBatches(), outcome);
   }
 

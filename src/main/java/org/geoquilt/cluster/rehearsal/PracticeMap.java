@@ -21,6 +21,7 @@ import org.geoquilt.geometry.Presence;
 import org.geoquilt.storage.Schema;
 import org.geoquilt.storage.Spool;
 import org.geoquilt.storage.Store;
+import org.geoquilt.storage.Volume;
 import org.geoquilt.tiling.Layout;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Envelope;
@@ -104,7 +105,8 @@ final class PracticeMap {
   }
 
   private Part add(int rows, IntFunction<Geometry> geometry) {
-    try (Spool spool = new Spool(++lastPart, new Schema(TYPES, GEOMETRY), scratch, (_, _) -> {})) {
+    try (Spool spool =
+        new Spool(++lastPart, new Schema(TYPES, GEOMETRY), Volume.of(scratch), (_, _) -> {})) {
       for (int from = 0; from < rows; from += Batch.TARGET_ROWS) {
         List<Object[]> batch = new ArrayList<>();
         for (int row = from; row < Math.min(rows, from + Batch.TARGET_ROWS); row++) {

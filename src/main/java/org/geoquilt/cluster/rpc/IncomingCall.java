@@ -53,6 +53,8 @@ public final class IncomingCall<Q, A> {
       @Override
       public void onComplete() {
         freeRoom();
+        // A thread that the handler gave up waiting for may still want to send.
+        mailbox.fail(new RpcException(CALLER, "it has ended", null));
       }
 
       @Override

@@ -2,6 +2,8 @@ package org.geoquilt.operator.memory;
 
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
+import org.geoquilt.storage.ScratchFile;
+import org.geoquilt.storage.Volume;
 
 /** The bytes that a node, or one query on it, may reserve. Any thread may use it. */
 public final class MemoryBudget {
@@ -10,21 +12,26 @@ public final class MemoryBudget {
 
   private final MemoryBudget node;
   private final long limit;
-  private final Path spillDirectory;
+  private final Volume spillDirectory;
   private final AtomicLong reserved = new AtomicLong();
 
-  private MemoryBudget(MemoryBudget node, long limit, Path spillDirectory) {
+  private MemoryBudget(MemoryBudget node, long limit, Volume spillDirectory) {
     this.node = node;
     this.limit = limit;
     this.spillDirectory = spillDirectory;
   }
 
   /** The budget that all queries on a node share: half its heap. */
-  public static MemoryBudget ofNode(Path spillDirectory) {
+  public static MemoryBudget ofNode(Volume spillDirectory) {
     return ofNode(Runtime.getRuntime().maxMemory() / 2, spillDirectory);
   }
 
+  /** On a disk that nobody checks. */
   public static MemoryBudget ofNode(long bytes, Path spillDirectory) {
+    return new MemoryBudget(null, bytes, Volume.of(spillDirectory));
+  }
+
+  public static MemoryBudget ofNode(long bytes, Volume spillDirectory) {
     return new MemoryBudget(null, bytes, spillDirectory);
   }
 
@@ -46,8 +53,9 @@ public final class MemoryBudget {
     return reserved.get();
   }
 
-  public Path spillDirectory() {
-    return spillDirectory;
+  /** An empty file, for what does not fit. The caller closes it. */
+  public ScratchFile newScratchFile() {
+    return new ScratchFile(spillDirectory);
   }
 
   /** Takes bytes unless that would fill more than a share of this budget, or of the node's. */

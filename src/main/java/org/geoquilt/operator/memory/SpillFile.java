@@ -1,42 +1,43 @@
 package org.geoquilt.operator.memory;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import org.geoquilt.data.Batch;
 import org.geoquilt.data.BatchSource;
 import org.geoquilt.data.RecordCodec;
+import org.geoquilt.storage.ScratchFile;
 
 /** Numbered streams of batches in one {@link ScratchFile}, for any number of threads. */
 public final class SpillFile implements AutoCloseable {
   private static final RecordCodec<Batch> CODEC = RecordCodec.of(Batch.class);
 
   private final ScratchFile file;
-  private final List<LongArrayList> blocksOfStream = new ArrayList<>();
+  private final List<IntArrayList> blocksOfStream = new ArrayList<>();
 
   public SpillFile(MemoryBudget budget) {
-    file = new ScratchFile(budget);
+    file = budget.newScratchFile();
   }
 
   public void append(int stream, Batch batch) {
     if (batch.size() > 0) {
-      long position = file.append(CODEC.encode(batch));
+      int entry = file.append(CODEC.encode(batch));
       synchronized (this) {
-        blocks(stream).add(position);
+        blocks(stream).add(entry);
       }
     }
   }
 
   /** The batches that a stream has now, in order. */
   public synchronized BatchSource read(int stream) {
-    long[] positions = blocks(stream).toLongArray();
+    int[] entries = blocks(stream).toIntArray();
     return BatchSource.inSlices(
-        positions.length, 1, (block, _) -> CODEC.decode(file.read(positions[block])));
+        entries.length, 1, (block, _) -> CODEC.decode(file.read(entries[block])));
   }
 
-  private LongArrayList blocks(int stream) {
+  private IntArrayList blocks(int stream) {
     while (blocksOfStream.size() <= stream) {
-      blocksOfStream.add(new LongArrayList());
+      blocksOfStream.add(new IntArrayList());
     }
     return blocksOfStream.get(stream);
   }

@@ -34,6 +34,7 @@ import org.geoquilt.data.Type;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.session.Analyst;
+import org.geoquilt.storage.Volume;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
 import org.junit.jupiter.api.AfterEach;
@@ -242,7 +243,8 @@ class ControllerTest {
   }
 
   private void commit(Consumer<Load> writes) {
-    try (Load load = new Loader(catalog, client, control, scratch).begin(catalog.latest(), null)) {
+    try (Load load =
+        new Loader(catalog, client, control, Volume.of(scratch)).begin(catalog.latest(), null)) {
       writes.accept(load);
       load.commit(null);
     }

@@ -58,8 +58,24 @@ class DecisionsTest {
     return new Snapshot(5, List.of(new Table(0, "t", List.of(), parts)), layout);
   }
 
+  @Test
+  void sickWorkersAreGivenUpOnlyWhileTheyAreFew() {
+    List<Member> workers = new ArrayList<>();
+    letters("abcd").forEach(name -> workers.add(worker(name, true, false)));
+    workers.add(sick("e"));
+    workers.add(sick("f"));
+    assertThat(Attendance.spared(workers)).isEmpty();
+    workers.add(sick("g"));
+    assertThat(Attendance.spared(workers)).containsOnly("e", "f", "g");
+  }
+
+  private static Member sick(String name) {
+    return new Member(
+        name, Member.Role.WORKER, "", "host", 7, false, false, 0, Optional.of("full"));
+  }
+
   private static Member worker(String name, boolean up, boolean draining) {
-    return new Member(name, Member.Role.WORKER, "", "host", 7, up, draining, 0);
+    return new Member(name, Member.Role.WORKER, "", "host", 7, up, draining, 0, Optional.empty());
   }
 
   @Test
@@ -92,7 +108,8 @@ class DecisionsTest {
 
   @Test
   void anAnswerFromBeforeARestartCountsForNothing() {
-    Member restarted = new Member("b", Member.Role.WORKER, "", "host", 8, true, false, 1);
+    Member restarted =
+        new Member("b", Member.Role.WORKER, "", "host", 8, true, false, 1, Optional.empty());
     Census census = census("ab", "");
     assertThat(Flip.admits(layout("abc"), PART, census)).isTrue();
     Census current = census.of(census.witnesses(List.of(worker("a", true, false), restarted)));

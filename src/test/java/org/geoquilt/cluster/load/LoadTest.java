@@ -41,6 +41,7 @@ import org.geoquilt.storage.PartRef;
 import org.geoquilt.storage.Segment;
 import org.geoquilt.storage.Store;
 import org.geoquilt.storage.TableView;
+import org.geoquilt.storage.Volume;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
 import org.junit.jupiter.api.AfterEach;
@@ -222,7 +223,7 @@ class LoadTest {
 
   private Load begin() {
     Preparation control = new ControlClient(catalog, client);
-    return new Loader(catalog, client, control, directory).begin(catalog.latest(), null);
+    return new Loader(catalog, client, control, Volume.of(directory)).begin(catalog.latest(), null);
   }
 
   private Load.Outcome commit(Consumer<Load> writes) {

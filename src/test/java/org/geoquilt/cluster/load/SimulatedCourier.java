@@ -22,11 +22,12 @@ import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.storage.Segment;
 import org.geoquilt.storage.Spool;
 import org.geoquilt.storage.TestSegments;
+import org.geoquilt.storage.Volume;
 
 /** Takes a real {@link Load}'s errands to simulated workers, late or not at all. */
 public final class SimulatedCourier implements Courier {
   private static final SpoolRoom ROOM =
-      new SpoolRoom(Path.of(System.getProperty("java.io.tmpdir")));
+      new SpoolRoom(Volume.of(Path.of(System.getProperty("java.io.tmpdir"))));
 
   private final World world;
   private final Timeline time;

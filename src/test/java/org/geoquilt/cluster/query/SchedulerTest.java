@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
@@ -11,6 +12,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.geoquilt.storage.DiskHealth;
 import org.junit.jupiter.api.Test;
 
 class SchedulerTest {
@@ -42,6 +44,18 @@ class SchedulerTest {
       done.acquireUninterruptibly();
     }
     assertThat(starved.cpuNanos()).isZero();
+  }
+
+  @Test
+  void aTaskThatWaitsForAStalledDiskKeepsNoOtherFromTheCore() {
+    Semaphore disk = new Semaphore(0);
+    CompletableFuture<Void> stuck = start(0, _ -> disk.acquireUninterruptibly());
+    CompletableFuture<Void> behind = start(0, _ -> {});
+    scheduler.follow(new DiskHealth(true, Optional.empty()));
+    behind.join();
+    assertThat(scheduler.pressure().degraded()).isTrue();
+    disk.release();
+    stuck.join();
   }
 
   @Test
