@@ -46,7 +46,9 @@ final class Compiler {
   }
 
   private Evaluator call(Expr.Call call) {
-    if (call.function().equals("in")) {
+    if (call.function().equals(Let.NAME)) {
+      return new Let(call);
+    } else if (call.function().equals("in")) {
       return new InList(call, any(call.arguments().getFirst()));
     }
     List<Evaluator> arguments = call.arguments().stream().map(this::any).toList();
@@ -65,6 +67,8 @@ final class Compiler {
       case "cast" ->
           RowByRow.strict(
               call, arguments, row -> Casts.convert(row.get(0), row.types().getFirst(), type));
+      case DeferredErrors.VALUE, DeferredErrors.ERROR ->
+          new DeferredErrors(call, arguments.getFirst());
       case "record" -> record(call, arguments);
       case "fit" -> fit(call, arguments);
       default ->

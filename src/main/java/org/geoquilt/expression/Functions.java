@@ -10,6 +10,8 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.geoquilt.data.Batch;
 import org.geoquilt.data.Column;
 import org.geoquilt.data.Modifiers;
@@ -22,6 +24,28 @@ import org.geoquilt.data.Vector;
 
 /** Builds typed expressions by PostgreSQL's rules, and folds those that are constant. */
 public final class Functions {
+  /** The functions that give a result whatever their arguments' values are. */
+  private static final Set<String> TOTAL =
+      Set.of(
+          "and",
+          "or",
+          "not",
+          "is_null",
+          "is_not_null",
+          "is_not_distinct_from",
+          "case",
+          "coalesce",
+          "greatest",
+          "least",
+          "in",
+          "=",
+          "<>",
+          "<",
+          "<=",
+          ">",
+          ">=",
+          "random");
+
   private Functions() {}
 
   public static Expr call(String name, Expr... arguments) {
@@ -72,6 +96,24 @@ public final class Functions {
     return expr instanceof Expr.Call call
         && (Library.STANDARD.isVolatile(call.function())
             || call.arguments().stream().anyMatch(Functions::isVolatile));
+  }
+
+  /** An expression that mentions an operand any number of times, but evaluates it as if once. */
+  public static Expr let(Expr operand, UnaryOperator<Expr> body) {
+    return isVolatile(operand) ? Let.of(operand, body) : body.apply(operand);
+  }
+
+  /** False only if no row can make it raise an error. */
+  public static boolean mayFail(Expr expr) {
+    if (!(expr instanceof Expr.Call call)) {
+      return false;
+    }
+    boolean widens =
+        call.function().equals("cast")
+            && Casts.allows(call.arguments().getFirst().type(), call.type(), Casts.Context.IMPLICIT)
+            && call.arguments().getFirst().type().isInteger();
+    return !(widens || TOTAL.contains(call.function()))
+        || call.arguments().stream().anyMatch(Functions::mayFail);
   }
 
   /** A numeric literal: an integer or a bigint if it fits one, and otherwise a numeric. */

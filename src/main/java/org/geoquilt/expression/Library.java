@@ -25,6 +25,7 @@ final class Library {
   private static Library standard() {
     Library library = new Library();
     Comparison.defineIn(library);
+    DeferredErrors.defineIn(library);
     Arithmetic.defineIn(library);
     MathFunctions.defineIn(library);
     NumericFunctions.defineIn(library);

@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.geoquilt.data.Type;
 
 /** The typing of constructs that are no ordinary functions: they are lazy, or take any type. */
@@ -28,11 +29,11 @@ final class SpecialForms {
           Map.entry("is_distinct_from", operands -> not(build("is_not_distinct_from", operands))),
           Map.entry("is_not_distinct_from", SpecialForms::notDistinct),
           Map.entry("case", SpecialForms::conditional),
-          Map.entry("nullif", SpecialForms::nullIf),
+          Map.entry("nullif", operands -> withFirstOnce(operands, SpecialForms::nullIf)),
           Map.entry("coalesce", values -> ofCommonType("coalesce", values)),
           Map.entry("greatest", values -> ofCommonType("greatest", values)),
           Map.entry("least", values -> ofCommonType("least", values)),
-          Map.entry("in", SpecialForms::in),
+          Map.entry("in", operands -> withFirstOnce(operands, SpecialForms::in)),
           Map.entry("array", SpecialForms::array),
           Map.entry(
               "pg_typeof", values -> new Expr.Constant(values.getFirst().type().sqlName(), TEXT)));
@@ -48,6 +49,12 @@ final class SpecialForms {
       throw Resolution.undefined(name, List.of());
     }
     return FORMS.get(name).apply(arguments);
+  }
+
+  private static Expr withFirstOnce(List<Expr> operands, Function<List<Expr>, Expr> form) {
+    return Functions.let(
+        operands.getFirst(),
+        first -> form.apply(Stream.concat(Stream.of(first), operands.stream().skip(1)).toList()));
   }
 
   private static Expr connective(String name, List<Expr> operands, Expr neutral, Expr decisive) {

@@ -15,6 +15,7 @@ import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.AggregateCall;
 import org.geoquilt.plan.Broadcast;
 import org.geoquilt.plan.Distributed;
+import org.geoquilt.plan.Fence;
 import org.geoquilt.plan.FinalAggregate;
 import org.geoquilt.plan.Fold;
 import org.geoquilt.plan.Gather;
@@ -67,6 +68,7 @@ public final class Distribution {
       case Aggregate aggregate -> aggregate(aggregate);
       case Sort sort -> sort(sort);
       case Limit limit -> limit(limit);
+      case Fence fence -> place(fence.input());
       case Window window -> window(window);
       case Join join -> join(join);
       case Union union -> union(union);

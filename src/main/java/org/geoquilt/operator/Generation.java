@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.geoquilt.data.Batch;
 import org.geoquilt.data.BatchSource;
 import org.geoquilt.data.Interval;
+import org.geoquilt.data.LongVector;
 import org.geoquilt.data.Ordering;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
@@ -28,6 +29,7 @@ final class Generation implements BatchSource {
   private final TaskContext context;
   private Batch batch = new Batch(0, List.of());
   private int row = -1;
+  private long ordinal;
   private Iterator<?> values = Collections.emptyIterator();
 
   Generation(Generate plan, BatchSource input, TaskContext context) {
@@ -48,19 +50,26 @@ final class Generation implements BatchSource {
     }
     int[] rows = new int[Batch.TARGET_ROWS];
     Object[] generated = new Object[rows.length];
+    long[] ordinals = new long[rows.length];
     int size = 0;
     while (size < rows.length && advance()) {
       rows[size] = row;
+      ordinals[size] = ++ordinal;
       generated[size++] = values.next();
     }
     Vector column = Vector.of(plan.type(), Arrays.copyOf(generated, size));
-    return batch.take(Arrays.copyOf(rows, size)).beside(new Batch(size, List.of(column)));
+    List<Vector> added =
+        plan.withOrdinality()
+            ? List.of(column, new LongVector(Arrays.copyOf(ordinals, size), null))
+            : List.of(column);
+    return batch.take(Arrays.copyOf(rows, size)).beside(new Batch(size, added));
   }
 
   /** Whether this batch has another value, for the current row or a later one. */
   private boolean advance() {
     while (!values.hasNext() && row + 1 < batch.size()) {
       row++;
+      ordinal = 0;
       values = valuesOf(plan.arguments().stream().map(i -> batch.column(i).get(row)).toList());
     }
     return values.hasNext();

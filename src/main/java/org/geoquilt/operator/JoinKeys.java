@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import org.geoquilt.data.Type;
 import org.geoquilt.expression.Expr;
+import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Join;
 
 /**
@@ -40,6 +41,7 @@ record JoinKeys(List<Expr> left, List<Expr> right, List<Integer> strict, Expr re
   private static List<Expr> sides(Expr term, int width) {
     if (!(term instanceof Expr.Call(String function, List<Expr> arguments, Type _))
         || !(function.equals("=") || function.equals("is_not_distinct_from"))
+        || !Determinism.canMove(term)
         || !codedAlike(arguments.get(0).type(), arguments.get(1).type())) {
       return List.of();
     }

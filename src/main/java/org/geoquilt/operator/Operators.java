@@ -64,6 +64,9 @@ public final class Operators {
       case Project project -> project(project);
       case Union union -> PhasedSource.each(union.inputs(), this::open);
       case Generate generate -> new Generation(generate, open(generate.input()), context);
+      // A projection must not fail for a row beyond the limit.
+      case Limit(Project step, long offset, long count) ->
+          open(step.mapInputs(rows -> new Limit(rows, offset, count)));
       case Limit limit -> new Limiting(open(limit.input()), limit.offset(), limit.count());
       case Sort sort -> new Sorting(sort, open(sort.input()), context);
       case Window window -> new Windowing(window, open(window.input()), context);

@@ -2,9 +2,9 @@ package org.geoquilt.operator;
 
 import java.util.stream.Stream;
 import org.geoquilt.expression.Expr;
-import org.geoquilt.expression.Functions;
 import org.geoquilt.plan.AggregateSignature;
 import org.geoquilt.plan.Broadcast;
+import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Exchange;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.FinalAggregate;
@@ -42,9 +42,7 @@ final class Repeatability {
       case Values _, Fold _, Union _, Generate _, Shuffle _, PartialAggregate _, Exchange.Pull _ ->
           true;
       case Scan scan -> areStable(Stream.of(scan.filter()));
-      case Filter filter -> areStable(Stream.of(filter.condition()));
-      case Project project -> areStable(project.expressions().stream());
-      case Join join -> areStable(Stream.of(join.condition()));
+      case Filter _, Project _, Join _ -> Determinism.canMerge(step);
       case SpatialJoin join -> holdsOf(join.link());
       case FinalAggregate groups ->
           groups.calls().stream()
@@ -63,6 +61,6 @@ final class Repeatability {
 
   /** Some may be null. */
   private static boolean areStable(Stream<Expr> expressions) {
-    return expressions.noneMatch(Functions::isVolatile);
+    return expressions.allMatch(Determinism::canMove);
   }
 }

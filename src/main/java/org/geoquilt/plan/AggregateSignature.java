@@ -61,6 +61,14 @@ public record AggregateSignature(List<Type> parameters, Type result) {
     };
   }
 
+  /** Whether its result lists its rows in the order in which it is given them. */
+  public static boolean isOrderSensitive(String name) {
+    return switch (name) {
+      case "array_agg", "string_agg", "st_collect", "st_makeline" -> true;
+      default -> false;
+    };
+  }
+
   /** Whether its result is sure to be the same however often each row comes. */
   public static boolean isBlindToRepeats(String name) {
     return switch (name) {

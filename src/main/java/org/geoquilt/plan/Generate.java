@@ -9,8 +9,10 @@ import org.geoquilt.data.Type;
  * Each row, once for each value that a set-returning function gives for it, followed by that value.
  *
  * @param arguments input columns; if one is NULL there are no values
+ * @param withOrdinality whether a further column numbers each row's values, from 1
  */
-public record Generate(Plan input, Function function, List<Integer> arguments, Type type)
+public record Generate(
+    Plan input, Function function, List<Integer> arguments, Type type, boolean withOrdinality)
     implements Plan {
   /** Where the values come from. */
   public enum Function {
@@ -22,7 +24,9 @@ public record Generate(Plan input, Function function, List<Integer> arguments, T
 
   @Override
   public List<Type> types() {
-    return Stream.concat(input.types().stream(), Stream.of(type)).toList();
+    return Stream.concat(
+            input.types().stream(), withOrdinality ? Stream.of(type, Type.BIGINT) : Stream.of(type))
+        .toList();
   }
 
   @Override
@@ -32,6 +36,6 @@ public record Generate(Plan input, Function function, List<Integer> arguments, T
 
   @Override
   public Plan mapInputs(UnaryOperator<Plan> rewrite) {
-    return new Generate(rewrite.apply(input), function, arguments, type);
+    return new Generate(rewrite.apply(input), function, arguments, type, withOrdinality);
   }
 }

@@ -10,6 +10,7 @@ public sealed interface Plan
         SpatialJoin,
         Aggregate,
         Distributed,
+        Fence,
         Filter,
         Fold,
         Generate,

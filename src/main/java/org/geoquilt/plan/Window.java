@@ -5,10 +5,28 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.geoquilt.data.Type;
 
-/** Each row, followed by one column for each call. The rows come out in no promised order. */
+/**
+ * Each row, followed by one column for each call. The rows come out in no promised order.
+ *
+ * @param tieBreaks the order among peers, which remain peers
+ */
 public record Window(
-    Plan input, List<Integer> partition, List<SortKey> order, List<WindowCall> calls)
+    Plan input,
+    List<Integer> partition,
+    List<SortKey> order,
+    List<SortKey> tieBreaks,
+    List<WindowCall> calls)
     implements Plan {
+  /** With peers in the order in which they arrive. */
+  public Window(Plan input, List<Integer> partition, List<SortKey> order, List<WindowCall> calls) {
+    this(input, partition, order, List.of(), calls);
+  }
+
+  /** The order in which the calls see the rows. */
+  public List<SortKey> sortKeys() {
+    return Stream.of(SortKey.ascending(partition), order, tieBreaks).flatMap(List::stream).toList();
+  }
+
   @Override
   public List<Type> types() {
     return Stream.concat(input.types().stream(), calls.stream().map(call -> call.function().type()))
@@ -22,6 +40,6 @@ public record Window(
 
   @Override
   public Plan mapInputs(UnaryOperator<Plan> rewrite) {
-    return new Window(rewrite.apply(input), partition, order, calls);
+    return new Window(rewrite.apply(input), partition, order, tieBreaks, calls);
   }
 }

@@ -67,7 +67,7 @@ record ChangePlanning(Planning planning) {
         (int) algebra.names().stream().filter(name -> !ColumnNames.shown(name).isEmpty()).count();
     List<Column> targets = targets(table, insert.columns(), width);
     Plan rows =
-        new Relations(planning.bindings(), List.of())
+        new Relations(planning.bindings())
             .converted(
                 algebra.root(),
                 (i, value) -> i < width ? Functions.assign(value, targets.get(i)) : value);

@@ -63,7 +63,7 @@ public final class Planner {
   public static PlannedQuery planView(Table view, Environment environment) {
     StatementBindings bindings =
         new StatementBindings(environment, new Parameters(List.of()), true, ColumnNames.ROW_ID);
-    return new PlannedQuery(bindings.rowsOfView(view), view.columns());
+    return new PlannedQuery(bindings.queryOf(view).result(), view.columns());
   }
 
   /** The names of the tables and views that a query reads. */

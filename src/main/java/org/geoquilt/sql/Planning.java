@@ -70,7 +70,7 @@ record Planning(Environment environment, StatementBindings bindings) {
   /** A hidden column has an empty name. */
   PlannedQuery select(Statement.Query query) {
     Algebra algebra = algebra(query);
-    Plan plan = new Relations(bindings, List.of()).typed(algebra.root());
+    Plan plan = new Relations(bindings).result(algebra.root());
     List<Column> columns = new ArrayList<>();
     for (Expr column : Plans.columns(plan)) {
       String name = ColumnNames.shown(algebra.names().get(columns.size()));
@@ -82,7 +82,7 @@ record Planning(Environment environment, StatementBindings bindings) {
 
   /** A literal among its columns may still be of unknown type. */
   Plan untyped(Statement.Query query) {
-    return new Relations(bindings, List.of()).translate(algebra(query).root());
+    return new Relations(bindings).untyped(algebra(query).root());
   }
 
   /** A query with each value converted for one of these columns. */
@@ -96,7 +96,7 @@ record Planning(Environment environment, StatementBindings bindings) {
       throw new SqlException(
           SqlState.SYNTAX_ERROR, "number of columns does not match number of values");
     }
-    return new Relations(bindings, List.of())
+    return new Relations(bindings)
         .converted(algebra.root(), (i, value) -> conversion.apply(value, columns.get(i)));
   }
 

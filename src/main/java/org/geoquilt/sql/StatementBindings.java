@@ -1,28 +1,29 @@
 package org.geoquilt.sql;
 
 import com.google.common.base.Suppliers;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.geoquilt.catalog.Rule;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.Batch;
 import org.geoquilt.data.Column;
+import org.geoquilt.data.LongVector;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 import org.geoquilt.data.Type;
 import org.geoquilt.expression.Expr;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Scan;
-import org.geoquilt.plan.Sizes;
 import org.geoquilt.plan.Values;
 import org.geoquilt.sql.syntax.ColumnNames;
 import org.geoquilt.sql.syntax.Lexer;
 import org.geoquilt.sql.syntax.TableName;
 import org.geoquilt.sql.translation.Bindings;
+import org.geoquilt.sql.translation.ViewQuery;
 import org.geoquilt.sql.unnesting.Plans;
 
 /** Looks up the names of one statement. A table that it names twice has the same rows twice. */
@@ -37,8 +38,10 @@ final class StatementBindings implements Bindings {
   private final Map<Integer, Type> usingTypes = new HashMap<>();
 
   private final Map<TableName, List<String>> keys = new HashMap<>();
+  private final Map<TableName, ViewQuery> views = new HashMap<>();
   private int viewDepth;
 
+  /** A view has no rows of its own. */
   private record Relation(List<Column> columns, Supplier<Plan> rows) {}
 
   /** Stored tables get a last column of this name for their row ids. */
@@ -67,10 +70,10 @@ final class StatementBindings implements Bindings {
 
   /** Makes a name mean these rows from now on, and returns them. */
   Plan bind(String name, List<Column> columns, List<Batch> rows) {
-    List<Type> types = columns.stream().map(Column::type).toList();
-    Plan plan = new Values(types, Batch.concat(types, rows));
-    relations.put(new TableName(null, name), new Relation(columns, () -> plan));
-    return plan;
+    TableName table = new TableName(null, name);
+    views.remove(table);
+    relations.put(table, held(columns, () -> Batch.concat(typesOf(columns), rows)));
+    return rows(table);
   }
 
   /** False if the statement is only being described. */
@@ -83,9 +86,7 @@ final class StatementBindings implements Bindings {
     return keys.getOrDefault(table, List.of());
   }
 
-  /** Plans a view's query afresh, with no name of this statement in scope. */
-  Plan rowsOfView(Table view) {
-    String query = view.view().orElseThrow().query();
+  ViewQuery queryOf(Table view) {
     if (viewDepth >= MAX_VIEW_DEPTH) {
       throw new SqlException(
           SqlState.STATEMENT_TOO_COMPLEX, "views are nested too deeply, or in a circle");
@@ -93,28 +94,45 @@ final class StatementBindings implements Bindings {
     StatementBindings inner =
         new StatementBindings(environment, parameters, withRows, ColumnNames.ROW_ID);
     inner.viewDepth = viewDepth + 1;
-    Plan rows =
-        Sizes.checked(
-            new Planning(environment, inner).plan(new Statement.Query(Lexer.tokens(query))).plan());
-    if (!rows.types().equals(view.columns().stream().map(Column::type).toList())) {
-      throw new SqlException(
-          SqlState.DATATYPE_MISMATCH,
-          "the columns of view \"" + view.name() + "\" have changed",
-          "Drop it and create it again.",
-          null);
-    }
-    return rows;
+    Statement.Query query = new Statement.Query(Lexer.tokens(view.view().orElseThrow().query()));
+    return new ViewQuery(
+        view.name(),
+        new Planning(environment, inner).algebra(query).root(),
+        inner,
+        typesOf(view.columns()));
   }
 
   private Optional<Relation> virtual(String schema, String name) {
     return environment
         .virtualTable(schema, name)
-        .map(table -> new Relation(table.columns(), Suppliers.memoize(() -> values(table))));
+        .map(
+            table ->
+                held(
+                    table.columns(),
+                    withRows
+                        ? table.rows()
+                        : () -> Batch.ofRows(typesOf(table.columns()), List.of())));
   }
 
-  private Plan values(VirtualTable table) {
-    List<Type> types = table.columns().stream().map(Column::type).toList();
-    return new Values(types, withRows ? table.rows().get() : Batch.ofRows(types, List.of()));
+  /** Rows that the gateway holds, whose ids are their positions. */
+  private static Relation held(List<Column> given, Supplier<Batch> rows) {
+    List<Column> columns = withRowId(given, ColumnNames.ROW_ID);
+    return new Relation(
+        columns, Suppliers.memoize(() -> new Values(typesOf(columns), numbered(rows.get()))));
+  }
+
+  private static Batch numbered(Batch rows) {
+    return rows.beside(
+        new Batch(
+            rows.size(), List.of(new LongVector(LongStream.range(0, rows.size()).toArray()))));
+  }
+
+  private static List<Column> withRowId(List<Column> columns, String name) {
+    return Plans.concat(columns, List.of(new Column(name, Type.BIGINT)));
+  }
+
+  private static List<Type> typesOf(List<Column> columns) {
+    return columns.stream().map(Column::type).toList();
   }
 
   private Relation stored(TableName name, Table table) {
@@ -126,18 +144,16 @@ final class StatementBindings implements Bindings {
           null);
     }
     if (table.view().filter(view -> !view.materialised()).isPresent()) {
-      Plan rows = rowsOfView(table);
-      return new Relation(table.columns(), () -> rows);
+      views.put(name, queryOf(table));
+      return new Relation(withRowId(table.columns(), ColumnNames.ROW_ID), null);
     }
     table.rules(Rule.Key.class).stream()
         .filter(Rule.Key::primary)
         .forEach(key -> keys.put(name, key.columns()));
-    List<Column> columns = new ArrayList<>(table.columns());
-    List<Integer> positions = new ArrayList<>(Plans.range(0, columns.size()));
-    columns.add(new Column(rowId, Type.BIGINT));
-    positions.add(Scan.ROW_ID);
-    List<Type> types = columns.stream().map(Column::type).toList();
-    Plan scan = new Scan(table.id(), table.name(), List.copyOf(positions), types, Expr.TRUE);
+    List<Column> columns = withRowId(table.columns(), rowId);
+    List<Integer> positions =
+        Plans.concat(Plans.range(0, table.columns().size()), List.of(Scan.ROW_ID));
+    Plan scan = new Scan(table.id(), table.name(), positions, typesOf(columns), Expr.TRUE);
     return new Relation(columns, () -> scan);
   }
 
@@ -149,6 +165,11 @@ final class StatementBindings implements Bindings {
   @Override
   public Plan rows(TableName table) {
     return relations.get(table).rows.get();
+  }
+
+  @Override
+  public Optional<ViewQuery> view(TableName table) {
+    return Optional.ofNullable(views.get(table));
   }
 
   @Override

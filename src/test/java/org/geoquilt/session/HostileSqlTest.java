@@ -120,9 +120,9 @@ class HostileSqlTest {
       assertThat(
               impatient.failure(
                   "SELECT "
-                      + "(SELECT max(".repeat(40)
+                      + "(SELECT max(n + ".repeat(30)
                       + "n"
-                      + ") FROM numbers WHERE n < o.n)".repeat(40)
+                      + ") FROM numbers WHERE n < o.n)".repeat(30)
                       + " FROM numbers o"))
           .isEqualTo("57014");
       assertThat(impatient.failure("SELECT repeat('a', 9000000) LIKE repeat('%a', 2000) || 'b'"))

@@ -23,7 +23,15 @@ import org.geoquilt.sql.syntax.Tokens;
  */
 record Transcript(List<Exchange> exchanges) {
   static final List<String> NAMES =
-      List.of("expressions", "joins", "grouping", "subqueries", "predicates", "changes");
+      List.of(
+          "expressions",
+          "joins",
+          "grouping",
+          "subqueries",
+          "predicates",
+          "order",
+          "guards",
+          "changes");
 
   private static final String ANSWER = "  -- ";
 

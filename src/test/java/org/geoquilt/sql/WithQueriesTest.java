@@ -11,7 +11,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The uses of a WITH query agree, because its rows depend on values and never on arrival. */
+/**
+ * The uses of a WITH query agree, because its rows depend on their logical order and never on
+ * arrival. The two tables were loaded alike, and lie in opposite orders.
+ */
 class WithQueriesTest {
   private static TestCluster cluster;
   private static Connection connection;
@@ -20,11 +23,12 @@ class WithQueriesTest {
   static void start() throws SQLException {
     cluster = new TestCluster(3);
     connection = cluster.connect();
-    for (String direction : new String[] {"ASC", "DESC"}) {
+    for (String direction : new String[] {"asc", "desc"}) {
       String create =
           """
-          CREATE TABLE rows_%1$s AS SELECT i AS id, i %% 2 AS k, ST_Point(1, 1) AS geom
-          FROM generate_series(1, 6) i ORDER BY i %1$s""";
+          CREATE TABLE rows_%1$s AS SELECT i AS id, i %% 2 AS k,
+            ST_Point(row_number() OVER (ORDER BY i %1$s), 1) AS place, ST_Point(1, 1) AS geom
+          FROM generate_series(1, 6) i ORDER BY i""";
       assertThat(Transcript.answer(connection, create.formatted(direction))).isEqualTo("changed 6");
     }
   }
@@ -61,9 +65,14 @@ class WithQueriesTest {
   }
 
   @Test
-  void tiesThatCannotBeBrokenAreRefusedOnlyForASecondUse() {
+  void breakingTiesKeepsPeersTogether() {
     String query = "SELECT last_value(id) OVER (ORDER BY id) AS v FROM rows_asc";
-    assertThat(Transcript.answer(connection, usedTwice(query))).isEqualTo("error 0A000");
+    assertThat(Transcript.answer(connection, usedTwice(query))).endsWith("[1|6]");
+    assertThat(
+            Transcript.answer(
+                connection,
+                usedTwice("SELECT last_value(id) OVER (ORDER BY k) AS v FROM rows_desc")))
+        .endsWith("[5|18]");
     assertThat(Transcript.answer(connection, "WITH w AS (" + query + ") SELECT sum(v) FROM w"))
         .endsWith("[21]");
   }

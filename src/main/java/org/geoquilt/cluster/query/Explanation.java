@@ -14,6 +14,7 @@ import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.AggregateCall;
 import org.geoquilt.plan.BorderProbe;
 import org.geoquilt.plan.Distributed;
+import org.geoquilt.plan.Fence;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.FinalAggregate;
 import org.geoquilt.plan.Fold;
@@ -94,6 +95,7 @@ record Explanation(Snapshot snapshot) {
       case Fold _ -> "Add up the points that have the same partners";
       case Union _ -> "Union all";
       case Window _,
+          Fence _,
           Project _,
           Generate _,
           NearestJoin _,

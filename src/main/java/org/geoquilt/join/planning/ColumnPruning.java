@@ -6,6 +6,7 @@ import java.util.function.IntUnaryOperator;
 import org.geoquilt.expression.Expr;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.AggregateCall;
+import org.geoquilt.plan.Fence;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Generate;
 import org.geoquilt.plan.Join;
@@ -62,7 +63,7 @@ final class ColumnPruning {
                 pick(aggregate.calls(), read.get(aggregate.keys().size(), plan.types().size()));
             yield prune(new Aggregate(aggregate.input(), aggregate.keys(), calls));
           }
-          case Limit _, Union _ -> plan.mapInputs(input -> prune(input, read));
+          case Fence _, Limit _, Union _ -> plan.mapInputs(input -> prune(input, read));
           default -> {
             read.set(0, plan.types().size());
             yield plan.mapInputs(ColumnPruning::apply);
@@ -123,8 +124,7 @@ final class ColumnPruning {
 
   private static Plan prune(Window window, BitSet read) {
     int width = window.input().types().size();
-    window.partition().forEach(read::set);
-    window.order().forEach(key -> read.set(key.column()));
+    window.sortKeys().forEach(key -> read.set(key.column()));
     window.calls().forEach(call -> addInputs(call.function(), read));
     read.set(width, window.types().size());
     IntUnaryOperator position = among(read);
@@ -132,6 +132,7 @@ final class ColumnPruning {
         prune(window.input(), read.get(0, width)),
         moved(window.partition(), position),
         renumber(window.order(), position),
+        renumber(window.tieBreaks(), position),
         window.calls().stream()
             .map(
                 call ->
@@ -148,7 +149,8 @@ final class ColumnPruning {
         prune(generate.input(), read.get(0, width)),
         generate.function(),
         moved(generate.arguments(), among(read)),
-        generate.type());
+        generate.type(),
+        read.get(width + 1));
   }
 
   private static void addInputs(AggregateCall call, BitSet read) {
@@ -174,11 +176,7 @@ final class ColumnPruning {
   }
 
   private static List<SortKey> renumber(List<SortKey> keys, IntUnaryOperator position) {
-    return keys.stream()
-        .map(
-            key ->
-                new SortKey(position.applyAsInt(key.column()), key.descending(), key.nullsFirst()))
-        .toList();
+    return keys.stream().map(key -> key.on(position.applyAsInt(key.column()))).toList();
   }
 
   /** Where a column is once only these are left. */

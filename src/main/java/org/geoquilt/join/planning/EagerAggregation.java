@@ -16,6 +16,7 @@ import org.geoquilt.expression.Functions;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.AggregateCall;
 import org.geoquilt.plan.AggregateSignature;
+import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Fold;
 import org.geoquilt.plan.Fold.Kind;
@@ -164,7 +165,7 @@ final class EagerAggregation {
 
   private boolean ignoresPoints(Expr expression) {
     return expression.inputs().get(0, scan.types().size()).isEmpty()
-        && !Functions.isVolatile(expression);
+        && Determinism.canMove(expression);
   }
 
   /** The calls that give the same result from folded rows; none if it cannot be had. */

@@ -1,7 +1,9 @@
 package org.geoquilt.join.planning;
 
 import static org.geoquilt.join.planning.Plans.extract;
-import static org.geoquilt.join.planning.Plans.readsOnly;
+import static org.geoquilt.plan.Determinism.canMerge;
+import static org.geoquilt.plan.Determinism.canMove;
+import static org.geoquilt.plan.Determinism.canPushTo;
 
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -9,6 +11,7 @@ import java.util.List;
 import org.geoquilt.expression.Expr;
 import org.geoquilt.expression.Functions;
 import org.geoquilt.plan.Aggregate;
+import org.geoquilt.plan.Fence;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinKind;
@@ -31,16 +34,21 @@ final class FilterPushdown {
     return switch (plan) {
       case Filter filter -> {
         all.addAll(0, filter.condition().conjuncts());
-        List<Expr> staying = extract(all, Functions::isVolatile);
+        List<Expr> staying = extract(all, condition -> !canMove(condition));
         yield Plans.filter(push(filter.input(), all), staying);
       }
       case Scan scan -> {
         all.addFirst(scan.filter());
         yield new Scan(scan.table(), scan.name(), scan.columns(), scan.types(), Expr.and(all));
       }
-      case Project project when !Plans.isVolatile(project) -> {
+      case Project project when canMerge(project) -> {
         all.replaceAll(condition -> Plans.through(project.expressions(), condition));
         yield project.mapInputs(input -> push(input, Expr.and(all).conjuncts()));
+      }
+      case Fence fence -> {
+        List<Expr> staying = extract(all, Functions::mayFail);
+        Plan input = push(fence.input(), all);
+        yield staying.isEmpty() ? input : Plans.filter(new Fence(input), staying);
       }
       case Union union -> union.mapInputs(input -> push(input, all));
       case Join join -> push(join, all);
@@ -53,14 +61,14 @@ final class FilterPushdown {
               var ties,
               long count) -> {
         BitSet columns = Plans.range(0, left.types().size());
-        Plan filtered = push(left, extract(all, condition -> readsOnly(condition, columns)));
+        Plan filtered = push(left, extract(all, condition -> canPushTo(columns, condition)));
         yield Plans.filter(
             new NearestJoin(kind, filtered, apply(right), on, distance, ties, count), all);
       }
       case Aggregate aggregate when !aggregate.keys().isEmpty() -> {
         BitSet keys = Plans.range(0, aggregate.keys().size());
         List<Expr> below =
-            extract(all, condition -> readsOnly(condition, keys)).stream()
+            extract(all, condition -> canPushTo(keys, condition)).stream()
                 .map(condition -> condition.renumber(aggregate.keys()::get))
                 .toList();
         yield Plans.filter(aggregate.mapInputs(input -> push(input, below)), all);
@@ -80,15 +88,19 @@ final class FilterPushdown {
     List<Expr> left = new ArrayList<>();
     List<Expr> right = new ArrayList<>();
     // What is above may go to a side that is never padded with NULLs.
-    left.addAll(extract(above, condition -> !padsLeft && readsOnly(condition, leftColumns)));
-    right.addAll(extract(above, condition -> !padsRight && readsOnly(condition, rightColumns)));
+    left.addAll(extract(above, condition -> !padsLeft && canPushTo(leftColumns, condition)));
+    right.addAll(extract(above, condition -> !padsRight && canPushTo(rightColumns, condition)));
     // The join's own condition may go to a side whose unmatched rows are dropped.
     left.addAll(
         extract(
             on,
-            condition -> !padsRight && kind != JoinKind.ANTI && readsOnly(condition, leftColumns)));
-    right.addAll(extract(on, condition -> !padsLeft && readsOnly(condition, rightColumns)));
-    on.addAll(extract(above, _ -> kind == JoinKind.INNER));
+            condition -> !padsRight && kind != JoinKind.ANTI && canPushTo(leftColumns, condition)));
+    right.addAll(extract(on, condition -> !padsLeft && canPushTo(rightColumns, condition)));
+    if (kind == JoinKind.INNER) {
+      // Inner joins are reordered, so what must see these very pairs becomes a filter of them.
+      on.addAll(extract(above, _ -> true));
+      above.addAll(extract(on, condition -> !canMove(condition)));
+    }
     right.replaceAll(condition -> condition.renumber(column -> column - width));
     return Plans.filter(
         new Join(kind, push(join.left(), left), push(join.right(), right), Expr.and(on)), above);

@@ -7,6 +7,7 @@ import org.geoquilt.expression.Functions;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.AggregateCall;
 import org.geoquilt.plan.AggregateSignature;
+import org.geoquilt.plan.Determinism;
 
 /**
  * Recognises a grouping of a left join that only needs each left row to be there, as in "the points
@@ -25,7 +26,10 @@ record GroupedLeftJoin(List<Expr> columns, BitSet left) {
     return AggregateSignature.skipsNulls(call.function())
         && !call.arguments().isEmpty()
         && columns.get(call.arguments().getFirst()) instanceof Expr.Input(int column, _)
-        && !left.get(column);
+        && !left.get(column)
+        && (call.filter() < 0
+            || isOfLeft(call.filter())
+            || !Functions.mayFail(columns.get(call.filter())));
   }
 
   /** A padded row repeats what the row's pairs gave. */
@@ -36,6 +40,6 @@ record GroupedLeftJoin(List<Expr> columns, BitSet left) {
   }
 
   private boolean isOfLeft(int column) {
-    return Plans.readsOnly(columns.get(column), left) && !Functions.isVolatile(columns.get(column));
+    return Determinism.canPushTo(left, columns.get(column));
   }
 }

@@ -12,6 +12,7 @@ import org.geoquilt.expression.Expr;
 import org.geoquilt.expression.Functions;
 import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.join.SridCensus;
+import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinKind;
@@ -33,13 +34,17 @@ record ImpliedConditions(Estimates estimates) {
     List<Expr> conditions = new ArrayList<>();
     List<Plan> branches = new ArrayList<>();
     for (Expr condition : join.condition().conjuncts()) {
+      if (!Determinism.canMove(condition)) {
+        conditions.add(condition);
+        continue;
+      }
       if (condition instanceof Expr.Call(String function, List<Expr> shapes, _)
           && (function.equals("st_equals") || function.equals("~="))) {
         boolean ofBoxes = function.equals("~=");
         // Equal shapes meet, and so do equal boxes, unless both are empty.
         if (eitherIsNeverEmpty(join, shapes)) {
           conditions.add(Functions.call(ofBoxes ? "&&" : "st_intersects", shapes));
-        } else if (shapes.stream().noneMatch(Functions::isVolatile)) {
+        } else {
           conditions.add(sameBox(shapes));
           branches.addAll(ofBoxes ? List.of() : sridGuard(join, shapes));
         }
@@ -85,7 +90,7 @@ record ImpliedConditions(Estimates estimates) {
   private static List<Expr> onPlane(String function, List<Expr> arguments) {
     List<Expr> shapes =
         arguments.stream()
-            .filter(shape -> shape.type() == Type.GEOMETRY && !Functions.isVolatile(shape))
+            .filter(shape -> shape.type() == Type.GEOMETRY)
             .sorted(Comparator.comparingInt(shape -> shape.inputs().length()))
             .toList();
     return shapes.size() == 2 ? List.of(Functions.call(function, shapes)) : List.of();
@@ -100,8 +105,7 @@ record ImpliedConditions(Estimates estimates) {
     List<Expr> terms = terms(arguments.get(2));
     boolean oneEach =
         terms.size() == 2
-            && terms.stream()
-                .noneMatch(term -> term.inputs().isEmpty() || Functions.isVolatile(term))
+            && terms.stream().noneMatch(term -> term.inputs().isEmpty())
             && terms.stream().anyMatch(term -> term.inputs().length() <= width)
             && terms.stream().anyMatch(term -> term.inputs().nextSetBit(0) >= width);
     if (!oneEach || ((Expr.Call) arguments.get(2)).function().equals("+")) {
@@ -137,8 +141,7 @@ record ImpliedConditions(Estimates estimates) {
   private static List<Expr> ofGeocentricBoxes(List<Expr> shapes) {
     List<Expr> reaches =
         shapes.stream().map(shape -> Functions.call("geocentric_reach", shape)).toList();
-    return shapes.stream()
-            .anyMatch(shape -> shape.inputs().isEmpty() || Functions.isVolatile(shape))
+    return shapes.stream().anyMatch(shape -> shape.inputs().isEmpty())
         ? List.of()
         : List.of(
             Functions.call(

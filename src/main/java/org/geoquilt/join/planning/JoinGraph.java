@@ -4,11 +4,13 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.Column;
 import org.geoquilt.data.Type;
 import org.geoquilt.expression.Expr;
+import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinKind;
@@ -46,16 +48,30 @@ final class JoinGraph {
 
   JoinGraph(Plan plan, JoinPlanner planner) {
     this.planner = planner;
-    outputs = add(plan);
+    outputs = isPinned(plan) ? addJoin((Join) plan, this::addLeaf) : add(plan);
   }
 
   /** Whether a graph takes this node apart, instead of making it a leaf. */
   static boolean absorbs(Plan plan) {
-    return switch (plan) {
-      case Scan _, Filter _, Project _ -> !Plans.isVolatile(plan);
-      case Join join -> join.kind() != JoinKind.RIGHT && join.kind() != JoinKind.FULL;
-      default -> false;
-    };
+    return Determinism.canMerge(plan)
+        && (plan instanceof Scan
+            || plan instanceof Filter
+            || plan instanceof Project
+            || followsLeft(plan));
+  }
+
+  /**
+   * Whether this is a join whose condition must see the very pairs of its two sides. It can be only
+   * the top of a graph, and its left side is then a leaf.
+   */
+  static boolean isPinned(Plan plan) {
+    return followsLeft(plan) && !Determinism.canMerge(plan);
+  }
+
+  private static boolean followsLeft(Plan plan) {
+    return plan instanceof Join join
+        && join.kind() != JoinKind.RIGHT
+        && join.kind() != JoinKind.FULL;
   }
 
   /** References to the columns of these ids, in the order of the ids. */
@@ -66,9 +82,7 @@ final class JoinGraph {
   /** Adds a plan, and returns its columns. */
   private List<Expr> add(Plan plan) {
     if (!absorbs(plan)) {
-      double rows = planner.estimates.rows(plan);
-      relations.add(new Relation(planner.order(plan), "", types.size(), null, rows, rows));
-      return newColumns(plan.types());
+      return addLeaf(plan);
     }
     return switch (plan) {
       case Scan scan -> addTable(scan);
@@ -77,12 +91,18 @@ final class JoinGraph {
         List<Expr> input = add(project.input());
         yield project.expressions().stream().map(output -> Plans.through(input, output)).toList();
       }
-      default -> addJoin((Join) plan);
+      default -> addJoin((Join) plan, this::add);
     };
   }
 
-  private List<Expr> addJoin(Join join) {
-    List<Expr> left = add(join.left());
+  private List<Expr> addLeaf(Plan plan) {
+    double rows = planner.estimates.rows(plan);
+    relations.add(new Relation(planner.order(plan), "", types.size(), null, rows, rows));
+    return newColumns(plan.types());
+  }
+
+  private List<Expr> addJoin(Join join, Function<Plan, List<Expr>> addLeft) {
+    List<Expr> left = addLeft.apply(join.left());
     if (join.kind() == JoinKind.INNER) {
       return where(concat(left, add(join.right())), join.condition(), conditions);
     }

@@ -28,7 +28,7 @@ public final class JoinPlanner {
   Plan order(Plan plan) {
     if (plan instanceof NearestJoin nearest) {
       return NearestPlanning.plan(nearest, this);
-    } else if (!JoinGraph.absorbs(plan)) {
+    } else if (!JoinGraph.absorbs(plan) && !JoinGraph.isPinned(plan)) {
       return plan.mapInputs(this::order);
     }
     JoinGraph graph = new JoinGraph(plan, this);

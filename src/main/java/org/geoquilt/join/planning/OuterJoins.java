@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.geoquilt.data.Type;
 import org.geoquilt.expression.Expr;
 import org.geoquilt.plan.Aggregate;
+import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.Limit;
@@ -124,7 +125,8 @@ record OuterJoins(Estimates estimates) {
 
   /** Whether computing the plan twice surely gives the same rows. */
   private static boolean isRepeatable(Plan plan) {
-    return !(plan instanceof Limit || plan instanceof Window || Plans.isVolatile(plan))
+    return !(plan instanceof Limit || plan instanceof Window)
+        && Determinism.canMerge(plan)
         && plan.inputs().stream().allMatch(OuterJoins::isRepeatable);
   }
 }

@@ -6,7 +6,6 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.geoquilt.data.Type;
 import org.geoquilt.expression.Expr;
-import org.geoquilt.expression.Functions;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Project;
@@ -35,15 +34,6 @@ final class Plans {
   /** The expression, over the input of a projection instead of its output. */
   static Expr through(List<Expr> projection, Expr expression) {
     return Sizes.checked(expression.substitute(input -> projection.get(input.index())));
-  }
-
-  /**
-   * Whether the node calls a function, such as random(), that must be neither moved nor repeated.
-   */
-  static boolean isVolatile(Plan plan) {
-    return (plan instanceof Filter filter && Functions.isVolatile(filter.condition()))
-        || (plan instanceof Project project
-            && project.expressions().stream().anyMatch(Functions::isVolatile));
   }
 
   static BitSet inputs(List<Expr> expressions) {

@@ -2,6 +2,7 @@ package org.geoquilt.join.planning;
 
 import java.util.List;
 import org.geoquilt.expression.Expr;
+import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Project;
 
@@ -9,7 +10,7 @@ import org.geoquilt.plan.Project;
 record Projected(Plan input, List<Expr> columns) {
   static Projected of(Plan plan) {
     List<Expr> columns = Plans.columns(plan.types(), 0);
-    while (plan instanceof Project(Plan input, List<Expr> below) && !Plans.isVolatile(plan)) {
+    while (plan instanceof Project(Plan input, List<Expr> below) && Determinism.canMerge(plan)) {
       columns = columns.stream().map(column -> Plans.through(below, column)).toList();
       plan = input;
     }

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.geoquilt.data.Type;
 import org.geoquilt.expression.Expr;
+import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Operand;
 import org.geoquilt.plan.SpatialPredicate;
 import org.geoquilt.plan.SpatialPredicate.Reach;
@@ -33,7 +34,7 @@ record SpatialCondition(
 
   /** Both directions of the condition; none if it can hold for geometries that are far apart. */
   static List<SpatialCondition> of(Expr condition) {
-    if (!(condition instanceof Expr.Call call)) {
+    if (!(condition instanceof Expr.Call call) || !Determinism.canMove(condition)) {
       return List.of();
     }
     Expr.Call within = asWithin(call);

@@ -3,7 +3,6 @@ package org.geoquilt.operator.order;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
-import java.util.stream.Stream;
 import org.geoquilt.data.Batch;
 import org.geoquilt.data.BatchSource;
 import org.geoquilt.data.Headroom;
@@ -40,12 +39,10 @@ public final class Windowing extends PhasedSource {
   public Windowing(Window plan, BatchSource input, Workspace workspace) {
     this.plan = plan;
     this.types = plan.input().types();
-    List<SortKey> partition =
-        plan.partition().stream().map(column -> new SortKey(column, false, false)).toList();
-    List<SortKey> keys = Stream.concat(partition.stream(), plan.order().stream()).toList();
-    this.partitionOrder = new RowOrder(partition, types);
+    this.partitionOrder = new RowOrder(SortKey.ascending(plan.partition()), types);
     this.peerOrder = new RowOrder(plan.order(), types);
-    this.sorted = new Sorting(new Sort(plan.input(), keys, Long.MAX_VALUE), input, workspace);
+    this.sorted =
+        new Sorting(new Sort(plan.input(), plan.sortKeys(), Long.MAX_VALUE), input, workspace);
     this.workspace = workspace;
     this.memory = workspace.memory().reserve("a window function's partition");
     this.open = new HeldRows(types);

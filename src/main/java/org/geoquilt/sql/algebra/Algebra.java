@@ -44,6 +44,7 @@ public record Algebra(RelNode root, List<String> names) {
     Validator validator = new Validator(catalog, TYPES, nodes, tables);
     RelOptCluster cluster = RelOptCluster.create(new HepPlanner(NO_RULES), EXPRESSIONS);
     try {
+      new AggregateLevels(nodes, tables).resolve(query);
       SqlNode valid = validator.validate(query);
       return new Algebra(
           new Converter(validator, catalog, cluster).convert(valid),

@@ -4,8 +4,10 @@ import com.google.common.collect.ImmutableList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.calcite.plan.RelOptCluster;
@@ -14,7 +16,6 @@ import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Aggregate;
 import org.apache.calcite.rel.core.AggregateCall;
 import org.apache.calcite.rel.core.JoinRelType;
-import org.apache.calcite.rel.logical.LogicalAggregate;
 import org.apache.calcite.rel.logical.LogicalFilter;
 import org.apache.calcite.rel.logical.LogicalJoin;
 import org.apache.calcite.rex.RexCall;
@@ -58,12 +59,16 @@ final class Converter extends SqlToRelConverter {
   private final IdentityHashMap<SqlNode, RelNode> converted = new IdentityHashMap<>();
   private final IdentityHashMap<RelNode, RexNode> lateralClosures = new IdentityHashMap<>();
   private final IdentityHashMap<SqlWithItem, Integer> uses = new IdentityHashMap<>();
+  private final Map<Integer, Hoisted> hoisted = new HashMap<>();
   private int relations;
   private int closures;
   private int volatileCalls;
 
   /** A query around the one being converted, and those of its values that the inner one reads. */
   private record Enclosing(Blackboard query, List<RexNode> captures) {}
+
+  /** An aggregate that a subquery reads, and the query that it belongs to. */
+  private record Hoisted(Blackboard query, RexNode value) {}
 
   Converter(Validator validator, Prepare.CatalogReader catalog, RelOptCluster cluster) {
     super(null, validator, catalog, cluster, StandardConvertletTable.INSTANCE, CONFIG);
@@ -88,13 +93,21 @@ final class Converter extends SqlToRelConverter {
     if (Opaque.meaningOf(node) == null) {
       return null;
     }
-    if (Opaque.meaningOf(node) instanceof Meaning.Function(String name)
-        && Functions.isVolatile(new Expr.Call(name, List.of(), Type.UNKNOWN))) {
-      volatileCalls++;
-    }
     SqlCall call = (SqlCall) node;
-    return call(
-        call.getOperator(), call.getOperandList().stream().map(query::convertExpression).toList());
+    if (Opaque.meaningOf(node) instanceof Meaning.HoistedAggregate(int number)) {
+      hoisted.put(number, new Hoisted(query, query.convertExpression(call.operand(0))));
+      return query.convertExpression(call.operand(1));
+    }
+    if (Opaque.meaningOf(node) instanceof Meaning.OuterAggregate(int number)) {
+      return hoisted.get(number).query.equals(query) ? hoisted.get(number).value : captured(node);
+    }
+    SqlOperator operator = call.getOperator();
+    if (Opaque.meaningOf(node) instanceof Meaning.Function function
+        && Functions.isVolatile(new Expr.Call(function.name(), List.of(), Type.UNKNOWN))) {
+      // Calcite would compute equal calls once.
+      operator = new Opaque.Scalar("volatile" + volatileCalls++, function);
+    }
+    return call(operator, call.getOperandList().stream().map(query::convertExpression).toList());
   }
 
   /** Null for a column of the query itself, which Calcite converts. */
@@ -113,7 +126,7 @@ final class Converter extends SqlToRelConverter {
     return null;
   }
 
-  private RexNode captured(SqlIdentifier column) {
+  private RexNode captured(SqlNode column) {
     if (enclosing.isEmpty()) {
       throw SqlException.unsupported("this reference to " + column);
     }
@@ -193,11 +206,7 @@ final class Converter extends SqlToRelConverter {
       ImmutableBitSet keys,
       ImmutableList<ImmutableBitSet> sets,
       List<AggregateCall> calls) {
-    if (Set.copyOf(sets).size() < sets.size()) {
-      throw SqlException.unsupported("a grouping set that occurs twice");
-    }
-    return LogicalAggregate.create(
-        query.root, List.of(), keys, ImmutableBitSet.ORDERING.sortedCopy(sets), calls);
+    return new GroupingSets(query.root, keys, sets, calls);
   }
 
   /** The join as written: Calcite would move parts of the condition into its inputs. */

@@ -31,10 +31,6 @@ final class ValidationErrors {
               SqlState.UNDEFINED_TABLE,
               "missing FROM-clause entry for table \"$1\""),
           new Rule(
-              "Column '\\.row' not found",
-              SqlState.FEATURE_NOT_SUPPORTED,
-              "counting the whole rows of anything but a stored table is not supported"),
-          new Rule(
               "Column '(.*?)' not found in table '(.*?)'",
               SqlState.UNDEFINED_COLUMN,
               "column $2.$1 does not exist"),

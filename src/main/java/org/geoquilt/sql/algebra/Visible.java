@@ -1,5 +1,6 @@
 package org.geoquilt.sql.algebra;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -58,6 +59,10 @@ record Visible(List<Named> unqualified, List<Named> qualified, Set<String> optio
     return qualified.stream().map(column -> ((SqlIdentifier) column.value).names.getFirst());
   }
 
+  private static boolean isStar(SqlNode node) {
+    return node instanceof SqlIdentifier name && name.isStar();
+  }
+
   private List<Named> columnsOf(String alias) {
     return qualified.stream()
         .filter(column -> ((SqlIdentifier) column.value).names.getFirst().equals(alias))
@@ -90,15 +95,36 @@ record Visible(List<Named> unqualified, List<Named> qualified, Set<String> optio
         String alias = call.<SqlIdentifier>operand(0).names.getFirst();
         return call.getOperator().createCall(Nodes.NOWHERE, Nodes.name(alias, ColumnNames.ROW_ID));
       }
+      if (Opaque.meaningOf(call) instanceof Meaning.Row
+          && call.getOperandList().stream().anyMatch(Visible::isStar)) {
+        return rowOfStars(call.getOperandList());
+      }
       return call.getKind() == SqlKind.EXISTS ? call : super.visit(call);
+    }
+
+    /** In a row constructor, a star stands for its columns, and not for one value. */
+    private SqlNode rowOfStars(List<SqlNode> items) {
+      List<SqlNode> fields =
+          items.stream()
+              .flatMap(
+                  item ->
+                      isStar(item)
+                          ? star((SqlIdentifier) item).stream().map(Named::value)
+                          : Stream.of(item.accept(this)))
+              .toList();
+      Meaning row = Meaning.Row.anonymous(fields.size());
+      return new Opaque.Scalar(row.toString(), row).createCall(Nodes.NOWHERE, fields);
     }
 
     private SqlNode wholeRow(String alias) {
       List<Named> columns = star(Nodes.name(alias).plusStar());
       Meaning row =
           new Meaning.Row(columns.stream().map(Named::name).toList(), optional.contains(alias));
-      return new Opaque.Scalar(row.toString(), row)
-          .createCall(Nodes.NOWHERE, columns.stream().map(Named::value).toList());
+      List<SqlNode> operands = new ArrayList<>(columns.stream().map(Named::value).toList());
+      if (optional.contains(alias)) {
+        operands.add(Nodes.name(alias, ColumnNames.ROW_ID));
+      }
+      return new Opaque.Scalar(row.toString(), row).createCall(Nodes.NOWHERE, operands);
     }
 
     /** {@code count(t.*)} and {@code count(t)} count the rows in which an outer join matched t. */

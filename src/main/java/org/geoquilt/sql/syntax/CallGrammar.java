@@ -121,6 +121,9 @@ final class CallGrammar {
     tokens.expect("(");
     tokens.refuse("variadic");
     boolean distinct = !tokens.accept("all") && tokens.accept("distinct");
+    if (distinct && tokens.atAny("*", ")")) {
+      throw tokens.unexpected();
+    }
     boolean none = tokens.accept("*") || tokens.at(")");
     List<SqlNode> operands =
         none ? new ArrayList<>() : NamedArguments.parse(name, tokens, nodes, queries::expression);

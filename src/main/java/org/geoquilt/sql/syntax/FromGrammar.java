@@ -3,10 +3,14 @@ package org.geoquilt.sql.syntax;
 import static org.geoquilt.sql.syntax.Nodes.NOWHERE;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import org.apache.calcite.sql.JoinConditionType;
 import org.apache.calcite.sql.JoinType;
 import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlLiteral;
@@ -21,6 +25,7 @@ final class FromGrammar {
   private final Tokens tokens;
   private final Nodes nodes;
   private final QueryGrammar queries;
+  private final Set<SqlNode> marked = Collections.newSetFromMap(new IdentityHashMap<>());
 
   FromGrammar(Tokens tokens, Nodes nodes, QueryGrammar queries) {
     this.tokens = tokens;
@@ -112,17 +117,23 @@ final class FromGrammar {
     return type;
   }
 
-  private static SqlNode cross(SqlNode left, SqlNode right) {
+  private SqlNode cross(SqlNode left, SqlNode right) {
     return join(left, false, JoinType.CROSS, right, JoinConditionType.NONE, null);
   }
 
-  private static SqlNode join(
+  private SqlNode join(
       SqlNode left,
       boolean natural,
       JoinType type,
       SqlNode right,
       JoinConditionType conditionType,
       SqlNode condition) {
+    if (type.generatesNullsOnLeft()) {
+      markRows(left);
+    }
+    if (type.generatesNullsOnRight()) {
+      markRows(right);
+    }
     if (isLateral(right)) {
       return new LateralJoin(left, natural, type, right, conditionType, condition);
     }
@@ -134,6 +145,20 @@ final class FromGrammar {
         right,
         conditionType.symbol(NOWHERE),
         condition);
+  }
+
+  /** Lets the subqueries on an outer join's optional side tell a row of NULLs from no row. */
+  private void markRows(SqlNode from) {
+    if (from instanceof SqlJoin join) {
+      markRows(join.getLeft());
+      markRows(join.getRight());
+      return;
+    }
+    SqlCall around = isLateral(from) ? ((SqlCall) from).operand(0) : (SqlCall) from;
+    SqlNode relation = around.operand(0);
+    if (!(relation instanceof SqlIdentifier) && marked.add(around)) {
+      around.setOperand(0, nodes.withRowMarker(relation));
+    }
   }
 
   private static boolean isLateral(SqlNode relation) {

@@ -2,6 +2,7 @@ package org.geoquilt.sql.syntax;
 
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.apache.calcite.rel.RelNode;
 import org.geoquilt.data.Type;
 import org.geoquilt.expression.Expr;
@@ -31,9 +32,14 @@ public sealed interface Meaning {
   /**
    * Several values in brackets, or the columns of a relation.
    *
-   * @param mayBeAbsent whether an outer join may have put NULLs in its place
+   * @param mayBeAbsent whether an outer join may have put NULLs in its place; a last operand is
+   *     then NULL only if it has
    */
-  record Row(List<String> names, boolean mayBeAbsent) implements Meaning {}
+  record Row(List<String> names, boolean mayBeAbsent) implements Meaning {
+    public static Row anonymous(int width) {
+      return new Row(IntStream.rangeClosed(1, width).mapToObj(i -> "f" + i).toList(), false);
+    }
+  }
 
   /** A value, then an array: {@code x < ANY (array)}. */
   record ArrayComparison(String operator, boolean all) implements Meaning {}
@@ -53,6 +59,17 @@ public sealed interface Meaning {
 
   /** For ANY and ALL the value to compare, then the query. The others have no operator. */
   record Subquery(Use use, String operator) implements Meaning {}
+
+  /**
+   * Inside a subquery, an aggregate that belongs to a query around it, numbered within the
+   * statement.
+   */
+  record OuterAggregate(int number) implements Meaning {}
+
+  /**
+   * That aggregate, in the query that it belongs to; then the use of the subquery that reads it.
+   */
+  record HoistedAggregate(int number) implements Meaning {}
 
   /** The equality of one column of USING, numbered within the statement. */
   record Using(int number) implements Meaning {}

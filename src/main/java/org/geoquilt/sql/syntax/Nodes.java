@@ -7,7 +7,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
@@ -60,8 +59,7 @@ public final class Nodes {
   }
 
   SqlNode row(List<SqlNode> fields) {
-    List<String> names = IntStream.rangeClosed(1, fields.size()).mapToObj(i -> "f" + i).toList();
-    return headed("row", call(new Meaning.Row(names, false), fields));
+    return headed("row", call(Meaning.Row.anonymous(fields.size()), fields));
   }
 
   SqlNode field(SqlNode record, String name) {
@@ -150,6 +148,13 @@ public final class Nodes {
   /** {@code SELECT * FROM (query)}. */
   SqlSelect selectAllFrom(SqlNode query) {
     return selectAll(as(query, freshAlias()));
+  }
+
+  /** The query with a constant where a table has its row id, to show that a row is there. */
+  SqlSelect withRowMarker(SqlNode query) {
+    return select(
+        List.of(SqlIdentifier.star(NOWHERE), as(truth(true), ColumnNames.ROW_ID)),
+        as(query, freshAlias()));
   }
 
   static SqlSelect selectAll(SqlNode from) {

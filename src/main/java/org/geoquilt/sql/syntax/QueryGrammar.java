@@ -84,18 +84,13 @@ public final class QueryGrammar {
     SqlIdentifier name = Nodes.name(tokens.name());
     List<String> columns = tokens.optionalNames();
     tokens.expect("as");
-    if (!tokens.accept("not", "materialized")) {
-      tokens.accept("materialized");
-    }
+    boolean fenced = !tokens.accept("not", "materialized") && tokens.accept("materialized");
     if (List.of("insert", "update", "delete").stream().anyMatch(tokens.peek(1)::is)) {
       throw SqlException.unsupported("a change of data in WITH");
     }
-    return new SqlWithItem(
-        NOWHERE,
-        name,
-        null,
-        nodes.renamed(tokens.bracketed(this::query), columns),
-        SqlLiteral.createBoolean(false, NOWHERE));
+    SqlSelect query = nodes.withRowMarker(nodes.renamed(tokens.bracketed(this::query), columns));
+    query.setOffset(fenced ? nodes.number("0") : null);
+    return new SqlWithItem(NOWHERE, name, null, query, SqlLiteral.createBoolean(false, NOWHERE));
   }
 
   private SqlNode union() {

@@ -3,8 +3,10 @@ package org.geoquilt.sql.syntax;
 import static org.geoquilt.sql.syntax.Nodes.NOWHERE;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlOperator;
 import org.apache.calcite.sql.SqlSelect;
@@ -117,6 +119,14 @@ final class SelectGrammar {
     if (keysInSets > MAX_KEYS_IN_SETS) {
       throw new SqlException(SqlState.STATEMENT_TOO_COMPLEX, "too many grouping sets");
     }
-    return operator.createCall(NOWHERE, groups);
+    return operator.createCall(
+        NOWHERE, groups.stream().flatMap(group -> unnested(group, operator)).toList());
+  }
+
+  /** Grouping sets within grouping sets are as if they were written in their place. */
+  private static Stream<SqlNode> unnested(SqlNode group, SqlOperator around) {
+    return group.getKind() == SqlKind.GROUPING_SETS && around.kind == SqlKind.GROUPING_SETS
+        ? ((SqlCall) group).getOperandList().stream()
+        : Stream.of(group);
   }
 }

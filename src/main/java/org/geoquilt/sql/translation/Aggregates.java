@@ -1,9 +1,14 @@
 package org.geoquilt.sql.translation;
 
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
+import org.apache.calcite.rel.logical.LogicalProject;
 import org.apache.calcite.util.ImmutableBitSet;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.Type;
@@ -12,40 +17,86 @@ import org.geoquilt.expression.Functions;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.AggregateCall;
 import org.geoquilt.plan.AggregateSignature;
+import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.SortKey;
 import org.geoquilt.plan.Union;
+import org.geoquilt.sql.algebra.GroupingSets;
 import org.geoquilt.sql.syntax.Meaning;
 import org.geoquilt.sql.syntax.Opaque;
-import org.geoquilt.sql.unnesting.Captures;
-import org.geoquilt.sql.unnesting.Ordered;
 import org.geoquilt.sql.unnesting.Plans;
 
 /** Translates GROUP BY and DISTINCT, and types the calls of aggregates. */
 record Aggregates(Row row) {
-  /** Over a sorted subquery, these see the rows in its order, and analysts rely on that. */
-  static final List<String> ORDER_SENSITIVE =
-      List.of("string_agg", "array_agg", "st_collect", "st_makeline");
-
-  static Plan translate(org.apache.calcite.rel.core.Aggregate node, Plan input) {
+  static OrderedPlan translate(Relations relations, GroupingSets node, boolean ordered) {
     var written =
         node.getAggCallList().stream().filter(c -> c.getAggregation() instanceof Opaque).toList();
-    boolean sensitive = written.stream().anyMatch(c -> ORDER_SENSITIVE.contains(meaning(c).name()));
-    Ordered ordered = sensitive ? Ordered.of(input) : new Ordered(input, List.of());
-    Row row = new Row(Row.typed(ordered.plan()), arguments(ordered.plan()), List.of());
+    // Each grouping set reads the input for itself.
+    boolean readsTwice = node.written().size() > 1;
+    OrderedPlan input = input(relations.repeatableIf(readsTwice), node, written);
+    if (readsTwice && !Determinism.canRepeat(input.plan())) {
+      throw SqlException.unsupported("grouping sets over a function like random()");
+    }
+    Row row = new Row(input.typed().plan(), arguments(input.plan()), List.of(), List.of());
     List<AggregateCall> calls = new ArrayList<>();
     for (var call : written) {
-      refuseOuterAggregate(call.getArgList(), input);
       List<Expr> operands = call.getArgList().stream().map(row::input).toList();
-      calls.add(new Aggregates(row).call(meaning(call), operands, ordered.keys()));
+      calls.add(new Aggregates(row).call(meaning(call), operands, input.order()));
     }
-    Plan rows = row.plan();
-    List<Plan> sets =
-        node.getGroupSets().stream()
-            .map(keys -> groupedBy(keys, node, new Aggregate(rows, keys.asList(), calls)))
-            .toList();
-    return sets.size() == 1 ? sets.getFirst() : new Union(sets);
+    List<Plan> sets = new ArrayList<>();
+    for (ImmutableBitSet keys : node.written()) {
+      Plan groups = groupedBy(keys, node, new Aggregate(row.plan(), keys.asList(), calls));
+      sets.add(
+          ordered && readsTwice
+              ? Plans.append(groups, List.of(Plans.bigint(sets.size())))
+              : groups);
+    }
+    int width = node.getRowType().getFieldCount();
+    List<Integer> order =
+        Plans.concat(Plans.range(0, node.getGroupCount()), readsTwice ? List.of(width) : List.of());
+    return new OrderedPlan(
+        readsTwice ? new Union(sets) : sets.getFirst(),
+        width,
+        SortKey.ascending(ordered ? order : List.of()));
+  }
+
+  /** Calcite has put the keys and all the operands into one projection. */
+  private static OrderedPlan input(
+      Relations relations,
+      GroupingSets node,
+      List<org.apache.calcite.rel.core.AggregateCall> calls) {
+    boolean ordered = calls.stream().map(Aggregates::meaning).anyMatch(Aggregates::seesOrder);
+    if (!(node.getInput() instanceof LogicalProject project) || ValuesLists.isOne(project)) {
+      return relations.translate(node.getInput(), ordered);
+    }
+
+    return SelectList.over(relations, project, ordered).translate(guards(node, calls));
+  }
+
+  /** For each column that is read only behind a FILTER, the columns of those filters. */
+  private static Map<Integer, Set<Integer>> guards(
+      GroupingSets node, List<org.apache.calcite.rel.core.AggregateCall> calls) {
+    Map<Integer, Set<Integer>> guards = new HashMap<>();
+    Set<Integer> unguarded = new HashSet<>(node.getGroupSet().asList());
+    for (var call : calls) {
+      List<Integer> operands = call.getArgList();
+      if (meaning(call).filtered()) {
+        int filter = operands.get(meaning(call).argumentCount());
+        operands.forEach(
+            column -> guards.computeIfAbsent(column, _ -> new HashSet<>()).add(filter));
+        unguarded.add(filter);
+      } else {
+        unguarded.addAll(operands);
+      }
+    }
+    guards.keySet().removeAll(unguarded);
+    return guards;
+  }
+
+  /** DISTINCT sorts by value, as it does in PostgreSQL. */
+  private static boolean seesOrder(Meaning.Aggregation how) {
+    return AggregateSignature.isOrderSensitive(how.name()) && !how.distinct();
   }
 
   private static Meaning.Aggregation meaning(org.apache.calcite.rel.core.AggregateCall call) {
@@ -63,21 +114,10 @@ record Aggregates(Row row) {
         .toList();
   }
 
-  /** In SQL such a call is an aggregate of the enclosing query. */
-  private static void refuseOuterAggregate(List<Integer> operands, Plan input) {
-    if (input instanceof Project project) {
-      List<Expr> values = operands.stream().map(project.expressions()::get).toList();
-      if (Captures.readsOnlyOuter(new Expr.Call("row", values, Type.UNKNOWN))) {
-        throw SqlException.unsupported("an aggregate of only an enclosing query's columns");
-      }
-    }
-  }
-
   /**
    * The columns of one grouping set. The keys that it lacks are NULL, and GROUPING() says which.
    */
-  private static Plan groupedBy(
-      ImmutableBitSet keys, org.apache.calcite.rel.core.Aggregate node, Aggregate groups) {
+  private static Plan groupedBy(ImmutableBitSet keys, GroupingSets node, Aggregate groups) {
     Iterator<Expr> present = Plans.columns(groups).iterator();
     List<Expr> columns = new ArrayList<>();
     for (int key : node.getGroupSet()) {
@@ -116,9 +156,7 @@ record Aggregates(Row row) {
             ? row.column(Expressions.asCondition(operands.get(given.size()), "FILTER"))
             : -1;
     List<SortKey> order =
-        how.order().isEmpty() && !how.distinct() && ORDER_SENSITIVE.contains(how.name())
-            ? inputOrder
-            : order(how.order(), operands);
+        Plans.concat(order(how.order(), operands), seesOrder(how) ? inputOrder : List.of());
     return new AggregateCall(
         how.name(), arguments, how.distinct(), filter, order, signature.result());
   }

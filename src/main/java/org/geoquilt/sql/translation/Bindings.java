@@ -13,7 +13,10 @@ import org.geoquilt.sql.syntax.TableName;
 public interface Bindings {
   List<Column> columns(TableName table);
 
+  /** Of anything but a view. The last column is the row's id, which grows with each row added. */
   Plan rows(TableName table);
+
+  Optional<ViewQuery> view(TableName table);
 
   /** A constant; or a placeholder, if the statement is only being described. */
   Expr parameter(int number);

@@ -27,9 +27,15 @@ final class Comparisons {
   }
 
   static Expr simpleCase(List<Expr> operands) {
-    List<Expr> branches = new ArrayList<>(operands.subList(1, operands.size()));
+    return Functions.let(
+        Row.typed(operands.getFirst()),
+        value -> searchedCase(value, operands.subList(1, operands.size())));
+  }
+
+  private static Expr searchedCase(Expr value, List<Expr> parts) {
+    List<Expr> branches = new ArrayList<>(parts);
     for (int when = 0; when + 1 < branches.size(); when += 2) {
-      branches.set(when, Functions.call("=", Row.typed(operands.getFirst()), branches.get(when)));
+      branches.set(when, Functions.call("=", value, branches.get(when)));
     }
     return Functions.call("case", branches);
   }
@@ -48,9 +54,14 @@ final class Comparisons {
       Expr member = Functions.call("in_array", value, array);
       return how.all() ? Functions.call("not", member) : member;
     }
-    List<Expr> terms =
-        elements(array).stream().map(each -> Functions.call(how.operator(), value, each)).toList();
-    return how.all() ? all(terms) : any(terms);
+    List<Expr> elements = elements(array);
+    return Functions.let(
+        value,
+        once -> {
+          List<Expr> terms =
+              elements.stream().map(each -> Functions.call(how.operator(), once, each)).toList();
+          return how.all() ? all(terms) : any(terms);
+        });
   }
 
   private static List<Expr> elements(Expr array) {

@@ -12,12 +12,51 @@ import org.geoquilt.data.Type;
 import org.geoquilt.expression.Expr;
 import org.geoquilt.expression.Functions;
 import org.geoquilt.expression.RecordType;
+import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Sizes;
 import org.geoquilt.sql.syntax.Meaning;
 import org.geoquilt.sql.syntax.TypeName;
+import org.geoquilt.sql.unnesting.Plans;
 
-/** Translates expressions over one row. */
-record Expressions(Bindings bindings, Row row) {
+/**
+ * Translates expressions over one row.
+ *
+ * @param guard true for the rows whose value is wanted; a subquery must not fail for the others
+ */
+record Expressions(Relations relations, Row row, Expr guard) {
+  Expressions(Relations relations, Row row) {
+    this(relations, row, Expr.TRUE);
+  }
+
+  private Bindings bindings() {
+    return relations.bindings();
+  }
+
+  private Expressions given(Expr condition) {
+    return Determinism.canMove(condition)
+        ? new Expressions(relations, row, Expr.and(List.of(guard, condition)))
+        : this;
+  }
+
+  /** The condition of a FILTER, which both selects rows and guards their values. */
+  Expr guardingCondition(RexNode node) {
+    return row.shared(asCondition(translate(node), "FILTER"));
+  }
+
+  /** A value that is wanted only of the rows that pass a condition, and fails for no others. */
+  Expr onlyIf(Expr condition, RexNode node) {
+    return guarded(given(condition).translate(node), condition);
+  }
+
+  /** The value, for use where nothing around it keeps it from the rows that do not want it. */
+  Expr guarded(Expr value) {
+    return guard.equals(Expr.TRUE) ? value : guarded(value, guard);
+  }
+
+  private Expr guarded(Expr value, Expr condition) {
+    return Plans.mayFail(row.plan(), value) ? Functions.call("case", condition, value) : value;
+  }
+
   Expr translate(RexNode node) {
     if (node instanceof RexInputRef input) {
       return row.input(input.getIndex());
@@ -34,25 +73,30 @@ record Expressions(Bindings bindings, Row row) {
     List<RexNode> operands = Calls.operands(node);
     return switch (Calls.meaning(node)) {
       case Meaning.Literal literal -> literal.value();
-      case Meaning.Parameter parameter -> bindings.parameter(parameter.number());
+      case Meaning.Parameter parameter -> bindings().parameter(parameter.number());
       case Meaning.Captured captured -> row.captured(captured.index());
+      case Meaning.Function(String name) when name.equals("case") || name.equals("coalesce") ->
+          Functions.call(name, branches(node));
       case Meaning.Function function -> function(function.name(), operands);
       case Meaning.Cast cast -> cast(operands.getFirst(), cast);
       case Meaning.Between between -> Comparisons.between(between, translate(operands));
-      case Meaning.SimpleCase _ -> Comparisons.simpleCase(translate(operands));
+      case Meaning.SimpleCase _ -> Comparisons.simpleCase(branches(node));
       case Meaning.ArrayComparison how -> Comparisons.withArray(how, translate(operands));
-      case Meaning.Windowed window -> new Windows(row).add(window, translate(operands));
+      case Meaning.Windowed window ->
+          new Windows(row).add(window, windowOperands(window.function(), operands));
       case Meaning.Subquery _ -> new Subqueries(this).value(node);
       case Meaning.Using using -> using(using, translate(operands));
       case Meaning.Merged merged ->
           Functions.coerce(
-              translate(operands.getFirst()), bindings.usingTypes().get(merged.number()));
+              translate(operands.getFirst()), bindings().usingTypes().get(merged.number()));
       case Meaning.DistinctOn _ -> translate(operands.getFirst());
       case Meaning.Row fields -> record(fields, translate(operands));
       case Meaning.Aggregation _,
           Meaning.ValuesColumn _,
           Meaning.Closure _,
           Meaning.Lateral _,
+          Meaning.OuterAggregate _,
+          Meaning.HoistedAggregate _,
           Meaning.WithUse _ ->
           throw new IllegalStateException("not a value: " + node);
       case null -> throw SqlException.unsupported("the expression " + node);
@@ -65,9 +109,54 @@ record Expressions(Bindings bindings, Row row) {
     return values;
   }
 
+  /** The operands of CASE or COALESCE, each guarded by the tests that lead to it. */
+  private List<Expr> branches(RexNode conditional) {
+    List<RexNode> operands = Calls.operands(conditional);
+    if (!Calls.hasSubquery(conditional)) {
+      return translate(operands);
+    }
+    boolean simple = Calls.meaning(conditional) instanceof Meaning.SimpleCase;
+    List<Expr> values = translate(operands.subList(0, simple ? 1 : 0));
+    Expressions undecided = this;
+    while (values.size() < operands.size()) {
+      Expr value = undecided.translate(operands.get(values.size()));
+      values.add(value);
+      if (Calls.isFunction(conditional, "coalesce")) {
+        undecided = undecided.given(Functions.call("is_null", value));
+      } else if (values.size() < operands.size()) {
+        Expr test =
+            simple
+                ? Functions.call("=", Row.typed(values.getFirst()), value)
+                : asCondition(value, "CASE/WHEN");
+        values.add(undecided.given(test).translate(operands.get(values.size())));
+        undecided = undecided.given(Functions.call("is_not_true", test));
+      }
+    }
+    return values;
+  }
+
+  /**
+   * A window function sees all rows, whatever is around it, but for those that its FILTER drops.
+   */
+  private List<Expr> windowOperands(Meaning.Aggregation function, List<RexNode> operands) {
+    Expressions all = new Expressions(relations, row);
+    if (!function.filtered()) {
+      return all.translate(operands);
+    }
+    int count = function.argumentCount();
+    Expr filter = all.guardingCondition(operands.get(count));
+    List<Expr> values = new ArrayList<>();
+    operands.subList(0, count).forEach(argument -> values.add(all.onlyIf(filter, argument)));
+    values.add(filter);
+    return Plans.concat(values, all.translate(operands.subList(count + 1, operands.size())));
+  }
+
   /** The values of a row, or the one value of anything else. */
   List<Expr> fields(RexNode node) {
-    return translate(isRow(node) ? Calls.operands(node) : List.of(node));
+    return translate(
+        Calls.meaning(node) instanceof Meaning.Row how
+            ? Calls.operands(node).subList(0, how.names().size())
+            : List.of(node));
   }
 
   Expr condition(RexNode node, String clause) {
@@ -91,16 +180,16 @@ record Expressions(Bindings bindings, Row row) {
   }
 
   private static Expr record(Meaning.Row how, List<Expr> fields) {
-    Expr record = Functions.record(how.names(), fields.stream().map(Row::typed).toList());
-    Expr absent = Comparisons.ofRows("is_null", List.of(fields));
+    List<Expr> values = fields.subList(0, how.names().size()).stream().map(Row::typed).toList();
+    Expr record = Functions.record(how.names(), values);
     return how.mayBeAbsent()
-        ? Functions.call("case", Functions.call("not", absent), record)
+        ? Functions.call("case", Functions.call("is_not_null", fields.getLast()), record)
         : record;
   }
 
   private Expr using(Meaning.Using using, List<Expr> sides) {
     List<Type> types = sides.stream().map(Expr::type).toList();
-    bindings.usingTypes().put(using.number(), Functions.commonType("JOIN/USING", types));
+    bindings().usingTypes().put(using.number(), Functions.commonType("JOIN/USING", types));
     return Functions.call("=", sides);
   }
 
@@ -115,7 +204,22 @@ record Expressions(Bindings bindings, Row row) {
     if (SetFunctions.isOne(new Meaning.Function(name))) {
       throw SqlException.unsupported("a set-returning function in this place");
     }
-    return bindings.call(name, arguments).orElseGet(() -> call(name, arguments));
+    return bindings()
+        .call(name, arguments)
+        .orElseGet(() -> perOuterRow(call(name, arguments), arguments));
+  }
+
+  /**
+   * A correlated subquery runs anew for each outer row. So a volatile call in it is made to read
+   * that row, and unnesting keeps it with all else that does.
+   */
+  private Expr perOuterRow(Expr call, List<Expr> arguments) {
+    if (!arguments.stream().allMatch(Determinism::canMove)
+        || Determinism.canMove(call)
+        || row.correlation().isEmpty()) {
+      return call;
+    }
+    return Functions.call("case", Functions.call("is_null", row.correlation().get()), call, call);
   }
 
   private static Expr call(String name, List<Expr> arguments) {

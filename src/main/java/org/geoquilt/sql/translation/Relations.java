@@ -1,22 +1,24 @@
 package org.geoquilt.sql.translation;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.SetOp;
 import org.apache.calcite.rel.core.TableScan;
-import org.apache.calcite.rel.logical.LogicalAggregate;
 import org.apache.calcite.rel.logical.LogicalFilter;
 import org.apache.calcite.rel.logical.LogicalJoin;
 import org.apache.calcite.rel.logical.LogicalProject;
 import org.apache.calcite.rel.logical.LogicalSort;
 import org.apache.calcite.rel.logical.LogicalValues;
-import org.apache.calcite.rex.RexNode;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 import org.geoquilt.expression.Expr;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Project;
+import org.geoquilt.plan.Sizes;
+import org.geoquilt.plan.SortKey;
+import org.geoquilt.sql.algebra.GroupingSets;
 import org.geoquilt.sql.syntax.Meaning;
 import org.geoquilt.sql.syntax.TableName;
 import org.geoquilt.sql.unnesting.Plans;
@@ -25,18 +27,30 @@ import org.geoquilt.sql.unnesting.Plans;
  * Translates the operators of one query or subquery.
  *
  * @param captured how to refer to the values that it reads from the enclosing query
+ * @param repeatable whether the plan may run twice and must give the same rows, so that no LIMIT
+ *     may take whichever rows arrive first
  */
-public record Relations(Bindings bindings, List<Expr> captured) {
-  /** A plan in which no column is of unknown type. */
-  public Plan typed(RelNode node) {
-    return Row.typed(translate(node));
+public record Relations(Bindings bindings, List<Expr> captured, boolean repeatable) {
+  /** For a whole statement. */
+  public Relations(Bindings bindings) {
+    this(bindings, List.of(), false);
+  }
+
+  /** A query's rows, in the order that it promises, with no column of unknown type. */
+  public Plan result(RelNode node) {
+    return typed(node, promise(node) == OrderPromise.NEEDS_SORT).sorted();
+  }
+
+  /** If the result is a Project, its literals may still be of unknown type. */
+  public Plan untyped(RelNode node) {
+    return translate(node, false).plan();
   }
 
   /** A plan with each value converted, given the position of its column. INSERT needs this. */
   public Plan converted(RelNode node, BiFunction<Integer, Expr, Expr> conversion) {
     return ValuesLists.isOne(node)
         ? values((LogicalProject) node).converted(conversion)
-        : convert(translate(node), conversion);
+        : convert(untyped(node), conversion);
   }
 
   /** Whether its select list has a function that repeats or drops rows, such as unnest. */
@@ -56,27 +70,60 @@ public record Relations(Bindings bindings, List<Expr> captured) {
             .toList());
   }
 
-  /** If the result is a Project, its literals may still be of unknown type. */
-  public Plan translate(RelNode node) {
+  OrderPromise promise(RelNode node) {
+    return OrderPromise.of(node, bindings);
+  }
+
+  /** For a subquery, which refers in this way to the values that it reads. */
+  Relations capturing(List<Expr> references) {
+    return new Relations(bindings, references, repeatable);
+  }
+
+  Relations repeatableIf(boolean runsTwice) {
+    return new Relations(bindings, captured, repeatable || runsTwice);
+  }
+
+  OrderedPlan typed(RelNode node, boolean ordered) {
+    return translate(node, ordered).typed();
+  }
+
+  /** The relation; and its logical order, if {@code ordered} asks for it. */
+  OrderedPlan translate(RelNode node, boolean ordered) {
     return switch (node) {
-      case TableScan scan -> bindings.rows(nameOf(scan));
-      case LogicalValues _ -> ValuesLists.ONE_EMPTY_ROW;
+      case TableScan scan -> table(nameOf(scan), ordered);
+      case LogicalValues _ -> OrderedPlan.unordered(ValuesLists.ONE_EMPTY_ROW);
       case LogicalProject project when ValuesLists.isOne(project) ->
-          values(project).withCommonTypes();
-      case LogicalProject project -> project(project);
+          values(project).withCommonTypes(ordered);
+      case LogicalProject project -> SelectList.over(this, project, ordered).translate();
       case LogicalFilter mark
           when Calls.meaning(mark.getCondition()) instanceof Meaning.WithUse use -> {
-        Plan rows = typed(mark.getInput());
-        yield use.usedAgain().getAsBoolean() ? TieBreaks.added(rows) : rows;
+        OrderedPlan rows =
+            repeatableIf(use.usedAgain().getAsBoolean()).typed(mark.getInput(), ordered);
+        yield rows.with(Sizes.checked(rows.plan()));
       }
-      case LogicalFilter filter -> filter(typed(filter.getInput()), filter.getCondition(), "WHERE");
-      case LogicalJoin join -> new Joins(this).translate(join);
-      case LogicalAggregate groups -> Aggregates.translate(groups, translate(groups.getInput()));
-      case LogicalSort sort -> new Sorts(this).translate(sort);
-      case SetOp sets ->
-          SetOperations.translate(sets, translate(sets.getInput(0)), translate(sets.getInput(1)));
+      case LogicalFilter filter -> {
+        OrderedPlan input = typed(filter.getInput(), ordered);
+        Row row = Row.over(input.plan(), captured);
+        new Subqueries(new Expressions(this, row)).filter(filter.getCondition(), "WHERE");
+        yield OrderedPlan.project(row.plan(), input.columns(), input.order());
+      }
+      case LogicalJoin join -> new Joins(this, join).translate(ordered);
+      case GroupingSets groups -> Aggregates.translate(this, groups, ordered);
+      case LogicalSort sort -> new Sorts(this, sort).translate(ordered);
+      case SetOp sets -> SetOperations.translate(this, sets, ordered);
       default -> throw SqlException.unsupported("the operator " + node.getRelTypeName());
     };
+  }
+
+  private OrderedPlan table(TableName table, boolean ordered) {
+    Optional<ViewQuery> view = bindings.view(table);
+    if (view.isPresent()) {
+      return view.get().asTable(repeatable, ordered);
+    }
+    Plan rows = bindings.rows(table);
+    int width = Plans.width(rows);
+    return new OrderedPlan(
+        rows, width, SortKey.ascending(ordered ? List.of(width - 1) : List.of()));
   }
 
   static TableName nameOf(TableScan scan) {
@@ -88,23 +135,6 @@ public record Relations(Bindings bindings, List<Expr> captured) {
       throw new SqlException(
           SqlState.GROUPING_ERROR, "aggregate functions are not allowed in VALUES");
     }
-    return ValuesLists.of(project.getProjects(), bindings, captured);
-  }
-
-  private Plan project(LogicalProject project) {
-    Expressions expressions = over(translate(project.getInput()));
-    new SetFunctions(expressions).addAll(project.getProjects());
-    List<Expr> values = expressions.translate(project.getProjects());
-    return Plans.project(expressions.row().plan(), values);
-  }
-
-  Plan filter(Plan input, RexNode condition, String clause) {
-    Expressions expressions = over(input);
-    new Subqueries(expressions).filter(condition, clause);
-    return Plans.project(expressions.row().plan(), Plans.columns(input));
-  }
-
-  Expressions over(Plan input) {
-    return new Expressions(bindings, Row.over(input, captured));
+    return ValuesLists.of(project.getProjects(), this);
   }
 }

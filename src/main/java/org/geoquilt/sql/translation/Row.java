@@ -4,13 +4,18 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.calcite.rex.RexNode;
 import org.geoquilt.data.Type;
 import org.geoquilt.expression.Expr;
 import org.geoquilt.expression.Functions;
+import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Project;
+import org.geoquilt.plan.SortKey;
 import org.geoquilt.sql.unnesting.Attached;
+import org.geoquilt.sql.unnesting.Captures;
 import org.geoquilt.sql.unnesting.Plans;
 
 /**
@@ -22,18 +27,29 @@ final class Row {
   private final List<Expr> captured;
   private final List<Expr> pending = new ArrayList<>();
   private Plan plan;
+
+  /** The logical order of the input, if that was asked for, and of the plan as it now is. */
+  private final List<SortKey> inputOrder;
+
+  private List<SortKey> order;
+
   private final Map<RexNode, Expr> remembered = new HashMap<>();
 
   /** With the values of Calcite's input references, and of those to the enclosing query. */
-  Row(Plan plan, List<Expr> inputs, List<Expr> captured) {
+  Row(Plan plan, List<Expr> inputs, List<Expr> captured, List<SortKey> order) {
     this.plan = plan;
     this.inputs = inputs;
     this.captured = captured;
+    this.inputOrder = order;
+    this.order = order;
+  }
+
+  static Row over(OrderedPlan input, List<Expr> captured) {
+    return new Row(input.plan(), input.columns(), captured, input.order());
   }
 
   static Row over(Plan input, List<Expr> captured) {
-    Plan typed = typed(input);
-    return new Row(typed, Plans.columns(typed), captured);
+    return over(OrderedPlan.unordered(input).typed(), captured);
   }
 
   /** A literal that is a column of a query, and that nothing has given a type, is text. */
@@ -63,6 +79,36 @@ final class Row {
 
   Expr captured(int index) {
     return captured.get(index);
+  }
+
+  /** Some value of the enclosing query's row, if this is a correlated subquery. */
+  Optional<Expr> correlation() {
+    return Stream.concat(captured.stream(), inputs.stream())
+        .filter(Captures::readsOuter)
+        .findFirst();
+  }
+
+  List<SortKey> inputOrder() {
+    return inputOrder;
+  }
+
+  List<SortKey> order() {
+    return order;
+  }
+
+  void reorder(List<SortKey> keys) {
+    order = keys;
+  }
+
+  /** A reference to a column with this value. */
+  Expr computed(Expr value) {
+    int position = column(value);
+    return Plans.columns(plan()).get(position);
+  }
+
+  /** The value, in a form that may be mentioned more than once. */
+  Expr shared(Expr value) {
+    return Determinism.canMove(value) ? value : computed(value);
   }
 
   /** The position of a column with this value, which is added if there is none. */

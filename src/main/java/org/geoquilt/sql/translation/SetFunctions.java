@@ -15,14 +15,17 @@ import org.geoquilt.data.Type;
 import org.geoquilt.expression.Expr;
 import org.geoquilt.expression.Functions;
 import org.geoquilt.plan.Generate;
+import org.geoquilt.plan.SortKey;
 import org.geoquilt.sql.syntax.Meaning;
 import org.geoquilt.sql.unnesting.Plans;
 
 /**
  * Adds functions such as {@code unnest} to a row, which then repeats for each value. Several go in
  * step, and the shorter ones are padded with NULL.
+ *
+ * @param ordered whether the row's order goes on to that of the values
  */
-record SetFunctions(Expressions expressions) {
+record SetFunctions(Expressions expressions, boolean ordered) {
   private static final List<Type> TIMES = List.of(Type.DATE, Type.TIMESTAMP, Type.TIMESTAMPTZ);
   private static final Set<String> NAMES =
       Set.of("generate_series", "generate_subscripts", "unnest", Meaning.ORDINALITY);
@@ -35,12 +38,7 @@ record SetFunctions(Expressions expressions) {
   /** Gives the row the value of each such call among these. Inner calls go first. */
   void addAll(List<RexNode> values) {
     List<RexNode> calls = Calls.find(values, SetFunctions::isOne);
-    if (calls.isEmpty()) {
-      return;
-    }
-    // Window functions see the rows before they are repeated.
-    Calls.find(values, Meaning.Windowed.class::isInstance)
-        .forEach(window -> row().remember(window, expressions.translate(window)));
+
     List<RexNode> counters =
         calls.stream().filter(call -> Calls.isFunction(call, Meaning.ORDINALITY)).toList();
     Map<Integer, List<RexNode>> levels =
@@ -73,7 +71,7 @@ record SetFunctions(Expressions expressions) {
   /** Returns the position, from 1. */
   private Expr inStep(List<RexNode> calls) {
     List<Expr> arrays =
-        calls.stream().map(this::array).toList().stream().map(this::column).toList();
+        calls.stream().map(this::array).toList().stream().map(row()::computed).toList();
     Expr longest =
         Functions.call(
             "greatest",
@@ -100,14 +98,9 @@ record SetFunctions(Expressions expressions) {
     }
     // A column among the arguments keeps a large result from being folded into the plan.
     if (!arguments.isEmpty() && arguments.getFirst().type() != Type.UNKNOWN) {
-      arguments.set(0, column(arguments.getFirst()));
+      arguments.set(0, row().computed(arguments.getFirst()));
     }
     return Functions.call(Functions.allOf(name), arguments);
-  }
-
-  private Expr column(Expr value) {
-    int position = row().column(value);
-    return Plans.columns(row().plan()).get(position);
   }
 
   private Row row() {
@@ -148,7 +141,11 @@ record SetFunctions(Expressions expressions) {
 
   private Expr add(Generate.Function function, List<Expr> arguments, Type type) {
     List<Integer> columns = arguments.stream().map(row()::column).toList();
-    row().advance(new Generate(row().plan(), function, columns, type));
-    return Plans.lastColumn(row().plan());
+    int value = Plans.width(row().plan());
+    row().advance(new Generate(row().plan(), function, columns, type, ordered));
+    if (ordered) {
+      row().reorder(Plans.concat(row().order(), SortKey.ascending(List.of(value + 1))));
+    }
+    return new Expr.Input(value, type);
   }
 }

@@ -1,8 +1,13 @@
 package org.geoquilt.sql.translation;
 
 import com.google.common.math.LongMath;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.IntUnaryOperator;
 import org.apache.calcite.rel.RelFieldCollation;
+import org.apache.calcite.rel.logical.LogicalProject;
+import org.apache.calcite.rel.logical.LogicalSort;
 import org.apache.calcite.rex.RexNode;
 import org.geoquilt.data.Column;
 import org.geoquilt.data.SqlException;
@@ -10,36 +15,97 @@ import org.geoquilt.data.SqlState;
 import org.geoquilt.data.Type;
 import org.geoquilt.expression.Expr;
 import org.geoquilt.expression.Functions;
+import org.geoquilt.plan.Fence;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Limit;
 import org.geoquilt.plan.Plan;
-import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Sort;
 import org.geoquilt.plan.SortKey;
 import org.geoquilt.sql.syntax.Meaning;
 import org.geoquilt.sql.unnesting.Plans;
 
 /** Translates DISTINCT ON, ORDER BY, OFFSET and LIMIT. */
-record Sorts(Relations relations) {
-  Plan translate(org.apache.calcite.rel.core.Sort node) {
+record Sorts(Relations relations, LogicalSort node) {
+  OrderedPlan translate(boolean ordered) {
     long offset = amount(node.offset, "OFFSET", 0);
     long count = amount(node.fetch, "LIMIT", Long.MAX_VALUE);
-    List<SortKey> keys = node.getCollation().getFieldCollations().stream().map(Sorts::key).toList();
-    Plan plan = relations.typed(node.getInput());
-    List<Integer> distinctOn =
-        keys.stream().map(SortKey::column).filter(column -> isDistinctOn(node, column)).toList();
-    if (!distinctOn.isEmpty()) {
-      Plan numbered = Plans.numbered(plan, distinctOn, keys);
-      Expr first = Functions.call("=", Plans.lastColumn(numbered), Plans.bigint(1));
-      plan = new Project(new Filter(numbered, first), Plans.columns(plan));
+    boolean limited = offset > 0 || count < Long.MAX_VALUE;
+    boolean picksInOrder = limited && mustPickInOrder();
+    OrderedPlan input =
+        distinctOn().isEmpty()
+            ? relations.typed(node.getInput(), ordered || picksInOrder)
+            : distinct();
+    List<SortKey> order = Plans.concat(keys(), ordered || picksInOrder ? input.order() : List.of());
+    boolean sorts =
+        !order.isEmpty()
+            && (!keys().isEmpty()
+                || picksInOrder
+                || relations.promise(node.getInput()) == OrderPromise.NEEDS_SORT);
+    Plan plan =
+        sorts ? new Sort(input.plan(), order, LongMath.saturatedAdd(offset, count)) : input.plan();
+    if (limited) {
+      plan = new Limit(plan, offset, count);
+    } else if (node.offset != null && relations.captured().isEmpty()) {
+      plan = new Fence(plan);
     }
-    return limited(plan, keys, offset, count);
+    return OrderedPlan.project(plan, input.columns(), ordered ? order : List.of());
   }
 
-  static Plan limited(Plan input, List<SortKey> keys, long offset, long count) {
-    Plan plan =
-        keys.isEmpty() ? input : new Sort(input, keys, LongMath.saturatedAdd(offset, count));
-    return offset == 0 && count == Long.MAX_VALUE ? plan : new Limit(plan, offset, count);
+  /**
+   * Whether a limit must go by its input's logical order. Otherwise it takes the rows that arrive
+   * first, and so need not see the rest.
+   */
+  private boolean mustPickInOrder() {
+    return relations.repeatable()
+        || (keys().isEmpty() && !relations.captured().isEmpty())
+        || switch (relations.promise(node.getInput())) {
+          case NONE -> false;
+          case NEEDS_SORT -> true;
+          case KEPT -> !relations.captured().isEmpty();
+        };
+  }
+
+  private OrderedPlan distinct() {
+    if (!postponesSets()) {
+      OrderedPlan input = relations.typed(node.getInput(), true);
+      return input.with(firstOfEach(input.plan(), IntUnaryOperator.identity(), input.order()));
+    }
+    SelectList items = SelectList.over(relations, (LogicalProject) node.getInput(), true);
+    items.addWindows();
+    Map<Integer, Integer> columns = new HashMap<>();
+    keys().forEach(key -> columns.computeIfAbsent(key.column(), items::add));
+    Row row = items.expressions().row();
+    row.advance(firstOfEach(row.plan(), columns::get, row.order()));
+    return items.translate().typed();
+  }
+
+  /** Given an ORDER BY that needs none of them, PostgreSQL calls set-returning functions last. */
+  private boolean postponesSets() {
+    List<RexNode> items = ((LogicalProject) node.getInput()).getProjects();
+    return Relations.selectsSets(node.getInput())
+        && keys().size() > distinctOn().size()
+        && keys().stream()
+            .allMatch(key -> Calls.count(items.get(key.column()), SetFunctions::isOne) == 0);
+  }
+
+  /** The rows that DISTINCT ON keeps, given where each item of the select list is among them. */
+  private Plan firstOfEach(Plan rows, IntUnaryOperator column, List<SortKey> tieBreaks) {
+    List<SortKey> order =
+        keys().stream().map(key -> key.on(column.applyAsInt(key.column()))).toList();
+    Plan numbered =
+        Plans.numbered(
+            rows,
+            distinctOn().stream().map(column::applyAsInt).toList(),
+            Plans.concat(order, tieBreaks));
+    return new Filter(numbered, Functions.call("=", Plans.lastColumn(numbered), Plans.bigint(1)));
+  }
+
+  private List<SortKey> keys() {
+    return node.getCollation().getFieldCollations().stream().map(Sorts::key).toList();
+  }
+
+  private List<Integer> distinctOn() {
+    return keys().stream().map(SortKey::column).filter(this::isDistinctOn).toList();
   }
 
   private static SortKey key(RelFieldCollation field) {
@@ -49,16 +115,18 @@ record Sorts(Relations relations) {
         field.nullDirection == RelFieldCollation.NullDirection.FIRST);
   }
 
-  private static boolean isDistinctOn(org.apache.calcite.rel.core.Sort node, int column) {
-    return node.getInput() instanceof org.apache.calcite.rel.core.Project project
+  private boolean isDistinctOn(int column) {
+    return node.getInput() instanceof LogicalProject project
         && Calls.meaning(project.getProjects().get(column)) instanceof Meaning.DistinctOn;
   }
 
-  private long amount(RexNode node, String clause, long otherwise) {
-    if (node == null) {
+  private long amount(RexNode written, String clause, long otherwise) {
+    if (written == null) {
       return otherwise;
     }
-    Expr given = relations.over(ValuesLists.ONE_EMPTY_ROW).translate(node);
+    Expr given =
+        new Expressions(relations, Row.over(ValuesLists.ONE_EMPTY_ROW, relations.captured()))
+            .translate(written);
     Expr typed = Functions.assign(given, new Column(clause, Type.BIGINT));
     Long amount = (Long) relations.bindings().valueOf(typed, clause);
     if (amount != null && amount < 0) {

@@ -8,6 +8,7 @@ import org.geoquilt.expression.Expr;
 import org.geoquilt.expression.Functions;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Sizes;
+import org.geoquilt.plan.SortKey;
 import org.geoquilt.sql.syntax.Meaning;
 import org.geoquilt.sql.syntax.Meaning.Use;
 import org.geoquilt.sql.unnesting.Captures;
@@ -20,8 +21,10 @@ record Subqueries(Expressions expressions) {
    * ALL is the negation of ANY, with the opposite comparison.
    *
    * @param comparison null unless the use is ANY
+   * @param order of the rows, if the use is ARRAY
    */
-  private record Prepared(Use use, boolean negated, Subquery subquery, Expr comparison) {}
+  private record Prepared(
+      Use use, boolean negated, Subquery subquery, Expr comparison, List<SortKey> order) {}
 
   /** Keeps the rows that pass a condition. Its plain terms go first, since they cost least. */
   void filter(RexNode condition, String clause) {
@@ -61,10 +64,7 @@ record Subqueries(Expressions expressions) {
   Expr value(RexNode call) {
     Prepared prepared = prepare(call);
     Subquery subquery = prepared.subquery;
-    boolean oneColumn = prepared.use == Use.SCALAR || prepared.use == Use.ARRAY;
-    if (oneColumn && Plans.width(subquery.inner()) != 1) {
-      throw new SqlException(SqlState.SYNTAX_ERROR, "subquery must return only one column");
-    }
+
     Expr value =
         expressions
             .row()
@@ -72,7 +72,7 @@ record Subqueries(Expressions expressions) {
                 switch (prepared.use) {
                   case EXISTS -> subquery.exists();
                   case SCALAR -> subquery.scalar();
-                  case ARRAY -> subquery.array();
+                  case ARRAY -> subquery.array(prepared.order);
                   case ANY, ALL -> subquery.any(prepared.comparison);
                 });
     return negatedIf(prepared.negated, value);
@@ -81,17 +81,30 @@ record Subqueries(Expressions expressions) {
   private Prepared prepare(RexNode call) {
     Meaning.Subquery how = (Meaning.Subquery) Calls.meaning(call);
     RexNode closure = Calls.operands(call).getLast();
+    Row row = expressions.row();
     List<Expr> compared =
-        how.operator() == null ? List.of() : expressions.fields(Calls.operands(call).getFirst());
+        how.operator() == null
+            ? List.of()
+            : expressions.fields(Calls.operands(call).getFirst()).stream()
+                .map(expressions::guarded)
+                .map(row::shared)
+                .toList();
     List<Expr> read = expressions.translate(Calls.operands(closure));
     Captures captures = new Captures(Plans.concat(read, compared));
-    Plan inner =
-        new Relations(expressions.bindings(), captures.references())
-            .typed(((Meaning.Closure) Calls.meaning(closure)).query());
+    OrderedPlan rows =
+        expressions
+            .relations()
+            .capturing(captures.references().subList(0, read.size()))
+            .typed(((Meaning.Closure) Calls.meaning(closure)).query(), how.use() == Use.ARRAY);
+    if ((how.use() == Use.SCALAR || how.use() == Use.ARRAY) && rows.width() != 1) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "subquery must return only one column");
+    }
+    Plan inner = Sizes.checked(rows.plan());
     Subquery subquery =
-        new Subquery(Sizes.checked(expressions.row().plan()), Sizes.checked(inner), captures);
+        new Subquery(
+            Sizes.checked(row.plan()), inner, captures.guardedBy(expressions.guard(), inner));
     if (how.operator() == null) {
-      return new Prepared(how.use(), false, subquery, null);
+      return new Prepared(how.use(), false, subquery, null, rows.order());
     }
     // A value that reads no column stays as it is, so that a literal can take the column's type.
     List<Expr> sought =
@@ -102,7 +115,8 @@ record Subqueries(Expressions expressions) {
                         ? captures.references().get(read.size() + i)
                         : compared.get(i))
             .toList();
-    return new Prepared(Use.ANY, how.use() == Use.ALL, subquery, comparison(how, sought, inner));
+    return new Prepared(
+        Use.ANY, how.use() == Use.ALL, subquery, comparison(how, sought, inner), List.of());
   }
 
   private static Expr comparison(Meaning.Subquery how, List<Expr> sought, Plan inner) {

@@ -11,6 +11,7 @@ import org.geoquilt.expression.Expr;
 import org.geoquilt.expression.Functions;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Project;
+import org.geoquilt.plan.SortKey;
 import org.geoquilt.plan.Union;
 import org.geoquilt.plan.Values;
 import org.geoquilt.sql.syntax.Meaning;
@@ -25,18 +26,34 @@ record ValuesLists(List<Project> rows) {
         && Calls.meaning(project.getProjects().getFirst()) instanceof Meaning.ValuesColumn;
   }
 
-  static ValuesLists of(List<RexNode> columns, Bindings bindings, List<Expr> captured) {
+  static ValuesLists of(List<RexNode> columns, Relations relations) {
     List<Project> rows = new ArrayList<>();
     for (int index : Plans.range(0, Calls.operands(columns.getFirst()).size())) {
-      Row row = Row.over(ONE_EMPTY_ROW, captured);
+      Row row = Row.over(ONE_EMPTY_ROW, relations.captured());
       List<RexNode> nodes = columns.stream().map(c -> Calls.operands(c).get(index)).toList();
-      List<Expr> values = new Expressions(bindings, row).translate(nodes);
+      List<Expr> values = new Expressions(relations, row).translate(nodes);
       rows.add(new Project(row.plan(), values));
     }
     return new ValuesLists(rows);
   }
 
-  Plan withCommonTypes() {
+  OrderedPlan withCommonTypes(boolean ordered) {
+    if (!ordered) {
+      return OrderedPlan.unordered(withCommonTypes());
+    }
+    List<Project> numbered = new ArrayList<>();
+    for (Project row : rows) {
+      numbered.add(
+          new Project(
+              row.input(),
+              Plans.concat(row.expressions(), List.of(Plans.bigint(numbered.size())))));
+    }
+    int width = Plans.width(rows.getFirst());
+    return new OrderedPlan(
+        new ValuesLists(numbered).withCommonTypes(), width, SortKey.ascending(List.of(width)));
+  }
+
+  private Plan withCommonTypes() {
     List<Type> types = new ArrayList<>();
     for (int column : Plans.range(0, Plans.width(rows.getFirst()))) {
       List<Type> found = rows.stream().map(row -> row.expressions().get(column).type()).toList();

@@ -2,6 +2,7 @@ package org.geoquilt.sql.translation;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.geoquilt.data.Interval;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
@@ -10,6 +11,7 @@ import org.geoquilt.data.Type;
 import org.geoquilt.expression.Expr;
 import org.geoquilt.expression.Functions;
 import org.geoquilt.plan.AggregateCall;
+import org.geoquilt.plan.AggregateSignature;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.SortKey;
 import org.geoquilt.plan.Window;
@@ -21,6 +23,22 @@ import org.geoquilt.sql.unnesting.Plans;
 
 /** Adds window functions to a row. Neighbours with the same partition and order share a sort. */
 record Windows(Row row) {
+  private static final Set<String> BY_POSITION =
+      Set.of("row_number", "ntile", "lag", "lead", "first_value", "last_value", "nth_value");
+
+  /** Whether this is a window function that can tell in which order peers come. */
+  static boolean isOrderSensitive(Meaning meaning) {
+    return meaning instanceof Meaning.Windowed window
+        && (BY_POSITION.contains(window.function().name())
+            || AggregateSignature.isOrderSensitive(window.function().name())
+            || window.frame().unit() == Unit.ROWS);
+  }
+
+  static boolean sortsRows(Meaning meaning) {
+    return meaning instanceof Meaning.Windowed window
+        && window.partitionCount() + window.order().size() > 0;
+  }
+
   Expr add(Meaning.Windowed how, List<Expr> operands) {
     int own = how.function().operandCount();
     AggregateCall function = function(how.function(), operands.subList(0, own));
@@ -35,9 +53,17 @@ record Windows(Row row) {
                 && last.partition().equals(partition)
                 && last.order().equals(order)
                 && operands.stream().allMatch(operand -> readsBelow(operand, last))
-            ? new Window(last.input(), partition, order, Plans.concat(last.calls(), List.of(call)))
-            : new Window(input, partition, order, List.of(call));
+            ? new Window(
+                last.input(),
+                partition,
+                order,
+                row.inputOrder(),
+                Plans.concat(last.calls(), List.of(call)))
+            : new Window(input, partition, order, row.inputOrder(), List.of(call));
     row.advance(window);
+    if (sortsRows(how)) {
+      row.reorder(window.sortKeys());
+    }
     return Plans.lastColumn(window);
   }
 

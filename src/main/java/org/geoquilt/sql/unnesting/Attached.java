@@ -1,8 +1,10 @@
 package org.geoquilt.sql.unnesting;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.geoquilt.expression.Expr;
 import org.geoquilt.expression.Functions;
+import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.Plan;
 
@@ -39,13 +41,30 @@ public record Attached(Plan plan, List<Expr> columns, Expr marker) {
                         ? columns.get(input.index())
                         : onlyIf(isPresent(), captures.lift(expression, columns)))
             .toList();
-    return new Attached(plan, projected, marker);
+    return computing(projected);
+  }
+
+  /** Its columns are inlined wherever they are read, so one that cannot be is added to the plan. */
+  private Attached computing(List<Expr> values) {
+    List<Expr> added = new ArrayList<>();
+    List<Expr> movable = new ArrayList<>();
+    for (Expr value : values) {
+      if (Determinism.canMove(value)) {
+        movable.add(value);
+      } else {
+        movable.add(new Expr.Input(Plans.width(plan) + added.size(), value.type()));
+        added.add(value);
+      }
+    }
+    return new Attached(Plans.append(plan, added), movable, marker);
   }
 
   /** As if the rows that fail a condition had found no partner. */
-  Attached maskedUnless(Expr condition) {
+  Attached maskedUnless(Expr test) {
+    Attached tested = computing(List.of(test));
+    Expr condition = tested.columns.getFirst();
     return new Attached(
-        plan,
+        tested.plan,
         columns.stream().map(column -> onlyIf(condition, column)).toList(),
         onlyIf(condition, marker));
   }

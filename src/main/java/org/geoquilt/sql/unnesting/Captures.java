@@ -3,7 +3,9 @@ package org.geoquilt.sql.unnesting;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.geoquilt.data.Type;
 import org.geoquilt.expression.Expr;
+import org.geoquilt.expression.Functions;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Sizes;
 
@@ -17,6 +19,29 @@ public record Captures(List<Expr> values) {
     return IntStream.range(0, values.size())
         .<Expr>mapToObj(i -> new Expr.Input(-1 - i, values.get(i).type()))
         .toList();
+  }
+
+  /**
+   * For a subquery whose value is wanted only where a condition holds. It is joined to all rows, so
+   * if it can fail, the others give it only NULLs.
+   */
+  public Captures guardedBy(Expr guard, Plan subquery) {
+    if (guard.equals(Expr.TRUE)
+        || Plans.expressions(subquery)
+            .flatMap(each -> each.conjuncts().stream())
+            .noneMatch(term -> Functions.mayFail(term) && !relatesShapes(term))) {
+      return this;
+    }
+    return new Captures(
+        values.stream().map(value -> Functions.call("case", guard, value)).toList());
+  }
+
+  /** Such a condition is searched by, which takes its shapes as they are stored. */
+  private static boolean relatesShapes(Expr term) {
+    return term instanceof Expr.Call call
+        && call.type() == Type.BOOLEAN
+        && call.arguments().stream().noneMatch(Functions::mayFail)
+        && call.arguments().stream().filter(each -> each.type().isSpatial()).count() == 2;
   }
 
   /** An expression of the subquery over the enclosing row, given the subquery's columns there. */

@@ -7,6 +7,8 @@ import org.geoquilt.expression.Expr;
 import org.geoquilt.expression.Functions;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.AggregateCall;
+import org.geoquilt.plan.Determinism;
+import org.geoquilt.plan.Fence;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Generate;
 import org.geoquilt.plan.Join;
@@ -37,6 +39,9 @@ final class Domain {
   Domain(Lateral original, Plan inner) {
     this.original = original;
     this.inner = inner;
+    if (!Determinism.canRepeat(inner) || !Determinism.canRepeat(original.outer())) {
+      throw SqlException.unsupported("this kind of correlated subquery beside random()");
+    }
     List<Integer> read = Captures.readBy(inner);
     values = read.stream().map(original.captures().values()::get).toList();
     width = values.size();
@@ -57,12 +62,10 @@ final class Domain {
    * may differ from run to run, and surplus values do no harm.
    */
   private static Plan repeatable(Plan plan) {
-    if (Plans.expressions(plan).anyMatch(Functions::isVolatile)) {
-      throw SqlException.unsupported("this kind of correlated subquery beside random()");
-    }
+
     return switch (plan) {
       case Limit _, Sort _ -> repeatable(plan.inputs().getFirst());
-      case Project _, Filter _, Union _ -> plan.mapInputs(Domain::repeatable);
+      case Fence _, Project _, Filter _, Union _ -> plan.mapInputs(Domain::repeatable);
       case Join join when join.kind() == JoinKind.INNER -> plan.mapInputs(Domain::repeatable);
       case Join join when Lateral.followsLeft(join) ->
           new Join(join.kind(), repeatable(join.left()), join.right(), join.condition());
@@ -126,6 +129,7 @@ final class Domain {
         evaluated(window.input()),
         Plans.concat(Plans.range(0, width), Plans.shift(window.partition(), width)),
         Plans.shiftOrder(window.order(), width),
+        Plans.shiftOrder(window.tieBreaks(), width),
         window.calls().stream().map(this::shifted).toList());
   }
 

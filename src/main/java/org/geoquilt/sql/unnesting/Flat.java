@@ -3,6 +3,7 @@ package org.geoquilt.sql.unnesting;
 import java.util.List;
 import java.util.Optional;
 import org.geoquilt.expression.Expr;
+import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinKind;
@@ -18,11 +19,12 @@ import org.geoquilt.plan.Sort;
 record Flat(Plan plan, Expr condition, List<Expr> columns) {
   /** Empty if something correlated lies under an aggregate, a limit or the like. */
   static Optional<Flat> of(Plan query) {
-    if (!Captures.isCorrelated(query)) {
+    if (!Captures.isCorrelated(query) && !Lateral.projectsAfterJoin(query)) {
       return Optional.of(new Flat(query, Expr.TRUE, Plans.columns(query)));
     }
     return switch (query) {
-      case Project project -> of(project.input()).map(flat -> flat.project(project.expressions()));
+      case Project project when Determinism.canMerge(project) ->
+          of(project.input()).map(flat -> flat.project(project.expressions()));
       case Filter filter -> of(filter.input()).map(flat -> flat.filter(filter.condition()));
       case Sort sort when sort.limit() == Long.MAX_VALUE -> of(sort.input());
       case Join join ->

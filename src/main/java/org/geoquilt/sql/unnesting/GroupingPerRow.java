@@ -4,10 +4,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.geoquilt.data.Type;
+import org.geoquilt.expression.DeferredErrors;
 import org.geoquilt.expression.Expr;
 import org.geoquilt.expression.Functions;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.AggregateCall;
+import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinKind;
@@ -30,12 +32,18 @@ record GroupingPerRow(Lateral lateral, Aggregate aggregate) {
         .filter(_ -> aggregate.keys().isEmpty())
         .filter(flat -> flat.columns().stream().noneMatch(Captures::readsOuter))
         .filter(flat -> flat.condition().conjuncts().stream().allMatch(t -> innerSide(t) >= 0))
-        .filter(flat -> !flat.condition().conjuncts().isEmpty())
+        .filter(
+            flat ->
+                !flat.condition().conjuncts().isEmpty() && Determinism.canMove(flat.condition()))
         .map(this::groupThenJoin);
   }
 
+  /** Some groups are nobody's, so a group's error is raised only by a row that joins it. */
   private Attached groupThenJoin(Flat flat) {
     List<Expr> columns = new ArrayList<>(flat.columns());
+    List<Expr> errors =
+        columns.stream().filter(Functions::mayFail).map(DeferredErrors::errorOf).toList();
+    columns.replaceAll(value -> Functions.mayFail(value) ? DeferredErrors.valueOf(value) : value);
     List<Expr> equalities = new ArrayList<>();
     for (Expr term : flat.condition().conjuncts()) {
       List<Expr> sides = ((Expr.Call) term).arguments();
@@ -45,7 +53,12 @@ record GroupingPerRow(Lateral lateral, Aggregate aggregate) {
       equalities.add(Functions.call("=", sides.get(1 - innerSide(term)), key));
     }
     List<Integer> keys = Plans.range(flat.columns().size(), columns.size());
-    Plan groups = new Aggregate(new Project(flat.plan(), columns), keys, aggregate.calls());
+    List<AggregateCall> calls = new ArrayList<>(aggregate.calls());
+    if (!errors.isEmpty()) {
+      calls.add(Plans.call("min", Type.TEXT, columns.size()));
+      columns.add(errors.size() == 1 ? errors.getFirst() : Functions.call("coalesce", errors));
+    }
+    Plan groups = new Aggregate(new Project(flat.plan(), columns), keys, calls);
     Expr condition = lateral.overJoin(Expr.and(equalities), groups);
     Plan join = new Join(JoinKind.LEFT, lateral.outer(), groups, condition);
     List<Expr> results = new ArrayList<>();
@@ -54,6 +67,9 @@ record GroupingPerRow(Lateral lateral, Aggregate aggregate) {
       Expr result = new Expr.Input(next++, call.type());
       boolean counts = call.function().equals("count");
       results.add(counts ? Functions.call("coalesce", result, Plans.bigint(0)) : result);
+    }
+    if (!errors.isEmpty()) {
+      results.replaceAll(result -> DeferredErrors.unless(Plans.lastColumn(join), result));
     }
     return new Attached(join, results, Expr.TRUE);
   }

@@ -4,6 +4,7 @@ import java.util.List;
 import org.geoquilt.data.Type;
 import org.geoquilt.expression.Expr;
 import org.geoquilt.plan.Aggregate;
+import org.geoquilt.plan.Fence;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinKind;
@@ -21,7 +22,7 @@ record Keyed(Plan plan, List<Integer> key) {
   static Keyed of(Plan plan) {
     return switch (plan) {
       case Scan scan -> byLastColumn(withRowId(scan));
-      case Filter _, Sort _, Limit _ -> {
+      case Fence _, Filter _, Sort _, Limit _ -> {
         Keyed input = of(plan.inputs().getFirst());
         yield new Keyed(plan.mapInputs(_ -> input.plan), input.key);
       }

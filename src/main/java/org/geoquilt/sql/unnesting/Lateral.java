@@ -1,10 +1,13 @@
 package org.geoquilt.sql.unnesting;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.geoquilt.expression.Expr;
 import org.geoquilt.expression.Functions;
 import org.geoquilt.plan.Aggregate;
+import org.geoquilt.plan.Determinism;
+import org.geoquilt.plan.Fence;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Generate;
 import org.geoquilt.plan.Join;
@@ -45,6 +48,23 @@ public record Lateral(JoinKind kind, Plan outer, Captures captures) {
     };
   }
 
+  /**
+   * Whether a relation's projections should wait until its rows have found partners, as they do in
+   * PostgreSQL, because they may fail for the others. Those of shapes cost too much for each pair.
+   */
+  public static boolean projectsAfterJoin(Plan inner) {
+    List<Expr> values = new ArrayList<>();
+    for (Plan step = inner; step instanceof Project project; step = project.input()) {
+      values.addAll(project.expressions());
+    }
+    return values.stream().anyMatch(Functions::mayFail)
+        && values.stream().allMatch(Determinism::canMove)
+        && values.stream()
+            .filter(Expr.Call.class::isInstance)
+            .flatMap(Plans::parts)
+            .noneMatch(part -> part.type().isSpatial());
+  }
+
   private static boolean hasOneRow(Plan plan) {
     return switch (plan) {
       case Project project -> hasOneRow(project.input());
@@ -56,7 +76,7 @@ public record Lateral(JoinKind kind, Plan outer, Captures captures) {
 
   static boolean hasAtMostOneRow(Plan plan) {
     return switch (plan) {
-      case Project _, Filter _, Sort _ -> hasAtMostOneRow(plan.inputs().getFirst());
+      case Fence _, Project _, Filter _, Sort _ -> hasAtMostOneRow(plan.inputs().getFirst());
       case Limit limit -> limit.count() <= 1;
       default -> hasOneRow(plan);
     };
@@ -125,7 +145,8 @@ public record Lateral(JoinKind kind, Plan outer, Captures captures) {
             Plans.append(input.plan(), input.columns()),
             generate.function(),
             Plans.shift(generate.arguments(), start),
-            generate.type());
+            generate.type(),
+            generate.withOrdinality());
     return Attached.ofJoin(JoinKind.INNER, rows, start);
   }
 
@@ -135,7 +156,9 @@ public record Lateral(JoinKind kind, Plan outer, Captures captures) {
     }
     SortKey first = sort.keys().getFirst();
     return Flat.of(new Sort(sort.input(), sort.keys(), Long.MAX_VALUE))
-        .filter(_ -> !first.descending() && !first.nullsFirst())
+        .filter(
+            flat ->
+                !first.descending() && !first.nullsFirst() && Determinism.canMove(flat.condition()))
         .filter(flat -> isDistance(flat.columns().get(first.column())))
         .map(flat -> nearest(flat, sort.keys(), limit.count()));
   }
@@ -169,9 +192,9 @@ public record Lateral(JoinKind kind, Plan outer, Captures captures) {
   /** Numbers the partners of each outer row, and keeps those within the limit. */
   private Attached firstRows(Limit limit) {
     Keyed keyed = Keyed.of(outer);
-    Ordered ordered = Ordered.of(limit.input());
-    Attached all = new Lateral(kind, keyed.plan(), captures).attach(ordered.plan());
-    List<SortKey> order = Plans.shiftOrder(ordered.keys(), Plans.width(all.plan()));
+    List<SortKey> keys = limit.input() instanceof Sort sort ? sort.keys() : List.of();
+    Attached all = new Lateral(kind, keyed.plan(), captures).attach(limit.input());
+    List<SortKey> order = Plans.shiftOrder(keys, Plans.width(all.plan()));
     Plan numbered = Plans.numbered(Plans.append(all.plan(), all.columns()), keyed.key(), order);
     Expr place = Functions.call("-", Plans.lastColumn(numbered), Plans.bigint(limit.offset()));
     Expr within =
@@ -179,7 +202,6 @@ public record Lateral(JoinKind kind, Plan outer, Captures captures) {
             "and",
             Functions.call(">", place, Plans.bigint(0)),
             Functions.call("<=", place, Plans.bigint(limit.count())));
-    List<Expr> columns = all.columns().subList(0, Plans.width(limit));
-    return new Attached(new Filter(numbered, within), columns, all.marker());
+    return new Attached(new Filter(numbered, within), all.columns(), all.marker());
   }
 }

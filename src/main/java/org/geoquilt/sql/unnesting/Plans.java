@@ -7,10 +7,11 @@ import java.util.stream.Stream;
 import org.geoquilt.data.Type;
 import org.geoquilt.expression.Checkpoint;
 import org.geoquilt.expression.Expr;
+import org.geoquilt.expression.Functions;
 import org.geoquilt.plan.AggregateCall;
+import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Join;
-import org.geoquilt.plan.NearestJoin;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.SortKey;
@@ -82,10 +83,8 @@ public final class Plans {
         call.type());
   }
 
-  static List<SortKey> shiftOrder(List<SortKey> order, int by) {
-    return order.stream()
-        .map(key -> new SortKey(key.column() + by, key.descending(), key.nullsFirst()))
-        .toList();
+  public static List<SortKey> shiftOrder(List<SortKey> order, int by) {
+    return order.stream().map(key -> key.on(key.column() + by)).toList();
   }
 
   public static Expr bigint(long value) {
@@ -102,14 +101,32 @@ public final class Plans {
   /** The expressions in all the operators of a plan that this package may be given. */
   public static Stream<Expr> expressions(Plan plan) {
     Checkpoint.pass();
-    Stream<Expr> own =
-        switch (plan) {
-          case Filter filter -> Stream.of(filter.condition());
-          case Project project -> project.expressions().stream();
-          case Join join -> Stream.of(join.condition());
-          case NearestJoin join -> join.expressions().stream();
-          default -> Stream.empty();
-        };
-    return Stream.concat(own, plan.inputs().stream().flatMap(Plans::expressions));
+    return Stream.concat(
+        Determinism.expressions(plan).stream(), plan.inputs().stream().flatMap(Plans::expressions));
+  }
+
+  /**
+   * Whether an expression over a plan can fail, also once the plan's projections are merged into
+   * it.
+   */
+  public static boolean mayFail(Plan plan, Expr expression) {
+    return Functions.mayFail(expression)
+        || (expression instanceof Expr.Input input
+            && input.index() >= 0
+            && mayFail(plan, input.index()))
+        || (expression instanceof Expr.Call call
+            && call.arguments().stream().anyMatch(argument -> mayFail(plan, argument)));
+  }
+
+  private static boolean mayFail(Plan plan, int column) {
+    return switch (plan) {
+      case Project project -> mayFail(project.input(), project.expressions().get(column));
+      case Filter filter -> mayFail(filter.input(), column);
+      case Join join ->
+          column < width(join.left())
+              ? mayFail(join.left(), column)
+              : mayFail(join.right(), column - width(join.left()));
+      default -> false;
+    };
   }
 }

@@ -14,6 +14,7 @@ import org.geoquilt.plan.Limit;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Sort;
+import org.geoquilt.plan.SortKey;
 import org.geoquilt.plan.Window;
 
 /**
@@ -104,11 +105,12 @@ public record Subquery(Plan outer, Plan inner, Captures captures) {
     return value(summary, Functions.call("case", single, columns.getFirst()));
   }
 
-  public Attached array() {
+  /** The values of the first column, in an order by any of the columns. */
+  public Attached array(List<SortKey> order) {
     Type type = inner.types().getFirst().array();
-    Ordered rows = Ordered.of(inner);
-    AggregateCall all = new AggregateCall("array_agg", List.of(0), false, -1, rows.keys(), type);
-    Plan array = new Aggregate(rows.plan(), List.of(), List.of(all));
+
+    AggregateCall all = new AggregateCall("array_agg", List.of(0), false, -1, order, type);
+    Plan array = new Aggregate(inner, List.of(), List.of(all));
     Expr empty = new Expr.Constant(List.of(), type);
     return value(array, Functions.call("coalesce", Plans.lastColumn(array), empty));
   }
