@@ -248,27 +248,26 @@ public final class Catalog implements AutoCloseable {
 
   /**
    * Like {@link #update}, but it also records the load and ends its lease. If a load with this
-   * label was committed before, nothing changes and the result is that load, with its own id.
+   * label was committed before, nothing changes and the result is that load, with its own id. It is
+   * for the caller to see that it is the same load.
    */
-  public LoadRecord commit(Lease load, String label, long rows, Function<Snapshot, Change> decide) {
+  public LoadRecord commit(Lease load, LoadRequest request, Function<Snapshot, Change> decide) {
     return Entries.retry(
         () -> {
           // In this order, so that nothing is decided on a head that already has the label's load.
           Entries.Read<CatalogProto.Root> head = versions.head();
-          return loads.labelled(label).or(() -> tryCommit(head, load, label, rows, decide));
+          return loads.labelled(request.label()).or(() -> tryCommit(head, load, request, decide));
         });
   }
 
   private Optional<LoadRecord> tryCommit(
       Entries.Read<CatalogProto.Root> head,
       Lease lease,
-      String label,
-      long rows,
+      LoadRequest request,
       Function<Snapshot, Change> decide) {
     Change change = decide.apply(versions.load(head.value()).snapshot());
     Commit commit = new Commit(entries, versions, head, change);
-    LoadRecord load =
-        new LoadRecord(lease.id(), label, LoadRecord.State.COMMITTED, commit.version(), rows);
+    LoadRecord load = LoadRecord.committed(lease.id(), commit.version(), request);
     List<Step> alongside = new ArrayList<>(Loads.store(load));
     alongside.add(new Step.Delete(lease.path(), Step.ANY));
     Optional<Snapshot> committed = commit.send(alongside);

@@ -53,18 +53,43 @@ final class Loads {
   private static CatalogProto.Load message(LoadRecord load) {
     CatalogProto.Load.Builder message = CatalogProto.Load.newBuilder().setId(load.id());
     Optional.ofNullable(load.label()).ifPresent(message::setLabel);
-    return message.setVersion(load.version()).setRows(load.rows()).build();
+    load.signature()
+        .ifPresent(
+            signature ->
+                message
+                    .getSignatureBuilder()
+                    .setUser(signature.user())
+                    .addAllTables(signature.tables())
+                    .setDigest(signature.digest()));
+    return message
+        .setVersion(load.version())
+        .setRows(load.rows())
+        .addAllTableIds(load.tableIds())
+        .build();
   }
 
   private static LoadRecord committed(CatalogProto.Load load) {
     String label = load.hasLabel() ? load.getLabel() : null;
+    Optional<LoadSignature> signature =
+        Optional.of(load.getSignature())
+            .filter(_ -> load.hasSignature())
+            .map(
+                stored ->
+                    new LoadSignature(
+                        stored.getUser(), Set.copyOf(stored.getTablesList()), stored.getDigest()));
     return new LoadRecord(
-        load.getId(), label, LoadRecord.State.COMMITTED, load.getVersion(), load.getRows());
+        load.getId(),
+        label,
+        LoadRecord.State.COMMITTED,
+        load.getVersion(),
+        load.getRows(),
+        signature,
+        Set.copyOf(load.getTableIdsList()));
   }
 
   private static LoadRecord running(long id, CatalogProto.Lease lease) {
     String label = lease.hasName() ? lease.getName() : null;
-    return new LoadRecord(id, label, LoadRecord.State.RUNNING, 0, 0);
+    return new LoadRecord(id, label, LoadRecord.State.RUNNING, 0, 0, Optional.empty(), Set.of());
   }
 
   /**

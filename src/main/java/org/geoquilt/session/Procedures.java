@@ -37,7 +37,7 @@ record Procedures(Services services, Settings settings, Runnable checkpoint) {
         transaction.requireUnused("system.append", inBlock);
         control.awaitMerged(
             Lists.partition(arguments, 2).stream().map(List::getFirst).toList(), checkpoint);
-        services.loader().append(arguments, settings.takeLoadLabel());
+        services.loader().append(arguments, settings.takeLoadLabel(), transaction.access().name());
       }
       case "system.advance/2" -> {
         transaction.load("CALL");

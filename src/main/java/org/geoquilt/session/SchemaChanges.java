@@ -105,7 +105,7 @@ final class SchemaChanges {
   }
 
   private Result createAs(Statement.CreateTableAs create, String tag, boolean isView) {
-    Load load = scope.transaction().loadOfRows(tag);
+    Load load = scope.loadOfRows(tag, create.table(), create);
     if (!isFree(create.table(), create.ifNotExists())) {
       return new Result.Done(tag);
     }
@@ -158,7 +158,7 @@ final class SchemaChanges {
   }
 
   private Result refresh(String name) {
-    Load load = scope.transaction().loadOfRows("REFRESH MATERIALIZED VIEW");
+    Load load = scope.transaction().loadOfRows("REFRESH MATERIALIZED VIEW", name);
     Table view = ofKind("MATERIALIZED VIEW", name);
     PlannedQuery rows = scope.planRefresh(view);
     load.truncate(view.id());
@@ -177,7 +177,10 @@ final class SchemaChanges {
       if (!draft.table().name().equals(table.name())) {
         isFree(draft.table().name(), false);
       }
-      redefine(draft.retypes() ? scope.transaction().loadOfRows(alter.tag()) : load, table, draft);
+      redefine(
+          draft.retypes() ? scope.transaction().loadOfRows(alter.tag(), alter.table()) : load,
+          table,
+          draft);
     }
     if (alter.answer() == null) {
       return new Result.Done(alter.tag());

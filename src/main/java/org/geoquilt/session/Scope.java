@@ -8,6 +8,7 @@ import java.util.Set;
 import org.geoquilt.catalog.Pin;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.cluster.load.Load;
 import org.geoquilt.cluster.query.Query;
 import org.geoquilt.cluster.query.QueryRequest;
 import org.geoquilt.cluster.query.QueryStatus;
@@ -15,6 +16,7 @@ import org.geoquilt.data.Batch;
 import org.geoquilt.data.BatchSource;
 import org.geoquilt.data.Column;
 import org.geoquilt.data.SqlException;
+import org.geoquilt.data.TextForm;
 import org.geoquilt.expression.Expr;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Scan;
@@ -28,6 +30,7 @@ import org.geoquilt.sql.PlannedQuery;
 import org.geoquilt.sql.Planner;
 import org.geoquilt.sql.Statement;
 import org.geoquilt.sql.VirtualTable;
+import org.geoquilt.sql.syntax.Token;
 import org.geoquilt.tiling.Layout;
 
 /**
@@ -155,6 +158,18 @@ final class Scope implements Environment, AutoCloseable {
 
   PlannedQuery plan(Statement.Plannable statement) {
     return Planner.plan(statement, this, parameters);
+  }
+
+  /** The load, for a statement that changes a table's rows as its query says. */
+  Load loadOfRows(String command, String table, Statement.Plannable statement) {
+    List<String> words =
+        new ArrayList<>(List.of(command, table, Token.written(statement.query().tokens())));
+    for (Expr.Constant parameter : parameters) {
+      words.add(
+          parameter.value() == null ? null : TextForm.print(parameter.type(), parameter.value()));
+    }
+    transaction.sign(signature -> signature.plusStatement(words));
+    return transaction.loadOfRows(command, table);
   }
 
   /** Anybody may have written the view, so it must not store what only this user may see. */

@@ -3,6 +3,7 @@ package org.geoquilt.session;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.geoquilt.catalog.LoadRecord;
 import org.geoquilt.cluster.load.Load;
 import org.geoquilt.data.Column;
 import org.geoquilt.data.SqlException;
@@ -282,7 +283,14 @@ public final class Session implements AutoCloseable {
   }
 
   private void noteRepeat(String label) {
-    client.notice(Notice.of("load \"" + label + "\" is already committed, and was not repeated"));
+    String repeat = "load \"" + label + "\" is already committed, and was not repeated";
+    if (services.catalog().load(label).flatMap(LoadRecord::signature).isPresent()) {
+      client.notice(Notice.of(repeat));
+    } else {
+      warn(
+          SqlState.SUCCESS,
+          repeat + ". Release 0.1 recorded only that it had as many rows as this one");
+    }
   }
 
   private void warn(SqlState state, String message) {

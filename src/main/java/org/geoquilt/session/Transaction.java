@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
+import org.geoquilt.catalog.LoadSignature;
 import org.geoquilt.catalog.Pin;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.load.Load;
@@ -32,11 +34,13 @@ final class Transaction implements AutoCloseable {
   private Load load;
   private UserChanges userChanges;
   private boolean changesRows;
+  private LoadSignature signature;
 
   Transaction(Services services, Settings settings, Access access) {
     this.access = access;
     this.services = services;
     this.settings = settings;
+    signature = LoadSignature.of(access.name());
   }
 
   Access access() {
@@ -111,11 +115,17 @@ final class Transaction implements AutoCloseable {
     }
   }
 
-  /** The load, for a statement that adds or removes rows. */
-  Load loadOfRows(String command) {
+  /** The load, for a statement that adds rows to these tables or removes some. */
+  Load loadOfRows(String command, String... tables) {
     Load begun = load(command);
     changesRows = true;
+    signature = signature.plusTables(List.of(tables));
     return begun;
+  }
+
+  /** Adds something that the client sent to what a retry must send too. */
+  void sign(UnaryOperator<LoadSignature> addition) {
+    signature = addition.apply(signature);
   }
 
   /**
@@ -124,7 +134,7 @@ final class Transaction implements AutoCloseable {
    */
   void truncate(List<String> tables, ToLongFunction<String> ids, Consumer<String> deleteAll) {
     for (int spare = pin == null ? SPARE_SNAPSHOTS : 0; ; spare--) {
-      Load begun = loadOfRows("TRUNCATE TABLE");
+      Load begun = loadOfRows("TRUNCATE TABLE", tables.toArray(String[]::new));
       boolean clear = true;
       for (String table : tables) {
         long id = ids.applyAsLong(table);
@@ -162,7 +172,7 @@ final class Transaction implements AutoCloseable {
   private Load.Outcome commitLoad(String label, Load.KeySearch keys) {
     String name = "load " + load.id() + (label == null ? "" : " " + Quoting.forLog(label));
     try {
-      Load.Outcome outcome = load.commit(label, keys);
+      Load.Outcome outcome = load.commit(label, signature, keys);
       if (outcome.repeated()) {
         LOG.info("{} was not repeated: it is version {}", name, outcome.version());
       } else {

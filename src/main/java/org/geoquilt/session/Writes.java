@@ -42,7 +42,7 @@ final class Writes {
         .truncate(
             truncate.tables(),
             name -> scope.writable(name).id(),
-            name -> delete(Statement.Delete.all(name)));
+            name -> delete(scope.transaction().load("TRUNCATE TABLE"), Statement.Delete.all(name)));
     if (truncate.restart()
         && truncate.tables().stream().anyMatch(name -> scope.table(name).serial().isPresent())) {
       throw SqlException.unsupported(
@@ -74,7 +74,7 @@ final class Writes {
   }
 
   Result insert(Statement.Insert insert) {
-    Load load = scope.transaction().loadOfRows("INSERT");
+    Load load = scope.loadOfRows("INSERT", insert.table(), insert);
     Table table = scope.writable(insert.table());
     PlannedQuery query = scope.plan(insert);
     if (insert.returning().isEmpty()) {
@@ -92,7 +92,10 @@ final class Writes {
   }
 
   Result delete(Statement.Delete delete) {
-    Load load = scope.transaction().loadOfRows("DELETE");
+    return delete(scope.loadOfRows("DELETE", delete.table(), delete), delete);
+  }
+
+  private Result delete(Load load, Statement.Delete delete) {
     Table table = scope.writable(delete.table());
     BatchSource doomed = scope.start(scope.plan(delete).plan());
     return new Result.Done("DELETE " + drain(doomed, rows -> load.delete(table.id(), rows)));
@@ -100,7 +103,7 @@ final class Writes {
 
   /** Each row is deleted, and added again with its new values. */
   Result update(Statement.Update update) {
-    Load load = scope.transaction().loadOfRows("UPDATE");
+    Load load = scope.loadOfRows("UPDATE", update.table(), update);
     Table table = scope.writable(update.table());
     List<Integer> all = positions(table);
 
@@ -118,7 +121,7 @@ final class Writes {
   }
 
   Result copy(Statement.CopyFrom copy) {
-    Load load = scope.transaction().loadOfRows("COPY FROM");
+    Load load = scope.transaction().loadOfRows("COPY FROM", copy.table());
     // A restore fills materialised views in this way.
     Table table =
         scope.table(copy.table()).awaitsRows()
@@ -137,7 +140,13 @@ final class Writes {
         table.rules(Rule.Generated.class).isEmpty() ? reader.omitted() : positions(table);
     Consumer<Batch> append =
         rows -> append(load, table, rules, rules.complete(rows, reader.omitted()), unchecked);
-    return new Result.CopyIn(reader.columnCount(), data -> drain(reader.read(data), append));
+    return new Result.CopyIn(
+        reader.columnCount(),
+        data -> {
+          long rows = drain(reader.read(data), append);
+          scope.transaction().sign(signature -> signature.plusHashes(reader.sumOfHashes()));
+          return rows;
+        });
   }
 
   /** Lets a materialised view be read from now on. */

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -33,7 +34,10 @@ class CatalogTest {
   }
 
   private static LoadRecord commit(Catalog catalog, Lease lease, String label) {
-    return catalog.commit(lease, label, 1, base -> new Change(withPart(base, lease.id())));
+    return catalog.commit(
+        lease,
+        new LoadRequest(label, LoadSignature.of("ann"), Set.of(0L), 1),
+        base -> new Change(withPart(base, lease.id())));
   }
 
   private static LoadRecord load(Catalog catalog, String label) {

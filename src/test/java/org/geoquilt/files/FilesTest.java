@@ -203,6 +203,9 @@ class FilesTest {
         .isInstanceOf(FileLoad.InDoubt.class);
     assertThat(desk.run(request)).isEqualTo(new FileLoad.Repeated());
     assertThat(desk.csv("SELECT count(*) FROM once")).containsExactly("1");
+
+    desk.write("a.csv", "x,y\n2,2\n");
+    assertThatThrownBy(() -> desk.run(request)).hasMessageContaining("belongs to another load");
   }
 
   @ParameterizedTest

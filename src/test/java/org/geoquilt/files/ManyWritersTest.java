@@ -66,6 +66,8 @@ class ManyWritersTest {
 
     assertThat(totals()).containsExactly("2000|2000");
     assertThat(load(2, 2, feed(2, null, files.getLast())).run()).isEqualTo(new FileLoad.Repeated());
+    assertThatThrownBy(load(2, 2, feed(2, null, files.getFirst()))::run)
+        .hasMessageContaining("other files");
   }
 
   @Test

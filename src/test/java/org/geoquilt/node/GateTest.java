@@ -14,12 +14,15 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Catalog;
 import org.geoquilt.catalog.Change;
 import org.geoquilt.catalog.Lease;
+import org.geoquilt.catalog.LoadRequest;
+import org.geoquilt.catalog.LoadSignature;
 import org.geoquilt.catalog.Pin;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.ledger.LedgerDisk;
@@ -45,7 +48,10 @@ class GateTest {
     Catalog catalog = cluster.node(ONE).catalog();
     try (Lease lease = catalog.openLoad(null)) {
       Table table = new Table(lease.id(), "acknowledged", List.of(), List.of());
-      catalog.commit(lease, null, 0, base -> new Change(base.withTable(table)));
+      catalog.commit(
+          lease,
+          new LoadRequest(null, LoadSignature.of(""), Set.of(), 0),
+          base -> new Change(base.withTable(table)));
     }
   }
 

@@ -87,6 +87,11 @@ class UpgradeTest {
       assertThat(bob.failure("INSERT INTO ruled (code) VALUES (NULL)")).isEqualTo("23502");
       assertThat(bob.failure("INSERT INTO ruled (code, size) VALUES ('e', 0)")).isEqualTo("23514");
       assertThat(bob.failure("SELECT * FROM unfilled")).isEqualTo("55000");
+      String again =
+          "SET geoquilt.load_label = 'notes'; INSERT INTO notes VALUES (1, 'one'), (2, 'two')";
+      assertThat(bob.failure(again)).isEqualTo("42710");
+      bob.run(again + ", (3, 'three')");
+      assertThat(ann.run("SELECT count(*) FROM notes")).containsExactly("3");
       // A tombstone finds its row only if both releases give it the same key.
       bob.run("DELETE FROM spots WHERE kind <> 'east'; DELETE FROM areas WHERE id > 1");
       assertThat(ann.run("SELECT * FROM kinds")).containsExactly("east|198");

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.geoquilt.catalog.LoadRecord;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
@@ -40,6 +41,23 @@ record Edit(Table table, Table defined, Kind kind, List<Part> added) {
 
   boolean removes() {
     return kind == Kind.DROP || kind == Kind.REPLACE;
+  }
+
+  long addedRows() {
+    return added.stream().filter(part -> !part.tombstones()).mapToLong(Part::rows).sum();
+  }
+
+  /**
+   * Whether this fills a table anew after the earlier load's was dropped, so that it is no retry.
+   * If the table in its place has rows, they may be that load's: ALTER TABLE copies them.
+   */
+  boolean refills(LoadRecord earlier, Snapshot base) {
+    return addedRows() > 0
+        && base.version() >= earlier.version()
+        && !defined.name().startsWith(Table.TEMPORARY)
+        && base.table(defined.name())
+            .filter(found -> found.rows() > 0 || earlier.tableIds().contains(found.id()))
+            .isEmpty();
   }
 
   Edit redefined(Table other) {

@@ -1,5 +1,7 @@
 package org.geoquilt.cluster.load;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.List;
@@ -11,6 +13,8 @@ import org.geoquilt.catalog.Catalog;
 import org.geoquilt.catalog.Change;
 import org.geoquilt.catalog.Lease;
 import org.geoquilt.catalog.LoadRecord;
+import org.geoquilt.catalog.LoadRequest;
+import org.geoquilt.catalog.LoadSignature;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Pin;
 import org.geoquilt.catalog.Rule;
@@ -229,18 +233,23 @@ public final class Load implements AutoCloseable {
   /**
    * Makes it all visible at once. The label may be null.
    *
-   * @throws SqlException 08007 if the outcome is unknown; after any other, nothing has changed
+   * @throws SqlException 08007 if the outcome is unknown; after any other, nothing has changed.
+   *     42710 if another load has the label
    */
-  public Outcome commit(String label, KeySearch search) {
+  public Outcome commit(String label, LoadSignature signature, KeySearch search) {
+    spools.sealAll();
+    LoadRequest request = request(label, signature);
     Optional<LoadRecord> earlier = catalog.load(label);
     if (earlier.isPresent()) {
-      return outcome(earlier.get());
+      return outcome(earlier.get(), request);
     }
     List<Delivery.Cargo> cargo = seal();
     for (int round = 0; round < MAX_KEY_SEARCHES; round++) {
       earlier = searchKeys(cargo, label, search);
       try {
-        return earlier.isPresent() ? outcome(earlier.get()) : deliverAndPublish(cargo, label);
+        return earlier.isPresent()
+            ? outcome(earlier.get(), request)
+            : deliverAndPublish(cargo, request);
       } catch (KeysUnsearched _) {
         LOG.debug("load {} searches its keys again", lease.id());
       }
@@ -252,10 +261,20 @@ public final class Load implements AutoCloseable {
         null);
   }
 
-  /** For a load whose tables have no keys. */
+  private LoadRequest request(String label, LoadSignature signature) {
+    List<Edit> adding = edits.values().stream().filter(edit -> edit.addedRows() > 0).toList();
+    return new LoadRequest(
+        label,
+        signature,
+        adding.stream().map(edit -> edit.table().id()).collect(toSet()),
+        adding.stream().mapToLong(Edit::addedRows).sum());
+  }
+
+  /** For a load of no user's, whose tables have no keys. */
   public Outcome commit(String label) {
     return commit(
         label,
+        LoadSignature.of(""),
         (table, _) -> {
           throw new IllegalStateException(table.name() + " has a key");
         });
@@ -281,12 +300,12 @@ public final class Load implements AutoCloseable {
     }
   }
 
-  private Outcome deliverAndPublish(List<Delivery.Cargo> cargo, String label) {
+  private Outcome deliverAndPublish(List<Delivery.Cargo> cargo, LoadRequest request) {
     for (int round = 0; round < MAX_COMMIT_ROUNDS; round++) {
       deliver(cargo);
       preparation.giveWay();
       try {
-        Outcome outcome = outcome(publish(cargo, label));
+        Outcome outcome = outcome(publish(cargo, request), request);
         List<Part> added = cargo.stream().map(Delivery.Cargo::part).toList();
         preparation.awaitMerging(added, base, Duration.ofNanos(System.nanoTime() - began));
         return outcome;
@@ -301,9 +320,15 @@ public final class Load implements AutoCloseable {
         null);
   }
 
-  private Outcome outcome(LoadRecord load) {
+  private Outcome outcome(LoadRecord load, LoadRequest request) {
     boolean repeated = load.id() != lease.id();
     mayBeVisible = !repeated;
+    if (repeated) {
+      request.requireRetryOf(load);
+      if (edits.values().stream().anyMatch(edit -> edit.refills(load, base))) {
+        throw load.labelIsTaken("for a table that has been dropped since");
+      }
+    }
     return new Outcome(load.version(), load.rows(), repeated);
   }
 
@@ -359,18 +384,12 @@ public final class Load implements AutoCloseable {
         .toList();
   }
 
-  private LoadRecord publish(List<Delivery.Cargo> cargo, String label) {
-    long rows =
-        cargo.stream()
-            .map(Delivery.Cargo::part)
-            .mapToLong(part -> part.tombstones() ? 0 : part.rows())
-            .sum();
+  private LoadRecord publish(List<Delivery.Cargo> cargo, LoadRequest request) {
     mayBeVisible = true;
     try {
       return catalog.commit(
           lease,
-          label,
-          rows,
+          request,
           head ->
               new Change(
                   after(head),

@@ -1,11 +1,17 @@
 package org.geoquilt.cluster.load;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.List;
 import org.geoquilt.catalog.Catalog;
 import org.geoquilt.catalog.Change;
 import org.geoquilt.catalog.Lease;
+import org.geoquilt.catalog.LoadRecord;
+import org.geoquilt.catalog.LoadRequest;
+import org.geoquilt.catalog.LoadSignature;
 import org.geoquilt.catalog.Pin;
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.rpc.RpcClient;
 import org.geoquilt.storage.Volume;
 
@@ -34,19 +40,41 @@ public final class Loader {
 
   /**
    * Commits {@link Append}s as one load, unless its label, which may be null, has been committed
-   * before. It is how many writers make one atomic load.
+   * before. It fails with 42710 if that was by another load. It is how many writers make one atomic
+   * load.
    *
    * @param tables each source, followed by its target
    */
-  public void append(List<String> tables, String label) {
+  public void append(List<String> tables, String label, String user) {
     List<Append> appends = Append.pairs(tables);
+    LoadSignature signature = LoadSignature.of(user).plusTables(tables).plusStatement(tables);
     try (Pin pin = catalog.pin();
         Lease lease = catalog.openLoad(label)) {
-      if (catalog.load(label).isEmpty()) {
-        Snapshot seen = pin.snapshot();
-        long rows = appends.stream().mapToLong(append -> append.rows(seen)).sum();
-        catalog.commit(
-            lease, label, rows, head -> new Change(Append.applyAll(appends, seen, head)));
+      Snapshot seen = pin.snapshot();
+      List<Table> sources =
+          appends.stream().flatMap(append -> seen.table(append.source()).stream()).toList();
+      LoadRequest request =
+          new LoadRequest(
+              label,
+              signature,
+              sources.stream().map(Table::id).collect(toSet()),
+              sources.stream().mapToLong(Table::rows).sum());
+      LoadRecord load =
+          catalog.commit(lease, request, head -> new Change(Append.applyAll(appends, seen, head)));
+      if (load.id() != lease.id()) {
+        requireRetry(load, request, sources);
+      }
+    }
+  }
+
+  /** The earlier one has dropped its sources, so rows in tables of their names are other rows. */
+  private static void requireRetry(LoadRecord earlier, LoadRequest request, List<Table> sources) {
+    if (earlier.signature().isPresent()) {
+      request.requireRetryOf(earlier);
+    }
+    for (Table source : sources) {
+      if (source.rows() > 0 && !earlier.tableIds().contains(source.id())) {
+        throw earlier.labelIsTaken("without the rows that are now in \"" + source.name() + "\"");
       }
     }
   }

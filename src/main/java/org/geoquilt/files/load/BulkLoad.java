@@ -61,12 +61,29 @@ public final class BulkLoad {
   public FileLoad.Outcome run() throws IOException, SQLException, InterruptedException {
     try {
       Ledger before = ledger();
-      if (before.published().isPresent()) {
-        return new FileLoad.Repeated();
-      }
-      return new FileLoad.Loaded(load(before), 0, List.of());
+      FileLoad.Outcome outcome =
+          before.published().isPresent()
+              ? new FileLoad.Repeated()
+              : new FileLoad.Loaded(load(before), 0, List.of());
+      requireOwnPublication();
+      return outcome;
     } catch (SQLException e) {
       return new FileLoad.InDoubt(Gateways.passingCause(e).orElseThrow(() -> e).getMessage());
+    }
+  }
+
+  /** Another load may have the label. Publishing again changes nothing, and fails if one has. */
+  private void requireOwnPublication() throws IOException, SQLException, InterruptedException {
+    gateways.attempt(
+        0,
+        connection -> {
+          staging.publish(connection);
+          return null;
+        });
+    if (!ledger().hasStored(this::slots)) {
+      throw new IllegalArgumentException(
+          "the label %s belongs to a load of other files, or with another number of writers or machines"
+              .formatted(crew.label));
     }
   }
 
@@ -136,13 +153,16 @@ public final class BulkLoad {
   }
 
   private List<Ledger.Slot> unsent(long id) throws IOException, SQLException, InterruptedException {
-    List<Ledger.Slot> slots =
-        IntStream.range(0, shares.size()).mapToObj(number -> slot(number, id)).toList();
+    List<Ledger.Slot> slots = slots(id);
     Ledger ledger = ledger();
     ledger.requireAgreement(id, slots);
     return slots.stream()
         .filter(slot -> ledger.published().isEmpty() && !ledger.has(slot))
         .toList();
+  }
+
+  private List<Ledger.Slot> slots(long id) {
+    return IntStream.range(0, shares.size()).mapToObj(number -> slot(number, id)).toList();
   }
 
   private Ledger.Slot slot(int number, long id) {

@@ -35,7 +35,7 @@ public record FileLoad(
   /** The columns are those of a table that was created, each as its name and type; or else none. */
   public record Loaded(long rows, long rejected, List<String> created) implements Outcome {}
 
-  /** A load with this label had been committed before, so nothing changed. */
+  /** The same load had been committed before, so nothing changed. */
   public record Repeated() implements Outcome {}
 
   /** The answer to COMMIT was lost. */
@@ -43,9 +43,8 @@ public record FileLoad(
 
   /** If this throws, nothing was loaded, and the connection is good only for closing. */
   public Outcome run(Connection connection, Progress progress) throws IOException, SQLException {
-    if (isCommitted(connection)) {
-      return new Repeated();
-    }
+    // The rows are sent all the same: only the server can tell a retry from another load.
+    boolean repeats = isCommitted(connection);
     Target target = new Target(connection, table);
     List<Column> columns = target.columns();
     long total = Progress.UNKNOWN_TOTAL;
@@ -65,8 +64,8 @@ public record FileLoad(
     progress.begin("Loading", total);
     try (BadRows bad = new BadRows(rejects)) {
       long rows = new Sender(target, columns, bad, progress::row).send(this, files);
-      return commit(
-          connection, new Loaded(rows, bad.publish(), creates ? described(columns) : List.of()));
+      Loaded loaded = new Loaded(rows, bad.publish(), creates ? described(columns) : List.of());
+      return commit(connection, repeats ? new Repeated() : loaded);
     }
   }
 
@@ -116,10 +115,10 @@ public record FileLoad(
     connection.setAutoCommit(false);
   }
 
-  private static Outcome commit(Connection connection, Loaded loaded) throws SQLException {
+  private static Outcome commit(Connection connection, Outcome outcome) throws SQLException {
     try {
       connection.commit();
-      return loaded;
+      return outcome;
     } catch (SQLException e) {
       // A lost connection, a gateway that stops, or PostgreSQL's "completion unknown".
       if (Objects.toString(e.getSQLState(), "").matches("08...|57P0.|40003")) {

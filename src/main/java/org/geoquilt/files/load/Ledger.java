@@ -11,8 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.LongFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * All that the machines of a {@link BulkLoad} know of each other: the labels in {@code
@@ -122,13 +124,21 @@ record Ledger(String label, int machines, Map<String, Long> committed, Set<Strin
     }
   }
 
+  /** Whether the last staging table to get any shares has got all of these, given its id. */
+  boolean hasStored(LongFunction<List<Slot>> planned) {
+    long last = slots().mapToLong(Slot::staging).max().orElse(0);
+    return planned.apply(last).stream().allMatch(this::has);
+  }
+
   private List<Slot> stored(long staging) {
+    return slots().filter(slot -> slot.staging == staging).toList();
+  }
+
+  private Stream<Slot> slots() {
     return committed.keySet().stream()
         .map(each -> SHARE.matcher(each.substring(label.length())))
         .filter(Matcher::matches)
-        .map(Ledger::slot)
-        .filter(slot -> slot.staging == staging)
-        .toList();
+        .map(Ledger::slot);
   }
 
   private static Slot slot(Matcher found) {

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.geoquilt.catalog.LoadSignature;
 import org.geoquilt.data.Batch;
 import org.geoquilt.data.BatchSource;
 import org.geoquilt.data.Column;
@@ -40,6 +41,7 @@ public final class CopyReader {
   private final boolean[] forceNull;
   private final boolean[] forceNotNull;
   private final Fields fields;
+  private long sumOfHashes;
 
   /** Checks the statement against the table, before the client is asked for any data. */
   public CopyReader(Statement.CopyFrom copy, List<Column> tableColumns) {
@@ -80,6 +82,11 @@ public final class CopyReader {
     };
   }
 
+  /** Of the lines that have been read, for the {@link LoadSignature}. */
+  public long sumOfHashes() {
+    return sumOfHashes;
+  }
+
   private InputStream inUtf8(InputStream input) {
     if (copy.options().encoding().equals(UTF_8)) {
       return input;
@@ -105,6 +112,7 @@ public final class CopyReader {
     int rows = 0;
     for (long bytes = 0; rows < Batch.TARGET_ROWS && bytes < BATCH_BYTES && lines.advance(); ) {
       bytes += lines.end() - lines.start();
+      sumOfHashes += LoadSignature.hashOfLine(lines.bytes(), lines.start(), lines.end());
       readRow(lines, rows++);
     }
     return rows == 0 ? null : assemble(rows);
