@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -35,6 +36,9 @@ public final class DiskChecker implements AutoCloseable {
 
   /** More than any file system keeps in an inode. */
   private static final int PROBE_BYTES = 1 << 13;
+
+  /** Or a hundredth of the disk, if that is less. */
+  private static final long LEAST_ROOM_BYTES = 64 << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(DiskChecker.class);
 
@@ -86,13 +90,23 @@ public final class DiskChecker implements AutoCloseable {
   void probe() {
     try {
       writeFile(++probes % PROBES_A_SYNC == 0 || failedProbes > 0);
+      requireRoom();
       failedProbes = 0;
       failure = Optional.empty();
-      volume.disk().deleteOverdue();
     } catch (IOException e) {
       if (++failedProbes >= FAILED_PROBES) {
         failure = Optional.of("it cannot write to its disk: " + DiskErrors.reason(e));
       }
+    }
+    volume.disk().deleteOverdue();
+  }
+
+  /** Scraps of room, which the worker itself keeps freeing, do not make a full disk fit. */
+  private void requireRoom() throws IOException {
+    File directory = volume.path().toFile();
+    long least = Math.min(LEAST_ROOM_BYTES, directory.getTotalSpace() / 100);
+    if (directory.getUsableSpace() + volume.disk().temporaryBytes.get() < least) {
+      throw new IOException("No space left to speak of");
     }
   }
 

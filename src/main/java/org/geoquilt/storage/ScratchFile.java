@@ -45,6 +45,7 @@ public final class ScratchFile implements AutoCloseable {
   private final Object opening = new Object();
   private volatile DiskFile file;
   private volatile FileChannel mapper;
+  private volatile Arena mappings;
   private volatile boolean closed;
 
   public ScratchFile(Volume volume) {
@@ -108,7 +109,7 @@ public final class ScratchFile implements AutoCloseable {
     }
     ends.add(bytes() + length);
     checksums.add(checksum);
-    volume.disk().scratchBytes.addAndGet(length);
+    volume.disk().temporaryBytes.addAndGet(length);
     return ends.size() - 1;
   }
 
@@ -118,7 +119,7 @@ public final class ScratchFile implements AutoCloseable {
    */
   private void requireRoom(long ownBytes) throws IOException {
     long reserved =
-        Math.min(MOST_RESERVED_BYTES, ownBytes / 4 + volume.disk().scratchBytes.get() / 16);
+        Math.min(MOST_RESERVED_BYTES, ownBytes / 4 + volume.disk().temporaryBytes.get() / 16);
     if (volume.disk().timed(volume.path().toFile()::getUsableSpace) < reserved) {
       throw new IOException("No space left for scratch files");
     }
@@ -158,14 +159,19 @@ public final class ScratchFile implements AutoCloseable {
         cause);
   }
 
-  /** The entries [first, last], unchecked. It is for the caller to {@link #read} those it uses. */
-  MemorySegment map(int first, int last, Arena arena) throws IOException {
+  /**
+   * The entries [first, last], unchecked, until this is closed. The caller must {@link #read} those
+   * that it uses. For the thread that closes it.
+   */
+  @SuppressWarnings("MustBeClosedChecker") // The arena is closed with this.
+  MemorySegment map(int first, int last) throws IOException {
     long from = extent(first).position;
     long to = extent(last).position + extent(last).length;
     if (mapper.size() < to) {
       throw damaged(new EOFException("it is cut short"));
     }
-    return mapper.map(FileChannel.MapMode.READ_ONLY, from, to - from, arena);
+    mappings = mappings == null ? Arena.ofShared() : mappings;
+    return mapper.map(FileChannel.MapMode.READ_ONLY, from, to - from, mappings);
   }
 
   private static int checksum(ByteBuffer bytes) {
@@ -182,10 +188,14 @@ public final class ScratchFile implements AutoCloseable {
   @Override
   public void close() {
     synchronized (this) {
-      volume.disk().scratchBytes.addAndGet(closed ? 0 : -bytes());
+      volume.disk().temporaryBytes.addAndGet(closed ? 0 : -bytes());
       closed = true;
     }
     closeFile();
+    if (mappings != null) {
+      mappings.close();
+      mappings = null;
+    }
   }
 
   private void closeFile() {

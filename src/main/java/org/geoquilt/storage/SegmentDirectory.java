@@ -1,8 +1,5 @@
 package org.geoquilt.storage;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -96,13 +93,12 @@ final class SegmentDirectory {
     Path partial = directory.resolve(name + PARTIAL);
     Path finished = directory.resolve(name + SEGMENT);
     try {
-      try (DiskFile file = disk.open(partial, CREATE_NEW, WRITE)) {
-        SyncingOutput out = new SyncingOutput(file);
+      try (SyncingOutput out = new SyncingOutput(disk, partial)) {
         content.writeTo(out);
         if (out.size() == 0) {
           return Optional.empty();
         }
-        file.sync();
+        out.sync();
       }
       verify(partial, part);
       Files.move(partial, finished, StandardCopyOption.ATOMIC_MOVE);

@@ -4,7 +4,6 @@ import static org.geoquilt.storage.Blocks.BLOCK_BYTES;
 
 import java.io.IOException;
 import java.io.OutputStream;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -85,10 +84,10 @@ final class Spill extends OutputStream {
     buffer = null;
   }
 
-  /** Lets readers have {@linkplain Reader#page pages}, for as long as the arena lives. */
-  void map(Arena arena) throws IOException {
+  /** Lets readers have {@linkplain Reader#page pages}, for as long as the file is open. */
+  void map() throws IOException {
     if (blocks > 0) {
-      whole = file.map(firstEntry, firstEntry + blocks - 1, arena);
+      whole = file.map(firstEntry, firstEntry + blocks - 1);
     }
   }
 

@@ -2,7 +2,6 @@ package org.geoquilt.storage;
 
 import java.io.IOException;
 import java.io.OutputStream;
-import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.List;
 import org.geoquilt.data.Batch;
@@ -39,7 +38,7 @@ public final class Spool implements AutoCloseable {
   private final Volume scratch;
   private final Observer observer;
   private final ScratchFile file;
-  private final Arena mappings = Arena.ofShared();
+
   private final List<Spill> runs = new ArrayList<>();
   private final Footprint footprint = new Footprint();
   private RowBuffer buffer;
@@ -124,7 +123,7 @@ public final class Spool implements AutoCloseable {
     try {
       buffer.writeSorted(part, run);
       run.finish();
-      run.map(mappings);
+      run.map();
       runs.add(run);
     } catch (IOException e) {
       throw DiskErrors.of("spool a load", scratch.path(), e);
@@ -188,8 +187,5 @@ public final class Spool implements AutoCloseable {
   @Override
   public void close() {
     file.close();
-    if (mappings.scope().isAlive()) {
-      mappings.close();
-    }
   }
 }

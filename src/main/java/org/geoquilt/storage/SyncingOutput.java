@@ -1,22 +1,28 @@
 package org.geoquilt.storage;
 
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 
 /**
- * Writes a file, and syncs it every so often. A slow disk then slows the sender down as it goes,
- * rather than keeping it waiting at the end for so long that the disk seems to hang.
+ * Writes a new file, and syncs it every so often. A slow disk then slows the sender down as it
+ * goes, rather than keeping it waiting at the end for so long that the disk seems to hang.
  */
 final class SyncingOutput extends OutputStream {
   private static final long SYNC_BYTES = 1 << 25;
 
+  private final WatchedDisk disk;
   private final DiskFile file;
   private long size;
   private long synced;
 
-  SyncingOutput(DiskFile file) {
-    this.file = file;
+  SyncingOutput(WatchedDisk disk, Path path) throws IOException {
+    this.disk = disk;
+    file = disk.open(path, CREATE_NEW, WRITE);
   }
 
   @Override
@@ -28,13 +34,24 @@ final class SyncingOutput extends OutputStream {
   public void write(byte[] bytes, int offset, int length) throws IOException {
     file.write(size, ByteBuffer.wrap(bytes, offset, length));
     size += length;
+    disk.temporaryBytes.addAndGet(length);
     if (size - synced >= SYNC_BYTES) {
-      file.sync();
-      synced = size;
+      sync();
     }
+  }
+
+  void sync() throws IOException {
+    file.sync();
+    synced = size;
   }
 
   long size() {
     return size;
+  }
+
+  @Override
+  public void close() throws IOException {
+    disk.temporaryBytes.addAndGet(-size);
+    file.close();
   }
 }

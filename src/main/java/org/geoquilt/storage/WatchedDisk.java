@@ -66,8 +66,8 @@ public final class WatchedDisk {
     }
   }
 
-  /** In all its {@link ScratchFile}s. */
-  final AtomicLong scratchBytes = new AtomicLong();
+  /** In scratch files and unfinished segments, which give their room back when they fail. */
+  final AtomicLong temporaryBytes = new AtomicLong();
 
   private final DiskFile.Opener opener;
   private final Set<Timer> timers = ConcurrentHashMap.newKeySet();

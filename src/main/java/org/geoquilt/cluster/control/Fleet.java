@@ -92,11 +92,13 @@ class Fleet {
     return worker.isAlive() && !silent.containsKey(worker.name());
   }
 
-  /** Only so many workers make their copies at once. */
+  /** Only so many workers make their copies at once. A sick one would only keep its peers busy. */
   void copy(Map<String, List<Replicas.Copy>> copies, Pace pace) {
     Semaphore turns = new Semaphore(pace.workers());
     each(
-        copies.keySet(),
+        copies.keySet().stream()
+            .filter(worker -> members.named(worker).flatMap(Member::sickness).isEmpty())
+            .toList(),
         WORK_LIMIT,
         worker -> {
           turns.acquireUninterruptibly();
