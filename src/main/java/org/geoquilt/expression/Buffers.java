@@ -83,8 +83,8 @@ final class Buffers {
       }
     }
     double distance = row.real(1);
-    if (!Double.isFinite(distance)) {
-      throw Arguments.invalid("ST_Buffer: the distance must be finite");
+    if (!Double.isFinite(distance * distance)) {
+      throw Arguments.invalid("ST_Buffer: the distance must be finite, and so must its square");
     }
     Geometry buffer = inRoom(shape, options.contains("side=right") ? -distance : distance, style);
     boolean round =

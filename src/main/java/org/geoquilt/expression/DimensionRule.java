@@ -1,12 +1,11 @@
 package org.geoquilt.expression;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.OptionalDouble;
 import java.util.function.BinaryOperator;
 import java.util.function.UnaryOperator;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.data.Dimensions;
@@ -29,8 +28,8 @@ enum DimensionRule {
   /** The result has neither: a centroid, a buffer. */
   FLAT,
   /**
-   * The result loses M, and has Z if any of its vertices comes from an argument that has: an
-   * overlay, a hull. A new vertex gets its Z from the edges that meet there.
+   * The result loses M, and keeps Z: an overlay, a hull. A new vertex gets its Z from the edges
+   * that meet there. If some part of the result has none at all, the whole is flat.
    */
   KEEP_Z,
   /**
@@ -91,32 +90,31 @@ enum DimensionRule {
   }
 
   private Geometry restore(Geometry result) {
-    OptionalDouble meanZ =
-        Stream.of(result.getCoordinates())
-            .mapToDouble(Coordinate::getZ)
-            .filter(z -> !Double.isNaN(z))
-            .average();
-    if (this == FLAT || meanZ.isEmpty()) {
-      return Dimensions.XY.force(result);
-    }
-    return Dimensions.XYZ.force(
-        Shapes.rebuild(result, result.getSRID(), path -> withAllZ(path, meanZ.getAsDouble())));
+    Geometry filled =
+        this == FLAT
+            ? result
+            : Shapes.rebuild(result, result.getSRID(), DimensionRule::withGapsFilled);
+    boolean hasZ =
+        this == KEEP_Z
+            && !result.isEmpty()
+            && Stream.of(filled.getCoordinates()).noneMatch(at -> Double.isNaN(at.getZ()));
+    return Dimensions.of(hasZ, false).force(filled);
   }
 
-  /** A vertex that JTS left without Z gets that of its neighbour on the path, or else the mean. */
-  private static CoordinateSequence withAllZ(CoordinateSequence path, double meanZ) {
-    List<Coordinate> vertices = new ArrayList<>();
+  /** A vertex that JTS left without Z gets that of its neighbour, if any on the path has one. */
+  private static CoordinateSequence withGapsFilled(CoordinateSequence path) {
     double z =
         IntStream.range(0, path.size())
             .mapToDouble(path::getZ)
             .filter(known -> !Double.isNaN(known))
             .findFirst()
-            .orElse(meanZ);
+            .orElse(Double.NaN);
+    DoubleStream.Builder ordinates = DoubleStream.builder();
     for (int i = 0; i < path.size(); i++) {
       z = Double.isNaN(path.getZ(i)) ? z : path.getZ(i);
-      vertices.add(new Coordinate(path.getX(i), path.getY(i), z));
+      ordinates.add(path.getX(i)).add(path.getY(i)).add(z);
     }
-    return ShapeConstructors.vertices(vertices, Dimensions.XYZ);
+    return Dimensions.XYZ.vertices(ordinates.build().toArray());
   }
 
   private static boolean isPlanar(Object value) {

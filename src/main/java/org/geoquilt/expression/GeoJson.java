@@ -44,8 +44,10 @@ final class GeoJson {
     String name = ((options & LONG_CRS) != 0 ? "urn:ogc:def:crs:EPSG::" : "EPSG:") + srid;
     String crs = "\"crs\":{\"type\":\"name\",\"properties\":{\"name\":\"" + name + "\"}},";
     GeoJson writer = new GeoJson(shape, decimals);
-    return writer.object(
-        shape, (named ? crs : "") + ((options & BOUNDING_BOX) != 0 ? writer.box(shape) : ""));
+    boolean boxed =
+        (options & BOUNDING_BOX) != 0
+            && !(shape.isEmpty() && ShapeKind.of(shape) == ShapeKind.GEOMETRYCOLLECTION);
+    return writer.object(shape, (named ? crs : "") + (boxed ? writer.box(shape) : ""));
   }
 
   /** The least of each ordinate, and then the greatest; zeros for an empty shape. */

@@ -61,9 +61,11 @@ final class Grids {
     double top = box.maxY() / height;
     double count = (right - left + 1) * (top - bottom + 2);
     if (!(count <= MAX_CELLS
+        && Double.isFinite(height)
         && Math.abs(left) + Math.abs(bottom) < Integer.MAX_VALUE - MAX_CELLS)) {
       throw new SqlException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED, "a grid can have at most a million cells");
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a grid can have at most a million cells, of a finite size");
     }
     Headroom.require((long) (count * CELL_BYTES));
     GeometryFactory factory = Shapes.factory(row.shape(1).getSRID());

@@ -10,7 +10,6 @@ import static org.geoquilt.expression.DimensionRule.KEEP_Z;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.geoquilt.data.Dimensions;
@@ -31,7 +30,6 @@ import org.locationtech.jts.geom.Point;
 import org.locationtech.jts.geom.Polygon;
 import org.locationtech.jts.geom.Puntal;
 import org.locationtech.jts.operation.buffer.OffsetCurve;
-import org.locationtech.jts.operation.overlay.snap.LineStringSnapper;
 import org.locationtech.jts.operation.overlayng.OverlayNG;
 import org.locationtech.jts.operation.polygonize.Polygonizer;
 
@@ -63,7 +61,14 @@ final class Linework {
     library
         .define("st_snap", GEOMETRY, GEOMETRY, DOUBLE)
         .remembers(
-            GEOMETRY, ShapePair.bodies((_, row) -> zOfFirst(row).apply(row, Linework::snap)));
+            GEOMETRY,
+            ShapePair.bodies(
+                (_, row) ->
+                    zOfFirst(row)
+                        .apply(
+                            row.shape(0),
+                            row.shape(1),
+                            (shape, reference) -> Snapping.snap(shape, reference, row.real(2)))));
     library
         .define("st_offsetcurve", GEOMETRY, DOUBLE)
         .returns(GEOMETRY, FLAT.on(row -> offset(row.shape(0), row.real(1))));
@@ -212,26 +217,6 @@ final class Linework {
           pieces.stream().flatMap(piece -> LinearReferencing.split(piece, place).stream()).toList();
     }
     return pieces;
-  }
-
-  private static Geometry snap(Arguments row) {
-    // JTS skips the last target if it equals the first, so they are given as a ring.
-    List<Coordinate> targets =
-        new ArrayList<>(new TreeSet<>(List.of(row.shape(1).getCoordinates())));
-    targets.addAll(targets.stream().limit(1).toList());
-    Geometry shape = ShapeConstructors.compact(row.shape(0));
-    return Shapes.rebuild(
-        shape,
-        shape.getSRID(),
-        path ->
-            path.size() == 0
-                ? path
-                : shape
-                    .getFactory()
-                    .getCoordinateSequenceFactory()
-                    .create(
-                        new LineStringSnapper(path.toCoordinateArray(), row.real(2))
-                            .snapTo(targets.toArray(Coordinate[]::new))));
   }
 
   private static Coordinate vertex(Geometry point) {

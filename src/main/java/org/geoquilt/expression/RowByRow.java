@@ -69,24 +69,18 @@ final class RowByRow extends Evaluator {
     } catch (DateTimeException e) {
       throw new SqlException(
           SqlState.DATETIME_OVERFLOW, "date/time field value out of range", e.getMessage(), e);
-    } catch (RuntimeException e) {
-      throw explain(e);
+    } catch (RuntimeException | StackOverflowError e) {
+      // The row that failed is still loaded.
+      if (!row.shapes().isEmpty() && ShapeFailures.isFromLibrary(e)) {
+        throw ShapeFailures.explain(call.function(), row.shapes(), e);
+      }
+      if (e instanceof IllegalArgumentException) {
+        throw new SqlException(
+            SqlState.INVALID_PARAMETER_VALUE, call.function() + ": " + e.getMessage(), null, e);
+      }
+      throw e;
     }
     return Vector.of(call.type(), results);
-  }
-
-  /** The row that failed is still loaded. */
-  private RuntimeException explain(RuntimeException failure) {
-    if (!row.shapes().isEmpty() && ShapeFailures.isFromLibrary(failure)) {
-      return ShapeFailures.explain(call.function(), row.shapes(), failure);
-    }
-    return failure instanceof IllegalArgumentException
-        ? new SqlException(
-            SqlState.INVALID_PARAMETER_VALUE,
-            call.function() + ": " + failure.getMessage(),
-            null,
-            failure)
-        : failure;
   }
 
   /** Whether the body is to be called. */

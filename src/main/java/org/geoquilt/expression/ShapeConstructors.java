@@ -332,9 +332,9 @@ final class ShapeConstructors {
             .filter(part -> !part.isEmpty())
             .map(ShapeConstructors::compact)
             .toList();
-    return ShapeKind.of(shape) == ShapeKind.GEOMETRYCOLLECTION
-        ? ShapeKind.GEOMETRYCOLLECTION.collect(shape.getFactory(), parts)
-        : shape.getFactory().buildGeometry(parts);
+    return parts.size() == 1 && ShapeKind.of(shape).part() != null
+        ? parts.getFirst()
+        : ShapeKind.of(shape).collect(shape.getFactory(), parts);
   }
 
   private static Geometry points(Geometry shape) {

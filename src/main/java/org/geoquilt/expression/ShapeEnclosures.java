@@ -15,6 +15,7 @@ import org.geoquilt.data.Headroom;
 import org.geoquilt.data.Shapes;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.Type;
+import org.geoquilt.geometry.Box;
 import org.locationtech.jts.algorithm.MinimumBoundingCircle;
 import org.locationtech.jts.algorithm.MinimumDiameter;
 import org.locationtech.jts.algorithm.hull.ConcaveHull;
@@ -161,7 +162,8 @@ final class ShapeEnclosures {
       if (row.shape(2).isEmpty()) {
         throw Arguments.invalid("Could not determine envelope of clipping geometry.");
       }
-      reach.expandToInclude(row.shape(2).getEnvelopeInternal());
+      Box least = Box.of(row.shape(2)).inSinglePrecision();
+      reach.expandToInclude(new Envelope(least.minX(), least.maxX(), least.minY(), least.maxY()));
     }
     VoronoiDiagramBuilder diagram = new VoronoiDiagramBuilder();
     diagram.setSites(sites(row));

@@ -14,16 +14,18 @@ final class ShapeFailures {
   private ShapeFailures() {}
 
   /** Whether this is a failure of an algorithm, and not the end of the query. */
-  static boolean isFromLibrary(RuntimeException failure) {
+  static boolean isFromLibrary(Throwable failure) {
     return failure.getClass().getPackageName().startsWith("org.locationtech.jts")
         || failure instanceof IllegalArgumentException
         || failure instanceof IllegalStateException
         || failure instanceof IndexOutOfBoundsException
         || failure instanceof NullPointerException
-        || failure instanceof ClassCastException;
+        || failure instanceof NegativeArraySizeException
+        || failure instanceof ClassCastException
+        || failure instanceof StackOverflowError;
   }
 
-  static SqlException explain(String function, List<Geometry> shapes, RuntimeException failure) {
+  static SqlException explain(String function, List<Geometry> shapes, Throwable failure) {
     String name = function.replace(Functions.allOf(""), "");
     for (Geometry shape : shapes) {
       if (!shape.isValid()) {
@@ -38,7 +40,7 @@ final class ShapeFailures {
     return new SqlException(
         SqlState.FEATURE_NOT_SUPPORTED,
         name + " could not be computed for these shapes",
-        "Rounding may be the cause. Try ST_ReducePrecision on them first.",
+        "Rounding may be the cause, or a number that is extreme. ST_ReducePrecision may help.",
         failure);
   }
 }

@@ -12,6 +12,7 @@ import net.sf.geographiclib.Geodesic;
 import net.sf.geographiclib.GeodesicData;
 import org.geoquilt.data.Shapes;
 import org.geoquilt.data.SqlException;
+import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Geodesy;
 import org.locationtech.jts.algorithm.distance.DistanceToPoint;
 import org.locationtech.jts.algorithm.distance.PointPairDistance;
@@ -25,7 +26,7 @@ final class ShapeMeasures {
   private static final double STEPS_PER_METRE = 1e8;
 
   private static final Pattern SPHEROID =
-      Pattern.compile("SPHEROID.\"[^\"]*\", *([1-9][0-9.]*), *([1-9][0-9.]+) *.");
+      Pattern.compile("SPHEROID.\"[^\"]*\", *([1-9]\\d*\\.?\\d*), *([1-9]\\d+\\.?\\d*) *.");
 
   private ShapeMeasures() {}
 
@@ -47,9 +48,9 @@ final class ShapeMeasures {
             row ->
                 row.shape(0).isEmpty() || row.shape(1).isEmpty()
                     ? null
-                    : row.shape(0)
-                        .getEnvelopeInternal()
-                        .distance(row.shape(1).getEnvelopeInternal()));
+                    : boxDistance(
+                        Box.of(row.shape(0)).inSinglePrecision(),
+                        Box.of(row.shape(1)).inSinglePrecision()));
     library
         .define("st_lengthspheroid", GEOMETRY, TEXT)
         .returns(DOUBLE, row -> Geodesy.length(row.shape(0), spheroid(row.text(1))));
@@ -96,6 +97,12 @@ final class ShapeMeasures {
     library
         .define("st_project", GEOGRAPHY, DOUBLE, DOUBLE)
         .returns(GEOGRAPHY, ShapeMeasures::project);
+  }
+
+  private static double boxDistance(Box one, Box other) {
+    return Math.hypot(
+        Math.max(0, Math.max(one.minX() - other.maxX(), other.minX() - one.maxX())),
+        Math.max(0, Math.max(one.minY() - other.maxY(), other.minY() - one.maxY())));
   }
 
   private static double metres(Arguments row, int dimension) {
@@ -166,6 +173,6 @@ final class ShapeMeasures {
     }
     GeodesicData way =
         Geodesic.WGS84.Direct(from.getY(), from.getX(), Math.toDegrees(row.real(2)), row.real(1));
-    return Shapes.point(way.lon2, way.lat2, from.getSRID());
+    return Shapes.point(way.lon2 == -180 ? 180 : way.lon2, way.lat2, from.getSRID());
   }
 }

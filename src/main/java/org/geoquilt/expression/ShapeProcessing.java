@@ -14,8 +14,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.BinaryOperator;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.geoquilt.data.Dimensions;
 import org.geoquilt.data.ShapeKind;
+import org.geoquilt.data.Shapes;
 import org.geoquilt.data.Type;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.GeodesicCentroid;
@@ -79,27 +81,18 @@ final class ShapeProcessing {
     binary(library, "st_difference", ShapeProcessing::difference);
     library
         .define("st_union", GEOMETRY_ARRAY)
-        .returns(GEOMETRY, KEEP_Z.on(row -> unionOf(ShapeConstructors.shapes(row.array(0)))));
-    binary(
-        library,
-        "st_union",
-        (a, b) ->
-            a.isEmpty()
-                ? b
-                : b.isEmpty()
-                    ? a
-                    : isMixed(a) || isMixed(b)
-                        ? union(List.of(a, b), a)
-                        : Overlays.overlay(a, b, OverlayNG.UNION));
-    binary(
-        library,
-        "st_symdifference",
-        (a, b) ->
-            a.isEmpty() || b.isEmpty()
-                ? (b.isEmpty() ? a : b)
-                : isMixed(a) || isMixed(b)
-                    ? union(List.of(difference(a, b), difference(b, a)), a)
-                    : Overlays.overlay(a, b, OverlayNG.SYMDIFFERENCE));
+        .returns(
+            GEOMETRY,
+            row ->
+                row.array(0).size() == 1
+                    ? row.array(0).getFirst()
+                    : KEEP_Z.apply(row, ShapeProcessing::unionOf));
+    // The aggregate dissolves even a single shape.
+    library
+        .define("union_of_rows", GEOMETRY_ARRAY)
+        .returns(GEOMETRY, KEEP_Z.on(ShapeProcessing::unionOf));
+    binary(library, "st_union", (a, b) -> merge(a, b, OverlayNG.UNION));
+    binary(library, "st_symdifference", (a, b) -> merge(a, b, OverlayNG.SYMDIFFERENCE));
     binary(
         library,
         "st_closestpoint",
@@ -227,7 +220,28 @@ final class ShapeProcessing {
     return Overlays.overlay(a, b, OverlayNG.DIFFERENCE);
   }
 
-  private static Geometry unionOf(List<Geometry> shapes) {
+  /**
+   * A union or a symmetric difference. Shapes whose boxes are apart are put together as they are.
+   */
+  private static Geometry merge(Geometry a, Geometry b, int operation) {
+    if (a.isEmpty() || b.isEmpty()) {
+      return (operation == OverlayNG.UNION ? a.isEmpty() : !b.isEmpty()) ? b : a;
+    }
+    if (!Box.of(a).intersects(Box.of(b))) {
+      return a.getFactory()
+          .buildGeometry(
+              Stream.concat(Shapes.parts(a).stream(), Shapes.parts(b).stream()).toList());
+    }
+    if (!isMixed(a) && !isMixed(b)) {
+      return Overlays.overlay(a, b, operation);
+    }
+    return union(
+        operation == OverlayNG.UNION ? List.of(a, b) : List.of(difference(a, b), difference(b, a)),
+        a);
+  }
+
+  private static Geometry unionOf(Arguments row) {
+    List<Geometry> shapes = ShapeConstructors.shapes(row.array(0));
     if (shapes.stream().allMatch(Geometry::isEmpty)) {
       return shapes.stream().max(Comparator.comparing(ShapeKind::of)).orElse(null);
     }

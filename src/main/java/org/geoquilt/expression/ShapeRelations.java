@@ -63,10 +63,10 @@ final class ShapeRelations {
         .remembers(
             BOOLEAN,
             ShapePair.bodies(
-                (pair, row) -> pair.matrix().matches(row.text(2).toUpperCase(Locale.ROOT))));
+                (pair, row) -> pair.matrix().matches(nine(row.text(2).toUpperCase(Locale.ROOT)))));
     library
         .define("st_relatematch", TEXT, TEXT)
-        .returns(BOOLEAN, row -> IntersectionMatrix.matches(row.text(0), row.text(1)));
+        .returns(BOOLEAN, row -> IntersectionMatrix.matches(nine(row.text(0)), nine(row.text(1))));
     library
         .define("st_dwithin", GEOMETRY, GEOMETRY, DOUBLE)
         .remembers(BOOLEAN, ShapePair.bodies(ShapeRelations::isWithin));
@@ -153,6 +153,15 @@ final class ShapeRelations {
                     && test.test(
                         Box.of(row.shape(0)).inSinglePrecision(),
                         Box.of(row.shape(1)).inSinglePrecision()));
+  }
+
+  /** The cells of a DE-9IM matrix or pattern. */
+  private static String nine(String cells) {
+    if (!cells.matches("(?i)[TF*012]{9}")) {
+      throw Arguments.invalid(
+          "\"" + cells + "\" is not nine of the characters T, F, *, 0, 1 and 2");
+    }
+    return cells;
   }
 
   private static boolean eitherEmpty(Arguments row) {

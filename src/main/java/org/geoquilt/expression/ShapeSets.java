@@ -142,7 +142,8 @@ final class ShapeSets {
       for (Box half : halves(shape)) {
         Geometry inside =
             KEEP_Z.apply(shape, ShapeConstructors.ofBox(half, 0), ShapeProcessing::intersection);
-        halve(ShapeConstructors.extract(inside, shape.getDimension()), most, depth + 1, pieces);
+        Geometry solid = ShapeConstructors.extract(inside, shape.getDimension());
+        halve(ShapeConstructors.compact(solid), most, depth + 1, pieces);
       }
     } else if (!shape.isEmpty()) {
       pieces.add(shape);

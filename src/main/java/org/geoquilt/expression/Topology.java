@@ -4,6 +4,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.geoquilt.data.Dimensions;
+import org.geoquilt.data.ShapeKind;
 import org.geoquilt.geometry.Geodesy;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Dimension;
@@ -20,7 +21,14 @@ final class Topology {
 
   /** The same points of the plane, in the form that every call of RelateNG must be given. */
   static Geometry operand(Geometry shape) {
-    return RingTouches.asVertices(flat(shape));
+    return RingTouches.asVertices(withoutEmptyMembers(flat(shape)));
+  }
+
+  /** RelateNG can give a collection's interior the dimension of an empty member. */
+  private static Geometry withoutEmptyMembers(Geometry shape) {
+    return ShapeKind.of(shape) == ShapeKind.GEOMETRYCOLLECTION
+        ? ShapeKind.GEOMETRYCOLLECTION.collect(shape.getFactory(), Geodesy.simpleParts(shape))
+        : shape;
   }
 
   /** Without Z and M, which JTS would try to give to the other shape's vertices. */

@@ -27,10 +27,14 @@ final class CollectedResults {
       case "percentile_cont" -> rows -> percentile(rows, CollectedResults::interpolated);
       case "percentile_disc" -> rows -> percentile(rows, CollectedResults::firstReaching);
       case "mode" -> rows -> mode(rows.column(0), call.type());
-      case "st_collect", "st_makeline", "st_union" ->
-          rows -> Scalars.call(name, new Expr.Constant(values(rows), Type.GEOMETRY_ARRAY));
+      case "st_collect", "st_makeline" -> rows -> ofShapes(name, rows);
+      case "st_union" -> rows -> ofShapes("union_of_rows", rows);
       default -> null;
     };
+  }
+
+  private static Object ofShapes(String function, Batch rows) {
+    return Scalars.call(function, new Expr.Constant(values(rows), Type.GEOMETRY_ARRAY));
   }
 
   private static List<Object> values(Batch rows) {
