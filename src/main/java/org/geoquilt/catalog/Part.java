@@ -11,8 +11,7 @@ import org.geoquilt.storage.PartRef;
  * parts merged. Workers hold it as segments.
  *
  * @param id never used again, in any table
- * @param nonce random, and in each of its segments, in case a catalog that went back gives the id
- *     out again
+ * @param nonce as in {@link org.geoquilt.storage.PartIdentity}
  * @param tombstones whether it names rows of other parts that are deleted
  * @param footprint a few ranges, outside which none of its rows is present
  */
@@ -35,7 +34,7 @@ public record Part(
     List<Part> kept = live.isEmpty() ? sources : live;
     return new Part(
         id,
-        sources.stream().mapToLong(Part::nonce).sum(),
+        PartRef.mergedNonce(sources.stream().map(Part::ref).toList()),
         live.isEmpty(),
         rows(kept) - (rows(sources) - rows(kept)),
         Footprint.around(
@@ -48,6 +47,6 @@ public record Part(
   }
 
   public PartRef ref() {
-    return new PartRef(id, tombstones, footprint);
+    return new PartRef(id, nonce, tombstones, footprint);
   }
 }

@@ -134,7 +134,8 @@ record ClusterShape(int port, Ensemble ensemble, List<Integer> workerPorts) {
   }
 
   String toProperties() {
-    return "port=%d%ncoordinators=%s%nworkers=%s%n".formatted(port, ensemble, commas(workerPorts));
+    return "format=1%nport=%d%ncoordinators=%s%nworkers=%s%n"
+        .formatted(port, ensemble, commas(workerPorts));
   }
 
   private static String commas(List<Integer> numbers) {
@@ -148,6 +149,10 @@ record ClusterShape(int port, Ensemble ensemble, List<Integer> workerPorts) {
     Properties saved = new Properties();
     try (Reader reader = Files.newBufferedReader(file)) {
       saved.load(reader);
+    }
+    // Release 0.1 wrote the same without saying so. People may edit it, so it has no checksum.
+    if (!saved.getProperty("format", "1").equals("1")) {
+      throw new IOException("a later release of Geoquilt wrote " + file);
     }
     return Optional.of(
         new ClusterShape(

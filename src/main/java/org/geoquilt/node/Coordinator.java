@@ -5,7 +5,6 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.Catalog;
@@ -75,7 +74,7 @@ public final class Coordinator {
             catalog.acceptLoss();
           }
         });
-    Membership membership = new Membership(node, OptionalLong.empty());
+    Membership membership = new Membership(node);
     Services services = Gateway.serve(node, options.clients, options.console);
     Controller controller =
         node.own(

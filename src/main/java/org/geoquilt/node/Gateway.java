@@ -5,7 +5,6 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
 import org.geoquilt.catalog.Catalog;
 import org.geoquilt.catalog.Member;
@@ -39,7 +38,7 @@ public final class Gateway {
   public static void start(
       Node node, InetSocketAddress clients, Optional<InetSocketAddress> console) {
     node.connect();
-    Membership membership = new Membership(node, OptionalLong.empty());
+    Membership membership = new Membership(node);
     serve(node, clients, console);
     membership.join(Member.Role.GATEWAY, ThreadLocalRandom.current().nextLong());
   }

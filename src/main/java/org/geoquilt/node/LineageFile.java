@@ -1,16 +1,19 @@
 package org.geoquilt.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
+import com.google.common.base.Joiner;
+import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -23,73 +26,113 @@ import org.slf4j.LoggerFactory;
  * block cannot spoil that, and a full disk still allows the rename.
  *
  * <pre>
- * lineage_CLUSTER_RECOVERIES_VERSION_NUMBER_TOKEN_VERSION      the last three of the last start
+ * Name    := "lineage_v2_" Lineage "_" Crc       the CRC32C of Lineage, in eight hexadecimal digits
+ *          | "lineage_" Lineage                  as release 0.1 wrote it
+ * Lineage := Cluster "_" Recoveries "_" Version "_" Start
+ * Start   := Number "_" Token "_" Version        the last one; all numbers are decimal
  * </pre>
+ *
+ * A name that fails its checksum counts as no file.
  */
 record LineageFile(Path directory) {
   private static final Logger LOG = LoggerFactory.getLogger(LineageFile.class);
+  private static final String FORMAT = "2";
+  private static final Pattern ANY_FORMAT = Pattern.compile("lineage_v(\\d+)_.*");
+  private static final Pattern LINEAGE =
+      Pattern.compile("([^_]+)_(\\d+)_(\\d+)_(\\d+)_(\\d+)_(\\d+)");
   private static final Pattern NAME =
-      Pattern.compile("lineage_([^_]+)_(\\d+)_(\\d+)_(\\d+)_(\\d+)_(\\d+)");
+      Pattern.compile("lineage_v" + FORMAT + "_(.*)_(\\p{XDigit}{8})");
+  private static final String LEGACY_PREFIX = "lineage_";
 
-  /** The furthest, if a backup was copied over the directory and left two. */
-  Optional<Lineage> read() {
-    try {
-      return stored().stream()
-          .max(Comparator.comparingInt(Lineage::recoveries).thenComparingLong(Lineage::version));
+  /** One, unless a backup was copied over the directory. Throws if a later release wrote any. */
+  List<Lineage> read() {
+    return names().stream().flatMap(name -> parse(name).stream()).toList();
+  }
+
+  /** Whether release 0.1 ran here, and no later one has yet finished starting since. */
+  boolean isLegacy() {
+    return names().stream().anyMatch(name -> parseLegacy(name).isPresent());
+  }
+
+  /** The name by which an operator vouches for the segments of release 0.1 in this directory. */
+  Path voucher(UUID cluster) {
+    return directory.resolve(LEGACY_PREFIX + cluster + "_0_0_0_0_0");
+  }
+
+  void write(Lineage lineage) {
+    try (FileChannel entries = FileChannel.open(directory)) {
+      List<String> old = names().stream().filter(name -> parse(name).isPresent()).toList();
+      if (old.isEmpty()) {
+        Files.createFile(path(lineage));
+      }
+      for (String earlier : old) {
+        Files.move(directory.resolve(earlier), path(lineage), ATOMIC_MOVE);
+      }
+      entries.force(true);
+    } catch (IOException | UncheckedIOException e) {
+      LOG.warn("cannot write {}: {}", path(lineage), e.toString());
+    }
+  }
+
+  private List<String> names() {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.map(file -> file.getFileName().toString()).toList();
     } catch (IOException e) {
       throw new UncheckedIOException("cannot list " + directory, e);
     }
   }
 
-  void write(Lineage lineage) {
-    try (FileChannel entries = FileChannel.open(directory)) {
-      List<Lineage> old = stored();
-      if (old.isEmpty()) {
-        Files.createFile(path(lineage));
-      }
-      for (Lineage earlier : old) {
-        Files.move(path(earlier), path(lineage), ATOMIC_MOVE);
-      }
-      entries.force(true);
-    } catch (IOException e) {
-      LOG.warn("cannot write {}: {}", path(lineage), e.toString());
+  private static Optional<Lineage> parse(String name) {
+    Matcher any = ANY_FORMAT.matcher(name);
+    if (any.matches() && !any.group(1).equals(FORMAT)) {
+      throw new IllegalStateException(
+          "a later release of Geoquilt wrote this node's directory: this one cannot read " + name);
     }
+    Matcher ours = NAME.matcher(name);
+    return ours.matches() && ours.group(2).equals(checksum(ours.group(1)))
+        ? lineage(ours.group(1))
+        : parseLegacy(name);
   }
 
-  private List<Lineage> stored() throws IOException {
-    try (Stream<Path> files = Files.list(directory)) {
-      return files
-          .map(file -> NAME.matcher(file.getFileName().toString()))
-          .filter(Matcher::matches)
-          .map(LineageFile::parse)
-          .toList();
-    }
+  private static Optional<Lineage> parseLegacy(String name) {
+    return name.startsWith(LEGACY_PREFIX)
+        ? lineage(name.substring(LEGACY_PREFIX.length()))
+        : Optional.empty();
   }
 
-  private static Lineage parse(Matcher name) {
+  private static Optional<Lineage> lineage(String text) {
+    Matcher fields = LINEAGE.matcher(text);
+    if (!fields.matches()) {
+      return Optional.empty();
+    }
     Lineage.Start start =
         new Lineage.Start(
-            Long.parseLong(name.group(4)),
-            Long.parseLong(name.group(5)),
-            Long.parseLong(name.group(6)));
-    return new Lineage(
-        name.group(1),
-        Integer.parseInt(name.group(2)),
-        Long.parseLong(name.group(3)),
-        List.of(start));
+            Long.parseLong(fields.group(4)),
+            Long.parseLong(fields.group(5)),
+            Long.parseLong(fields.group(6)));
+    return Optional.of(
+        new Lineage(
+            fields.group(1),
+            Integer.parseInt(fields.group(2)),
+            Long.parseLong(fields.group(3)),
+            List.of(start)));
   }
 
   private Path path(Lineage lineage) {
     Lineage.Start start = lineage.starts().getLast();
-    return directory.resolve(
-        String.format(
-            Locale.ROOT,
-            "lineage_%s_%d_%d_%d_%d_%d",
-            lineage.cluster(),
-            lineage.recoveries(),
-            lineage.version(),
-            start.number(),
-            start.token(),
-            start.version()));
+    String text =
+        Joiner.on('_')
+            .join(
+                lineage.cluster(),
+                lineage.recoveries(),
+                lineage.version(),
+                start.number(),
+                start.token(),
+                start.version());
+    return directory.resolve("lineage_v" + FORMAT + "_" + text + "_" + checksum(text));
+  }
+
+  private static String checksum(String text) {
+    return HexFormat.of().toHexDigits(Hashing.crc32c().hashString(text, UTF_8).asInt());
   }
 }

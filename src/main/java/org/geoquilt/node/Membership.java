@@ -1,8 +1,8 @@
 package org.geoquilt.node;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import org.geoquilt.catalog.Catalog;
 import org.geoquilt.catalog.Lineage;
 import org.geoquilt.catalog.Member;
@@ -26,43 +26,20 @@ final class Membership {
   private final Catalog catalog;
   private Lineage seen;
 
-  /**
-   * Throws if the catalog is not the one that the connected node's directory knew.
-   *
-   * @param newestPart of those whose rows it stores
-   */
-  Membership(Node node, OptionalLong newestPart) {
+  /** Throws if the catalog is not the one that the connected node's directory knew. */
+  Membership(Node node) {
     this.node = node;
     catalog = node.catalog();
-    seen = node.directory().lineage().read().orElse(null);
-    node.persevere(
-        () -> {
-          Optional.ofNullable(seen)
-              .flatMap(earlier -> catalog.lineage().flatMap(now -> now.conflictWith(earlier)))
-              .or(() -> conflictWithRows(newestPart))
-              .or(this::follow)
-              .ifPresent(Membership::refuse);
-          return true;
-        });
+    seen = requireContinuity(node);
+    node.directory().lineage().write(seen);
   }
 
-  /**
-   * The remembered lineage may have been deleted, and is seconds old at best, so the rows testify
-   * too. A catalog that never knew them would have them deleted, or take them for other parts'
-   * rows.
-   */
-  private Optional<String> conflictWithRows(OptionalLong newestPart) {
-    if (newestPart.isEmpty()) {
-      return Optional.empty();
-    } else if (seen == null && catalog.members().named(node.name()).isEmpty()) {
-      return Optional.of(
-          "this worker holds rows, but has never joined this cluster. Restore the coordinators'"
-              + " directories, or delete this one to join empty");
-    } else if (!catalog.hasIssued(newestPart.getAsLong())) {
-      return Optional.of(
-          "the catalog went back to before this worker's newest rows. " + Lineage.REMEDY);
-    }
-    return Optional.empty();
+  /** The same check, which writes nothing. Returns the catalog's lineage. */
+  static Lineage requireContinuity(Node node) {
+    List<Lineage> remembered = node.directory().lineage().read();
+    Lineage now = node.obtain(() -> node.catalog().lineage());
+    remembered.forEach(earlier -> now.conflictWith(earlier).ifPresent(Membership::refuse));
+    return now;
   }
 
   private static void refuse(String conflict) {
@@ -108,9 +85,9 @@ final class Membership {
     if (now == null) {
       return Optional.of("the catalog is gone");
     }
-    Optional<String> conflict = seen == null ? Optional.empty() : now.conflictWith(seen);
+    Optional<String> conflict = now.conflictWith(seen);
     if (conflict.isEmpty() && !now.equals(seen)) {
-      if (seen != null && seen.recoveries() != now.recoveries()) {
+      if (seen.recoveries() != now.recoveries()) {
         catalog.forgetWhatWasSeen();
       }
       node.directory().lineage().write(now);

@@ -13,6 +13,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.geoquilt.catalog.Catalog;
 import org.geoquilt.catalog.Member;
 import org.geoquilt.catalog.ledger.Ledger;
@@ -194,10 +195,16 @@ public final class Node implements AutoCloseable {
 
   /** Tries until it succeeds or the node stops. A starting node has nothing better to do. */
   void persevere(BooleanSupplier attempt) {
+    obtain(() -> Optional.of(attempt.getAsBoolean()).filter(done -> done));
+  }
+
+  /** The same, until there is a result. */
+  <T> T obtain(Supplier<Optional<T>> attempt) {
     do {
       try {
-        if (attempt.getAsBoolean()) {
-          return;
+        Optional<T> result = attempt.get();
+        if (result.isPresent()) {
+          return result.get();
         }
       } catch (SqlException e) {
         if (e.state() != SqlState.UNAVAILABLE) {

@@ -2,7 +2,6 @@ package org.geoquilt.node;
 
 import java.util.function.Consumer;
 import org.geoquilt.catalog.Member;
-import org.geoquilt.catalog.Pin;
 import org.geoquilt.cluster.control.Controller;
 import org.geoquilt.cluster.control.Survey;
 import org.geoquilt.cluster.load.SegmentService;
@@ -24,10 +23,9 @@ public final class Worker {
   /** Returns when it serves, which may be never if the catalog cannot be reached. */
   public static void start(Node node) {
     Thread.ofPlatform().daemon().name("warm-up").start(Functions::warmUp);
-    Store store = node.own(Store.open(node.volume().resolve("segments")));
     node.connect();
-    Membership membership = new Membership(node, store.newestPart());
-    renewPromises(node, store);
+    Store store = StoreRecovery.open(node);
+    Membership membership = new Membership(node);
 
     Survey.serve(node.server(), store);
     TaskService tasks =
@@ -52,17 +50,6 @@ public final class Worker {
     node.own(new Rehearsal(tasks)).schedule(store, node.path("rehearsal"), foresight);
   }
 
-  /** A store forgets its promises when it stops, but none was for a version still to come. */
-  private static void renewPromises(Node node, Store store) {
-    node.persevere(
-        () -> {
-          try (Pin pin = node.catalog().pin()) {
-            store.promise(pin.snapshot().version());
-            return true;
-          }
-        });
-  }
-
   private static void checkDisk(Node node, TaskService tasks) {
     Consumer<DiskHealth> listener =
         health -> {
@@ -82,6 +69,8 @@ public final class Worker {
     metrics.gauge("tasks_per_core", "Running or waiting.", tasks::queue);
     metrics.gauge("segment_bytes", "The size of the worker's segments.", store::bytes);
     metrics.counter(
-        "unreadable_segments_total", "Found damaged, or of an unknown version.", store::unreadable);
+        "unreadable_segments_total",
+        "Found damaged, foreign or of an unknown version.",
+        store::unreadable);
   }
 }

@@ -28,7 +28,7 @@ import org.geoquilt.data.SqlState;
  *
  * <pre>
  * File    := Body Footer Trailer                      little-endian throughout
- * Body    := Magic:i32 Version:i32 byte*              cut into blocks of 64 KiB
+ * Body    := Magic:i32 Version:i32 byte* Zero:i64     cut into blocks of 64 KiB
  * Footer  := BlockCrc:i32* Descriptor                 a CRC32C for each block; {@link Descriptor}
  * Trailer := BodyBytes:i64 FooterCrc:i32 Magic:i32    the CRC32C covers Footer and BodyBytes
  * </pre>
@@ -47,7 +47,7 @@ final class Blocks {
   /** "GQSG". */
   static final int MAGIC = 0x47535147;
 
-  static final int VERSION = 1;
+  static final int VERSION = 2;
   static final int BLOCK_BYTES = 1 << 16;
   private static final int IN_BLOCK = BLOCK_BYTES - 1;
   static final int TRAILER_BYTES = 16;
@@ -58,6 +58,7 @@ final class Blocks {
 
   private final BlockSource source;
   private final String name;
+  private final int version;
   private final long bodyBytes;
   private final int[] checksums;
   private final byte[] descriptor;
@@ -69,6 +70,12 @@ final class Blocks {
 
   /** Checks the trailer, the footer and the first block. */
   Blocks(BlockSource source, String name) {
+    this(source, name, VERSION);
+  }
+
+  /** The same, for an earlier version that was framed alike. */
+  Blocks(BlockSource source, String name, int version) {
+    this.version = version;
     this.source = source;
     this.name = name;
     requireKnownVersion();
@@ -85,9 +92,9 @@ final class Blocks {
   private void requireKnownVersion() {
     if (source.size() >= Long.BYTES) {
       MemorySegment head = read(0, Long.BYTES);
-      int version = head.get(INT, Integer.BYTES);
-      if (head.get(INT, 0) == MAGIC && version != VERSION && !hasOnlyItsVersionDamaged()) {
-        throw unknown("format version " + version + ", not " + VERSION);
+      int found = head.get(INT, Integer.BYTES);
+      if (head.get(INT, 0) == MAGIC && found != version && !hasOnlyItsVersionDamaged()) {
+        throw unknown("format version " + found + ", not " + version);
       }
     }
   }
@@ -97,7 +104,7 @@ final class Blocks {
     try {
       long body = verifyFooter();
       MemorySegment first = read(0, Math.clamp(body, Long.BYTES, BLOCK_BYTES));
-      first.set(INT, Integer.BYTES, VERSION);
+      first.set(INT, Integer.BYTES, version);
       return checksum(first) == read(body, Integer.BYTES).get(INT, 0);
     } catch (SqlException _) {
       return false;
@@ -149,6 +156,10 @@ final class Blocks {
       throw corruption("its footer fails its checksum");
     }
     return rest.asSlice(0, trailer);
+  }
+
+  long bodyBytes() {
+    return bodyBytes;
   }
 
   byte[] descriptor() {

@@ -7,6 +7,7 @@ import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Supplier;
 import org.geoquilt.data.Type;
 import org.geoquilt.geometry.KeyRanges;
@@ -15,9 +16,10 @@ import org.geoquilt.geometry.KeyRanges;
  * What a segment file holds, and where. Unlike the rest of the file it is big-endian.
  *
  * <pre>
- * Descriptor  := Part:i64 Coverage Schema Rows:i32 Packing* BlobPacking* RunBounds:i64 Packing
+ * Descriptor  := Identity Coverage Schema Rows:i32 Packing* BlobPacking* RunBounds:i64 Packing
+ * Identity    := Cluster:i128 Part:i64 Nonce:i64             {@link PartIdentity}
  * Coverage    := Count:i32 Bound:i64*
- * Schema      := Count:i32 TypeName:utf* Tiled:i32
+ * Schema      := Count:i32 TypeOid:i32* Tiled:i32
  * Packing     := Offset:i64 Least:i64 Greatest:i64           one for each number of {@link Fields}
  * BlobPacking := Offset:i64 Entries:i32 Dictionary:i8 Packing Packing         one for each blob
  * </pre>
@@ -26,7 +28,7 @@ import org.geoquilt.geometry.KeyRanges;
  * @param runKeys the home key of each run's first row
  */
 record Descriptor(
-    long part,
+    PartIdentity part,
     KeyRanges coverage,
     Schema schema,
     int rows,
@@ -41,11 +43,14 @@ record Descriptor(
 
   byte[] encode() {
     ByteArrayDataOutput out = ByteStreams.newDataOutput();
-    out.writeLong(part);
+    out.writeLong(part.cluster().getMostSignificantBits());
+    out.writeLong(part.cluster().getLeastSignificantBits());
+    out.writeLong(part.id());
+    out.writeLong(part.nonce());
     out.writeInt(coverage.bounds().length);
     Arrays.stream(coverage.bounds()).forEach(out::writeLong);
     out.writeInt(schema.types().size());
-    schema.types().forEach(type -> out.writeUTF(type.name()));
+    schema.types().forEach(type -> out.writeInt(type.oid()));
     out.writeInt(schema.tiled());
     out.writeInt(rows);
     numbers.forEach(packing -> write(out, packing));
@@ -89,10 +94,10 @@ record Descriptor(
 
   private static Descriptor decode(byte[] bytes) {
     ByteArrayDataInput in = ByteStreams.newDataInput(bytes);
-    long part = in.readLong();
+    PartIdentity part =
+        new PartIdentity(new UUID(in.readLong(), in.readLong()), in.readLong(), in.readLong());
     long[] bounds = Longs.toArray(repeat(in.readInt(), in::readLong));
-    Schema schema =
-        new Schema(repeat(in.readInt(), () -> Type.valueOf(in.readUTF())), in.readInt());
+    Schema schema = new Schema(repeat(in.readInt(), () -> type(in.readInt())), in.readInt());
     int columns = schema.types().size();
     return new Descriptor(
         part,
@@ -106,6 +111,10 @@ record Descriptor(
                 new BlobPacking(in.readLong(), in.readInt(), in.readBoolean(), read(in), read(in))),
         in.readLong(),
         read(in));
+  }
+
+  private static Type type(int oid) {
+    return Type.withOid(oid).orElseThrow(() -> new IllegalArgumentException("type " + oid));
   }
 
   private static void write(ByteArrayDataOutput out, Packing packing) {

@@ -16,7 +16,10 @@ final class Holdings {
 
   private final Map<Long, List<StoredSegment>> byPart = new HashMap<>();
 
-  /** By the ids of the parts, since a part never changes. Any change of the segments empties it. */
+  /**
+   * By the ids and nonces of the parts, since a part never changes. Any change of the segments
+   * empties it.
+   */
   private final Map<LongArrayList, Held> views = new HashMap<>();
 
   void add(StoredSegment stored) {
@@ -38,12 +41,34 @@ final class Holdings {
     return true;
   }
 
+  /** Removes and returns the segments with this id and another nonce. */
+  List<StoredSegment> removeStrays(long part, long nonce) {
+    List<StoredSegment> strays =
+        of(part).stream().filter(stored -> nonce(stored) != nonce).toList();
+    strays.forEach(this::remove);
+    return strays;
+  }
+
+  /** Those with the first one's nonce, so that rows of two parts are never written as one. */
+  static List<StoredSegment> alike(List<StoredSegment> segments) {
+    return segments.stream().filter(stored -> nonce(stored) == nonce(segments.getFirst())).toList();
+  }
+
+  private static long nonce(StoredSegment stored) {
+    return stored.segment().identity().nonce();
+  }
+
   List<StoredSegment> all() {
     return byPart.values().stream().flatMap(List::stream).toList();
   }
 
   List<StoredSegment> of(long part) {
     return List.copyOf(byPart.getOrDefault(part, List.of()));
+  }
+
+  /** Without those that only have its id. */
+  List<StoredSegment> of(PartRef part) {
+    return of(part.id()).stream().filter(stored -> nonce(stored) == part.nonce()).toList();
   }
 
   static KeyRanges coverage(List<StoredSegment> segments) {
@@ -63,8 +88,11 @@ final class Holdings {
   }
 
   Held view(List<PartRef> parts) {
-    LongArrayList ids = new LongArrayList(parts.size());
-    parts.forEach(part -> ids.add(part.id()));
+    LongArrayList ids = new LongArrayList(2 * parts.size());
+    for (PartRef part : parts) {
+      ids.add(part.id());
+      ids.add(part.nonce());
+    }
     if (views.size() >= MAX_VIEWS) {
       views.clear();
     }
@@ -78,7 +106,7 @@ final class Holdings {
     List<StoredSegment> used = new ArrayList<>();
     for (PartRef part : parts) {
       KeyRanges unclaimed = held;
-      for (StoredSegment stored : of(part.id())) {
+      for (StoredSegment stored : of(part)) {
         KeyRanges share = unclaimed.intersection(stored.segment().coverage());
         unclaimed = unclaimed.minus(share);
         if (!share.isEmpty() && stored.segment().rows() > 0) {

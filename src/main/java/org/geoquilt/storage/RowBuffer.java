@@ -131,7 +131,7 @@ final class RowBuffer {
   }
 
   /** Writes all the rows as a segment that covers every key. */
-  void writeSorted(long part, OutputStream out) throws IOException {
+  void writeSorted(PartIdentity part, OutputStream out) throws IOException {
     int[] sorted = Rows.range(0, rows);
     LongArrays.radixSortIndirect(
         sorted, numbers[HOME_KEY].toArray(), numbers[ROW_ID].toArray(), false);

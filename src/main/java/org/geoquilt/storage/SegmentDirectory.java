@@ -1,5 +1,6 @@
 package org.geoquilt.storage;
 
+import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -11,9 +12,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.geoquilt.data.SqlException;
 import org.slf4j.Logger;
@@ -22,26 +25,35 @@ import org.slf4j.LoggerFactory;
 /**
  * The files of a store. A segment is written as {@code *.partial}, synced, renamed to {@code
  * *.segment}, and the directory is synced. One that turns out corrupt becomes {@code PART.corrupt}
- * and stays for an operator to look at until that part is mended or deleted. A file of another
- * format version, or of another name, is never touched.
+ * and stays for an operator to look at until that part is mended or deleted. One of this cluster's
+ * that is not of the part with its id becomes {@code *.stray}. That, and a file of another cluster,
+ * format version or name, is never touched.
  */
 final class SegmentDirectory {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentDirectory.class);
   static final String PARTIAL = ".partial";
   private static final String SEGMENT = ".segment";
   private static final String CORRUPT = ".corrupt";
+  private static final String STRAY = ".stray";
 
   private final WatchedDisk disk;
   private final Path directory;
+  private final UUID cluster;
   private final BufferPool pool;
   private final AtomicLong unreadable = new AtomicLong();
 
+  private boolean hasForeign;
   private final Set<Path> quarantined = ConcurrentHashMap.newKeySet();
 
-  SegmentDirectory(Volume volume, BufferPool pool) {
+  SegmentDirectory(Volume volume, UUID cluster, BufferPool pool) {
+    this.cluster = cluster;
     this.pool = pool;
     disk = volume.disk();
     directory = volume.path().toAbsolutePath();
+  }
+
+  UUID cluster() {
+    return cluster;
   }
 
   /** Where {@link ScratchFile}s go. */
@@ -52,15 +64,9 @@ final class SegmentDirectory {
   /** Removes unfinished files, sets aside damaged ones, and opens the others. */
   List<StoredSegment> recover() {
     List<StoredSegment> segments = new ArrayList<>();
-    try (Stream<Path> files = Files.list(Files.createDirectories(directory))) {
-      for (Path file : files.sorted().toList()) {
-        if (file.toString().endsWith(SEGMENT)) {
-          reopen(file).ifPresent(segments::add);
-        } else if (file.toString().endsWith(PARTIAL)) {
-          disk.delete(file);
-        } else if (file.toString().endsWith(CORRUPT)) {
-          quarantined.add(file);
-        }
+    try {
+      for (Path file : tidy()) {
+        reopen(file).ifPresent(segments::add);
       }
       // A process that died between a rename and this sync left a name that power loss would undo.
       sync(directory);
@@ -71,9 +77,26 @@ final class SegmentDirectory {
     return segments;
   }
 
+  /** Removes unfinished files, and lists the segments. */
+  List<Path> tidy() throws IOException {
+    List<Path> segments = new ArrayList<>();
+    try (Stream<Path> files = Files.list(Files.createDirectories(directory))) {
+      for (Path file : files.sorted().toList()) {
+        if (file.toString().endsWith(SEGMENT)) {
+          segments.add(file);
+        } else if (file.toString().endsWith(PARTIAL)) {
+          disk.delete(file);
+        } else if (file.toString().endsWith(CORRUPT)) {
+          quarantined.add(file);
+        }
+      }
+    }
+    return segments;
+  }
+
   private Optional<StoredSegment> reopen(Path file) throws IOException {
     try {
-      return Optional.of(new StoredSegment(disk, file, pool));
+      return ownOnly(new StoredSegment(disk, file, pool));
     } catch (SqlException e) {
       switch (e.state()) {
         case DATA_CORRUPTED -> quarantine(file);
@@ -87,40 +110,96 @@ final class SegmentDirectory {
     }
   }
 
+  private Optional<StoredSegment> ownOnly(StoredSegment stored) {
+    UUID owner = stored.segment().identity().cluster();
+    if (owner.equals(cluster)) {
+      return Optional.of(stored);
+    }
+    hasForeign = true;
+    unreadable.incrementAndGet();
+    LOG.error(
+        "{} belongs to the cluster {}. It is left as it is, and not served", stored.path(), owner);
+    stored.release();
+    return Optional.empty();
+  }
+
+  /** Whether recovery met a segment of another cluster. */
+  boolean hasForeign() {
+    return hasForeign;
+  }
+
   /** Writes a segment durably, and checks all of it. Empty if the content wrote nothing. */
   Optional<StoredSegment> create(long part, Store.Content content) {
-    String name = part + "-" + Long.toHexString(ThreadLocalRandom.current().nextLong());
-    Path partial = directory.resolve(name + PARTIAL);
-    Path finished = directory.resolve(name + SEGMENT);
+    Path finished =
+        directory.resolve(
+            part + "-" + Long.toHexString(ThreadLocalRandom.current().nextLong()) + SEGMENT);
+    try {
+      return write(finished, content, segment -> requireOwn(segment, part))
+          ? Optional.of(new StoredSegment(disk, finished, pool))
+          : Optional.empty();
+    } catch (IOException e) {
+      disk.delete(finished);
+      throw DiskErrors.of("write a segment", directory, e);
+    }
+  }
+
+  private void requireOwn(SegmentFile segment, long part) {
+    if (segment.part() != part || !segment.identity().cluster().equals(cluster)) {
+      throw segment.blocks().corruption("it is not of part " + part + " of this cluster");
+    }
+  }
+
+  /** Makes or replaces the file, unless the content writes nothing or the check throws. */
+  boolean write(Path finished, Store.Content content, Consumer<SegmentFile> check)
+      throws IOException {
+    Path partial = withExtension(finished, PARTIAL);
     try {
       try (SyncingOutput out = new SyncingOutput(disk, partial)) {
         content.writeTo(out);
         if (out.size() == 0) {
-          return Optional.empty();
+          return false;
         }
         out.sync();
       }
-      verify(partial, part);
+      verify(partial, check);
       Files.move(partial, finished, StandardCopyOption.ATOMIC_MOVE);
       sync(directory);
-      return Optional.of(new StoredSegment(disk, finished, pool));
-    } catch (IOException e) {
-      disk.delete(finished);
-      throw DiskErrors.of("write a segment", directory, e);
+      return true;
     } finally {
       disk.delete(partial);
     }
   }
 
-  private void verify(Path file, long part) throws IOException {
+  private void verify(Path file, Consumer<SegmentFile> check) throws IOException {
     StoredSegment written = new StoredSegment(disk, file, pool);
     try {
-      if (written.segment().part() != part) {
-        throw written.segment().blocks().corruption("it is not of part " + part);
-      }
+      check.accept(written.segment());
       written.verifyAll(() -> {});
     } finally {
       written.release();
+    }
+  }
+
+  private static Path withExtension(Path file, String extension) {
+    return file.resolveSibling(MoreFiles.getNameWithoutExtension(file) + extension);
+  }
+
+  /** It may hold the only copy of commits that the catalog has lost, so it is kept for good. */
+  void setAsideStray(Path file) {
+    unreadable.incrementAndGet();
+    Path aside = withExtension(file, STRAY);
+    LOG.error(
+        "setting aside {}: its part's id was given out twice, so the catalog went back", aside);
+    rename(file, aside);
+  }
+
+  private static boolean rename(Path file, Path aside) {
+    try {
+      Files.move(file, aside, StandardCopyOption.ATOMIC_MOVE);
+      return true;
+    } catch (IOException e) {
+      LOG.warn("could not set aside {}: {}", file, e.toString());
+      return false;
     }
   }
 
@@ -133,11 +212,8 @@ final class SegmentDirectory {
     Path aside = directory.resolve(partOf(file) + CORRUPT);
     LOG.warn(
         "setting aside {} as {}; its rows are missing here until they are copied", file, aside);
-    try {
-      Files.move(file, aside, StandardCopyOption.ATOMIC_MOVE);
+    if (rename(file, aside)) {
       quarantined.add(aside);
-    } catch (IOException e) {
-      LOG.warn("could not set aside {}: {}", file, e.toString());
     }
   }
 

@@ -129,6 +129,10 @@ final class SegmentFile implements Segment {
 
   @Override
   public long part() {
+    return descriptor.part().id();
+  }
+
+  PartIdentity identity() {
     return descriptor.part();
   }
 

@@ -42,7 +42,7 @@ final class SegmentMerge {
    * wherever that part has rows; it may overlap.
    */
   static void write(
-      long part,
+      PartIdentity part,
       KeyRanges coverage,
       List<SegmentFile> rows,
       List<SegmentFile> tombstones,
@@ -54,7 +54,7 @@ final class SegmentMerge {
 
   /** The same, calling {@code pause} every few thousand rows. */
   static void write(
-      long part,
+      PartIdentity part,
       KeyRanges coverage,
       List<SegmentFile> rows,
       List<SegmentFile> tombstones,

@@ -33,12 +33,12 @@ final class SegmentWriter {
   }
 
   static void write(
-      long part, Schema schema, KeyRanges coverage, Selection selection, BlockOutput out)
+      PartIdentity part, Schema schema, KeyRanges coverage, Selection selection, BlockOutput out)
       throws IOException {
     new SegmentWriter(selection, schema, coverage, out).write(part);
   }
 
-  private void write(long part) throws IOException {
+  private void write(PartIdentity part) throws IOException {
     int columns = schema.types().size();
     List<Packing> numbers = new ArrayList<>();
     for (int field = 0; field < Fields.numberCount(columns); field++) {

@@ -33,7 +33,7 @@ public final class Spool implements AutoCloseable {
     void added(Geometry geometry, Presence presence);
   }
 
-  private final long part;
+  private final PartIdentity part;
   private final Schema schema;
   private final Volume scratch;
   private final Observer observer;
@@ -46,7 +46,12 @@ public final class Spool implements AutoCloseable {
   private long rows;
   private volatile SqlException damage;
 
+  /** For a part that no catalog will list. */
   public Spool(long part, Schema schema, Volume scratch, Observer observer) {
+    this(PartIdentity.outsideAnyCluster(part), schema, scratch, observer);
+  }
+
+  public Spool(PartIdentity part, Schema schema, Volume scratch, Observer observer) {
     this.part = part;
     this.schema = schema;
     this.scratch = scratch;
@@ -60,7 +65,7 @@ public final class Spool implements AutoCloseable {
     Vector geometries = schema.tiled() < 0 ? null : batch.column(schema.tiled()).flat();
     for (int row = 0; row < batch.size(); row++) {
       Geometry geometry = geometries == null ? null : (Geometry) geometries.get(row);
-      long rowId = Math.multiplyExact(part, 1L << ORDINAL_BITS) + rows;
+      long rowId = Math.multiplyExact(part.id(), 1L << ORDINAL_BITS) + rows;
       Presence presence = Presence.of(geometry, rowId);
       add(rowId, presence, geometry);
       summarize(geometry, presence);
@@ -138,7 +143,11 @@ public final class Spool implements AutoCloseable {
   }
 
   public long part() {
-    return part;
+    return part.id();
+  }
+
+  public long nonce() {
+    return part.nonce();
   }
 
   public long rows() {
@@ -155,7 +164,7 @@ public final class Spool implements AutoCloseable {
     List<Spill.Reader> readers = runs.stream().map(run -> run.reader(block)).toList();
     try {
       List<SegmentFile> sources =
-          readers.stream().map(run -> new SegmentFile(run, "a run of part " + part)).toList();
+          readers.stream().map(run -> new SegmentFile(run, "a run of part " + part())).toList();
       SegmentMerge.write(part, coverage, sources, List.of(), scratch, out);
     } catch (IOException e) {
       throw DiskErrors.of("merge a load", scratch.path(), e);

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.geoquilt.data.SqlException;
@@ -44,18 +45,39 @@ public final class Store implements AutoCloseable {
     directory.recover().forEach(holdings::add);
   }
 
-  /** Recovers the store in a directory that is its own, which may be empty, old or absent. */
-  public static Store open(Volume directory) {
-    return open(directory, BufferPool.COMMON);
+  /** Recovers the cluster's segments in a directory, which may be empty, old or absent. */
+  public static Store open(Volume directory, UUID cluster) {
+    return new Store(new SegmentDirectory(directory, cluster, BufferPool.COMMON));
   }
 
-  /** The same, on a disk that nobody checks. */
+  /** For parts that no catalog lists, on a disk that nobody checks. */
   public static Store open(Path directory) {
-    return open(Volume.of(directory));
+    return open(Volume.of(directory), BufferPool.COMMON);
   }
 
   static Store open(Volume directory, BufferPool pool) {
-    return new Store(new SegmentDirectory(directory, pool));
+    return new Store(new SegmentDirectory(directory, PartIdentity.NO_CLUSTER, pool));
+  }
+
+  /** Whether the directory also has segments of another cluster, which are left alone. */
+  public boolean hasForeignSegments() {
+    return directory.hasForeign();
+  }
+
+  /** Sets aside the segments that have the id of one of these parts, but are not of it. */
+  public void setAsideStrays(List<PartRef> parts) {
+    List<StoredSegment> strays = new ArrayList<>();
+    synchronized (this) {
+      parts.forEach(part -> strays.addAll(holdings.removeStrays(part.id(), part.nonce())));
+    }
+    setAside(strays);
+  }
+
+  private void setAside(List<StoredSegment> strays) {
+    for (StoredSegment stray : strays) {
+      directory.setAsideStray(stray.path());
+      stray.release();
+    }
   }
 
   /** Drawn anew at each start, since nothing tells a disk from an old copy of itself. */
@@ -119,7 +141,7 @@ public final class Store implements AutoCloseable {
     return holdings.all().stream().mapToLong(StoredSegment::bytes).sum();
   }
 
-  /** How many segments were found damaged, or of an unknown version, since it was opened. */
+  /** How many segments were found damaged, foreign or of an unknown version since it was opened. */
   public long unreadable() {
     return directory.unreadable();
   }
@@ -151,7 +173,9 @@ public final class Store implements AutoCloseable {
   private void publish(StoredSegment added) {
     KeyRanges coverage = added.segment().coverage();
     List<StoredSegment> replaced = new ArrayList<>();
+    List<StoredSegment> strays;
     synchronized (this) {
+      strays = holdings.removeStrays(added.segment().part(), added.segment().identity().nonce());
       for (StoredSegment old : holdings.of(added.segment().part())) {
         if (coverage.contains(old.segment().coverage()) && holdings.remove(old)) {
           replaced.add(old);
@@ -160,6 +184,7 @@ public final class Store implements AutoCloseable {
       holdings.add(added);
       tellIfLarge();
     }
+    setAside(strays);
     replaced.forEach(Store::retire);
     directory.deleteQuarantined(added.segment().part());
   }
@@ -174,11 +199,18 @@ public final class Store implements AutoCloseable {
 
   private void export(long part, KeyRanges ranges, OutputStream out, Runnable pause) {
     try (Lease lease = lease()) {
-      List<StoredSegment> segments = lease.segments(part);
+      List<StoredSegment> segments = Holdings.alike(lease.segments(part));
       KeyRanges coverage = ranges.intersection(Holdings.coverage(segments));
       if (!coverage.isEmpty()) {
         List<SegmentFile> sources = segments.stream().map(StoredSegment::segment).toList();
-        SegmentMerge.write(part, coverage, sources, List.of(), directory.scratch(), out, pause);
+        SegmentMerge.write(
+            sources.getFirst().identity(),
+            coverage,
+            sources,
+            List.of(),
+            directory.scratch(),
+            out,
+            pause);
       }
     } catch (IOException e) {
       throw DiskErrors.of("copy a segment", directory.scratch().path(), e);
@@ -199,7 +231,11 @@ public final class Store implements AutoCloseable {
       List<SegmentFile> tombstones = onlyTombstones ? List.of() : files(view.tombstones());
       if (!coverage.isEmpty()) {
         Volume scratch = directory.scratch();
-        add(into, out -> SegmentMerge.write(into, coverage, rows, tombstones, scratch, out, pause));
+        PartIdentity merged =
+            new PartIdentity(directory.cluster(), into, PartRef.mergedNonce(parts));
+        add(
+            into,
+            out -> SegmentMerge.write(merged, coverage, rows, tombstones, scratch, out, pause));
       }
     }
   }

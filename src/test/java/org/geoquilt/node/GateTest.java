@@ -2,9 +2,9 @@ package org.geoquilt.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.geoquilt.node.Directories.copy;
 import static org.geoquilt.node.TestCluster.await;
 
-import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -75,14 +75,6 @@ class GateTest {
     cluster.kill(TWO);
     cluster.wipe(TWO);
     Files.move(cluster.directory("old"), cluster.directory(TWO));
-  }
-
-  private static void copy(Path from, Path to) throws IOException {
-    try (Stream<Path> paths = Files.walk(from)) {
-      for (Path path : paths.toList()) {
-        Files.copy(path, to.resolve(from.relativize(path)));
-      }
-    }
   }
 
   private LedgerServer ungated(int number) {
@@ -263,10 +255,7 @@ class GateTest {
   }
 
   private void loseLineage() throws IOException {
-    try (DirectoryStream<Path> files =
-        Files.newDirectoryStream(cluster.directory("worker-1"), "lineage*")) {
-      Files.delete(Iterables.getOnlyElement(files));
-    }
+    Directories.loseLineage(cluster.directory("worker-1"));
   }
 
   private void damageAllButTheRows() throws IOException {

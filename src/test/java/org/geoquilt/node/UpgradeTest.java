@@ -3,6 +3,7 @@ package org.geoquilt.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.hash.HashCode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,6 +12,7 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.geoquilt.files.backup.Manifest;
 import org.geoquilt.files.backup.Restore;
 import org.geoquilt.session.Analyst;
@@ -100,15 +102,49 @@ class UpgradeTest {
   }
 
   @Test
-  void oneCoordinatorUpgradesAndKeepsTheLayout() throws Exception {
+  void oneCoordinatorKeepsTheLayoutAndAWorkerNeedsEvidence() throws Exception {
     StoredRelease.FIRST.unpackInto(directory);
     cluster = new TestCluster(directory, 1, 0);
     try (Analyst analyst = administrator()) {
       assertThat(analyst.run("SELECT id, replicas FROM system.tiles"))
           .isEqualTo(Files.readAllLines(directory.resolve("tiles")));
     }
-    cluster.start("worker-1", "worker-2", "worker-3", "worker-4");
+    requireEvidence("worker-2");
+    cluster.start("worker-1", "worker-3", "worker-4");
     requireTheSameAnswers();
+    for (String worker : List.of("worker-1", "worker-2", "worker-3", "worker-4")) {
+      assertThat(cluster.node(worker).directory().lineage().isLegacy()).isFalse();
+      assertThat(segmentVersions(worker)).containsOnly(2);
+    }
+  }
+
+  private List<Integer> segmentVersions(String worker) throws IOException {
+    List<Integer> versions = new ArrayList<>();
+    cluster.kill(worker);
+    for (Path file : Directories.list(cluster.directory(worker).resolve("segments"), "*.segment")) {
+      versions.add((int) Files.readAllBytes(file)[Integer.BYTES]);
+    }
+    return versions;
+  }
+
+  /** Without a lineage file, nothing tells a directory of release 0.1 from another cluster's. */
+  private void requireEvidence(String worker) throws IOException, SQLException {
+    Path segments = cluster.directory(worker).resolve("segments");
+    Map<String, HashCode> before = Directories.contents(segments);
+    Directories.loseLineage(cluster.directory(worker));
+    try (Analyst analyst = administrator()) {
+      // The second time, it has a lineage file again.
+      for (int start = 0; start < 2; start++) {
+        cluster.start(worker);
+        assertThat(analyst.failure("SELECT * FROM notes")).isEqualTo("58000");
+        cluster.kill(worker);
+      }
+      assertThat(Directories.contents(segments)).containsAllEntriesOf(before);
+      Files.createFile(
+          new LineageFile(cluster.directory(worker)).voucher(cluster.catalog().cluster()));
+      cluster.start(worker);
+      assertThat(analyst.run("SELECT * FROM notes")).hasSize(3);
+    }
   }
 
   @Test

@@ -53,7 +53,7 @@ class ScratchFileTest {
   @ParameterizedTest
   @EnumSource
   void aMergeWhoseOrderIsDamagedStoresNothing(FaultyDisk.Damage damage) {
-    try (Store store = Store.open(volume());
+    try (Store store = Store.open(volume(), BufferPool.COMMON);
         Spool spool = spool()) {
       store.add(1, out -> spool.writeSegment(KeyRanges.ALL, out));
       List<PartRef> parts = List.of(new PartRef(1, false, KeyRanges.ALL));

@@ -86,6 +86,15 @@ class StoreTest {
   }
 
   @Test
+  void aSegmentIsServedOnlyForThePartWithItsNonce() {
+    add(rows, 1, KeyRanges.ALL);
+    assertThat(held(FIRST)).isEqualTo(KeyRanges.ALL);
+    PartRef namesake = new PartRef(1, 7, false, KeyRanges.ALL);
+    assertThat(held(namesake)).isEqualTo(KeyRanges.NONE);
+    assertThat(store.held(List.of(namesake))).isEqualTo(KeyRanges.NONE);
+  }
+
+  @Test
   void mergingOverlappingSegmentsGivesEachRowOnceAndAppliesTombstones() {
     restart(new BufferPool(8));
     KeyRanges some = RandomRows.ranges(random);

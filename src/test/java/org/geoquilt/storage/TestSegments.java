@@ -29,7 +29,8 @@ public final class TestSegments {
       buffer.addRow(rowIds[row], presences.get(row), (Geometry) geometry);
     }
     buffer.addColumns(rows);
-    whole = (SegmentFile) build(out -> buffer.writeSorted(part, out));
+    whole =
+        (SegmentFile) build(out -> buffer.writeSorted(PartIdentity.outsideAnyCluster(part), out));
   }
 
   /** A part of tombstones. */
@@ -44,7 +45,8 @@ public final class TestSegments {
   }
 
   void writeTo(KeyRanges coverage, OutputStream out) throws IOException {
-    SegmentMerge.write(part, coverage, List.of(whole), List.of(), SCRATCH, out);
+    SegmentMerge.write(
+        PartIdentity.outsideAnyCluster(part), coverage, List.of(whole), List.of(), SCRATCH, out);
   }
 
   /** The segment whose file this content is. */

@@ -13,6 +13,7 @@ import org.geoquilt.catalog.Part;
 import org.geoquilt.data.Batch;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.Presence;
+import org.geoquilt.storage.PartIdentity;
 import org.geoquilt.storage.Schema;
 import org.geoquilt.storage.Spool;
 import org.geoquilt.tiling.Sample;
@@ -51,7 +52,13 @@ final class Spools implements AutoCloseable {
     }
     Spool spool =
         open.computeIfAbsent(
-            target, _ -> new Spool(newPartId(), schema, room.directory(), this::weigh));
+            target,
+            _ ->
+                new Spool(
+                    PartIdentity.draw(catalog.cluster(), newPartId()),
+                    schema,
+                    room.directory(),
+                    this::weigh));
     if (target.tombstones) {
       spool.appendTombstones(rows);
     } else {
@@ -94,7 +101,13 @@ final class Spools implements AutoCloseable {
     sealed.put(spool.part(), open.remove(target));
     onSealed.accept(
         target.table,
-        new Part(spool.part(), target.tombstones, spool.rows(), footprint, spool.summary()));
+        new Part(
+            spool.part(),
+            spool.nonce(),
+            target.tombstones,
+            spool.rows(),
+            footprint,
+            spool.summary()));
   }
 
   /** Throws away a table's rows that are not yet in a part. */

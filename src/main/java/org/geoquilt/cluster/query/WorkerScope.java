@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
+import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.RecordCodec;
@@ -74,10 +75,7 @@ final class WorkerScope extends QueryScope {
   }
 
   private TableView view(long id) {
-    List<PartRef> parts =
-        decodedTable(id).parts().stream()
-            .map(part -> new PartRef(part.id(), part.tombstones(), part.footprint()))
-            .toList();
+    List<PartRef> parts = decodedTable(id).parts().stream().map(Part::ref).toList();
     TableView view = lease.view(parts);
     KeyRanges missing = task.ranges().minus(view.held());
     if (!missing.isEmpty()) {

@@ -88,7 +88,7 @@ class LoadTest {
   }
 
   private void start(String name) {
-    Store store = Store.open(directory.resolve(name));
+    Store store = Store.open(Volume.of(directory.resolve(name)), catalog.cluster());
     RpcServer server =
         new RpcServer(
             name, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), Optional.empty());

@@ -49,7 +49,7 @@ public record Disk(Map<Long, Share> parts) {
 
   /** The real rule: missing is never empty. */
   KeyRanges held(List<PartRef> refs) {
-    return PartRef.held(refs, part -> share(part).coverage);
+    return PartRef.held(refs, part -> share(part.id()).coverage);
   }
 
   /** The rows of some parts at those keys where all are held, as a merge or a task sees them. */

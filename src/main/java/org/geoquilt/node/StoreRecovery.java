@@ -1,0 +1,106 @@
+package org.geoquilt.node;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.UUID;
+import org.geoquilt.catalog.Catalog;
+import org.geoquilt.catalog.Lineage;
+import org.geoquilt.catalog.Part;
+import org.geoquilt.catalog.Pin;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.storage.Schema;
+import org.geoquilt.storage.SegmentMigration;
+import org.geoquilt.storage.Store;
+import org.geoquilt.storage.Volume;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Opens a worker's store, once it is known whose directory that is. It must come before {@link
+ * Membership} writes the lineage file, which would vouch for whatever the directory holds.
+ */
+final class StoreRecovery {
+  private static final Logger LOG = LoggerFactory.getLogger(StoreRecovery.class);
+  private static final String OR_DELETE =
+      " Restore the coordinators' directories, or delete this one to join empty";
+
+  private StoreRecovery() {}
+
+  /** Throws if the directory and the connected node's catalog do not belong together. */
+  static Store open(Node node) {
+    Membership.requireContinuity(node);
+    LineageFile lineage = node.directory().lineage();
+    Volume segments = node.volume().resolve("segments");
+    UUID cluster = node.obtain(() -> Optional.of(node.catalog().cluster()));
+    Snapshot latest = node.obtain(() -> Optional.of(current(node.catalog())));
+    if (lineage.isLegacy()) {
+      LOG.info("upgrading the segments of release 0.1 in {}", segments.path());
+      new SegmentMigration(segments, cluster, expectations(latest)).run();
+    }
+    Store store = node.own(Store.open(segments, cluster));
+    boolean remembers = !lineage.read().isEmpty();
+    node.persevere(
+        () -> {
+          requireKnown(node, store, remembers);
+          return true;
+        });
+    if (!remembers && store.unreadable() > 0) {
+      LOG.error(
+          "no lineage file says whose directory this is, so no segment of release 0.1 was adopted. If it is this cluster's, create {} and restart",
+          lineage.voucher(cluster));
+    }
+    store.setAsideStrays(latest.parts().stream().map(Part::ref).toList());
+    // A store forgets its promises when it stops, but none was for a version still to come.
+    store.promise(latest.version());
+    return store;
+  }
+
+  private static Snapshot current(Catalog catalog) {
+    try (Pin pin = catalog.pin()) {
+      return pin.snapshot();
+    }
+  }
+
+  private static Map<Long, SegmentMigration.Expectation> expectations(Snapshot snapshot) {
+    Map<Long, SegmentMigration.Expectation> parts = new HashMap<>();
+    for (Table table : snapshot.tables()) {
+      for (Part part : table.parts()) {
+        Schema schema = part.tombstones() ? Schema.TOMBSTONES : Schema.of(table.columns());
+        Box extent = part.tombstones() ? Box.EVERYWHERE : part.geometry().extent();
+        parts.put(
+            part.id(),
+            new SegmentMigration.Expectation(schema, part.footprint(), part.rows(), extent));
+      }
+    }
+    return parts;
+  }
+
+  /**
+   * The remembered lineage may have been deleted, and is seconds old at best, so the rows testify
+   * too. A catalog that never knew them would have them deleted.
+   */
+  private static void requireKnown(Node node, Store store, boolean remembers) {
+    OptionalLong newestPart = store.newestPart();
+    if (newestPart.isEmpty()) {
+      checkState(
+          remembers || !store.hasForeignSegments(),
+          "this worker holds the rows of another cluster, and has never joined this one.%s",
+          OR_DELETE);
+      return;
+    }
+    checkState(
+        remembers || node.catalog().members().named(node.name()).isPresent(),
+        "this worker holds rows, but has never joined this cluster.%s",
+        OR_DELETE);
+    checkState(
+        node.catalog().hasIssued(newestPart.getAsLong()),
+        "the catalog went back to before this worker's newest rows. %s",
+        Lineage.REMEDY);
+  }
+}

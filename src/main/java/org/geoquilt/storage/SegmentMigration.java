@@ -1,0 +1,82 @@
+package org.geoquilt.storage;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.geoquilt.data.SqlException;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.KeyRanges;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Adopts the segments of release 0.1, which do not say whose they are. The caller must have
+ * evidence that the directory is this cluster's, and each file must agree with what the catalog
+ * knows of its part. One is replaced at a time, by a rename, so this may be killed and begun again
+ * at any point.
+ */
+public final class SegmentMigration {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentMigration.class);
+
+  /** What the catalog knows of a part. */
+  public record Expectation(Schema schema, KeyRanges footprint, long rows, Box extent) {
+    boolean admits(SegmentFile segment) {
+      boolean whole = segment.coverage().contains(footprint);
+      return (whole ? segment.rows() == rows : segment.rows() <= rows)
+          && (segment.rows() == 0 || segment.schema().equals(schema))
+          && isInExtent(segment.runBounds());
+    }
+
+    private boolean isInExtent(float[] runs) {
+      Box allowed = extent.inSinglePrecision();
+      return IntStream.iterate(0, at -> at < runs.length, at -> at + 4)
+          .mapToObj(at -> new Box(runs[at], runs[at + 1], runs[at + 2], runs[at + 3]))
+          .allMatch(run -> run.isEmpty() || allowed.contains(run));
+    }
+  }
+
+  private final Volume volume;
+  private final UUID cluster;
+  private final Map<Long, Expectation> parts;
+  private final SegmentDirectory directory;
+
+  /** A part that is not among these is garbage, which clean-up deletes once it is adopted. */
+  public SegmentMigration(Volume volume, UUID cluster, Map<Long, Expectation> parts) {
+    this.volume = volume;
+    this.cluster = cluster;
+    this.parts = parts;
+    directory = new SegmentDirectory(volume, cluster, BufferPool.COMMON);
+  }
+
+  /** Needs room for the largest segment, and fails with 53100 without. */
+  public void run() {
+    try {
+      for (Path file : directory.tidy()) {
+        adopt(file);
+      }
+    } catch (IOException e) {
+      throw DiskErrors.of("upgrade the segments", volume.path(), e);
+    }
+  }
+
+  private void adopt(Path file) throws IOException {
+    try (LegacySegment old = new LegacySegment(volume.disk(), file, BufferPool.COMMON)) {
+      directory.write(file, out -> old.writeUpgraded(cluster, out), this::requireExpected);
+    } catch (SqlException e) {
+      switch (e.state()) {
+        case FEATURE_NOT_SUPPORTED -> LOG.debug("{} is not of release 0.1", file);
+        case DATA_CORRUPTED -> LOG.error("{} is not adopted: {}", file, e.getMessage());
+        default -> throw e;
+      }
+    }
+  }
+
+  private void requireExpected(SegmentFile segment) {
+    Expectation expected = parts.get(segment.part());
+    if (expected != null && !expected.admits(segment)) {
+      throw segment.blocks().corruption("its rows are not those of part " + segment.part());
+    }
+  }
+}
