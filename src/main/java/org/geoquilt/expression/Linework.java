@@ -87,16 +87,7 @@ final class Linework {
         .returns(
             GEOMETRY,
             row -> edited(row, row.integer(1), 0, (all, at) -> all.set(at, vertex(row.shape(2)))));
-    library
-        .define("st_removepoint", GEOMETRY, INTEGER)
-        .returns(
-            GEOMETRY,
-            row ->
-                edited(
-                    row,
-                    row.integer(1) < 0 ? Integer.MIN_VALUE : row.integer(1),
-                    0,
-                    (all, at) -> all.remove((int) at)));
+    library.define("st_removepoint", GEOMETRY, INTEGER).returns(GEOMETRY, Linework::removePoint);
   }
 
   /** A flat shape stays flat, whatever it is cut by or snapped to. */
@@ -223,6 +214,13 @@ final class Linework {
     return ShapeAccessors.fullPoint(point).getCoordinate();
   }
 
+  private static Geometry removePoint(Arguments row) {
+    if (row.integer(1) < 0) {
+      throw Arguments.invalid("ST_RemovePoint takes no negative index");
+    }
+    return edited(row, row.integer(1), 0, (all, at) -> all.remove((int) at));
+  }
+
   /** A negative index counts from the end, which may lie beyond the last vertex. */
   private static Geometry edited(
       Arguments row, long index, int beyond, BiConsumer<List<Coordinate>, Integer> edit) {
@@ -230,7 +228,7 @@ final class Linework {
         new ArrayList<>(List.of(ShapeAccessors.line(row.shape(0)).getCoordinates()));
     long at = index < 0 ? index + all.size() + beyond : index;
     if (at < 0 || at >= all.size() + beyond) {
-      throw Arguments.invalid("the index of the point is out of range");
+      throw Arguments.invalid("point index " + index + " is out of range");
     }
     edit.accept(all, (int) at);
     return ShapeConstructors.lineLike(row.shape(0), all);

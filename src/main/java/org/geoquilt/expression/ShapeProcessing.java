@@ -25,6 +25,7 @@ import org.geoquilt.geometry.Geodesy;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.Point;
+import org.locationtech.jts.geom.Polygon;
 import org.locationtech.jts.geom.PrecisionModel;
 import org.locationtech.jts.operation.distance.DistanceOp;
 import org.locationtech.jts.operation.linemerge.LineMerger;
@@ -33,9 +34,8 @@ import org.locationtech.jts.operation.valid.IsValidOp;
 import org.locationtech.jts.operation.valid.TopologyValidationError;
 import org.locationtech.jts.precision.GeometryPrecisionReducer;
 
-/** Functions that compute new shapes: overlays, hulls, and places along a line. */
+/** Functions that compute new shapes: overlays, centres and nearest places. */
 final class ShapeProcessing {
-
   private ShapeProcessing() {}
 
   static void defineIn(Library library) {
@@ -160,16 +160,18 @@ final class ShapeProcessing {
       return null;
     }
     return KEEP_Z.apply(
-        shape,
-        ShapeConstructors.ofBox(box, shape.getSRID()),
-        (plain, window) ->
-            plain
-                .getFactory()
-                .buildGeometry(
-                    Geodesy.simpleParts(plain).stream()
-                        .flatMap(part -> Geodesy.simpleParts(intersection(part, window)).stream())
-                        .filter(window::contains)
-                        .toList()));
+        shape, ShapeConstructors.ofBox(box, shape.getSRID()), ShapeProcessing::inside);
+  }
+
+  private static Geometry inside(Geometry shape, Geometry window) {
+    Geometry rim = window.getBoundary();
+    return shape
+        .getFactory()
+        .buildGeometry(
+            Geodesy.simpleParts(shape).stream()
+                .flatMap(part -> Geodesy.simpleParts(intersection(part, window)).stream())
+                .filter(piece -> piece instanceof Polygon || !rim.covers(piece))
+                .toList());
   }
 
   private static Geometry geodesicCentroid(Arguments row) {

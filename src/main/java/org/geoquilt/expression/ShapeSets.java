@@ -61,9 +61,14 @@ final class ShapeSets {
                         .map(
                             piece ->
                                 RecordType.DUMP.of(
-                                    piece.path,
-                                    Shapes.withSrid(piece.shape, row.shape(0).getSRID())))
+                                    piece.path, standalone(piece.shape, row.shape(0))))
                         .toList());
+  }
+
+  /** A part with the SRID and the dimensions of the whole, which an empty one may not know. */
+  private static Geometry standalone(Geometry part, Geometry whole) {
+    return Shapes.withSrid(
+        part.isEmpty() ? Dimensions.of(whole).force(part) : part, whole.getSRID());
   }
 
   private static Stream<Piece> parts(Piece whole) {

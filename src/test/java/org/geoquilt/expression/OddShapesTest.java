@@ -60,6 +60,15 @@ class OddShapesTest {
   }
 
   @Test
+  void anEmptyPartOfAComputedShapeHasItsDimensions() {
+    Expr boundary =
+        parse("st_boundary;GEOMETRYCOLLECTION Z(POINT Z(0 0 0),LINESTRING Z(0 1 2,3 1 5))");
+    Object first = ((List<?>) value(Functions.call("st_dump[]", boundary))).getFirst();
+    assertThat(print(Functions.call(".geom", new Expr.Constant(first, Type.RECORD))))
+        .isEqualTo("POINT Z EMPTY");
+  }
+
+  @Test
   void aRepairDropsVerticesThatAreNotNumbers() {
     Expr nowhere = parse("st_point;NaN;NaN");
     Expr ring = parse("st_geomfromtext;LINESTRING(0 0,4 0,4 4,0 0)");
