@@ -4,14 +4,23 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import net.sf.geographiclib.Geodesic;
+import org.geoquilt.data.Dimensions;
 import org.geoquilt.data.Headroom;
 import org.geoquilt.data.ShapeKind;
 import org.geoquilt.data.Shapes;
+import org.geoquilt.geometry.Arrangement;
+import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.GeodesicShape;
 import org.geoquilt.geometry.Geodesy;
+import org.geoquilt.geometry.IndexedEdges;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.Dimension;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.IntersectionMatrix;
+import org.locationtech.jts.geom.Lineal;
+import org.locationtech.jts.geom.Location;
 import org.locationtech.jts.geom.Point;
 import org.locationtech.jts.operation.distance.IndexedFacetDistance;
 import org.locationtech.jts.operation.relateng.RelateNG;
@@ -31,10 +40,13 @@ final class ShapePair {
 
   private static final long INDEX_BYTES_PER_VERTEX = 150;
 
+  private static final long BYTES_PER_CUT = 200;
+  private static final int CUTS_A_STEP = 256;
   private static final int MOST_VERTICES_KEPT = 250_000;
 
   private final IdentityHashMap<Geometry, Side> large = new IdentityHashMap<>();
   private long largeVertices;
+  private int cuts;
   private Side first;
   private Side second;
 
@@ -43,6 +55,7 @@ final class ShapePair {
     boolean repeated;
     private Geometry relatable;
     private RelateNG topology;
+    private IndexedEdges edges;
     private IndexedFacetDistance facets;
     private GeodesicShape geodesic;
     private boolean geodesicOnSpheroid;
@@ -52,13 +65,24 @@ final class ShapePair {
     }
 
     Geometry relatable() {
-      relatable = relatable == null ? Topology.operand(shape) : relatable;
+      relatable = relatable == null ? RingTouches.asVertices(flat(shape)) : relatable;
       return relatable;
     }
 
     RelateNG topology() {
       topology = topology == null ? RelateNG.prepare(relatable()) : topology;
       return topology;
+    }
+
+    IndexedEdges edges() {
+      if (edges == null) {
+        if (!Stream.of(shape.getCoordinates()).allMatch(Coordinate::isValid)) {
+          throw Arguments.invalid("a shape with a coordinate that is not finite has no topology");
+        }
+        requireRoomToIndex(shape);
+        edges = new IndexedEdges(shape);
+      }
+      return edges;
     }
 
     IndexedFacetDistance facets() {
@@ -127,8 +151,21 @@ final class ShapePair {
     return side;
   }
 
-  /** A predicate of the first and the second; {@code converse} is the same with them exchanged. */
+  /**
+   * A predicate that implies contact, of the first and the second; {@code converse} is the same
+   * with them exchanged. RelateNG 1.20 errs inside collections, and where it rounds a crossing of
+   * lines.
+   */
   boolean relate(Supplier<TopologyPredicate> predicate, Supplier<TopologyPredicate> converse) {
+    if (hasCollection() || (first.shape instanceof Lineal && second.shape instanceof Lineal)) {
+      return Box.of(first.shape).intersects(Box.of(second.shape))
+          && decide(predicate.get(), matrix());
+    }
+    return byRelateNg(predicate, converse);
+  }
+
+  private boolean byRelateNg(
+      Supplier<TopologyPredicate> predicate, Supplier<TopologyPredicate> converse) {
     Side larger = larger();
     if (larger.topology == null) {
       requireRoomToIndex(larger.shape);
@@ -145,20 +182,58 @@ final class ShapePair {
   }
 
   IntersectionMatrix matrix() {
-    return Topology.matrix(first.relatable(), second.relatable());
+    Headroom headroom = new Headroom();
+    return Arrangement.relate(
+        first.edges(),
+        second.edges(),
+        () -> {
+          headroom.took(BYTES_PER_CUT);
+          if (++cuts % CUTS_A_STEP == 0) {
+            Checkpoint.pass();
+          }
+        });
+  }
+
+  /** The dimensions are the matrix's, to which an empty part or a line of no length adds none. */
+  private static boolean decide(TopologyPredicate predicate, IntersectionMatrix matrix) {
+    int ofFirst = Dimension.FALSE;
+    int ofSecond = Dimension.FALSE;
+    for (int location = 0; location <= Location.EXTERIOR; location++) {
+      ofFirst = Math.max(ofFirst, matrix.get(Location.INTERIOR, location));
+      ofSecond = Math.max(ofSecond, matrix.get(location, Location.INTERIOR));
+    }
+    predicate.init(ofFirst, ofSecond);
+    for (int row = 0; row <= Location.EXTERIOR; row++) {
+      for (int column = 0; column <= Location.EXTERIOR; column++) {
+        if (matrix.get(row, column) != Dimension.FALSE) {
+          predicate.updateDimension(row, column, matrix.get(row, column));
+        }
+      }
+    }
+    predicate.finish();
+    return predicate.value();
   }
 
   /** Collections are taken apart, since RelateNG can fail on the nodes between their members. */
   boolean intersects() {
-    if (!isCollection(first.shape) && !isCollection(second.shape)) {
-      return relate(RelatePredicate::intersects, RelatePredicate::intersects);
+    if (!hasCollection()) {
+      return byRelateNg(RelatePredicate::intersects, RelatePredicate::intersects);
     }
-    List<Geometry> others = Geodesy.simpleParts(Topology.flat(second.shape));
-    return Geodesy.simpleParts(Topology.flat(first.shape)).stream()
+    List<Geometry> others = Geodesy.simpleParts(flat(second.shape));
+    return Geodesy.simpleParts(flat(first.shape)).stream()
         .anyMatch(
             part ->
                 others.stream()
                     .anyMatch(other -> RelateNG.relate(part, other, RelatePredicate.intersects())));
+  }
+
+  private boolean hasCollection() {
+    return isCollection(first.shape) || isCollection(second.shape);
+  }
+
+  /** Without Z and M, which JTS would try to give to the other shape's vertices. */
+  private static Geometry flat(Geometry shape) {
+    return Dimensions.of(shape) == Dimensions.XY ? shape : Dimensions.XY.force(shape);
   }
 
   private static boolean isCollection(Geometry shape) {
@@ -171,7 +246,7 @@ final class ShapePair {
       return null;
     }
     if ((long) first.shape.getNumPoints() * second.shape.getNumPoints() <= FEW_PAIRS) {
-      return Topology.flat(first.shape).distance(Topology.flat(second.shape));
+      return flat(first.shape).distance(flat(second.shape));
     }
     return intersects()
         ? 0
@@ -201,6 +276,6 @@ final class ShapePair {
   }
 
   private static Geometry withoutEmptyParts(Geometry shape) {
-    return shape.getFactory().buildGeometry(Geodesy.simpleParts(Topology.flat(shape)));
+    return shape.getFactory().buildGeometry(Geodesy.simpleParts(flat(shape)));
   }
 }

@@ -1,20 +1,14 @@
 package org.geoquilt.expression;
 
 import org.geoquilt.data.Headroom;
-import org.locationtech.jts.geom.Dimension;
 import org.locationtech.jts.geom.Envelope;
-import org.locationtech.jts.geom.Geometry;
-import org.locationtech.jts.geom.IntersectionMatrix;
-import org.locationtech.jts.geom.Location;
-import org.locationtech.jts.operation.relateng.RelateNG;
-import org.locationtech.jts.operation.relateng.RelatePredicate;
 import org.locationtech.jts.operation.relateng.TopologyPredicate;
 
 /**
  * A predicate whose evaluation can be stopped, and fails before it fills the heap. RelateNG keeps
  * every crossing of two shapes, and asks after each few whether the answer is known.
  */
-class WatchedPredicate implements TopologyPredicate {
+final class WatchedPredicate implements TopologyPredicate {
   private static final int QUESTIONS_A_STEP = 256;
   private static final long BYTES_PER_QUESTION = 300;
 
@@ -24,23 +18,6 @@ class WatchedPredicate implements TopologyPredicate {
 
   WatchedPredicate(TopologyPredicate predicate) {
     this.predicate = predicate;
-  }
-
-  /** What {@link RelateNG#relate(Geometry, Geometry)} gives. */
-  static IntersectionMatrix matrix(Geometry one, Geometry other) {
-    IntersectionMatrix matrix = new IntersectionMatrix();
-    matrix.set(Location.EXTERIOR, Location.EXTERIOR, Dimension.A);
-    TopologyPredicate neverKnownEarly = RelatePredicate.matches("*********");
-    RelateNG.relate(
-        one,
-        other,
-        new WatchedPredicate(neverKnownEarly) {
-          @Override
-          public void updateDimension(int inOne, int inOther, int dimension) {
-            matrix.setAtLeast(inOne, inOther, dimension);
-          }
-        });
-    return matrix;
   }
 
   @Override

@@ -94,14 +94,7 @@ class RandomJoinsTest {
           new Snapshot(1, tables.stream().map(RandomTable::record).toList(), Layout.UNPLACED);
       Quilt quilt = new Quilt(random, snapshot, tables);
       for (int query = 0; query < 8; query++) {
-        try {
-          compare(quilt, snapshot);
-        } catch (SqlException failure) {
-          // RelateNG itself fails on some collections, and then there is no right answer.
-          assertThat(failure)
-              .as("seed %d", seed)
-              .hasMessageContaining("Cannot compute the quadrant");
-        }
+        compare(quilt, snapshot);
       }
     }
 

@@ -7,12 +7,18 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import net.sf.geographiclib.Geodesic;
+import org.geoquilt.geometry.Arrangement;
+import org.geoquilt.geometry.IndexedEdges;
 import org.locationtech.jts.algorithm.PointLocation;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.CoordinateList;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.GeometryCollection;
+import org.locationtech.jts.geom.IntersectionMatrix;
+import org.locationtech.jts.geom.Lineal;
 import org.locationtech.jts.geom.Polygonal;
 import org.locationtech.jts.geom.util.GeometryEditor;
 import org.locationtech.jts.operation.relateng.RelateNG;
@@ -63,7 +69,34 @@ final class Predicates {
     return first.getEnvelopeInternal().intersects(second.getEnvelopeInternal())
         && truths.computeIfAbsent(
             new Question(name, first, second),
-            _ -> RelateNG.relate(noded(first), noded(second), test(name)));
+            _ ->
+                defeatsRelateNg(first, second)
+                    ? holdsExactly(name, first, second)
+                    : RelateNG.relate(noded(first), noded(second), test(name)));
+  }
+
+  private static boolean defeatsRelateNg(Geometry first, Geometry second) {
+    return (first instanceof Lineal && second instanceof Lineal)
+        || Stream.of(first, second).anyMatch(shape -> shape.getClass() == GeometryCollection.class);
+  }
+
+  /** ArrangementTest checks the matrix itself. */
+  private static boolean holdsExactly(String name, Geometry first, Geometry second) {
+    IntersectionMatrix matrix =
+        Arrangement.relate(new IndexedEdges(first), new IndexedEdges(second), () -> {});
+    return switch (name) {
+      case "Intersects" -> matrix.isIntersects();
+      case "Contains" -> matrix.isContains();
+      case "ContainsProperly" -> matrix.matches("T**FF*FF*");
+      case "Within" -> matrix.isWithin();
+      case "Covers" -> matrix.isCovers();
+      case "CoveredBy" -> matrix.isCoveredBy();
+      case "Touches" -> matrix.isTouches(first.getDimension(), second.getDimension());
+      case "Overlaps" -> matrix.isOverlaps(first.getDimension(), second.getDimension());
+      case "Crosses" -> matrix.isCrosses(first.getDimension(), second.getDimension());
+      case "Equals" -> matrix.isEquals(first.getDimension(), second.getDimension());
+      default -> throw new IllegalArgumentException(name);
+    };
   }
 
   /**

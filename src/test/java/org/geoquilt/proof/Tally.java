@@ -14,17 +14,11 @@ final class Tally {
   private long queries;
   private long empty;
   private long rows;
-  private long skipped;
 
   synchronized void asked(Query query) {
     queries++;
     rows += query.rows().size();
     empty += query.rows().isEmpty() ? 1 : 0;
-  }
-
-  /** Counts a query that has no reference answer. */
-  synchronized void skipped() {
-    skipped++;
   }
 
   void compare(String who, Query query, List<String> answer) {
@@ -54,7 +48,7 @@ final class Tally {
 
   @Override
   public synchronized String toString() {
-    return "%d queries (%d with no rows), %d rows, %d failures; %d more had no reference answer"
-        .formatted(queries, empty, rows, failures.size(), skipped);
+    return "%d queries (%d with no rows), %d rows, %d failures"
+        .formatted(queries, empty, rows, failures.size());
   }
 }

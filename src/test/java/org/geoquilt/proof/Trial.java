@@ -15,9 +15,6 @@ final class Trial {
   private static final int ROUNDS = 2;
   private static final int QUERIES_PER_ROUND = Integer.getInteger("queries", 50) / ROUNDS;
 
-  /** RelateNG's own failure on some collections, where there is then no right answer. */
-  private static final String JTS_FAILURE = "Cannot compute the quadrant";
-
   private static final List<Kind> KINDS =
       List.of(Kind.POINTS, Kind.MULTIPOINTS, Kind.SHAPES, Kind.SHAPES, Kind.MIXED, Kind.GIANTS);
 
@@ -110,11 +107,6 @@ final class Trial {
         return what.apply(new Author(random, tables, conditions, dialect));
       } catch (Unsuitable _) {
         // Another statement may do.
-      } catch (IllegalArgumentException failure) {
-        if (!failure.getMessage().contains(JTS_FAILURE)) {
-          throw failure;
-        }
-        tally.skipped();
       }
     }
   }
@@ -126,10 +118,6 @@ final class Trial {
         tally.compare(
             who, query, clients.get(client).run(writtenFor(clients.get(client), query.sql())));
       } catch (SQLException failure) {
-        if (failure.getMessage().contains(JTS_FAILURE)) {
-          tally.skipped();
-          return;
-        }
         tally.fail(who, query, failure.getSQLState() + " " + failure.getMessage());
       }
     }
