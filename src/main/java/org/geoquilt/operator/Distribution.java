@@ -9,6 +9,7 @@ import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.geoquilt.data.Type;
+import org.geoquilt.expression.Checkpoint;
 import org.geoquilt.expression.Expr;
 import org.geoquilt.operator.aggregate.Grouping;
 import org.geoquilt.plan.Aggregate;
@@ -62,6 +63,7 @@ public final class Distribution {
   }
 
   private static Placed place(Plan plan) {
+    Checkpoint.pass();
     return switch (plan) {
       case Scan _, Fold _ -> new Placed(plan, true);
       case Values _ -> new Placed(plan, false);
@@ -70,7 +72,7 @@ public final class Distribution {
       case Limit limit -> limit(limit);
       case Fence fence -> place(fence.input());
       case Window window -> window(window);
-      case Join join -> join(join);
+      case Join join -> join(join, place(join.left()), place(join.right()));
       case Union union -> union(union);
       case Distributed _ -> throw new IllegalArgumentException("the plan is already distributed");
       default -> rowWise(plan);
@@ -162,12 +164,12 @@ public final class Distribution {
         : input.merged(UnaryOperator.identity(), step);
   }
 
-  private static Placed join(Join join) {
-    Placed left = place(join.left());
-    Placed right = place(join.right());
+  private static Placed join(Join join, Placed left, Placed right) {
     JoinKind kind = join.kind();
     if (right.inTasks && (kind == JoinKind.RIGHT || (kind == JoinKind.INNER && !left.inTasks))) {
-      return place(mirrored(join));
+      Project mirror = mirrored(join);
+      return join((Join) mirror.input(), /* left= */ right, /* right= */ left)
+          .then(rows -> mirror.mapInputs(_ -> rows));
     }
     // Only one that sees all the left rows can tell that a right row has no partner.
     if (!left.inTasks || kind == JoinKind.RIGHT || kind == JoinKind.FULL) {
@@ -178,7 +180,7 @@ public final class Distribution {
   }
 
   /** An inner or a right join with its sides exchanged, and its columns put back. */
-  private static Plan mirrored(Join join) {
+  private static Project mirrored(Join join) {
     int leftWidth = join.left().types().size();
     int rightWidth = join.right().types().size();
     IntUnaryOperator moved =

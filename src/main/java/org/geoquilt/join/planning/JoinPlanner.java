@@ -1,7 +1,9 @@
 package org.geoquilt.join.planning;
 
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.expression.Checkpoint;
 import org.geoquilt.plan.NearestJoin;
 import org.geoquilt.plan.Plan;
 
@@ -11,6 +13,11 @@ public final class JoinPlanner {
   private static final int MOST_ROOTS = 8;
 
   final Estimates estimates;
+
+  /**
+   * Each root that is tried asks for the same subqueries, which would multiply with their depth.
+   */
+  private final IdentityHashMap<Plan, Plan> memo = new IdentityHashMap<>();
 
   private JoinPlanner(Snapshot snapshot) {
     estimates = new Estimates(snapshot);
@@ -26,6 +33,14 @@ public final class JoinPlanner {
   }
 
   Plan order(Plan plan) {
+    Checkpoint.pass();
+    if (!memo.containsKey(plan)) {
+      memo.put(plan, orderAnew(plan));
+    }
+    return memo.get(plan);
+  }
+
+  private Plan orderAnew(Plan plan) {
     if (plan instanceof NearestJoin nearest) {
       return NearestPlanning.plan(nearest, this);
     } else if (!JoinGraph.absorbs(plan) && !JoinGraph.isPinned(plan)) {
