@@ -132,7 +132,8 @@ final class BatchLayer implements Layer {
     tree.search(
         box,
         leaf -> {
-          if (reaches[order[leaf]].intersects(box)) {
+          // A box without bounds meets even the empty one.
+          if (reaches[order[leaf]].intersects(box) && !reaches[order[leaf]].isEmpty()) {
             visitor.accept(order[leaf]);
           }
         });

@@ -48,3 +48,13 @@ SELECT ST_Relate(a, b) ab, ST_Relate(b, a) ba FROM (SELECT 'LINESTRING(7 7,8 8)'
   -- (ab text, ba text) [FF1FF0102|FF1FF0102]
 SELECT ST_Relate('POLYGON((7 7,8 8,7 8,7 7))'::geometry, 'MULTILINESTRING((0 0,1 0,1 1,0 0),(2 0,3 0))'::geometry)
   -- (st_relate text) [FF2FF1102]
+SELECT ST_Relate('GEOMETRYCOLLECTION(POLYGON((0 0,-2 -2,2 -2,0 0)),POLYGON((0 0,2 -2,0 3,0 0)),POLYGON((0 0,0 3,-2 -2,0 0)))'::geometry, 'POLYGON((8 8,9 8,9 9,8 8))'::geometry)
+  -- (st_relate text) [FF2FF1212]
+SELECT count(*) FROM (VALUES (NULL::geometry, NULL::float8), ('POINT(0 0)', 1)) a(g, r) JOIN (VALUES (NULL::geometry, NULL::float8), ('POINT(5 5)', 'Infinity')) b(g, r) ON ST_DWithin(a.g, b.g, a.r + b.r)
+  -- (count int8) [1]
+SELECT x::text, (SELECT x::text || i FROM generate_series(1, 2) i WHERE i > x ORDER BY i OFFSET 1 LIMIT 1) FROM (VALUES (0::float8), ('-0')) v(x) ORDER BY x::text
+  -- (x text, ?column? text) [-0|-02, 0|02]
+SELECT n::text, s.* FROM (VALUES (1.0, '{"a": 1}'::json), (1.00, '{"a":1}')) v(n, j), LATERAL (SELECT n::text || j::text t FROM generate_series(1, 3) UNION ALL SELECT n::text LIMIT 9) s ORDER BY n::text, t
+  -- (n text, t text) [1.0|1.0, 1.0|1.0{"a": 1}, 1.0|1.0{"a": 1}, 1.0|1.0{"a": 1}, 1.00|1.00, 1.00|1.00{"a":1}, 1.00|1.00{"a":1}, 1.00|1.00{"a":1}]
+SELECT '{1,2}'::_int4 a, NULL::_text b
+  -- (a _int4, b _text) [{1,2}|null]

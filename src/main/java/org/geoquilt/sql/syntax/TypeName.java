@@ -87,7 +87,10 @@ public record TypeName(String name, List<String> modifiers, boolean array) {
       tokens.expect("]");
       array = true;
     }
-    return new TypeName(type.name, type.modifiers, array);
+    // The catalog names an array type after its element, as in _int4.
+    return type.name.startsWith("_") && TYPES.containsKey(type.name.substring(1))
+        ? new TypeName(type.name.substring(1), type.modifiers, true)
+        : new TypeName(type.name, type.modifiers, array);
   }
 
   private static TypeName parseElement(Tokens tokens) {
@@ -138,7 +141,7 @@ public record TypeName(String name, List<String> modifiers, boolean array) {
     if (type != null) {
       return array ? type.array() : type;
     }
-    if (ONLY_IN_POSTGRESQL.contains(name) || name.startsWith("reg")) {
+    if (ONLY_IN_POSTGRESQL.contains(name) || name.startsWith("reg") || name.startsWith("any")) {
       throw SqlException.unsupported("the type " + name + (array ? "[]" : ""));
     }
     throw new SqlException(SqlState.UNDEFINED_OBJECT, "type \"" + name + "\" does not exist");

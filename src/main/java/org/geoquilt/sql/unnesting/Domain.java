@@ -2,7 +2,9 @@ package org.geoquilt.sql.unnesting;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.geoquilt.data.SqlException;
+import org.geoquilt.data.Type;
 import org.geoquilt.expression.Expr;
 import org.geoquilt.expression.Functions;
 import org.geoquilt.plan.Aggregate;
@@ -43,7 +45,7 @@ final class Domain {
       throw SqlException.unsupported("this kind of correlated subquery beside random()");
     }
     List<Integer> read = Captures.readBy(inner);
-    values = read.stream().map(original.captures().values()::get).toList();
+    values = read.stream().map(original.captures().values()::get).map(Domain::asKey).toList();
     width = values.size();
     Plan distinct =
         new Aggregate(
@@ -52,7 +54,8 @@ final class Domain {
             List.of());
     List<Expr> captures = new ArrayList<>(original.captures().values());
     for (int i = 0; i < width; i++) {
-      captures.set(read.get(i), new Expr.Input(i, values.get(i).type()));
+      Type type = captures.get(read.get(i)).type();
+      captures.set(read.get(i), Functions.cast(new Expr.Input(i, values.get(i).type()), type));
     }
     domain = new Lateral(JoinKind.INNER, distinct, new Captures(captures));
   }
@@ -136,6 +139,17 @@ final class Domain {
   private WindowCall shifted(WindowCall call) {
     AggregateCall function = Plans.shift(call.function(), width);
     return new WindowCall(function, call.unit(), call.start(), call.end());
+  }
+
+  /**
+   * As text where equality is too coarse, or lacking: a subquery can tell 0 from -0, 1.0 from 1.00,
+   * and a month from 30 days.
+   */
+  private static Expr asKey(Expr value) {
+    return switch (Objects.requireNonNullElse(value.type().element(), value.type())) {
+      case REAL, DOUBLE, NUMERIC, INTERVAL, JSON, JSONB -> Functions.cast(value, Type.TEXT);
+      default -> value;
+    };
   }
 
   private static Expr sameValues(List<Expr> values, int start) {
