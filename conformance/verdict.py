@@ -31,8 +31,12 @@ OPEN = re.compile(
 )
 
 
+def is_internal(answer):
+    return answer.state and (answer.state[:2] in ("XX", "08") or re.search(r"\bjava\.|Exception\b", answer.message))
+
+
 def judge(sql, ours, theirs, referee):
-    if ours.state and (ours.state[:2] in ("XX", "08") or re.search(r"\bjava\.|Exception\b", ours.message)):
+    if is_internal(ours):
         return INTERNAL
     if ours.state:
         return BOTH_REJECT if theirs.state else REFUSED
