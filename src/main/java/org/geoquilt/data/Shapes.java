@@ -8,6 +8,8 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.Geodesy;
+import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.CoordinateSequence;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryFactory;
@@ -102,6 +104,29 @@ public final class Shapes {
     return IntStream.range(0, geometry.getNumGeometries())
         .mapToObj(geometry::getGeometryN)
         .toList();
+  }
+
+  /** For copying vertices bit for bit: unlike JTS's, they keep -0, so JTS must not get them. */
+  public static List<Coordinate> verticesAsGiven(CoordinateSequence vertices) {
+    List<Coordinate> given = new ArrayList<>(vertices.size());
+    for (int vertex = 0; vertex < vertices.size(); vertex++) {
+      given.add(vertexAsGiven(vertices, vertex));
+    }
+    return given;
+  }
+
+  public static List<Coordinate> verticesAsGiven(Geometry geometry) {
+    return Geodesy.simpleParts(geometry).stream()
+        .flatMap(part -> Geodesy.paths(part).stream())
+        .flatMap(path -> verticesAsGiven(path).stream())
+        .toList();
+  }
+
+  public static Coordinate vertexAsGiven(CoordinateSequence vertices, int vertex) {
+    Coordinate given = vertices.getCoordinateCopy(vertex);
+    given.x = vertices.getX(vertex);
+    given.y = vertices.getY(vertex);
+    return given;
   }
 
   /** The shell, then the holes; none if the polygon is empty. */

@@ -125,7 +125,7 @@ final class Linework {
     if (!(points instanceof MultiPoint)) {
       throw Arguments.invalid("Argument must have type MULTIPOINT, not " + ShapeKind.of(points));
     }
-    return ShapeConstructors.lineLike(points, List.of(points.getCoordinates()));
+    return ShapeConstructors.lineLike(points, Shapes.verticesAsGiven(points));
   }
 
   private static Geometry collection(Geometry like, Stream<Geometry> parts) {
@@ -211,7 +211,7 @@ final class Linework {
   }
 
   private static Coordinate vertex(Geometry point) {
-    return ShapeAccessors.fullPoint(point).getCoordinate();
+    return Shapes.verticesAsGiven(ShapeAccessors.fullPoint(point)).getFirst();
   }
 
   private static Geometry removePoint(Arguments row) {
@@ -225,7 +225,7 @@ final class Linework {
   private static Geometry edited(
       Arguments row, long index, int beyond, BiConsumer<List<Coordinate>, Integer> edit) {
     List<Coordinate> all =
-        new ArrayList<>(List.of(ShapeAccessors.line(row.shape(0)).getCoordinates()));
+        new ArrayList<>(Shapes.verticesAsGiven(ShapeAccessors.line(row.shape(0))));
     long at = index < 0 ? index + all.size() + beyond : index;
     if (at < 0 || at >= all.size() + beyond) {
       throw Arguments.invalid("point index " + index + " is out of range");

@@ -36,8 +36,8 @@ final class Segmenting {
         path ->
             ShapeConstructors.vertices(
                 onSphere
-                    ? halve(path.toCoordinateArray(), longest)
-                    : cut(path.toCoordinateArray(), longest),
+                    ? halve(Shapes.verticesAsGiven(path).toArray(Coordinate[]::new), longest)
+                    : cut(Shapes.verticesAsGiven(path).toArray(Coordinate[]::new), longest),
                 dimensions));
   }
 

@@ -229,14 +229,16 @@ final class ShapeAccessors {
     }
     return shape instanceof GeometryCollection
         ? firstVertex(shape.getGeometryN(0))
-        : ShapeConstructors.pointAt(shape.getCoordinate(), shape);
+        : ShapeConstructors.pointAt(
+            Shapes.vertexAsGiven(Geodesy.paths(shape).getFirst(), 0), shape);
   }
 
   /** Counted from 1, or from -1 at the end. */
   private static Geometry vertex(Geometry shape, long number) {
     long index = number < 0 ? shape.getNumPoints() + number : number - 1;
     return shape instanceof LineString line && index >= 0 && index < line.getNumPoints()
-        ? ShapeConstructors.pointAt(line.getCoordinateN((int) index), line)
+        ? ShapeConstructors.pointAt(
+            Shapes.vertexAsGiven(line.getCoordinateSequence(), (int) index), line)
         : null;
   }
 

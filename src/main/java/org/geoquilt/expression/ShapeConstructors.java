@@ -338,7 +338,8 @@ final class ShapeConstructors {
   }
 
   private static Geometry points(Geometry shape) {
-    List<Point> points = Stream.of(shape.getCoordinates()).map(at -> pointAt(at, shape)).toList();
+    List<Point> points =
+        Shapes.verticesAsGiven(shape).stream().map(at -> pointAt(at, shape)).toList();
     return Dimensions.of(shape).mark(ShapeKind.MULTIPOINT.collect(shape.getFactory(), points));
   }
 
@@ -368,7 +369,7 @@ final class ShapeConstructors {
     List<Coordinate> path = new ArrayList<>();
     Dimensions dimensions = Dimensions.XY;
     for (Geometry piece : pieces) {
-      List<Coordinate> more = List.of(piece.getCoordinates());
+      List<Coordinate> more = Shapes.verticesAsGiven(piece);
       boolean joins =
           piece instanceof LineString
               && !path.isEmpty()

@@ -8,6 +8,7 @@ import static org.geoquilt.expression.DimensionRule.AS_FIRST;
 import static org.geoquilt.expression.DimensionRule.KEEP_Z;
 
 import com.google.common.collect.Comparators;
+import com.google.common.primitives.Doubles;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -54,7 +55,10 @@ final class ShapeEditing {
         library,
         "st_forcecollection",
         shape -> ShapeKind.GEOMETRYCOLLECTION.collect(shape.getFactory(), Shapes.parts(shape)));
-    define(library, "st_flipcoordinates", shape -> affine(shape, 0, 1, 1, 0, 0, 0));
+    define(
+        library,
+        "st_flipcoordinates",
+        shape -> Shapes.move(shape, shape.getSRID(), at -> Doubles.reverse(at, 0, 2)));
     define(
         library,
         "st_shiftlongitude",
@@ -162,7 +166,7 @@ final class ShapeEditing {
           stays
               ? ring
               : ShapeConstructors.vertices(
-                  List.of(ring.toCoordinateArray()).reversed(), Dimensions.of(shape)));
+                  Shapes.verticesAsGiven(ring).reversed(), Dimensions.of(shape)));
     }
     return Shapes.polygon(shape.getFactory(), rings);
   }

@@ -108,7 +108,7 @@ final class ShapeSets {
 
   /** Each run of one or two vertices. */
   private static Stream<Piece> runs(Piece path, int length) {
-    List<Coordinate> all = List.of(path.shape.getCoordinates());
+    List<Coordinate> all = Shapes.verticesAsGiven(path.shape);
     Dimensions dimensions = Dimensions.of(path.shape);
     GeometryFactory factory = path.shape.getFactory();
     return IntStream.rangeClosed(0, all.size() - length)

@@ -128,7 +128,7 @@ final class Thinning {
       return shape;
     }
     if (shape instanceof LineString) {
-      List<Coordinate> kept = rule.apply(List.of(shape.getCoordinates()), 2);
+      List<Coordinate> kept = rule.apply(Shapes.verticesAsGiven(shape), 2);
       return !keepCollapsed
               && kept.size() < shape.getNumPoints()
               && withoutRepeats(kept, 1).size() < 2
@@ -151,8 +151,7 @@ final class Thinning {
     for (CoordinateSequence ring : Shapes.rings(polygon)) {
       List<Coordinate> kept =
           rule.apply(
-              List.of(ring.toCoordinateArray()),
-              keepCollapsed && rings.isEmpty() ? RING_VERTICES : 0);
+              Shapes.verticesAsGiven(ring), keepCollapsed && rings.isEmpty() ? RING_VERTICES : 0);
       if (kept.size() >= RING_VERTICES) {
         rings.add(ShapeConstructors.vertices(kept, Dimensions.of(polygon)));
       } else if (rings.isEmpty()) {

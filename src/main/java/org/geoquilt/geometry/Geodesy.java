@@ -177,7 +177,7 @@ public final class Geodesy {
   }
 
   /** A point's or a line's vertices, or a polygon's shell and then its holes. */
-  static List<CoordinateSequence> paths(Geometry simple) {
+  public static List<CoordinateSequence> paths(Geometry simple) {
     if (!(simple instanceof Polygon polygon)) {
       return List.of(
           simple instanceof Point point

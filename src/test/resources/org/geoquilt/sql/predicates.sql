@@ -58,3 +58,5 @@ SELECT n::text, s.* FROM (VALUES (1.0, '{"a": 1}'::json), (1.00, '{"a":1}')) v(n
   -- (n text, t text) [1.0|1.0, 1.0|1.0{"a": 1}, 1.0|1.0{"a": 1}, 1.0|1.0{"a": 1}, 1.00|1.00, 1.00|1.00{"a":1}, 1.00|1.00{"a":1}, 1.00|1.00{"a":1}]
 SELECT '{1,2}'::_int4 a, NULL::_text b
   -- (a _int4, b _text) [{1,2}|null]
+SELECT ST_StartPoint(g) = p a, ST_PointN(g, 1) = p b, ST_MakeLine(p, ST_EndPoint(g)) = g c, ST_SetPoint(g, 0, p) = g d, ST_LineFromMultiPoint(ST_Points(g)) = g e, ST_FlipCoordinates(ST_FlipCoordinates(g)) = g f, ST_Segmentize(g, 9) = g h, (SELECT geom = p FROM ST_DumpPoints(g) WHERE path[1] = 1) i FROM (SELECT 'LINESTRING(-0 1,2 -0)'::geometry g, 'POINT(-0 1)'::geometry p) s
+  -- (a bool, b bool, c bool, d bool, e bool, f bool, h bool, i bool) [t|t|t|t|t|t|t|t]
