@@ -26,7 +26,7 @@ ABSOLUTE = [(r"st_transform", 1e-3), (r"geography|st_geog|spher", 1e-2), (r"\bst
 # Statements whose answer SQL leaves open, or that describe the server and not the data.
 OPEN = re.compile(
     r"^(explain|show|fetch|move)\b|\b(pg_(?!typeof)\w+|information_schema|postgis_\w+|version|current_\w+|session_user"
-    r"|random|gen_random_uuid|now|localtime\w*|\w+_timestamp(?<!to_timestamp)(?<!make_timestamp))\b",
+    r"|regclass::oid|random|gen_random_uuid|now|localtime\w*|\w+_timestamp(?<!to_timestamp)(?<!make_timestamp))\b",
     re.I,
 )
 
@@ -43,9 +43,10 @@ def judge(sql, ours, theirs, referee):
     if theirs.state:
         return UNDETERMINED if theirs.state == "57014" else LENIENT
     clauses = outline(sql)
-    if not Comparison(sql, theirs, referee).holds(ours, sort_keys(clauses, theirs.columns)):
-        any_rows = re.search(r"\b(limit|offset|fetch)\b", clauses) and "order by" not in clauses
-        return UNDETERMINED if any_rows or OPEN.search(sql) else DIFFERENT
+    comparison, keys = Comparison(sql, theirs, referee), sort_keys(clauses, theirs.columns)
+    if not comparison.holds(ours, keys):
+        ties_cut = re.search(r"\b(limit|offset|fetch)\b", clauses) and comparison.in_order(ours, keys)
+        return UNDETERMINED if ties_cut or OPEN.search(sql) else DIFFERENT
     for (name, oid), (our_name, our_oid) in zip(theirs.columns, ours.columns):
         if name != our_name or (oid != our_oid and oid < FIRST_EXTENSION_OID):
             return UNDETERMINED if OPEN.search(sql) else HEADING
@@ -75,15 +76,19 @@ class Comparison:
         self.absolute = next((most for words, most in ABSOLUTE if re.search(words, sql, re.I)), 0)
         self.floats = {c for c, (_, oid) in enumerate(theirs.columns) if oid in FLOATS}
 
-    def holds(self, ours, keys):
+    def in_order(self, ours, keys):
+        """Whether there are as many rows, with the same sort keys."""
         rows = self.theirs.rows
         if len(ours.rows) != len(rows) or len(ours.columns) != len(self.theirs.columns):
             return False
+        return all(self.same(a, b, keys) for a, b in zip(ours.rows, rows))
+
+    def holds(self, ours, keys):
         if re.match(r"INSERT|UPDATE|DELETE|COPY", ours.message) and ours.message != self.theirs.message:
             return False
-        if not all(self.same(a, b, keys) for a, b in zip(ours.rows, rows)):
+        if not self.in_order(ours, keys):
             return False
-        unmatched = sorted(rows, key=repr, reverse=True)
+        unmatched = sorted(self.theirs.rows, key=repr, reverse=True)
         for row in sorted(ours.rows, key=repr):
             candidates = range(len(unmatched) - 1, max(-1, len(unmatched) - 100), -1)
             match = next((i for i in candidates if self.same(row, unmatched[i], range(len(row)))), None)

@@ -1,59 +1,96 @@
 package org.geoquilt.data;
 
-import com.google.common.base.CharMatcher;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
 
 /** The text form of arrays of one dimension. */
 final class ArrayText {
-  /** Other kinds of space are part of an element, and are printed without quotes. */
-  private static final CharMatcher SPACE = CharMatcher.forPredicate(Ascii::isSpace);
+  private final String literal;
+  private final char delimiter;
+  private int at;
 
-  private ArrayText() {}
+  private ArrayText(String literal, char delimiter) {
+    this.literal = literal;
+    this.delimiter = delimiter;
+  }
 
   static List<Object> parse(Type element, String literal) {
-    String text = literal.strip();
-    if (!text.startsWith("{") || !text.endsWith("}")) {
-      throw malformed(literal);
-    }
     List<Object> values = new ArrayList<>();
-    String inside = text.substring(1, text.length() - 1);
-    if (SPACE.matchesAllOf(inside)) {
-      return values;
-    }
-    for (String item : split(inside, delimiter(element), literal)) {
-      values.add(item.equalsIgnoreCase("null") ? null : TextForm.parse(element, unquote(item)));
+    for (String item : new ArrayText(literal, delimiter(element)).items()) {
+      values.add(item == null ? null : TextForm.parse(element, item));
     }
     return values;
   }
 
-  private static List<String> split(String text, char delimiter, String literal) {
+  private List<String> items() {
+    if (accept('[')) {
+      throw SqlException.unsupported("an array with bounds");
+    }
+    require(accept('{'));
     List<String> items = new ArrayList<>();
-    boolean quoted = false;
-    int start = 0;
-    for (int at = 0; at < text.length(); at++) {
-      char next = text.charAt(at);
-      if (next == '\\') {
-        at++;
-      } else if (next == '"') {
-        quoted = !quoted;
-      } else if (!quoted && next == '{') {
-        throw SqlException.unsupported("an array of several dimensions");
-      } else if (!quoted && next == delimiter) {
-        items.add(SPACE.trimFrom(text.substring(start, at)));
-        start = at + 1;
-      }
+    if (!accept('}')) {
+      do {
+        if (accept('{')) {
+          throw SqlException.unsupported("an array of several dimensions");
+        }
+        items.add(accept('"') ? quoted() : bare());
+      } while (accept(delimiter));
+      require(accept('}'));
     }
-    items.add(SPACE.trimFrom(text.substring(start)));
-    if (quoted || items.contains("")) {
-      throw malformed(literal);
-    }
+    skipSpace();
+    require(at == literal.length());
     return items;
   }
 
-  private static String unquote(String item) {
-    return item.replaceAll("(?s)\\\\(.)|\"", "$1");
+  private String quoted() {
+    StringBuilder item = new StringBuilder();
+    for (char next = next(); next != '"'; next = next()) {
+      item.append(next == '\\' ? next() : next);
+    }
+    return item.toString();
+  }
+
+  /** Without the spaces at its end, unless they are escaped. */
+  private String bare() {
+    StringBuilder item = new StringBuilder();
+    int start = at;
+    int kept = 0;
+    for (char next = next(); next != delimiter && next != '}'; next = next()) {
+      require(next != '"' && next != '{');
+      item.append(next == '\\' ? next() : next);
+      kept = Ascii.isSpace(next) ? kept : item.length();
+    }
+    at--;
+    require(kept > 0);
+    boolean isNull = kept == "NULL".length() && literal.regionMatches(true, start, "NULL", 0, kept);
+    return isNull ? null : item.substring(0, kept);
+  }
+
+  private char next() {
+    require(at < literal.length());
+    return literal.charAt(at++);
+  }
+
+  private boolean accept(char expected) {
+    skipSpace();
+    boolean found = at < literal.length() && literal.charAt(at) == expected;
+    at += found ? 1 : 0;
+    return found;
+  }
+
+  /** Other kinds of space than ASCII's are part of an element, and are printed without quotes. */
+  private void skipSpace() {
+    while (at < literal.length() && Ascii.isSpace(literal.charAt(at))) {
+      at++;
+    }
+  }
+
+  private void require(boolean wellFormed) {
+    if (!wellFormed) {
+      throw new SqlException(
+          SqlState.INVALID_TEXT_REPRESENTATION, "malformed array literal: \"" + literal + "\"");
+    }
   }
 
   static String print(Type element, List<?> values) {
@@ -76,10 +113,5 @@ final class ArrayText {
 
   private static char delimiter(Type element) {
     return element.isSpatial() ? ':' : ',';
-  }
-
-  private static SqlException malformed(String literal) {
-    return new SqlException(
-        SqlState.INVALID_TEXT_REPRESENTATION, "malformed array literal: \"" + literal + "\"");
   }
 }

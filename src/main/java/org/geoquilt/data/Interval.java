@@ -19,6 +19,13 @@ public record Interval(int months, int days, long micros) {
     }
   }
 
+  public Interval negated() {
+    if (months == Integer.MIN_VALUE || days == Integer.MIN_VALUE || micros == Long.MIN_VALUE) {
+      throw Times.outOfRange("interval");
+    }
+    return new Interval(-months, -days, -micros);
+  }
+
   public Interval times(double factor) {
     return spread(months * factor, days * factor, micros * factor);
   }

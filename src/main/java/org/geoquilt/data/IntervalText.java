@@ -1,13 +1,23 @@
 package org.geoquilt.data;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.geoquilt.data.CalendarUnit.DAY;
+import static org.geoquilt.data.CalendarUnit.HOUR;
+import static org.geoquilt.data.CalendarUnit.MINUTE;
+import static org.geoquilt.data.CalendarUnit.MONTH;
+import static org.geoquilt.data.CalendarUnit.SECOND;
+import static org.geoquilt.data.CalendarUnit.WEEK;
+import static org.geoquilt.data.CalendarUnit.YEAR;
 
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
+import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -16,16 +26,19 @@ final class IntervalText {
   private static final String NUMBER = "[+-]?(?:\\d{1,19}\\.?\\d{0,19}|\\.\\d{1,19})";
   private static final Pattern TERM =
       Pattern.compile(
-          "\\s*(?:(?<sign>[+-]?)(?<hours>\\d{1,10}):(?<minutes>[0-5]?\\d)(?::(?<seconds>[0-6]?\\d(?:\\.\\d{1,19})?))?"
-              + "|(?<years>[+-]?\\d{1,9})-(?<months>\\d\\d?)"
-              + "|(?<amount>"
-              + NUMBER
-              + ")\\s*(?<unit>[a-z]*))[\\s,]*");
+          """
+          \\s* (?: (?<sign>[+-]?) (?<clock> \\d{1,10} (?: :[0-5]?\\d )? :(?:[0-5]?\\d|60) (?:\\.\\d{1,19})? ) (?![\\d:.])
+                | (?<years>[+-]?\\d{1,9}) - (?<months>1[01]|0?\\d) (?!\\d)
+                | (?<amount>NUMBER) \\s* (?<unit>[a-z]*) ) [\\s,]*
+          """
+              .replace("NUMBER", NUMBER),
+          Pattern.COMMENTS);
   private static final Pattern ISO =
       Pattern.compile(
           "p(?=.)(?:(#)y)?(?:(#)m)?(?:(#)w)?(?:(#)d)?(?:t(?:(#)h)?(?:(#)m)?(?:(#)s)?)?"
               .replace("#", NUMBER));
-  private static final List<String> ISO_UNITS = List.of("y", "mon", "w", "d", "h", "m", "s");
+  private static final List<CalendarUnit> ISO_UNITS =
+      List.of(YEAR, MONTH, WEEK, DAY, HOUR, MINUTE, SECOND);
 
   private IntervalText() {}
 
@@ -54,39 +67,47 @@ final class IntervalText {
     int end = text.length() - (ago ? " ago".length() : 0);
     Matcher term = TERM.matcher(text);
     Interval sum = Interval.ZERO;
+    Set<CalendarUnit> seen = EnumSet.noneOf(CalendarUnit.class);
     int at = text.startsWith("@") ? 1 : 0;
     do {
-      Interval next = term.region(at, end).lookingAt() ? term(term, term.end() == end) : null;
-      if (next == null) {
+      Map<CalendarUnit, String> amounts =
+          term.region(at, end).lookingAt() ? amounts(term, term.end() == end) : Map.of();
+      if (amounts.isEmpty() || !Collections.disjoint(seen, amounts.keySet())) {
         return null;
       }
-      sum = sum.plus(next);
+      seen.addAll(amounts.keySet());
+      for (Map.Entry<CalendarUnit, String> each : amounts.entrySet()) {
+        sum = sum.plus(amount(each.getValue(), each.getKey()));
+      }
       at = term.end();
     } while (at < end);
-    return ago ? sum.times(-1) : sum;
+    return ago ? sum.negated() : sum;
   }
 
-  private static Interval term(Matcher term, boolean last) {
-    if (term.group("hours") != null) {
-      String sign = term.group("sign");
-      return amount(sign + term.group("hours"), "h")
-          .plus(amount(sign + term.group("minutes"), "m"))
-          .plus(amount(sign + Objects.requireNonNullElse(term.group("seconds"), "0"), "s"));
+  /** How many of each unit a term names. None if there is no such unit. */
+  private static Map<CalendarUnit, String> amounts(Matcher term, boolean last) {
+    if (term.group("clock") != null) {
+      return clock(term.group("sign"), term.group("clock"));
     }
     if (term.group("years") != null) {
       String sign = term.group("years").startsWith("-") ? "-" : "";
-      return amount(term.group("years"), "y").plus(amount(sign + term.group("months"), "mon"));
+      return Map.of(YEAR, term.group("years"), MONTH, sign + term.group("months"));
     }
     String unit = term.group("unit");
-    return amount(term.group("amount"), unit.isEmpty() ? (last ? "s" : "d") : unit);
+    return CalendarUnit.named(unit.isEmpty() ? (last ? "s" : "d") : unit)
+        .map(named -> Map.of(named, term.group("amount")))
+        .orElse(Map.of());
   }
 
-  /** So many of a unit, or null if there is no such unit. */
-  private static Interval amount(String number, String name) {
-    Interval unit = CalendarUnit.named(name).map(CalendarUnit::length).orElse(null);
-    if (unit == null) {
-      return null;
-    }
+  /** Two fields are hours and minutes, unless a fraction makes them minutes and seconds. */
+  private static Map<CalendarUnit, String> clock(String sign, String clock) {
+    boolean hasHours = clock.indexOf(':') < clock.lastIndexOf(':') || !clock.contains(".");
+    String[] fields = ((hasHours ? "" : "0:") + clock + ":0").split(":", -1);
+    return Map.of(HOUR, sign + fields[0], MINUTE, sign + fields[1], SECOND, sign + fields[2]);
+  }
+
+  private static Interval amount(String number, CalendarUnit named) {
+    Interval unit = named.length();
     if (unit.micros() != 0) {
       return micros(new BigDecimal(number).multiply(BigDecimal.valueOf(unit.micros())));
     }
@@ -98,7 +119,7 @@ final class IntervalText {
 
   /** Not through a double, which would lose microseconds after 285 years. */
   private static Interval micros(BigDecimal count) {
-    BigInteger whole = count.setScale(0, RoundingMode.HALF_EVEN).toBigInteger();
+    BigInteger whole = count.setScale(0, RoundingMode.HALF_DOWN).toBigInteger();
     if (whole.bitLength() >= Long.SIZE) {
       throw Times.outOfRange("interval");
     }

@@ -58,7 +58,7 @@ public final class Json {
     if (parser.currentToken() == JsonToken.START_OBJECT) {
       Map<String, String> members = new TreeMap<>(SHORTER_FIRST);
       while (parser.nextValue() != JsonToken.END_OBJECT) {
-        members.put(parser.currentName(), normalised(parser));
+        members.put(representable(parser.currentName()), normalised(parser));
       }
       return join(true, members.entrySet().stream().map(e -> new Member(e.getKey(), e.getValue())));
     }
@@ -76,7 +76,7 @@ public final class Json {
       return number;
     }
     return parser.currentToken() == JsonToken.VALUE_STRING
-        ? quote(parser.getText())
+        ? quote(representable(parser.getText()))
         : parser.getText();
   }
 
@@ -109,7 +109,7 @@ public final class Json {
           List<Member> members = new ArrayList<>();
           boolean nested = parser.currentToken().isStructStart();
           while (nested && !parser.nextValue().isStructEnd()) {
-            String key = parser.currentName();
+            String key = parser.currentName() == null ? null : representable(parser.currentName());
             int start = (int) parser.currentTokenLocation().getCharOffset();
             parser.skipChildren().finishToken();
             members.add(
@@ -123,10 +123,24 @@ public final class Json {
   /** A string without its quotes, null for {@code null}, and anything else as it is. */
   public static String asText(String value) {
     return switch (kind(value)) {
-      case "string" -> read(value, JsonParser::getText);
+      case "string" -> representable(read(value, JsonParser::getText));
       case "null" -> null;
       default -> value;
     };
+  }
+
+  /** An escape can name what no text holds: NUL, or half of a surrogate pair. */
+  private static String representable(String text) {
+    if (text.indexOf(0) >= 0) {
+      throw new SqlException(
+          SqlState.UNTRANSLATABLE_CHARACTER, "unsupported Unicode escape sequence");
+    }
+    if (text.codePoints()
+        .anyMatch(c -> c >= Character.MIN_SURROGATE && c <= Character.MAX_SURROGATE)) {
+      throw new SqlException(
+          SqlState.INVALID_TEXT_REPRESENTATION, "invalid input syntax for type json");
+    }
+    return text;
   }
 
   public static String quote(String text) {

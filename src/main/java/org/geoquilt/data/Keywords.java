@@ -22,6 +22,15 @@ public final class Keywords {
           is isnull join left like natural notnull outer overlaps right similar tablesample
           verbose""");
 
+  private static final Set<String> COLUMN_ONLY =
+      words(
+          """
+          between bigint bit boolean char character coalesce dec decimal exists extract float
+          greatest grouping inout int integer interval least national nchar none normalize nullif
+          numeric out overlay position precision real row setof smallint substring time timestamp
+          treat trim values varchar xmlattributes xmlconcat xmlelement xmlexists xmlforest
+          xmlnamespaces xmlparse xmlpi xmlroot xmlserialize xmltable""");
+
   private static final Set<String> LABELS_THAT_NEED_AS =
       words(
           """
@@ -40,6 +49,10 @@ public final class Keywords {
 
   public static boolean mayNameColumn(String word) {
     return !RESERVED.contains(word) && !FUNCTION_ONLY.contains(word);
+  }
+
+  static boolean mayNameAnything(String word) {
+    return mayNameColumn(word) && !COLUMN_ONLY.contains(word);
   }
 
   public static boolean mayNameFunction(String word) {

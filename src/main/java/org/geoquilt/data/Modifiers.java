@@ -37,7 +37,9 @@ public sealed interface Modifiers {
       case NUMERIC ->
           new Precision(number(words.getFirst(), 1, 1000), number("" + second, -1000, 1000));
       case TIME, TIMESTAMP, TIMESTAMPTZ ->
-          new Fraction(Math.min(6, number(words.getFirst(), 0, 1000)));
+          new Fraction(
+              Math.min(6, number(words.getFirst(), 0, 1000)),
+              type == Type.TIME ? 0 : Times.START_OF_2000);
       case GEOMETRY -> Shape.parse(words.getFirst(), Math.max(second, 0));
       case GEOGRAPHY -> Shape.parse(words.getFirst(), second > 0 ? second : Shapes.WGS_84);
       default ->
@@ -132,12 +134,13 @@ public sealed interface Modifiers {
     }
   }
 
-  /** {@code timestamp(decimals)}. */
-  record Fraction(int decimals) implements Modifiers {
+  /** {@code timestamp(decimals)}. A half is rounded away from the origin. */
+  record Fraction(int decimals, long origin) implements Modifiers {
     @Override
     public Object fit(Object value) {
       long unit = Math.powExact(10L, 6 - decimals);
-      return Math.floorDiv(Times.timestamp(0, (Long) value) + unit / 2, unit) * unit;
+      long half = (Long) value >= origin ? unit / 2 : (unit - 1) / 2;
+      return Math.floorDiv(Times.timestamp(0, (Long) value) + half, unit) * unit;
     }
 
     @Override

@@ -15,7 +15,7 @@ public final class Quoting {
 
   /** With quotes only where they are needed, for people to read. */
   public static String nameIfNeeded(String name) {
-    return PLAIN_NAME.matcher(name).matches() && Keywords.mayNameColumn(name) ? name : name(name);
+    return PLAIN_NAME.matcher(name).matches() && Keywords.mayNameAnything(name) ? name : name(name);
   }
 
   public static String literal(String text) {

@@ -19,6 +19,7 @@ import org.locationtech.jts.geom.Geometry;
 public final class TextForm {
   private static final HexFormat UPPER_HEX = HexFormat.of().withUpperCase();
   private static final int QUOTED_BYTES = 100;
+  private static final int NAME_BYTES = 63;
   private static final Pattern BOX =
       Pattern.compile(
           "(?i)\\s*BOX(?:3D)?\\(\\s*([^\\s,]+)\\s+([^\\s,]+)\\s*,\\s*([^\\s,]+)\\s+([^\\s)]+)\\s*\\)\\s*");
@@ -37,7 +38,9 @@ public final class TextForm {
           (Object) parseLong(type, text, from, to);
       case REAL, DOUBLE -> (Object) parseDouble(type, text, from, to);
       case NUMERIC -> NumberText.parseNumeric(text, from, to);
-      case TEXT, VARCHAR, BPCHAR, NAME, CHAR, UNKNOWN -> decode(text, from, to);
+      case TEXT, VARCHAR, BPCHAR, UNKNOWN -> decode(text, from, to);
+      case NAME -> parseName(text, from, to);
+      case CHAR -> parseChar(decode(text, from, to));
       case JSON -> Json.checked(decode(text, from, to));
       case JSONB -> Json.normalised(decode(text, from, to));
       case UUID -> parseUuid(text, from, to);
@@ -107,6 +110,27 @@ public final class TextForm {
           SqlState.INVALID_ENCODING, "invalid byte sequence for encoding \"UTF8\"");
     }
     return decoded;
+  }
+
+  /** As many whole characters as fit. */
+  private static String parseName(byte[] text, int from, int to) {
+    int end = Math.min(to, from + NAME_BYTES);
+    while (end > from && end < to && (text[end] & 0xC0) == 0x80) {
+      end--;
+    }
+    return decode(text, from, end);
+  }
+
+  /** One byte: the first, or the one that an octal escape names. */
+  private static String parseChar(String text) {
+    int code =
+        text.matches("\\\\[0-7]{3}")
+            ? Integer.parseInt(text.substring(1), 8)
+            : text.chars().findFirst().orElse(0);
+    if (code > Byte.MAX_VALUE) {
+      throw SqlException.unsupported("a \"char\" beyond ASCII");
+    }
+    return code == 0 ? "" : Character.toString(code);
   }
 
   private static long parseBoolean(byte[] text, int from, int to) {

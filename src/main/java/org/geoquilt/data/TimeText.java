@@ -24,7 +24,7 @@ final class TimeText {
             | (?<usMonth>\\d\\d?|[a-z]{3,9}) [-/\\s] (?<usDay>\\d\\d?) [-/,\\s]\\s* (?<usYear>\\d{4})
             | (?<namedDay>\\d\\d?) [-\\s] (?<namedMonth>[a-z]{3,9}) [-\\s] (?<namedYear>\\d{4}) )
           (?: (?:\\s+|T) (?<hour>\\d\\d?) : (?<minute>\\d\\d?) (?: : (?<second>\\d\\d?) (?<fraction>\\.\\d+)? )?
-              (?: \\s* (?<half>[ap]m) )? )?
+              (?: \\s* (?<half>[ap]m)\\b )? )?
           (?<earlyEra>\\s+bc)?
           \\s* (?: (?<offset>[+-]\\d\\d?(?::?\\d\\d){0,2}) | (?!bc$|ad$)(?<zone>[a-z][a-z_/]*) )?
           (?:\\s*(?<era>bc|ad))?

@@ -49,14 +49,17 @@ final class ArrayFunctions {
         .returns(element, row -> at(row.array(0), row.integer(1)));
     library
         .define("array_position", type, element)
-        .returns(INTEGER, row -> position(element, row.array(0), row.get(1)));
+        .returnsGivenNulls(
+            INTEGER,
+            row -> row.get(0) == null ? null : position(element, row.array(0), row.get(1)));
     library
         .define("in_array", element, type)
         .returnsGivenNulls(BOOLEAN, row -> contains(element, row.array(1), row.get(0)));
     library
         .define("array_to_string", type, TEXT)
         .optional(TEXT)
-        .returns(TEXT, row -> join(element, row));
+        .returnsGivenNulls(
+            TEXT, row -> row.get(0) == null || row.get(1) == null ? null : join(element, row));
     library
         .define("|| array_cat", type, type)
         .returnsGivenNulls(type, row -> concatenate(row.array(0), row.array(1)));
@@ -80,11 +83,7 @@ final class ArrayFunctions {
                 row.get(0) == null
                     ? null
                     : row.array(0).stream()
-                        .filter(
-                            each ->
-                                row.get(1) == null
-                                    ? each != null
-                                    : !isIn(element, List.of(row.get(1))).test(each))
+                        .filter(each -> !notDistinct(element, each, row.get(1)))
                         .toList());
     library
         .define("&&", type, type)
@@ -126,15 +125,21 @@ final class ArrayFunctions {
 
   private static Integer position(Type element, List<?> elements, Object sought) {
     for (int i = 0; i < elements.size(); i++) {
-      if (elements.get(i) != null && Ordering.equal(element, elements.get(i), sought)) {
+      if (notDistinct(element, elements.get(i), sought)) {
         return i + 1;
       }
     }
     return null;
   }
 
+  private static boolean notDistinct(Type type, Object one, Object other) {
+    return (one == null || other == null)
+        ? Objects.equals(one, other)
+        : Ordering.equal(type, one, other);
+  }
+
   /** {@code sought = ANY (elements)}. */
-  private static Boolean contains(Type element, List<?> elements, Object sought) {
+  static Boolean contains(Type element, List<?> elements, Object sought) {
     if (elements == null || (sought == null && !elements.isEmpty())) {
       return null;
     }

@@ -5,6 +5,7 @@ import static org.geoquilt.data.Type.BYTEA;
 import static org.geoquilt.data.Type.INTEGER;
 import static org.geoquilt.data.Type.TEXT;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import java.util.Base64;
@@ -13,6 +14,9 @@ import org.geoquilt.data.SqlException;
 
 /** Functions of bytes: lengths, digests and encodings. */
 final class ByteFunctions {
+  private static final CharMatcher SPACE = CharMatcher.anyOf(" \t\n\r");
+  private static final int BYTES_PER_LINE = 57;
+
   private ByteFunctions() {}
 
   @SuppressWarnings("deprecation") // MD5 is what the SQL function is defined to compute.
@@ -38,17 +42,22 @@ final class ByteFunctions {
         .returns(
             TEXT,
             row ->
-                isHex(row.text(1))
-                    ? HexFormat.of().formatHex(row.bytes(0))
-                    : Base64.getMimeEncoder(76, new byte[] {'\n'}).encodeToString(row.bytes(0)));
+                isHex(row.text(1)) ? HexFormat.of().formatHex(row.bytes(0)) : base64(row.bytes(0)));
     library
         .define("decode", TEXT, TEXT)
         .returns(
             BYTEA,
             row ->
                 isHex(row.text(1))
-                    ? HexFormat.of().parseHex(row.text(0))
-                    : Base64.getMimeDecoder().decode(row.text(0)));
+                    ? HexFormat.of().parseHex(SPACE.removeFrom(row.text(0)))
+                    : Base64.getDecoder().decode(SPACE.removeFrom(row.text(0))));
+  }
+
+  /** Every full line ends with a newline, the last one too. */
+  private static String base64(byte[] bytes) {
+    String lines =
+        Base64.getMimeEncoder(BYTES_PER_LINE / 3 * 4, new byte[] {'\n'}).encodeToString(bytes);
+    return bytes.length > 0 && bytes.length % BYTES_PER_LINE == 0 ? lines + "\n" : lines;
   }
 
   private static boolean isHex(String encoding) {

@@ -37,7 +37,6 @@ import org.geoquilt.data.BinaryForm;
 import org.geoquilt.data.Ewkb;
 import org.geoquilt.data.Interval;
 import org.geoquilt.data.Json;
-import org.geoquilt.data.Modifiers;
 import org.geoquilt.data.Numerics;
 import org.geoquilt.data.Shapes;
 import org.geoquilt.data.TextForm;
@@ -58,10 +57,9 @@ final class Casts {
 
   private static final List<Type> NUMBERS =
       List.of(SMALLINT, INTEGER, BIGINT, NUMERIC, REAL, DOUBLE);
-  private static final List<Type> TIMES = List.of(DATE, TIMESTAMP, TIMESTAMPTZ);
-  private static final MathContext DOUBLE_DIGITS = new MathContext(15, RoundingMode.HALF_EVEN);
-  private static final MathContext REAL_DIGITS = new MathContext(6, RoundingMode.HALF_EVEN);
-  private static final int NAME_LENGTH = 63;
+  static final List<Type> TIMES = List.of(DATE, TIMESTAMP, TIMESTAMPTZ);
+  static final MathContext DOUBLE_DIGITS = new MathContext(15, RoundingMode.HALF_EVEN);
+  static final MathContext REAL_DIGITS = new MathContext(6, RoundingMode.HALF_EVEN);
 
   private Casts() {}
 
@@ -76,6 +74,9 @@ final class Casts {
       if (ladder.contains(from) && ladder.contains(to)) {
         return ladder.indexOf(from) < ladder.indexOf(to) ? Context.IMPLICIT : Context.ASSIGNMENT;
       }
+    }
+    if ((from == CHAR || to == CHAR) && !(from.isString() && to.isString())) {
+      return null;
     }
     if (from.element() != null && to.element() != null) {
       return needed(from.element(), to.element());
@@ -118,15 +119,21 @@ final class Casts {
     if (changesNothing(from, to)) {
       return value;
     }
-    if (from == BPCHAR) {
+    if (from == BPCHAR && to.isString()) {
       return convert(CharMatcher.is(' ').trimTrailingFrom((String) value), TEXT, to);
+    }
+    if (from == JSONB && to == BOOLEAN && !Json.kind((String) value).equals("boolean")) {
+      throw Arguments.invalid(
+          "cannot cast jsonb " + Json.kind((String) value) + " to type boolean");
     }
     if (from == JSONB && NUMBERS.contains(to)) {
       return convert(TextForm.parse(NUMERIC, (String) value), NUMERIC, to);
     }
     if (to.isString()) {
-      return shorten(
-          from == BOOLEAN ? String.valueOf((Long) value != 0) : TextForm.print(from, value), to);
+      if (to == CHAR || to == NAME) {
+        return TextForm.parse(to, TextForm.print(from, value));
+      }
+      return from == BOOLEAN ? String.valueOf((Long) value != 0) : TextForm.print(from, value);
     }
     return switch (value) {
       case String text -> TextForm.parse(to, text);
@@ -143,12 +150,6 @@ final class Casts {
               .toList();
       default -> throw new IllegalArgumentException("no cast from " + from + " to " + to);
     };
-  }
-
-  private static String shorten(String text, Type to) {
-    return to == CHAR || to == NAME
-        ? new Modifiers.Length(to == CHAR ? 1 : NAME_LENGTH).truncate(text)
-        : text;
   }
 
   private static Object fromLong(long value, Type to) {

@@ -187,6 +187,14 @@ public final class Functions {
     return Resolution.commonType(construct, types);
   }
 
+  /**
+   * The type in which {@code =} compares two others. It can be wider than their common type: a real
+   * and a numeric are compared in double precision.
+   */
+  public static Type comparedAs(Type left, Type right) {
+    return commonType("=", Library.STANDARD.resolve("=", List.of(left, right)).parameters());
+  }
+
   private static Optional<Expr> convert(Expr expr, Type type, Casts.Context context) {
     if (expr.type() == type) {
       return Optional.of(expr);

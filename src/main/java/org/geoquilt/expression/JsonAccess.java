@@ -24,8 +24,13 @@ final class JsonAccess {
     for (Type type : List.of(JSON, JSONB)) {
       String prefix = type.sqlName();
       step(library, "->", type, TEXT, row -> member(row.text(0), row.text(1)));
-      step(library, "->", type, INTEGER, row -> element(row.text(0), row.integer(1)));
-      step(library, "#>", type, TEXT_ARRAY, row -> follow(row.text(0), row.array(1)));
+      step(
+          library,
+          "->",
+          type,
+          INTEGER,
+          row -> element(type == JSONB ? scalarInArray(row.text(0)) : row.text(0), row.integer(1)));
+      step(library, "#>", type, TEXT_ARRAY, row -> follow(row.text(0).strip(), row.array(1)));
       library.define(prefix + "_typeof", type).returns(TEXT, row -> Json.kind(row.text(0)));
       library
           .define(prefix + "_array_length", type)
@@ -112,8 +117,8 @@ final class JsonAccess {
         return null;
       }
       value =
-          is("array", value) && key.matches("-?[0-9]{1,9}")
-              ? element(value, Long.parseLong(key))
+          is("array", value) && key.matches("\\s*[+-]?[0-9]{1,18}")
+              ? element(value, Long.parseLong(key.strip()))
               : member(value, key);
     }
     return value;
@@ -141,6 +146,11 @@ final class JsonAccess {
     return is("object", value) || is("array", value);
   }
 
+  /** A jsonb scalar is held as an array of one, and in places behaves so. */
+  private static String scalarInArray(String value) {
+    return isNested(value) ? value : "[" + value + "]";
+  }
+
   private static String concatenate(String left, String right) {
     boolean objects = is("object", left) && is("object", right);
     Stream<Json.Member> all =
@@ -155,7 +165,7 @@ final class JsonAccess {
 
   /** An array contains a bare scalar too, but only at the top. */
   private static boolean contains(String whole, String part) {
-    return holds(whole, is("array", whole) && !isNested(part) ? "[" + part + "]" : part);
+    return holds(whole, is("array", whole) ? scalarInArray(part) : part);
   }
 
   private static boolean holds(String whole, String part) {

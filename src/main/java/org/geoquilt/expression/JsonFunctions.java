@@ -83,6 +83,9 @@ final class JsonFunctions {
     if (values.get(key) == null) {
       throw Arguments.invalid("a key must not be null");
     }
+    if (values.get(key) instanceof List || List.of(JSON, JSONB).contains(types.get(key))) {
+      throw Arguments.invalid("key value must be scalar, not array, composite, or json");
+    }
     String name = json(types.get(key), values.get(key));
     return (name.startsWith("\"") ? name : Json.quote(name))
         + " : "

@@ -93,7 +93,10 @@ final class MathFunctions {
   private static void defineTrigonometry(Library library) {
     library.define("pi").returns(DOUBLE, _ -> Math.PI);
     unary(library, "radians", x -> x * RADIANS_PER_DEGREE);
-    unary(library, "degrees", x -> x / RADIANS_PER_DEGREE);
+    unary(
+        library,
+        "degrees",
+        x -> Arithmetic.checked(x / RADIANS_PER_DEGREE, Double.isInfinite(x), x == 0));
     unary(library, "sin", x -> StrictMath.sin(within(x, Double.MAX_VALUE)));
     unary(library, "cos", x -> StrictMath.cos(within(x, Double.MAX_VALUE)));
     unary(library, "tan", x -> StrictMath.tan(within(x, Double.MAX_VALUE)));
@@ -158,7 +161,7 @@ final class MathFunctions {
   private static double power(double base, double exponent) {
     checkPower(base, exponent);
     boolean infinite = Double.isInfinite(base) || Double.isInfinite(exponent);
-    return base == 1
+    return base == 1 || (base == -1 && infinite)
         ? 1
         : Arithmetic.checked(StrictMath.pow(base, exponent), infinite, infinite || base == 0);
   }
@@ -168,11 +171,19 @@ final class MathFunctions {
     double from = row.real(1);
     double to = row.real(2);
     long buckets = row.integer(3);
-    if (buckets <= 0 || from == to || !Double.isFinite(to - from) || Double.isNaN(value)) {
+    checkBuckets(buckets, from != to && Double.isFinite(to - from) && !Double.isNaN(value));
+    if (from < to ? value < from : value > from) {
+      return 0;
+    }
+    boolean beyond = from < to ? value >= to : value <= to;
+    double bucket = beyond ? buckets + 1.0 : buckets * (value - from) / (to - from) + 1;
+    return Numerics.checked(INTEGER, (long) bucket);
+  }
+
+  static void checkBuckets(long buckets, boolean boundsAreValid) {
+    if (buckets <= 0 || !boundsAreValid) {
       throw Arguments.invalid(
           "width_bucket needs a positive count and two different finite bounds");
     }
-    double position = buckets * (value - from) / (to - from);
-    return position < 0 ? 0 : (long) Math.min(position, (double) buckets) + 1;
   }
 }

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.geoquilt.data.SqlException;
+import org.geoquilt.data.Type;
 
 /** The templates of {@code to_char} for numbers: digits, group separators and a decimal point. */
 final class NumberPicture {
@@ -15,7 +16,7 @@ final class NumberPicture {
 
   private NumberPicture() {}
 
-  static String print(Number value, String picture) {
+  static String print(Type type, Number value, String picture) {
     Matcher parts = PICTURE.matcher(picture);
     if (!parts.matches()) {
       throw SqlException.unsupported("the number template \"" + picture + "\"");
@@ -23,34 +24,48 @@ final class NumberPicture {
     boolean compact = parts.group("fill") != null;
     String wholePicture = parts.group("whole").replaceAll("[Gg]", ",");
     String fractionPicture = Objects.requireNonNullElse(parts.group("fraction"), "");
-    BigDecimal rounded = round(value, fractionPicture.length());
-    String[] digits = (rounded.abs().toPlainString() + ".").split("\\.", -1);
     String point = fractionPicture.isEmpty() ? "" : ".";
-    String sign = rounded.signum() < 0 ? "-" : "";
-    int width = compact ? 0 : 1 + wholePicture.length() + point.length() + fractionPicture.length();
+    BigDecimal rounded = round(type, value, fractionPicture.length());
+    int requiredDecimals = fractionPicture.lastIndexOf('0') + 1;
+    fractionPicture = fractionPicture.substring(0, rounded.scale());
+    String[] digits = (rounded.abs().toPlainString() + ".").split("\\.", -1);
+    boolean negative =
+        value instanceof Double binary ? binary.compareTo(0.0) < 0 : rounded.signum() < 0;
+    String sign = negative ? "-" : "";
     String number;
     if (digits[0].length() > wholePicture.replace(",", "").length()) {
       number = (wholePicture + point + fractionPicture).replaceAll("[90]", "#");
     } else {
-      String fraction = compact ? withoutOptionalZeros(digits[1], fractionPicture) : digits[1];
+      String fraction = compact ? withoutOptionalZeros(digits[1], requiredDecimals) : digits[1];
       boolean bareFraction = digits[0].equals("0") && !fraction.isEmpty();
-      number = whole(bareFraction ? "" : digits[0], wholePicture) + point + fraction;
+      number =
+          whole(bareFraction ? "" : digits[0], wholePicture)
+              + (digits[1].isEmpty() ? "" : point)
+              + fraction;
     }
-    return " ".repeat(Math.max(0, width - sign.length() - number.length()))
+    int wholeWidth = sign.length() + (number + ".").indexOf('.');
+    return " ".repeat(compact ? 0 : 1 + wholePicture.length() - wholeWidth)
         + sign
         + number
         + parts.group("suffix");
   }
 
-  private static BigDecimal round(Number value, int scale) {
-    return value instanceof Double binary
-        ? new BigDecimal(binary).setScale(scale, RoundingMode.HALF_EVEN)
-        : new BigDecimal(value.toString()).setScale(scale, RoundingMode.HALF_UP);
+  /** A float gets no more decimals than its type has significant digits left for. */
+  private static BigDecimal round(Type type, Number value, int scale) {
+    if (!(value instanceof Double binary)) {
+      return new BigDecimal(value.toString()).setScale(scale, RoundingMode.HALF_UP);
+    }
+    if (!Double.isFinite(binary)) {
+      throw SqlException.unsupported("to_char of NaN or infinity");
+    }
+    int significant = (type == Type.REAL ? Casts.REAL_DIGITS : Casts.DOUBLE_DIGITS).getPrecision();
+    int left = significant - new BigDecimal(Math.rint(binary)).precision();
+    return new BigDecimal(binary).setScale(Math.clamp(left, 0, scale), RoundingMode.HALF_EVEN);
   }
 
-  private static String withoutOptionalZeros(String fraction, String picture) {
+  private static String withoutOptionalZeros(String fraction, int required) {
     int end = fraction.length();
-    while (end > picture.lastIndexOf('0') + 1 && fraction.charAt(end - 1) == '0') {
+    while (end > required && fraction.charAt(end - 1) == '0') {
       end--;
     }
     return fraction.substring(0, end);

@@ -10,22 +10,24 @@ import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.geoquilt.data.Numerics;
+import org.geoquilt.data.SqlException;
 
 /** Operators and functions of numerics, with the scale that PostgreSQL 15 gives each result. */
 final class NumericFunctions {
   private static final double LOG10_E = Math.log10(Math.E);
   private static final int GUARD_DIGITS = 30;
-  private static final int MAX_ROUNDING_SCALE = 2000;
 
   /** The largest exponent of e. It bounds the digits, and so the time, that one call can take. */
   private static final double MAX_EXPONENT = 6000;
+
+  private static final BigDecimal MAX_POWER = BigDecimal.valueOf(999_999_999);
 
   private NumericFunctions() {}
 
   static void defineIn(Library library) {
     binary(library, "+", BigDecimal::add);
     binary(library, "-", BigDecimal::subtract);
-    binary(library, "*", BigDecimal::multiply);
+    binary(library, "*", NumericFunctions::product);
     binary(library, "/", Numerics::divide);
     binary(library, "div", NumericFunctions::quotient);
     binary(library, "% mod", (a, b) -> a.subtract(quotient(a, b).multiply(b)));
@@ -47,6 +49,9 @@ final class NumericFunctions {
         x -> rounded(exponentWeight(x.doubleValue()), x.scale(), digits -> exp(x, digits)));
     rounding(library, "round", RoundingMode.HALF_UP);
     rounding(library, "trunc", RoundingMode.DOWN);
+    library
+        .define("width_bucket", NUMERIC, NUMERIC, NUMERIC, INTEGER)
+        .returns(INTEGER, NumericFunctions::widthBucket);
     library.define("scale", NUMERIC).returns(INTEGER, row -> row.numeric(0).scale());
   }
 
@@ -69,9 +74,31 @@ final class NumericFunctions {
         .returns(
             NUMERIC,
             row -> {
-              int scale = Math.clamp(row.integer(1, 0), -MAX_ROUNDING_SCALE, MAX_ROUNDING_SCALE);
-              return Numerics.checked(row.numeric(0).setScale(scale, mode));
+              int scale =
+                  Math.clamp(row.integer(1, 0), -Numerics.MAX_WHOLE_DIGITS - 1, Numerics.MAX_SCALE);
+              BigDecimal rounded = row.numeric(0).setScale(scale, mode);
+              return rounded.signum() == 0 && scale < 0
+                  ? BigDecimal.ZERO
+                  : Numerics.checked(rounded);
             });
+  }
+
+  private static long widthBucket(Arguments row) {
+    long buckets = row.integer(3);
+    BigDecimal width = row.numeric(2).subtract(row.numeric(1));
+    MathFunctions.checkBuckets(buckets, width.signum() != 0);
+    BigDecimal offset = row.numeric(0).subtract(row.numeric(1));
+    double before =
+        offset
+            .multiply(BigDecimal.valueOf(buckets))
+            .divide(width, 0, RoundingMode.FLOOR)
+            .doubleValue();
+    return Numerics.checked(INTEGER, Math.clamp((long) before, -1, buckets) + 1);
+  }
+
+  private static BigDecimal product(BigDecimal one, BigDecimal other) {
+    BigDecimal exact = one.multiply(other);
+    return exact.setScale(Math.min(exact.scale(), Numerics.MAX_SCALE), RoundingMode.HALF_UP);
   }
 
   private static BigDecimal quotient(BigDecimal dividend, BigDecimal divisor) {
@@ -97,20 +124,34 @@ final class NumericFunctions {
   }
 
   private static BigDecimal power(BigDecimal base, BigDecimal exponent) {
-    MathFunctions.checkPower(base.signum(), exponent.doubleValue());
-    int weight =
-        base.signum() == 0
-            ? 0
-            : exponentWeight(Math.log(base.abs().doubleValue()) * exponent.doubleValue());
-    if (exponent.stripTrailingZeros().scale() <= 0) {
-      int scale = Numerics.resultScale(0, base.scale());
-      return base.pow(exponent.intValueExact(), digits(weight, scale))
-          .setScale(scale, RoundingMode.HALF_UP);
+    boolean whole = exponent.stripTrailingZeros().scale() <= 0;
+    MathFunctions.checkPower(base.signum(), exponent.signum() * (whole ? 1 : 0.5));
+    if (exponent.abs().compareTo(MAX_POWER) > 0) {
+      throw SqlException.unsupported("a numeric exponent of more than nine digits");
     }
+    if (whole) {
+      return wholePower(base, exponent.intValueExact());
+    }
+    if (base.signum() == 0) {
+      return BigDecimal.ZERO.setScale(Numerics.resultScale(0, 0));
+    }
+    // PostgreSQL takes the scale from an estimate of eight digits, rounding errors and all.
+    int roughScale = Math.max(0, 8 - logarithmWeight(base));
+    BigDecimal logarithm =
+        ln(base, digits(0, roughScale)).setScale(roughScale, RoundingMode.HALF_UP);
+    BigDecimal estimate = logarithm.multiply(exponent).setScale(roughScale, RoundingMode.HALF_UP);
     return rounded(
-        weight,
+        exponentWeight(estimate.doubleValue()),
         Math.max(base.scale(), exponent.scale()),
-        digits -> base.signum() == 0 ? base : exp(ln(base, digits).multiply(exponent), digits));
+        digits -> exp(ln(base, digits).multiply(exponent), digits));
+  }
+
+  private static BigDecimal wholePower(BigDecimal base, int exponent) {
+    int scale = Numerics.resultScale(0, base.scale());
+    int weight = base.signum() == 0 ? 0 : exponentWeight(roughLn(base.abs()) * exponent);
+    BigDecimal power =
+        weight < -scale - 1 ? BigDecimal.ZERO : base.pow(exponent, digits(weight, scale));
+    return power.setScale(scale, RoundingMode.HALF_UP);
   }
 
   /** Computes a result of about ten to the {@code weight} with spare digits, then rounds it. */
@@ -125,10 +166,10 @@ final class NumericFunctions {
   }
 
   private static int exponentWeight(double exponent) {
-    if (Math.abs(exponent) >= MAX_EXPONENT) {
+    if (exponent >= MAX_EXPONENT) {
       throw Numerics.overflow();
     }
-    return (int) (exponent * LOG10_E);
+    return (int) (Math.max(exponent, -MAX_EXPONENT) * LOG10_E);
   }
 
   /** About the power of ten of the natural logarithm. */
@@ -157,6 +198,9 @@ final class NumericFunctions {
 
   /** Taylor's series on a small fraction of the argument, raised to the power again. */
   private static BigDecimal exp(BigDecimal x, MathContext digits) {
+    if (x.doubleValue() <= -MAX_EXPONENT) {
+      return BigDecimal.ZERO;
+    }
     int pieces = 1 + (int) Math.abs(x.doubleValue() * 16);
     BigDecimal piece = x.divide(BigDecimal.valueOf(pieces), digits);
     BigDecimal sum = BigDecimal.ONE;

@@ -95,6 +95,15 @@ final class Resolution {
     return common == UNKNOWN ? TEXT : common;
   }
 
+  static boolean haveCommonType(List<Type> types) {
+    return types.stream()
+            .filter(type -> type != UNKNOWN)
+            .map(Resolution::category)
+            .distinct()
+            .count()
+        <= 1;
+  }
+
   static SqlException undefined(String name, List<Type> given) {
     return failure(SqlState.UNDEFINED_FUNCTION, name, given, "does not exist");
   }

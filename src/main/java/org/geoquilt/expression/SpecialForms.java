@@ -4,6 +4,7 @@ import static org.geoquilt.data.Type.BOOLEAN;
 import static org.geoquilt.data.Type.TEXT;
 import static org.geoquilt.data.Type.UNKNOWN;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -84,8 +85,7 @@ final class SpecialForms {
   }
 
   private static Expr notDistinct(List<Expr> operands) {
-    List<Type> compared = Library.STANDARD.resolve("=", Functions.typesOf(operands)).parameters();
-    Type common = Functions.commonType("IS DISTINCT FROM", compared);
+    Type common = Functions.comparedAs(operands.getFirst().type(), operands.getLast().type());
     return form("is_not_distinct_from", coerceAll(operands, common), BOOLEAN);
   }
 
@@ -107,8 +107,12 @@ final class SpecialForms {
     return form("case", parts, type);
   }
 
+  /** A time or a char(n) is compared as it is, and so keeps its type. */
   private static Expr nullIf(List<Expr> operands) {
-    Type type = Library.STANDARD.resolve("=", Functions.typesOf(operands)).parameters().getFirst();
+    Type compared =
+        Library.STANDARD.resolve("=", Functions.typesOf(operands)).parameters().getFirst();
+    Type given = operands.getFirst().type();
+    Type type = Casts.TIMES.contains(given) || given == Type.BPCHAR ? given : compared;
     Expr nothing = new Expr.Constant(null, type);
     return conditional(
         List.of(
@@ -120,24 +124,45 @@ final class SpecialForms {
     return form(name, coerceAll(values, type), type);
   }
 
-  /** Stays {@code in} only for several constants, which one look-up can test. */
+  /**
+   * As in PostgreSQL, two or more choices that read no column first take the type that they have in
+   * common with the value. Every other choice is compared with the value by itself.
+   */
   private static Expr in(List<Expr> operands) {
+    Expr value = operands.getFirst();
     List<Expr> choices = operands.subList(1, operands.size());
-    List<Expr> tests =
-        choices.stream().map(choice -> Functions.call("=", operands.getFirst(), choice)).toList();
-    if (choices.size() > 1 && choices.stream().allMatch(Expr.Constant.class::isInstance)) {
-      List<Expr> coerced =
-          coerceAll(operands, Functions.commonType("IN", Functions.typesOf(operands)));
-      if (coerced.stream().skip(1).allMatch(Expr.Constant.class::isInstance)) {
-        return form("in", coerced, BOOLEAN);
-      }
+    List<Expr> fixed = choices.stream().filter(choice -> choice.inputs().isEmpty()).toList();
+    List<Type> types = Functions.typesOf(Lists.asList(value, fixed.toArray(Expr[]::new)));
+    if (fixed.size() < 2 || !Resolution.haveCommonType(types)) {
+      return equalsAny(value, choices);
     }
-    return build("or", tests);
+    List<Expr> varying = choices.stream().filter(choice -> !choice.inputs().isEmpty()).toList();
+    Expr listed = inList(value, coerceAll(fixed, Functions.commonType("IN", types)));
+    return build("or", List.of(listed, equalsAny(value, varying)));
+  }
+
+  /** Of choices of one type. It stays {@code in} for constants, which one look-up can test. */
+  private static Expr inList(Expr value, List<Expr> choices) {
+    List<Expr> operands = Padding.arguments("=", Lists.asList(value, choices.toArray(Expr[]::new)));
+    Type left = operands.getFirst().type();
+    Type compared = Functions.comparedAs(left, operands.getLast().type());
+    List<Expr> coerced = coerceAll(operands, left == operands.getLast().type() ? left : compared);
+    return coerced.stream().skip(1).allMatch(Expr.Constant.class::isInstance)
+        ? form("in", coerced, BOOLEAN)
+        : equalsAny(value, choices);
+  }
+
+  private static Expr equalsAny(Expr value, List<Expr> choices) {
+    return build("or", choices.stream().map(choice -> Functions.call("=", value, choice)).toList());
   }
 
   private static Expr array(List<Expr> elements) {
-    Type type = Functions.commonType("ARRAY", Functions.typesOf(elements)).array();
-    return form("array", coerceAll(elements, type.element()), type);
+    Type common = Functions.commonType("ARRAY", Functions.typesOf(elements));
+    List<Expr> alike =
+        coerceAll(elements, common).stream()
+            .map(each -> common == Type.BPCHAR ? Functions.call("array_element", each) : each)
+            .toList();
+    return form("array", coerceAll(alike, common.array().element()), common.array());
   }
 
   private static List<Expr> coerceAll(List<Expr> values, Type type) {

@@ -7,6 +7,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.geoquilt.data.Quoting;
 import org.geoquilt.data.SqlException;
+import org.geoquilt.data.SqlState;
 
 /** {@code format}, and the quoting of names and values for SQL. */
 final class TextFormatting {
@@ -26,10 +27,11 @@ final class TextFormatting {
     int index = 0;
     while (placeholder.find()) {
       String text = "%";
-      if (!placeholder.group(2).equals("%")) {
+      if (!placeholder.group().equals("%%")) {
         index = placeholder.group(1) == null ? index + 1 : Integer.parseInt(placeholder.group(1));
-        if (index >= row.size()) {
-          throw Arguments.invalid("too few arguments for format()");
+        if (index == 0 || index >= row.size()) {
+          throw Arguments.invalid(
+              index == 0 ? "arguments are numbered from 1" : "too few arguments for format()");
         }
         text = formatted(placeholder.group(2), row.printed(index));
       }
@@ -41,7 +43,14 @@ final class TextFormatting {
   private static String formatted(String specifier, String value) {
     return switch (specifier) {
       case "s" -> Objects.requireNonNullElse(value, "");
-      case "I" -> Quoting.nameIfNeeded(Objects.requireNonNullElse(value, ""));
+      case "I" -> {
+        if (value == null) {
+          throw new SqlException(
+              SqlState.NULL_VALUE_NOT_ALLOWED,
+              "null values cannot be formatted as an SQL identifier");
+        }
+        yield Quoting.nameIfNeeded(value);
+      }
       case "L" -> value == null ? "NULL" : quoteLiteral(value);
       default -> throw SqlException.unsupported("the format() specifier %" + specifier);
     };

@@ -12,11 +12,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.geoquilt.data.Headroom;
 import org.geoquilt.data.HeapSize;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
-import org.geoquilt.data.TextForm;
 import org.geoquilt.data.Type;
 
 /** Functions of strings. Positions count code points, from 1. */
@@ -45,9 +45,7 @@ final class TextFunctions {
     library
         .define("ascii", TEXT)
         .returns(INTEGER, row -> row.text(0).codePoints().findFirst().orElse(0));
-    library
-        .define("chr", INTEGER)
-        .returns(TEXT, row -> TextForm.parse(TEXT, Character.toString((int) row.integer(0))));
+    library.define("chr", INTEGER).returns(TEXT, row -> character(row.integer(0)));
     library
         .define("strpos", TEXT, TEXT)
         .returns(INTEGER, row -> position(row.text(0), row.text(1)));
@@ -121,8 +119,8 @@ final class TextFunctions {
     library.define("split_part", TEXT, TEXT, INTEGER).returns(TEXT, TextFunctions::splitPart);
     library
         .define("string_to_array", TEXT, TEXT)
-        .returns(
-            TEXT_ARRAY, row -> row.text(0).isEmpty() ? List.of() : split(row.text(0), row.text(1)));
+        .optional(TEXT)
+        .returnsGivenNulls(TEXT_ARRAY, TextFunctions::toArray);
   }
 
   static String lower(String text) {
@@ -215,6 +213,32 @@ final class TextFunctions {
       Headroom.require(text.length() + occurrences(text, separator) * HeapSize.ofValue(""));
     }
     return Splitter.on(separator).splitToList(text);
+  }
+
+  /** Without a separator, each character is a field. A field that equals the third is NULL. */
+  private static List<String> toArray(Arguments row) {
+    String text = row.text(0);
+    if (text == null || text.isEmpty()) {
+      return text == null ? null : List.of();
+    }
+    if (row.get(1) == null) {
+      Headroom.require(text.length() * HeapSize.ofValue(""));
+    }
+    Stream<String> fields =
+        row.get(1) == null
+            ? text.codePoints().mapToObj(Character::toString)
+            : split(text, row.text(1)).stream();
+    return fields.map(field -> field.equals(row.text(2, null)) ? null : field).toList();
+  }
+
+  private static String character(long code) {
+    if (code <= 0
+        || code > Character.MAX_CODE_POINT
+        || Character.getType((int) code) == Character.SURROGATE) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED, "requested character not valid for encoding: " + code);
+    }
+    return Character.toString((int) code);
   }
 
   private static String splitPart(Arguments row) {

@@ -31,6 +31,9 @@ final class TimeFields {
     }
     long number = (Long) value;
     if (type == TIME) {
+      if (CalendarUnit.named(field).filter(unit -> unit.length().micros() == 0).isPresent()) {
+        throw unsupported(field, type);
+      }
       return ofInterval(field, new Interval(0, 0, number));
     }
     LocalDate date =

@@ -6,6 +6,7 @@ import static org.geoquilt.data.Type.DOUBLE;
 import static org.geoquilt.data.Type.INTEGER;
 import static org.geoquilt.data.Type.INTERVAL;
 import static org.geoquilt.data.Type.NUMERIC;
+import static org.geoquilt.data.Type.REAL;
 import static org.geoquilt.data.Type.TEXT;
 import static org.geoquilt.data.Type.TIME;
 import static org.geoquilt.data.Type.TIMESTAMP;
@@ -37,7 +38,7 @@ final class TimeFunctions {
           .returns(type, row -> add(row.integer(1), row.interval(0)));
       library
           .define("-", type, INTERVAL)
-          .returns(type, row -> add(row.integer(0), row.interval(1).times(-1)));
+          .returns(type, row -> add(row.integer(0), row.interval(1).negated()));
       library
           .define("-", type, type)
           .returns(INTERVAL, row -> ofMicros(Math.subtractExact(row.integer(0), row.integer(1))));
@@ -70,7 +71,7 @@ final class TimeFunctions {
     library
         .define("-", DATE, INTERVAL)
         .returns(
-            TIMESTAMP, row -> add(Times.timestamp(row.integer(0), 0), row.interval(1).times(-1)));
+            TIMESTAMP, row -> add(Times.timestamp(row.integer(0), 0), row.interval(1).negated()));
     library
         .define("timezone", TEXT, TIMESTAMP)
         .returns(TIMESTAMPTZ, row -> Times.instant(row.integer(1), Times.zone(row.text(0))));
@@ -96,15 +97,17 @@ final class TimeFunctions {
         .define("+", DATE, TIME)
         .returns(TIMESTAMP, row -> Times.timestamp(row.integer(0), row.integer(1)));
     library
+        .define("+", TIME, DATE)
+        .returns(TIMESTAMP, row -> Times.timestamp(row.integer(1), row.integer(0)));
+    library
         .define("+", TIME, INTERVAL)
-        .returns(
-            TIME,
-            row -> Math.floorMod(row.integer(0) + row.interval(1).micros(), Times.MICROS_PER_DAY));
+        .returns(TIME, row -> later(row.integer(0), row.interval(1)));
+    library
+        .define("+", INTERVAL, TIME)
+        .returns(TIME, row -> later(row.integer(1), row.interval(0)));
     library
         .define("-", TIME, INTERVAL)
-        .returns(
-            TIME,
-            row -> Math.floorMod(row.integer(0) - row.interval(1).micros(), Times.MICROS_PER_DAY));
+        .returns(TIME, row -> later(row.integer(0), row.interval(1).negated()));
     library
         .define("-", TIME, TIME)
         .returns(INTERVAL, row -> new Interval(0, 0, row.integer(0) - row.integer(1)));
@@ -129,8 +132,8 @@ final class TimeFunctions {
         .returns(INTERVAL, row -> row.interval(0).plus(row.interval(1)));
     library
         .define("-", INTERVAL, INTERVAL)
-        .returns(INTERVAL, row -> row.interval(0).plus(row.interval(1).times(-1)));
-    library.define("-", INTERVAL).returns(INTERVAL, row -> row.interval(0).times(-1));
+        .returns(INTERVAL, row -> row.interval(0).plus(row.interval(1).negated()));
+    library.define("-", INTERVAL).returns(INTERVAL, row -> row.interval(0).negated());
     library
         .define("*", INTERVAL, DOUBLE)
         .returns(INTERVAL, row -> row.interval(0).times(row.real(1)));
@@ -159,17 +162,18 @@ final class TimeFunctions {
         .returns(TIMESTAMPTZ, row -> Times.timestamp(0, micros(row.real(0))));
     library
         .define("to_timestamp", TEXT, TEXT)
-        .returns(TIMESTAMPTZ, row -> TimePicture.parse(row.text(0), row.text(1)));
+        .returns(TIMESTAMPTZ, row -> TimePictureParser.parse(row.text(0), row.text(1)));
     library
         .define("to_date", TEXT, TEXT)
         .returns(
             DATE,
             row ->
-                Math.floorDiv(TimePicture.parse(row.text(0), row.text(1)), Times.MICROS_PER_DAY));
-    for (Type type : List.of(INTEGER, BIGINT, NUMERIC, DOUBLE)) {
+                Math.floorDiv(
+                    TimePictureParser.parse(row.text(0), row.text(1)), Times.MICROS_PER_DAY));
+    for (Type type : List.of(INTEGER, BIGINT, NUMERIC, REAL, DOUBLE)) {
       library
           .define("to_char", type, TEXT)
-          .returns(TEXT, row -> NumberPicture.print((Number) row.get(0), row.text(1)));
+          .returns(TEXT, row -> NumberPicture.print(type, (Number) row.get(0), row.text(1)));
     }
   }
 
@@ -179,6 +183,10 @@ final class TimeFunctions {
     return Times.timestamp(0, Math.addExact(Times.timestamp(moved), interval.micros()));
   }
 
+  private static long later(long timeOfDay, Interval interval) {
+    return Math.floorMod(timeOfDay + interval.micros(), Times.MICROS_PER_DAY);
+  }
+
   private static Interval ofMicros(long micros) {
     return new Interval(0, (int) (micros / Times.MICROS_PER_DAY), micros % Times.MICROS_PER_DAY);
   }
@@ -186,7 +194,7 @@ final class TimeFunctions {
   /** Field by field; a borrowed month has as many days as that of the earlier time. */
   private static Interval age(long to, long from) {
     if (to < from) {
-      return age(from, to).times(-1);
+      return age(from, to).negated();
     }
     LocalDate later = Times.calendar(to).toLocalDate();
     LocalDate earlier = Times.calendar(from).toLocalDate();
@@ -208,8 +216,8 @@ final class TimeFunctions {
     if (row.interval(0).months() != 0 || stride <= 0) {
       throw SqlException.unsupported("a stride that is not positive, or has months or years,");
     }
-    return row.integer(1)
-        - Math.floorMod(Math.subtractExact(row.integer(1), row.integer(2)), stride);
+    long excess = Math.floorMod(Math.subtractExact(row.integer(1), row.integer(2)), stride);
+    return Times.timestamp(0, Math.subtractExact(row.integer(1), excess));
   }
 
   private static double datePart(Arguments row) {

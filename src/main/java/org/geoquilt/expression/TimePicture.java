@@ -1,57 +1,87 @@
 package org.geoquilt.expression;
 
 import java.time.LocalDateTime;
-import java.time.Month;
 import java.time.temporal.ChronoField;
 import java.time.temporal.IsoFields;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.geoquilt.data.SqlException;
-import org.geoquilt.data.SqlState;
 import org.geoquilt.data.Times;
 
-/** The templates of {@code to_char}, {@code to_date} and {@code to_timestamp}. */
+/** The templates of {@code to_char} for times. {@link TimePictureParser} reads by the same ones. */
 final class TimePicture {
   /** Every keyword that PostgreSQL knows, longest first, so that none passes for literal text. */
+  private static final String KEYS =
+      "Y,YYY|SSSSS?|MONTH|HH24|HH12|YYYY|IYYY|IDDD|[AP]\\.M\\.|A\\.D\\.|B\\.C\\.|YYY|IYY|MON|DAY|DDD|TZH|TZM"
+          + "|FF[1-6]|HH|MI|SS|MS|US|AM|PM|YY|IY|MM|DY|DD|ID|IW|WW|TZ|OF|AD|BC|CC|RM|FX|[YIDWQJ]";
+
   private static final Pattern TOKEN =
       Pattern.compile(
-          "(?s)\"(?<quoted>[^\"]*)\"?|(?i:(?<fill>FM)?(?<key>Y,YYY|SSSSS?|MONTH|HH24|HH12|YYYY|IYYY|IDDD"
-              + "|[AP]\\.M\\.|A\\.D\\.|B\\.C\\.|YYY|IYY|MON|DAY|DDD|TZH|TZM|FF[1-6]|HH|MI|SS|MS|US|AM|PM|YY|IY|MM|DY"
-              + "|DD|ID|IW|WW|TZ|OF|AD|BC|CC|RM|FX|TM|[YIDWQJ])(?<ordinal>TH)?)|(?<literal>.)");
+          "(?s)(?<prefix>FM|fm|TM|tm)?(?:(?<key>Month|Mon|Day|Dy|%s|%s)(?<suffix>TH|th|SP)?"
+                  .formatted(KEYS, KEYS.toLowerCase(Locale.ROOT))
+              + "|\"(?<quoted>(?:\\\\.|[^\"])*+)\"?|(?:\\\\(?=\"))?(?<literal>.)|\\z)");
 
   private static final int NAME_WIDTH = 9;
 
+  /** A part of a template. */
+  sealed interface Token {}
+
+  /**
+   * A field.
+   *
+   * @param padded whether it lacks the prefix FM
+   * @param ordinal its suffix TH or th, or null
+   */
+  record Keyword(String written, boolean padded, String ordinal) implements Token {
+    String key() {
+      return written.toUpperCase(Locale.ROOT);
+    }
+  }
+
+  /** One character that stands for itself. */
+  record Verbatim(int character, boolean quoted) implements Token {}
+
   private TimePicture() {}
+
+  static List<Token> tokens(String picture) {
+    List<Token> tokens = new ArrayList<>();
+    for (Matcher token = TOKEN.matcher(picture); token.find(); ) {
+      String prefix = token.group("prefix");
+      if (token.group("key") != null) {
+        if ("TM".equalsIgnoreCase(prefix)) {
+          throw unsupported(prefix);
+        }
+        String ordinal = "SP".equals(token.group("suffix")) ? null : token.group("suffix");
+        tokens.add(new Keyword(token.group("key"), prefix == null, ordinal));
+      } else if (token.group("quoted") != null) {
+        String text = token.group("quoted").replaceAll("(?s)\\\\(.)", "$1");
+        text.codePoints().forEach(character -> tokens.add(new Verbatim(character, true)));
+      } else if (token.group("literal") != null) {
+        tokens.add(new Verbatim(token.group("literal").codePointAt(0), false));
+      }
+    }
+    return tokens;
+  }
 
   static String print(long timestamp, String picture, boolean zoned) {
     LocalDateTime time = Times.calendar(timestamp);
     StringBuilder out = new StringBuilder();
-    for (Matcher token = TOKEN.matcher(picture); token.find(); ) {
-      String key = token.group("key");
-      if (key == null) {
-        out.append(literal(token));
-      } else {
-        String upper = key.toUpperCase(Locale.ROOT);
-        boolean padded = token.group("fill") == null;
-        String word = word(upper, time, padded, zoned);
-        out.append(
-            word != null
-                ? inCaseOf(key, word)
-                : digits(upper, time, padded, token.group("ordinal")));
+    for (Token token : tokens(picture)) {
+      switch (token) {
+        case Verbatim verbatim -> out.appendCodePoint(verbatim.character());
+        case Keyword field -> {
+          String word = word(field.key(), time, field.padded(), zoned);
+          out.append(
+              word != null
+                  ? inCaseOf(field.written(), word)
+                  : digits(field.key(), time, field.padded(), field.ordinal()));
+        }
       }
     }
     return picture.isEmpty() ? null : out.toString();
-  }
-
-  private static String literal(Matcher token) {
-    return Objects.requireNonNullElse(token.group("quoted"), token.group("literal"));
   }
 
   /** Null if the keyword stands for a number. */
@@ -62,7 +92,8 @@ final class TimePicture {
       case "MON", "DY" -> name.substring(0, 3);
       case "AM", "PM" -> time.getHour() < 12 ? "AM" : "PM";
       case "TZ" -> zoned ? "UTC" : "";
-      case "OF", "TZH" -> "+00";
+      case "OF" -> padded ? "+00" : "+0";
+      case "TZH" -> "+00";
       default -> null;
     };
   }
@@ -116,7 +147,7 @@ final class TimePicture {
     };
   }
 
-  private static int width(String key) {
+  static int width(String key) {
     return switch (key) {
       case "HH24", "HH12" -> 2;
       case "MS" -> 3;
@@ -126,58 +157,7 @@ final class TimePicture {
     };
   }
 
-  static long parse(String text, String picture) {
-    List<String> keys = new ArrayList<>();
-    Matcher values = Pattern.compile(toRegex(picture, keys)).matcher(text);
-    if (!values.lookingAt()) {
-      throw new SqlException(
-          SqlState.INVALID_DATETIME_FORMAT, "\"" + text + "\" does not match \"" + picture + "\"");
-    }
-    Map<String, Integer> fields = new HashMap<>();
-    for (int i = 0; i < keys.size(); i++) {
-      boolean named = keys.get(i).startsWith("MON");
-      String value = values.group(i + 1);
-      fields.put(named ? "MM" : keys.get(i), named ? month(value) : Integer.parseInt(value));
-    }
-    return Times.timestamp(
-        LocalDateTime.of(
-            fields.getOrDefault("YYYY", 0),
-            fields.getOrDefault("MM", 1),
-            fields.getOrDefault("DD", 1),
-            fields.getOrDefault("HH24", 0),
-            fields.getOrDefault("MI", 0),
-            fields.getOrDefault("SS", 0)));
-  }
-
-  /** A regular expression with one group for each keyword, which is added to {@code keys}. */
-  private static String toRegex(String picture, List<String> keys) {
-    StringBuilder regex = new StringBuilder();
-    for (Matcher token = TOKEN.matcher(picture); token.find(); ) {
-      if (token.group("key") == null) {
-        regex.append("\\D?+".repeat(literal(token).length()));
-        continue;
-      }
-      String key = token.group("key").toUpperCase(Locale.ROOT);
-      keys.add(key);
-      regex.append(
-          switch (key) {
-            case "YYYY", "MM", "DD", "HH24", "MI", "SS" -> "\\s*(\\d{1," + width(key) + "}+)";
-            case "MON", "MONTH" -> "\\s*([a-zA-Z]{3,9})";
-            default -> throw unsupported(key);
-          });
-    }
-    return regex.toString();
-  }
-
-  private static int month(String name) {
-    return Stream.of(Month.values())
-        .filter(month -> month.name().startsWith(name.toUpperCase(Locale.ROOT)))
-        .mapToInt(Month::getValue)
-        .findFirst()
-        .orElse(0);
-  }
-
-  private static SqlException unsupported(String key) {
+  static SqlException unsupported(String key) {
     return SqlException.unsupported("the template pattern " + key + " here");
   }
 }

@@ -129,6 +129,16 @@ class UsersTest {
   }
 
   @Test
+  void aLoaderIsToldThatItMayUpdate() throws SQLException {
+    try (Analyst lou = logIn("lou")) {
+      assertThat(
+              lou.run(
+                  "SELECT has_table_privilege('numbers', 'update'), has_table_privilege('rita', 'numbers', 'update')"))
+          .containsExactly("t|f");
+    }
+  }
+
+  @Test
   void aLoadersViewCannotStoreWhatTheAdministratorWhoRefreshesItSees() throws SQLException {
     try (Analyst lou = logIn("lou")) {
       for (String table : List.of("system.definitions", "system.queries")) {

@@ -31,6 +31,7 @@ record Transcript(List<Exchange> exchanges) {
           "predicates",
           "order",
           "guards",
+          "scalars",
           "changes");
 
   private static final String ANSWER = "  -- ";

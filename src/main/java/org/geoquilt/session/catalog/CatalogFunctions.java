@@ -16,6 +16,9 @@ import org.geoquilt.data.Type;
 import org.geoquilt.expression.Expr;
 import org.geoquilt.expression.Expr.Constant;
 import org.geoquilt.expression.Functions;
+import org.geoquilt.sql.syntax.Lexer;
+import org.geoquilt.sql.syntax.Tokens;
+import org.geoquilt.sql.syntax.TypeName;
 
 /**
  * One call of a function that reads the catalog. The catalog is small and fixed for the statement,
@@ -60,10 +63,7 @@ record CatalogFunctions(Database database, List<Expr> arguments) {
       case "format_type" -> formatType();
       case "regclass" -> regclass(true);
       case "to_regclass" -> regclass(false);
-      case "regtype" ->
-          isName()
-              ? lookUp(Type.OID, 1, types(type -> row(type.sqlName(), type.oid())))
-              : lookUp(Type.TEXT, 1, types(type -> row(type.oid(), type.sqlName())));
+      case "regtype" -> regtype();
       case "regnamespace" ->
           lookUp(
               isName() ? Type.OID : Type.TEXT,
@@ -112,7 +112,11 @@ record CatalogFunctions(Database database, List<Expr> arguments) {
         : argument(0);
   }
 
+  /** It knows the modifiers that some column has. */
   private Expr formatType() {
+    if (argument(1) instanceof Constant(Long modifier, Type _) && modifier > 0) {
+      throw SqlException.unsupported("format_type with a constant modifier");
+    }
     Stream<Object[]> modified =
         database
             .storedAttributes()
@@ -123,7 +127,10 @@ record CatalogFunctions(Database database, List<Expr> arguments) {
             .map(c -> row(c.type().oid(), CatalogType.modifier(c), CatalogType.format(c)));
     return Functions.call(
         "coalesce",
-        lookUp(Type.TEXT, 2, modified),
+        lookUp(
+            Type.TEXT,
+            2,
+            Stream.concat(modified, Stream.<Object[]>of(row(Type.BPCHAR.oid(), -1, "bpchar")))),
         lookUp(Type.TEXT, 1, types(type -> row(type.oid(), type.sqlName()))));
   }
 
@@ -147,6 +154,16 @@ record CatalogFunctions(Database database, List<Expr> arguments) {
       throw SqlException.noSuchTable(text);
     }
     return new Constant(null, Type.OID);
+  }
+
+  private Expr regtype() {
+    if (argument(0) instanceof Constant(String name, Type _)) {
+      return new Constant(
+          (long) TypeName.parse(new Tokens(Lexer.tokens(name))).resolve().oid(), Type.OID);
+    }
+    return isName()
+        ? lookUp(Type.OID, 1, types(type -> row(type.sqlName(), type.oid())))
+        : lookUp(Type.TEXT, 1, types(type -> row(type.oid(), type.sqlName())));
   }
 
   private Expr findSrid() {

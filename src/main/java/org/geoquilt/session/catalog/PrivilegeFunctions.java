@@ -15,7 +15,7 @@ import org.geoquilt.security.User;
  * The functions by which tools learn what to offer. A role's rights are the same on every object.
  */
 record PrivilegeFunctions(Database database, List<Expr> arguments) {
-  /** Nothing grants the others: UPDATE, for one, cannot be done at all. */
+  /** Nothing grants the others: TRIGGER, for one, cannot be used at all. */
   private static final Map<String, Role> PRIVILEGES =
       Map.of(
           "select",
@@ -25,6 +25,8 @@ record PrivilegeFunctions(Database database, List<Expr> arguments) {
           "connect",
           Role.READER,
           "insert",
+          Role.LOADER,
+          "update",
           Role.LOADER,
           "delete",
           Role.LOADER,

@@ -51,7 +51,7 @@ final class Comparisons {
           SqlState.DATATYPE_MISMATCH, "op ANY/ALL (array) requires array on right side");
     }
     if (how.operator().equals(how.all() ? "<>" : "=")) {
-      Expr member = Functions.call("in_array", value, array);
+      Expr member = membership(value, array);
       return how.all() ? Functions.call("not", member) : member;
     }
     List<Expr> elements = elements(array);
@@ -62,6 +62,15 @@ final class Comparisons {
               elements.stream().map(each -> Functions.call(how.operator(), once, each)).toList();
           return how.all() ? all(terms) : any(terms);
         });
+  }
+
+  private static Expr membership(Expr value, Expr array) {
+    if (value.type() == Type.BPCHAR) {
+      return Functions.call("in_array", value, array);
+    }
+    Type type = Functions.comparedAs(value.type(), array.type().element()).array();
+    return Functions.call(
+        "in_array", Functions.coerce(value, type.element()), Functions.coerce(array, type));
   }
 
   private static List<Expr> elements(Expr array) {
