@@ -103,10 +103,19 @@ record Setting(
       return known;
     }
     if (key(name).startsWith("geoquilt.") || !IGNORED.matcher(key(name)).matches()) {
-      throw new SqlException(
-          SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + name + "\"");
+      throw unrecognized(name);
     }
     return new Setting(key(name), "", false, _ -> true, false);
+  }
+
+  /** Whether it is an application's own, which exists only once it has been set. */
+  static boolean isCustom(String key) {
+    return key.contains(".") && !key.startsWith("postgis.");
+  }
+
+  static SqlException unrecognized(String name) {
+    return new SqlException(
+        SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + name + "\"");
   }
 
   /** The value to keep when this one is asked for. */

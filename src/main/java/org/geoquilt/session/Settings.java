@@ -52,6 +52,9 @@ final class Settings {
     String key = Setting.key(name);
     String value =
         local.getOrDefault(key, Setting.isMode(key) ? get("default_" + key) : current.get(key));
+    if (value == null && Setting.isCustom(key)) {
+      throw Setting.unrecognized(name);
+    }
     return value == null ? Setting.named(name).initial() : value;
   }
 

@@ -72,3 +72,7 @@ SELECT 'int'::regtype::oid a, 'varchar'::regtype::oid b, format_type(1042, -1) c
   -- (a oid, b oid, c text) [23|1043|bpchar]
 SELECT quote_ident('int'), quote_ident('year')
   -- (quote_ident text, quote_ident text) ["int"|year]
+SELECT current_setting('app.tenant', true) a, has_table_privilege(1, 'select') b, has_column_privilege('a', 99::int2, 'select') c, has_column_privilege('a', 'id', 'select') d
+  -- (a text, b bool, c bool, d bool) [null|null|null|t]
+SELECT has_table_privilege('nowhere', 'select')
+  -- error 42P01

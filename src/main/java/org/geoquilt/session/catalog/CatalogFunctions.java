@@ -30,12 +30,9 @@ record CatalogFunctions(Database database, List<Expr> arguments) {
   /** Null if there is no such function. */
   Expr call(String function) {
     return switch (function) {
-      case "has_table_privilege",
-          "has_schema_privilege",
-          "has_database_privilege",
-          "has_any_column_privilege" ->
-          privileges().hasPrivilege(1);
-      case "has_column_privilege" -> privileges().hasPrivilege(2);
+      case "has_schema_privilege", "has_database_privilege" -> privileges().hasPrivilege(1);
+      case "has_table_privilege", "has_any_column_privilege" -> onRelation(1);
+      case "has_column_privilege" -> onRelation(2);
       case "pg_has_role" -> privileges().hasRole();
       case "pg_type_is_visible", "pg_function_is_visible" -> new Constant(1L, Type.BOOLEAN);
       case "pg_relation_is_publishable" -> new Constant(0L, Type.BOOLEAN);
@@ -93,6 +90,26 @@ record CatalogFunctions(Database database, List<Expr> arguments) {
       case "find_srid" -> findSrid();
       default -> null;
     };
+  }
+
+  /** NULL for a constant number that is no table's, or no column's. */
+  private Expr onRelation(int objectArguments) {
+    Expr held = privileges().hasPrivilege(objectArguments);
+    List<Expr> object =
+        arguments.subList(arguments.size() - objectArguments - 1, arguments.size() - 1);
+    CatalogFunctions table = new CatalogFunctions(database, object);
+    if (!((table.isName() ? table.regclass(true) : object.getFirst())
+        instanceof Constant(Long oid, Type _))) {
+      return held;
+    }
+    long column =
+        objectArguments > 1 && object.getLast() instanceof Constant(Long number, Type _)
+            ? number
+            : 0;
+    boolean exists =
+        database.relations().stream()
+            .anyMatch(each -> each.oid() == oid && column <= each.columns().size());
+    return exists ? held : new Constant(null, Type.BOOLEAN);
   }
 
   private PrivilegeFunctions privileges() {
