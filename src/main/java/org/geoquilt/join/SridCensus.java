@@ -1,5 +1,6 @@
 package org.geoquilt.join;
 
+import org.geoquilt.plan.Determinism;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -45,7 +46,7 @@ public record SridCensus(Function<Plan, BatchSource> gateway) {
     boolean inDoubt =
         stored.geometry().srids().size() > 1
             && link.predicate().reach() != Reach.BOXES
-            && !Functions.isVolatile(stored.scan().filter());
+            && Determinism.canMove(stored.scan().filter());
     return link.withPartner(inDoubt ? branch.withSrids(sridsOf(stored.scan())) : branch);
   }
 
