@@ -1,6 +1,5 @@
 package org.geoquilt.join;
 
-import org.geoquilt.plan.Determinism;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -11,6 +10,7 @@ import org.geoquilt.expression.Expr;
 import org.geoquilt.expression.Functions;
 import org.geoquilt.operator.Distribution;
 import org.geoquilt.plan.Aggregate;
+import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Link;
 import org.geoquilt.plan.NearestSearch;

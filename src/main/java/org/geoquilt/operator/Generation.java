@@ -30,6 +30,10 @@ final class Generation implements BatchSource {
   private Batch batch = new Batch(0, List.of());
   private int row = -1;
   private long ordinal;
+
+  /** Whether the row has no values, and is kept all the same. */
+  private boolean padding;
+
   private Iterator<?> values = Collections.emptyIterator();
 
   Generation(Generate plan, BatchSource input, TaskContext context) {
@@ -51,16 +55,19 @@ final class Generation implements BatchSource {
     int[] rows = new int[Batch.TARGET_ROWS];
     Object[] generated = new Object[rows.length];
     long[] ordinals = new long[rows.length];
+    boolean[] padded = new boolean[rows.length];
     int size = 0;
     while (size < rows.length && advance()) {
       rows[size] = row;
       ordinals[size] = ++ordinal;
+      padded[size] = padding;
       generated[size++] = values.next();
     }
     Vector column = Vector.of(plan.type(), Arrays.copyOf(generated, size));
     List<Vector> added =
         plan.withOrdinality()
-            ? List.of(column, new LongVector(Arrays.copyOf(ordinals, size), null))
+            ? List.of(
+                column, new LongVector(Arrays.copyOf(ordinals, size), Arrays.copyOf(padded, size)))
             : List.of(column);
     return batch.take(Arrays.copyOf(rows, size)).beside(new Batch(size, added));
   }
@@ -71,6 +78,8 @@ final class Generation implements BatchSource {
       row++;
       ordinal = 0;
       values = valuesOf(plan.arguments().stream().map(i -> batch.column(i).get(row)).toList());
+      padding = plan.outer() && !values.hasNext();
+      values = padding ? Collections.singleton(null).iterator() : values;
     }
     return values.hasNext();
   }

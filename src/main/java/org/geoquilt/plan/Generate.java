@@ -10,9 +10,15 @@ import org.geoquilt.data.Type;
  *
  * @param arguments input columns; if one is NULL there are no values
  * @param withOrdinality whether a further column numbers each row's values, from 1
+ * @param outer whether a row with no values is kept, with NULL for both
  */
 public record Generate(
-    Plan input, Function function, List<Integer> arguments, Type type, boolean withOrdinality)
+    Plan input,
+    Function function,
+    List<Integer> arguments,
+    Type type,
+    boolean withOrdinality,
+    boolean outer)
     implements Plan {
   /** Where the values come from. */
   public enum Function {
@@ -36,6 +42,6 @@ public record Generate(
 
   @Override
   public Plan mapInputs(UnaryOperator<Plan> rewrite) {
-    return new Generate(rewrite.apply(input), function, arguments, type, withOrdinality);
+    return new Generate(rewrite.apply(input), function, arguments, type, withOrdinality, outer);
   }
 }

@@ -3,14 +3,20 @@ package org.geoquilt.proof;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.geoquilt.proof.Source.Kind;
 
 /** Writes one random statement over two to six tables, and works out its answer as it goes. */
 final class Author {
   /** Long joins are rarer, since each costs as much as many short ones. */
   private static final List<Integer> SIZES = List.of(2, 2, 2, 2, 2, 3, 3, 3, 3, 3, 4, 4, 4, 5, 6);
+
+  /** So many tosses of a coin come out alike once in 5 * 10^11 times. */
+  private static final int MANY_PARTNERS = 40;
 
   private final RandomGenerator random;
   private final List<Table> tables;
@@ -26,6 +32,9 @@ final class Author {
   }
 
   Query query() {
+    if (random.nextInt(8) == 0) {
+      return sample();
+    }
     int size = conditions.pick(SIZES);
     int inSubqueries = random.nextBoolean() ? 0 : random.nextInt(1, Math.min(size, 4));
     List<Term<Boolean>> where = new ArrayList<>();
@@ -51,6 +60,36 @@ final class Author {
     String sql = from.sql() + (where.isEmpty() ? "" : " WHERE " + Term.all(where).sql());
     return new Outputs(random, conditions)
         .select(new Source(sql, from.aliases(), from.tuples()), counts);
+  }
+
+  /**
+   * A join that tosses a coin for each pair. A row with many partners keeps some and loses some,
+   * which it would not if one toss decided for all its pairs.
+   */
+  private Query sample() {
+    Source left = Source.of(newAlias());
+    Source right = Source.of(newAlias());
+    List<Term<Boolean>> on = new ArrayList<>(conditions.between(left.aliases(), right.aliases()));
+    on.add(random.nextInt(on.size() + 1), new Term<>("random() < 0.5", _ -> true));
+    Source pairs =
+        left.join(conditions.pick(List.of(Kind.INNER, Kind.LEFT, Kind.RIGHT)), right, Term.all(on));
+    List<Alias> sides = random.nextBoolean() ? pairs.aliases() : pairs.aliases().reversed();
+    Term<Long> row = sides.getFirst().serial();
+    Term<Long> partner = sides.getLast().serial();
+    Map<Long, Long> partners =
+        pairs.tuples().stream()
+            .filter(tuple -> row.of(tuple) != null && partner.of(tuple) != null)
+            .collect(Collectors.groupingBy(row::of, TreeMap::new, Collectors.counting()));
+    partners.values().removeIf(count -> count < MANY_PARTNERS);
+    if (partners.isEmpty()) {
+      throw new Unsuitable();
+    }
+    StringBuilder all = new StringBuilder("CASE " + row.sql());
+    partners.forEach((serial, count) -> all.append(" WHEN " + serial + " THEN " + count));
+    return new Query(
+        "SELECT %s FROM %s GROUP BY 1 HAVING count(%s) BETWEEN 1 AND %s END - 1"
+            .formatted(row.sql(), pairs.sql(), partner.sql(), all),
+        partners.keySet().stream().map(String::valueOf).toList());
   }
 
   /** A DELETE, whose rows are taken out of the table at once. */

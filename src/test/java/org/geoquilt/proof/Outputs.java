@@ -2,6 +2,7 @@ package org.geoquilt.proof;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -19,6 +20,9 @@ record Outputs(RandomGenerator random, Conditions conditions) {
     if (subqueries.isEmpty() && random.nextInt(5) < 2) {
       return grouped(from);
     }
+    if (subqueries.isEmpty() && random.nextInt(10) == 0) {
+      return inOrder(from);
+    }
     List<Term<?>> columns = new ArrayList<>(subqueries);
     boolean everyTable = random.nextInt(3) > 0;
     for (Alias alias : from.aliases()) {
@@ -35,6 +39,44 @@ record Outputs(RandomGenerator random, Conditions conditions) {
     return new Query(
         "SELECT %s%s FROM %s".formatted(distinct ? "DISTINCT " : "", list(columns), from.sql()),
         (distinct ? rows.distinct() : rows).toList());
+  }
+
+  /** An aggregate that shows the order of a sorted subquery, and of a function within each row. */
+  private Query inOrder(Source from) {
+    Term<Long> key = number(from.aliases());
+    Term<Long> value = number(from.aliases());
+    Comparator<Long> nullsLast = Comparator.nullsLast(Comparator.naturalOrder());
+    String list =
+        from.tuples().stream()
+            .sorted(
+                Comparator.comparing(key.meaning(), nullsLast)
+                    .reversed()
+                    .thenComparing(value.meaning(), nullsLast))
+            .map(value::of)
+            .filter(Objects::nonNull)
+            .map(v -> v + "," + (v - 1))
+            .collect(Collectors.joining(","));
+    String sorted =
+        "SELECT %s AS v FROM %s ORDER BY %s DESC, 1".formatted(value.sql(), from.sql(), key.sql());
+    return new Query(
+        "SELECT string_agg(i::text, ',') FROM (%s) s, generate_series(v, v - 1, -1) i"
+            .formatted(sorted),
+        List.of(list));
+  }
+
+  /** A sum of quotients, which only its FILTER keeps from dividing by zero. */
+  private Aggregate guardedSum(List<Alias> aliases) {
+    long zero = random.nextInt(4);
+    Term<Long> divisor = number(aliases).map("(%s - " + zero + ")", n -> n - zero);
+    boolean distinct = random.nextInt(3) == 0;
+    return new Aggregate(
+        "sum(%s60 / %s) FILTER (WHERE %s <> 0)"
+            .formatted(distinct ? "DISTINCT " : "", divisor.sql(), divisor.sql()),
+        group -> {
+          Stream<Long> quotients =
+              group.stream().map(divisor::of).filter(n -> n != null && n != 0).map(n -> 60 / n);
+          return (distinct ? quotients.distinct() : quotients).reduce(Long::sum).orElse(null);
+        });
   }
 
   private Query grouped(Source from) {
@@ -69,7 +111,7 @@ record Outputs(RandomGenerator random, Conditions conditions) {
         group -> group.stream().map(value::of).filter(Objects::nonNull);
     Term<Boolean> filter = conditions.on(conditions.pick(aliases));
     String of = value.sql() + ")";
-    return switch (random.nextInt(8)) {
+    return switch (random.nextInt(10)) {
       case 0 -> new Aggregate("count(" + of, values.andThen(Stream::count));
       case 1 -> new Aggregate("count(DISTINCT " + of, values.andThen(v -> v.distinct().count()));
       case 2 -> new Aggregate("max(" + of, values.andThen(v -> v.reduce(Long::max).orElse(null)));
@@ -79,6 +121,16 @@ record Outputs(RandomGenerator random, Conditions conditions) {
           new Aggregate(
               "count(*) FILTER (WHERE " + filter.sql() + ")",
               group -> group.stream().filter(filter::holds).count());
+      case 6 -> guardedSum(aliases);
+      case 7 ->
+          new Aggregate(
+              "string_agg((%s)::text, ',' ORDER BY %s DESC".formatted(value.sql(), value.sql())
+                  + ")",
+              values.andThen(
+                  v ->
+                      v.sorted(Comparator.reverseOrder())
+                          .map(String::valueOf)
+                          .collect(Collectors.joining(","))));
       default -> new Aggregate("count(*)", List::size);
     };
   }

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 
 @Tag("peers")
 class QueriesAgainstPostgisTest {
+  private static final int FIRST_SEED = Integer.getInteger("firstSeed", 0);
   private static final int SEEDS = Integer.getInteger("seeds", 3);
   private static final int QUERIES_PER_SEED = 100;
 
@@ -42,7 +43,7 @@ class QueriesAgainstPostgisTest {
         TestCluster cluster = new TestCluster(3);
         Analyst reference = new Analyst(postgis.connect());
         Analyst analyst = new Analyst(cluster.connect())) {
-      for (int seed = 0; seed < SEEDS; seed++) {
+      for (int seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
         compare(seed, reference, analyst);
       }
     }
@@ -58,9 +59,11 @@ class QueriesAgainstPostgisTest {
       String expected =
           query.length() > MAX_LENGTH ? null : Transcript.answer(reference.connection(), query);
       if (expected != null && !expected.equals("error 0A000")) {
-        assertThat(Transcript.answer(analyst.connection(), query))
-            .as("seed %d: %s", seed, query)
-            .isEqualTo(expected);
+        String answer = Transcript.answer(analyst.connection(), query);
+        // Some subqueries run the query around them twice, and so are refused beside random().
+        if (!query.contains("random()") || !answer.equals("error 0A000")) {
+          assertThat(answer).as("seed %d: %s", seed, query).isEqualTo(expected);
+        }
       }
     }
   }

@@ -89,14 +89,57 @@ final class RandomQueries {
 
   private String window(List<String> own) {
     return "(%s OVER (PARTITION BY %s ORDER BY %s))::int"
-        .formatted(pick("rank()", "count(*)"), column(own), column(own));
+        .formatted(
+            pick("rank()", "count(*)", guarded("sum(%s)", "6", column(own))),
+            column(own),
+            column(own));
   }
 
   private String aggregate(int depth, List<String> all, List<String> own) {
     String argument = column(own) + (oneIn(3) ? " + " + value(depth, all) : "");
     String call = pick("count(*)", "count(DISTINCT %s)", "sum(%s)", "max(coalesce(%s, 1))");
+    if (oneIn(4)) {
+      return guarded(call, "(" + argument + ")", column(own)) + "::int";
+    }
     String filter = oneIn(5) ? " FILTER (WHERE %s > 0)".formatted(column(own)) : "";
     return "(" + call.formatted(argument) + filter + ")::int";
+  }
+
+  /** An aggregate of a quotient, which only its FILTER keeps from failing. */
+  private static String guarded(String call, String dividend, String divisor) {
+    return call.formatted(dividend + " / " + divisor) + " FILTER (WHERE " + divisor + " <> 0)";
+  }
+
+  /** A small number that depends on the order of a function's rows, or a sorted subquery's. */
+  private String ofOrder(int depth, List<String> all) {
+    String rows =
+        switch (random.nextInt(6)) {
+          case 0 -> "unnest(ARRAY[%s, 3, %s, 1]) x".formatted(column(all), column(all));
+          case 1 ->
+              "(SELECT generate_series(y, 0, -1) x FROM unnest(ARRAY[2, %s %% 4]) y) s"
+                  .formatted(column(all));
+          case 2 -> "(VALUES (2), (%s), (0)) s(x)".formatted(column(all));
+          case 3 ->
+              "(SELECT p x FROM (%s) u ORDER BY q DESC, p) s".formatted(query(depth - 1, all));
+          case 4 ->
+              "(SELECT p FROM (%s) u ORDER BY q, p DESC) s, generate_series(p %% 4, 0, -1) x"
+                  .formatted(query(depth - 1, all));
+          default ->
+              "(SELECT 3 x UNION ALL (SELECT p FROM (%s) u ORDER BY p DESC)) s"
+                  .formatted(query(depth - 1, all));
+        };
+    String from =
+        rows
+            + pick(
+                "",
+                " WHERE x <> " + column(all),
+                " WHERE x <> (SELECT count(*) FROM t0 WHERE t0.p = x)");
+    return pick(
+            "(SELECT ascii(md5(string_agg(x::text, ','))) %% 4 FROM %s)",
+            "(ARRAY(SELECT x FROM %s))[2]",
+            "(SELECT x FROM %s LIMIT 1 OFFSET 1)",
+            "(SELECT (sum(x * n) %% 4)::int FROM (SELECT x, row_number() OVER () n FROM %s) w)")
+        .formatted(from);
   }
 
   /** Adds the aliases that it introduces to the list. */
@@ -115,7 +158,8 @@ final class RandomQueries {
           kind.equals("FULL")
               ? left + " = " + column(last)
               : oneIn(4) ? "true" : condition(keepsLeftOnly ? depth : 0, both(outer, own), last);
-      from.append(" %s JOIN %s ON %s".formatted(kind, right, on));
+      from.append(
+          " %s JOIN %s ON %s%s".formatted(kind, right, on, oneIn(8) ? " AND random() < 2" : ""));
     }
     return from.toString();
   }
@@ -156,9 +200,13 @@ final class RandomQueries {
     if (all.isEmpty()) {
       return "1";
     }
-    return switch (random.nextInt(depth > 0 ? 9 : 6)) {
+    return switch (random.nextInt(depth > 0 ? 11 : 6)) {
       case 0 -> "coalesce(" + column(all) + ", 2)";
       case 1 -> "(1 + " + random.nextInt(2) + ")";
+      case 9 -> ofOrder(depth, all);
+      case 10 ->
+          "CASE WHEN %1$s <> 0 THEN (SELECT min(q / %1$s) FROM (%2$s) u) END"
+              .formatted(column(all), query(depth - 1, all));
       case 6 ->
           "(SELECT %s::int FROM (%s) u)"
               .formatted(pick("count(*)", "min(q)"), query(depth - 1, all));

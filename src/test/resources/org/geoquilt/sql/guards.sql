@@ -116,3 +116,29 @@ SELECT id, (SELECT max(a.v)) FROM a
   -- error 42803
 SELECT k, max(id) IN (SELECT min(v) / 10 FROM c), (SELECT x FROM generate_series(1, max(id)) x ORDER BY x DESC LIMIT 1) FROM a GROUP BY k
   -- (k int4, ?column? bool, x int4) [1|f|2, 2|null|3, 3|f|5, null|t|4]
+SELECT id, (SELECT sum(x) FROM (SELECT k x UNION SELECT 1) u) FROM a WHERE random() < 2
+  -- (id int4, sum int8) [1|1, 2|1, 3|3, 4|1, 5|4, 5|4]
+SELECT id, (SELECT to_jsonb(a)), (SELECT (SELECT a.*::text)) t, (SELECT ROW(0, a.*)) FROM a WHERE id < 3
+  -- (id int4, to_jsonb jsonb, t text, row record) [1|{"k": 1, "s": "x", "v": 10, "id": 1}|(1,1,10,x)|(0,1,1,10,x), 2|{"k": 1, "s": "y", "v": 20, "id": 2}|(2,1,20,y)|(0,2,1,20,y)]
+SELECT id, key, value FROM b, json_each_text(to_json(b)) WHERE id = 1
+  -- (id int8, key text, value text) [1|id|1, 1|k|1, 1|s|x, 1|w|1.5]
+SELECT s.* FROM a, LATERAL (SELECT a.*, 1 FROM b LIMIT 1) s
+  -- (id int4, k int4, v int8, s text, ?column? int4) [1|1|10|x|1, 2|1|20|y|1, 3|2|null|x|1, 4|null|40|null|1, 5|3|20|z|1, 5|3|20|z|1]
+SELECT x, (SELECT to_json(s)) FROM generate_series(1, 2) x LEFT JOIN (SELECT NULL::int y) s ON x = 1
+  -- (x int4, to_json json) [1|{"y":null}, 2|null]
+SELECT (SELECT max(x + id) FROM a x) FROM (VALUES (10)) v(x)
+  -- (max int4) [15]
+SELECT k AS one, k AS two, count(*) FROM a GROUP BY one, ROLLUP (two)
+  -- (one int4, two int4, count int8) [1|1|2, 1|null|2, 2|2|1, 2|null|1, 3|3|2, 3|null|2, null|null|1, null|null|1]
+SELECT k, k, k + 1 AS n, count(*) FROM a GROUP BY 1, 2, n ORDER BY 1
+  -- (k int4, k int4, n int4, count int8) [1|1|2|2, 2|2|3|1, 3|3|4|2, null|null|null|1]
+SELECT k, grouping(k), (SELECT grouping(a.k)), count(*) FROM a JOIN b USING (k) GROUP BY ROLLUP (k)
+  -- (k int4, grouping int4, grouping int4, count int8) [1|0|0|2, 2|0|0|2, null|1|1|4]
+SELECT count(*) FROM a JOIN b ON to_jsonb(a) -> 'k' = to_jsonb(b) -> 'k'
+  -- (count int8) [5]
+SELECT (SELECT a) IS NULL, (SELECT b) FROM a
+  -- error 42703
+SELECT k, k FROM a GROUP BY 1, 2 HAVING k > 1 ORDER BY k
+  -- (k int4, k int4) [2|2, 3|3]
+SELECT 'x', 'x', count(*) FROM a GROUP BY 1, 2
+  -- (?column? text, ?column? text, count int8) [x|x|6]

@@ -86,3 +86,11 @@ DELETE FROM nothing
   -- changed 1
 SELECT x, y FROM (SELECT NULL::int p) x FULL JOIN (SELECT NULL::int q) y ON p = q
   -- (x record, y record) [()|null, null|()]
+SELECT id, (SELECT ST_AsText(ST_MakeLine(geom)) FROM ST_DumpPoints(g)) FROM tracks WHERE random() < 2
+  -- (id int4, st_astext text) [1|LINESTRING(70 7,-30 3,20 2), 2|LINESTRING(9 9,1 1,5 0,0 7), 3|null]
+SELECT id, x, n, seven FROM tracks LEFT JOIN LATERAL (SELECT *, 7 seven FROM unnest(string_to_array(tags, ',') || NULL::text) WITH ORDINALITY u(x, n) ) s ON true
+  -- (id int4, x text, n int8, seven int4) [1|b|2|7, 1|null|3|7, 1|q|1|7, 2|a|2|7, 2|m|3|7, 2|null|4|7, 2|z|1|7, 3|null|1|7]
+SELECT k, i FROM b LEFT JOIN generate_series(2, k) i ON true
+  -- (k int4, i int4) [1|null, 2|2, 2|2, 4|2, 4|3, 4|4, null|null]
+SELECT k, (SELECT count(*) FROM unnest(ARRAY[k, NULL]) e, generate_series(2, k) i), ARRAY(SELECT generate_series(k, 2, -1)) FROM b
+  -- (k int4, count int8, array _int4) [1|0|{}, 2|2|{2}, 2|2|{2}, 4|6|{4,3,2}, null|0|{}]

@@ -150,7 +150,8 @@ final class ColumnPruning {
         generate.function(),
         moved(generate.arguments(), among(read)),
         generate.type(),
-        read.get(width + 1));
+        read.get(width + 1),
+        generate.outer());
   }
 
   private static void addInputs(AggregateCall call, BitSet read) {

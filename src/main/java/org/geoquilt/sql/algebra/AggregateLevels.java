@@ -136,7 +136,9 @@ final class AggregateLevels {
     }
     read.or(own);
     Meaning meaning = Opaque.meaningOf(call);
-    if (meaning instanceof Meaning.Aggregation && !own.isEmpty() && own.length() < levels.size()) {
+    boolean aggregates =
+        meaning instanceof Meaning.Aggregation || call.getKind() == SqlKind.GROUPING;
+    if (aggregates && !own.isEmpty() && own.length() < levels.size()) {
       Map<Integer, SqlNode> received = levels.get(own.length() - 1).received;
       if (received.keySet().stream().anyMatch(number -> number >= firstInside)) {
         throw new SqlException(

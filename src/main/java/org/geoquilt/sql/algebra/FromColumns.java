@@ -80,7 +80,9 @@ final class FromColumns {
       join.setOperand(CONDITION_TYPE, JoinConditionType.ON.symbol(Nodes.NOWHERE));
       join.setOperand(CONDITION, nodes.function("and", equalities));
     } else {
-      join.setOperand(CONDITION, both.spellOut(join.getCondition()));
+      join.setOperand(
+          CONDITION,
+          both.spellOut(join.getCondition(), new OuterNames(validator.getJoinScope(join))));
     }
   }
 

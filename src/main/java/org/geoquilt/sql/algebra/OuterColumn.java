@@ -4,11 +4,14 @@ import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlFunction;
 import org.apache.calcite.sql.SqlFunctionCategory;
+import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.util.SqlBasicVisitor;
 import org.apache.calcite.sql.util.SqlVisitor;
 import org.apache.calcite.sql.validate.SqlValidator;
 import org.apache.calcite.sql.validate.SqlValidatorScope;
+import org.geoquilt.sql.syntax.Nodes;
 import org.geoquilt.sql.syntax.Opaque;
 
 /**
@@ -20,6 +23,10 @@ final class OuterColumn extends SqlFunction {
 
   private OuterColumn() {
     super("outer", SqlKind.OTHER_FUNCTION, null, null, null, SqlFunctionCategory.SYSTEM);
+  }
+
+  static SqlNode of(SqlIdentifier column) {
+    return OPERATOR.createCall(Nodes.NOWHERE, column);
   }
 
   @Override

@@ -2,8 +2,11 @@ package org.geoquilt.sql.algebra;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
@@ -40,11 +43,19 @@ final class SelectNames {
           SqlKind.GROUPING_SETS,
           SqlKind.ROW);
 
+  private static final Set<SqlKind> SETS =
+      Set.of(SqlKind.ROLLUP, SqlKind.CUBE, SqlKind.GROUPING_SETS);
+
   private final SqlSelect select;
   private final Visible inputs;
+  private final OuterNames outer;
   private final List<Named> outputs = new ArrayList<>();
 
-  SelectNames(SqlSelect select, Visible inputs) {
+  /** The positions of the outputs that GROUP BY has named. */
+  private final Set<Integer> grouped = new HashSet<>();
+
+  SelectNames(SqlSelect select, Visible inputs, OuterNames outer) {
+    this.outer = outer;
     this.select = select;
     this.inputs = inputs;
   }
@@ -53,12 +64,12 @@ final class SelectNames {
     for (SqlNode item : select.getSelectList()) {
       if (item instanceof SqlCall aliased) {
         String name = aliased.<SqlIdentifier>operand(1).getSimple();
-        outputs.add(new Named(name, inputs.spellOut(aliased.operand(0))));
-      } else if (select.getFrom() == null) {
+        outputs.add(new Named(name, expand(aliased.operand(0))));
+      } else if (select.getFrom() == null && ((SqlIdentifier) item).names.size() == 1) {
         throw new SqlException(
             SqlState.SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
       } else {
-        outputs.addAll(inputs.star((SqlIdentifier) item));
+        outputs.addAll(inputs.star((SqlIdentifier) item, outer));
       }
       if (outputs.size() > MAX_COLUMNS) {
         throw new SqlException(
@@ -73,11 +84,16 @@ final class SelectNames {
       outputs.add(
           new Named(ColumnNames.PLACEHOLDER, SqlLiteral.createBoolean(true, Nodes.NOWHERE)));
     }
-    replaceSelectList();
-    select.setWhere(inputs.spellOut(select.getWhere()));
-    select.setHaving(inputs.spellOut(select.getHaving()));
     select.setGroupBy((SqlNodeList) mapKeys(select.getGroup(), this::groupKey));
-    select.setOrderBy((SqlNodeList) mapKeys(select.getOrderList(), key -> output(key, "ORDER BY")));
+    replaceSelectList();
+    select.setWhere(expand(select.getWhere()));
+    select.setHaving(expand(select.getHaving()));
+
+    select.setOrderBy((SqlNodeList) mapKeys(select.getOrderList(), this::orderKey));
+  }
+
+  private SqlNode expand(SqlNode expression) {
+    return inputs.spellOut(expression, outer);
   }
 
   private void rename(List<String> names) {
@@ -126,38 +142,60 @@ final class SelectNames {
         key instanceof SqlIdentifier name
             && name.isSimple()
             && inputs.find(name.getSimple()).isPresent();
-    SqlNode value = input ? inputs.spellOut(key) : output(key, "GROUP BY");
-    // Grouping by the side that a column of USING comes from lets the query use either.
-    while (Opaque.meaningOf(value) instanceof Meaning.Merged) {
-      value = ((SqlCall) value).operand(0);
+    int position = input ? -1 : outputPosition(key, "GROUP BY");
+    if (position < 0) {
+      return Visible.unmerged(expand(key));
     }
-    return value;
+    // Two outputs are two keys even if they are equal, and a grouping set may have only one.
+    Named output = outputs.get(position);
+    boolean hasSets = select.getGroup().stream().anyMatch(each -> each.isA(SETS));
+    if (hasSets
+        && grouped.add(position)
+        && grouped.stream().anyMatch(other -> other != position && areEqual(other, position))) {
+      Opaque.Scalar copy = new Opaque.Scalar("copy" + position, new Meaning.Function("coalesce"));
+      outputs.set(
+          position, new Named(output.name(), copy.createCall(Nodes.NOWHERE, output.value())));
+    }
+    return Visible.unmerged(outputs.get(position).value());
   }
 
-  private SqlNode output(SqlNode key, String clause) {
+  private SqlNode orderKey(SqlNode key) {
+    int position = outputPosition(key, "ORDER BY");
+    return position < 0 ? expand(key) : outputs.get(position).value();
+  }
+
+  /** Of the output that a key names or numbers; -1 if it does neither. */
+  private int outputPosition(SqlNode key, String clause) {
     if (Opaque.meaningOf(key) instanceof Meaning.Literal literal) {
       if (literal.value().type() != Type.INTEGER) {
         throw new SqlException(SqlState.SYNTAX_ERROR, "non-integer constant in " + clause);
       }
-      return outputAt((Long) literal.value().value(), clause);
+      return numbered((Long) literal.value().value(), clause);
     }
     if (!(key instanceof SqlIdentifier name && name.isSimple())) {
-      return inputs.spellOut(key);
+      return -1;
     }
-    List<SqlNode> found =
-        outputs.stream().filter(o -> o.name().equals(name.getSimple())).map(Named::value).toList();
-    if (found.stream().anyMatch(value -> !value.equalsDeep(found.getFirst(), Litmus.IGNORE))) {
+    List<Integer> found =
+        IntStream.range(0, outputs.size())
+            .filter(i -> outputs.get(i).name().equals(name.getSimple()))
+            .boxed()
+            .toList();
+    if (found.stream().anyMatch(position -> !areEqual(position, found.getFirst()))) {
       throw new SqlException(SqlState.AMBIGUOUS_COLUMN, clause + " \"" + name + "\" is ambiguous");
     }
-    return found.isEmpty() ? inputs.spellOut(key) : found.getFirst();
+    return found.isEmpty() ? -1 : found.getFirst();
   }
 
-  private SqlNode outputAt(long position, String clause) {
+  private boolean areEqual(int output, int other) {
+    return outputs.get(output).value().equalsDeep(outputs.get(other).value(), Litmus.IGNORE);
+  }
+
+  private int numbered(long position, String clause) {
     if (position < 1 || position > outputs.size()) {
       throw new SqlException(
           SqlState.INVALID_COLUMN_REFERENCE,
           clause + " position " + position + " is not in select list");
     }
-    return outputs.get((int) position - 1).value();
+    return (int) position - 1;
   }
 }

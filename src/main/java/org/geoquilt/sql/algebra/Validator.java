@@ -54,7 +54,8 @@ final class Validator extends SqlValidatorImpl {
   /** This is the first step after the FROM clause. */
   @Override
   protected void validateWhereClause(SqlSelect select) {
-    new SelectNames(select, columns.of(select.getFrom())).spellOut();
+    new SelectNames(select, columns.of(select.getFrom()), new OuterNames(getWhereScope(select)))
+        .spellOut();
     keys.addDependentColumns(select);
     super.validateWhereClause(select);
   }

@@ -41,22 +41,32 @@ record Visible(List<Named> unqualified, List<Named> qualified, Set<String> optio
   }
 
   /** What {@code *} or {@code alias.*} stands for. */
-  List<Named> star(SqlIdentifier star) {
+  List<Named> star(SqlIdentifier star, OuterNames outer) {
     if (star.names.size() == 1) {
-
       return unqualified;
     }
     String alias = star.names.getFirst();
-    List<Named> columns = columnsOf(alias);
-    if (columns.isEmpty()) {
+    if (!columnsOf(alias).isEmpty()) {
+      return columnsOf(alias);
+    } else if (outer.columnsOf(alias).isEmpty()) {
       throw new SqlException(
           SqlState.UNDEFINED_TABLE, "missing FROM-clause entry for table \"" + alias + "\"");
     }
-    return columns;
+    return outer.columnsOf(alias).stream()
+        .filter(name -> !ColumnNames.isHidden(name))
+        .map(name -> new Named(ColumnNames.shown(name), OuterColumn.of(Nodes.name(alias, name))))
+        .toList();
   }
 
   Stream<String> aliases() {
     return qualified.stream().map(column -> ((SqlIdentifier) column.value).names.getFirst());
+  }
+
+  /** Grouping by the side that a column of USING comes from lets the query use either. */
+  static SqlNode unmerged(SqlNode key) {
+    return Opaque.meaningOf(key) instanceof Meaning.Merged
+        ? unmerged(((SqlCall) key).operand(0))
+        : key;
   }
 
   private static boolean isStar(SqlNode node) {
@@ -72,21 +82,28 @@ record Visible(List<Named> unqualified, List<Named> qualified, Set<String> optio
   /**
    * An expression, or null, with bare names replaced by values, and other queries' columns marked.
    */
-  SqlNode spellOut(SqlNode expression) {
-    return expression == null ? null : expression.accept(new SpellingOut());
+  SqlNode spellOut(SqlNode expression, OuterNames outer) {
+    return expression == null ? null : expression.accept(new SpellingOut(outer));
   }
 
   private final class SpellingOut extends SqlShuttle {
+    private final OuterNames outer;
+
+    SpellingOut(OuterNames outer) {
+      this.outer = outer;
+    }
+
     @Override
     public SqlNode visit(SqlIdentifier identifier) {
       if (identifier.isStar() || namesRelation(identifier)) {
         return wholeRow(identifier.names.getFirst());
       }
-      SqlNode outer = OuterColumn.OPERATOR.createCall(Nodes.NOWHERE, identifier);
       if (identifier.isSimple()) {
-        return find(identifier.getSimple()).map(Named::value).orElse(outer);
+        return find(identifier.getSimple()).map(Named::value).orElse(OuterColumn.of(identifier));
       }
-      return columnsOf(identifier.names.getFirst()).isEmpty() ? outer : identifier;
+      return columnsOf(identifier.names.getFirst()).isEmpty()
+          ? OuterColumn.of(identifier)
+          : identifier;
     }
 
     @Override
@@ -99,6 +116,12 @@ record Visible(List<Named> unqualified, List<Named> qualified, Set<String> optio
           && call.getOperandList().stream().anyMatch(Visible::isStar)) {
         return rowOfStars(call.getOperandList());
       }
+      if (call.getKind() == SqlKind.GROUPING) {
+        return call.getOperator()
+            .createCall(
+                Nodes.NOWHERE,
+                call.getOperandList().stream().map(key -> unmerged(key.accept(this))).toList());
+      }
       return call.getKind() == SqlKind.EXISTS ? call : super.visit(call);
     }
 
@@ -109,7 +132,7 @@ record Visible(List<Named> unqualified, List<Named> qualified, Set<String> optio
               .flatMap(
                   item ->
                       isStar(item)
-                          ? star((SqlIdentifier) item).stream().map(Named::value)
+                          ? star((SqlIdentifier) item, outer).stream().map(Named::value)
                           : Stream.of(item.accept(this)))
               .toList();
       Meaning row = Meaning.Row.anonymous(fields.size());
@@ -117,13 +140,15 @@ record Visible(List<Named> unqualified, List<Named> qualified, Set<String> optio
     }
 
     private SqlNode wholeRow(String alias) {
-      List<Named> columns = star(Nodes.name(alias).plusStar());
-      Meaning row =
-          new Meaning.Row(columns.stream().map(Named::name).toList(), optional.contains(alias));
+      List<Named> columns = star(Nodes.name(alias).plusStar(), outer);
       List<SqlNode> operands = new ArrayList<>(columns.stream().map(Named::value).toList());
-      if (optional.contains(alias)) {
-        operands.add(Nodes.name(alias, ColumnNames.ROW_ID));
+      if (optional.contains(alias)
+          || (columnsOf(alias).isEmpty() && outer.columnsOf(alias).contains(ColumnNames.ROW_ID))) {
+        operands.add(visit(Nodes.name(alias, ColumnNames.ROW_ID)));
       }
+      Meaning row =
+          new Meaning.Row(
+              columns.stream().map(Named::name).toList(), operands.size() > columns.size());
       return new Opaque.Scalar(row.toString(), row).createCall(Nodes.NOWHERE, operands);
     }
 
@@ -136,10 +161,12 @@ record Visible(List<Named> unqualified, List<Named> qualified, Set<String> optio
           && optional.contains(row.names.getFirst());
     }
 
+    /** A column of any query goes before a relation of the same name. */
     private boolean namesRelation(SqlIdentifier name) {
       return name.isSimple()
           && find(name.getSimple()).isEmpty()
-          && !columnsOf(name.getSimple()).isEmpty();
+          && !outer.columnsOf(name.getSimple()).isEmpty()
+          && !outer.hasColumn(name);
     }
   }
 }

@@ -158,7 +158,11 @@ public final class QueryGrammar {
 
   /** Planning has replaced each DEFAULT that is anything but NULL. */
   private SqlNode value() {
-    return tokens.accept("default") ? nodes.untyped(null) : expression();
+    SqlNode value = tokens.accept("default") ? nodes.untyped(null) : expression();
+    if (value instanceof SqlIdentifier name && name.isStar()) {
+      throw SqlException.unsupported("a star in VALUES");
+    }
+    return value;
   }
 
   private SqlNode arranged(SqlNode query) {

@@ -142,7 +142,7 @@ record SetFunctions(Expressions expressions, boolean ordered) {
   private Expr add(Generate.Function function, List<Expr> arguments, Type type) {
     List<Integer> columns = arguments.stream().map(row()::column).toList();
     int value = Plans.width(row().plan());
-    row().advance(new Generate(row().plan(), function, columns, type, ordered));
+    row().advance(new Generate(row().plan(), function, columns, type, ordered, false));
     if (ordered) {
       row().reorder(Plans.concat(row().order(), SortKey.ascending(List.of(value + 1))));
     }

@@ -78,7 +78,7 @@ public record Captures(List<Expr> values) {
     return readsOuter(expression) && indexes(expression).allMatch(index -> index < 0);
   }
 
-  private static Stream<Integer> indexes(Expr expression) {
+  static Stream<Integer> indexes(Expr expression) {
     return Plans.parts(expression)
         .filter(Expr.Input.class::isInstance)
         .map(input -> ((Expr.Input) input).index());

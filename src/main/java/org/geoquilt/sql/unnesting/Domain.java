@@ -41,17 +41,15 @@ final class Domain {
   Domain(Lateral original, Plan inner) {
     this.original = original;
     this.inner = inner;
-    if (!Determinism.canRepeat(inner) || !Determinism.canRepeat(original.outer())) {
-      throw SqlException.unsupported("this kind of correlated subquery beside random()");
-    }
+
     List<Integer> read = Captures.readBy(inner);
     values = read.stream().map(original.captures().values()::get).map(Domain::asKey).toList();
     width = values.size();
-    Plan distinct =
-        new Aggregate(
-            new Project(repeatable(Sizes.checked(original.outer())), values),
-            Plans.range(0, width),
-            List.of());
+    Plan source = source(Sizes.checked(original.outer()), values);
+    if (!Determinism.canRepeat(inner) || !Determinism.canRepeat(source)) {
+      throw SqlException.unsupported("this kind of correlated subquery beside random()");
+    }
+    Plan distinct = new Aggregate(source, Plans.range(0, width), List.of());
     List<Expr> captures = new ArrayList<>(original.captures().values());
     for (int i = 0; i < width; i++) {
       Type type = captures.get(read.get(i)).type();
@@ -60,20 +58,44 @@ final class Domain {
     domain = new Lateral(JoinKind.INNER, distinct, new Captures(captures));
   }
 
+  /** The values, from below the steps that only add other columns, such as earlier subqueries. */
+  private static Plan source(Plan plan, List<Expr> values) {
+    if (plan instanceof Project(Plan input, List<Expr> columns)) {
+      return source(input, values.stream().map(value -> Flat.inline(value, columns)).toList());
+    }
+    boolean addsColumns =
+        plan instanceof Window || (plan instanceof Join join && join.kind() == JoinKind.LEFT);
+    if (addsColumns) {
+      Plan input = plan.inputs().getFirst();
+      if (values.stream()
+          .flatMap(Captures::indexes)
+          .allMatch(index -> index < Plans.width(input))) {
+        return source(input, values);
+      }
+    }
+    return new Project(repeatable(plan), values);
+  }
+
   /**
-   * At least the rows of the enclosing query, however often that is run. Which rows a limit keeps
-   * may differ from run to run, and surplus values do no harm.
+   * At least the rows of the enclosing query, however often that is run. Which rows a limit or
+   * chance keeps may differ from run to run, and surplus values do no harm.
    */
   private static Plan repeatable(Plan plan) {
 
     return switch (plan) {
       case Limit _, Sort _ -> repeatable(plan.inputs().getFirst());
-      case Fence _, Project _, Filter _, Union _ -> plan.mapInputs(Domain::repeatable);
-      case Join join when join.kind() == JoinKind.INNER -> plan.mapInputs(Domain::repeatable);
+      case Fence _, Project _, Union _ -> plan.mapInputs(Domain::repeatable);
+      case Filter filter -> Plans.filter(repeatable(filter.input()), certain(filter.condition()));
+      case Join(JoinKind kind, Plan left, Plan right, Expr on) when kind == JoinKind.INNER ->
+          new Join(kind, repeatable(left), repeatable(right), certain(on));
       case Join join when Lateral.followsLeft(join) ->
           new Join(join.kind(), repeatable(join.left()), join.right(), join.condition());
       default -> plan;
     };
+  }
+
+  private static Expr certain(Expr condition) {
+    return Expr.and(condition.conjuncts().stream().filter(Determinism::canMove).toList());
   }
 
   Attached attach() {

@@ -69,7 +69,7 @@ record Flat(Plan plan, Expr condition, List<Expr> columns) {
     return inline(expression, columns);
   }
 
-  private static Expr inline(Expr expression, List<Expr> columns) {
+  static Expr inline(Expr expression, List<Expr> columns) {
     return Sizes.checked(
         expression.substitute(input -> input.index() < 0 ? input : columns.get(input.index())));
   }

@@ -42,7 +42,9 @@ public record Lateral(JoinKind kind, Plan outer, Captures captures) {
       case Sort sort -> attach(sort.input());
       case Limit limit when kind == JoinKind.INNER || (limit.offset() == 0 && limit.count() > 0) ->
           nearest(limit).orElseGet(() -> firstRows(limit));
-      case Generate generate when kind == JoinKind.INNER -> generate(generate);
+      case Generate generate
+          when kind == JoinKind.INNER || (!generate.outer() && hasAtMostOneRow(generate.input())) ->
+          generate(generate);
       case Join join when kind == JoinKind.INNER && followsLeft(join) -> chain(join);
       default -> new Domain(this, inner).attach();
     };
@@ -137,17 +139,22 @@ public record Lateral(JoinKind kind, Plan outer, Captures captures) {
     return new Attached(right.plan(), Plans.concat(left.columns(), right.columns()), Expr.TRUE);
   }
 
+  /** In an outer join, the ordinal shows whether there was a value. */
   private Attached generate(Generate generate) {
     Attached input = attach(generate.input());
     int start = Plans.width(input.plan());
+    boolean pads = kind == JoinKind.LEFT;
     Plan rows =
         new Generate(
             Plans.append(input.plan(), input.columns()),
             generate.function(),
             Plans.shift(generate.arguments(), start),
             generate.type(),
-            generate.withOrdinality());
-    return Attached.ofJoin(JoinKind.INNER, rows, start);
+            generate.withOrdinality() || pads,
+            generate.outer() || pads);
+    List<Expr> columns = Plans.columns(rows).subList(start, start + Plans.width(generate));
+    Attached values = new Attached(rows, columns, pads ? Plans.lastColumn(rows) : Expr.TRUE);
+    return values.maskedUnless(values.isPresent());
   }
 
   private Optional<Attached> nearest(Limit limit) {
