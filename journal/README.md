@@ -4,12 +4,12 @@ One entry for each key decision: the problem, the options tried with their numbe
 An entry tells how things stood when it was written; [docs](../docs/architecture.md) tell how they are.
 
 - **Foundations:** [what to build on](what-to-build-on.md), [keys, not tiles](keys-not-tiles.md), [segment files](segment-files.md),
-  [the buffer pool](buffer-pool.md).
+  [the buffer pool](buffer-pool.md), [scratch files](scratch-files.md).
 - **Where rows lie:** [placement](placement.md), [replicas](replicas.md), [what grows faster than the cluster](fan-out.md),
   [400 machines](four-hundred.md), [the slowest of many](balance.md), [1,000 workers on one](thousand.md).
 - **Joins:** [borders](borders-are-pulled.md), [the join index](join-index.md), [folding](folding.md),
   [distances](distance-joins.md), [geography](geography.md), [hard cases](hard-cases.md).
-- **Running a query:** [scheduling](scheduling.md), [stragglers](stragglers.md), [warm-up](warm-up.md), [grouping](grouping.md),
+- **Running a query:** [scheduling](scheduling.md), [stragglers](stragglers.md), [sick workers](sick-workers.md), [warm-up](warm-up.md), [grouping](grouping.md),
   [memory](memory.md), [larger than memory](larger-than-memory.md).
 - **SQL:** [on Calcite](sql-on-calcite.md), [expressions](expressions.md), [odd shapes](odd-shapes.md), [subqueries](subqueries.md),
   [regular expressions](regular-expressions.md), [PostgreSQL's tests](outside-suites.md), [what analysts write](analyst-sql.md), [unsupported syntax](unsupported-syntax.md), [changes](changes.md), [random SQL](random-sql.md).

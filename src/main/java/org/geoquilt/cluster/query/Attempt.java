@@ -27,6 +27,7 @@ final class Attempt implements AutoCloseable {
   private volatile long lastArrival = started;
   private volatile boolean cancelled;
   private volatile boolean failedHere;
+  private volatile boolean workerIsDegraded;
   private volatile Reply.Outcome outcome;
 
   Attempt(QueryScope scope, Intake intake, String worker, KeyRanges ranges) {
@@ -117,12 +118,17 @@ final class Attempt implements AutoCloseable {
     }
   }
 
-  /** Whether this node could not keep the rows, so that asking another worker would not help. */
-  boolean failedHere() {
-    return failedHere;
+  /**
+   * Whether another replica might not fail so. Anything may be the fault of a worker whose disk is
+   * in trouble, since the tasks that wait for it keep their memory.
+   */
+  boolean mayFareBetterElsewhere(SqlState failure) {
+    return !failedHere
+        && (workerIsDegraded || failure == SqlState.UNAVAILABLE || failure == SqlState.DISK_FULL);
   }
 
   private Reply.Outcome end(Reply.Ending ending) {
+    workerIsDegraded = ending.pressure().degraded();
     scope.dispatcher().peers().heardFrom(worker, ending.pressure());
     // Reads the end of the stream, which would otherwise have to be cancelled.
     call.next();

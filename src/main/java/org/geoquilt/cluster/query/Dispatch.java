@@ -54,8 +54,8 @@ final class Dispatch implements BatchSource {
   private long lastTick = System.nanoTime();
 
   /**
-   * A task's own error, which another replica may not have: a full disk, or a 58000 that names the
-   * tile that is really lost, unless its worker is cut off.
+   * The last error of a task, for when no replica is left. A 58000 names the tile that is really
+   * lost.
    */
   private SqlException taskFailure;
 
@@ -136,8 +136,7 @@ final class Dispatch implements BatchSource {
       case Reply.Failed(SqlState state, String message, String hint) -> {
         attempt.close();
         SqlException error = new SqlException(state, message, hint, null);
-        if (attempt.failedHere()
-            || (state != SqlState.UNAVAILABLE && state != SqlState.DISK_FULL)) {
+        if (!attempt.mayFareBetterElsewhere(state)) {
           throw error;
         }
         taskFailure = error;
@@ -236,6 +235,16 @@ final class Dispatch implements BatchSource {
       }
     }
     stealTail(outlook);
+    tryOtherLastResorts(stragglers);
+  }
+
+  /** Where no replica is usable, one with a full disk may yet answer for one that hangs. */
+  private void tryOtherLastResorts(Stragglers stragglers) {
+    List<Attempt> overdue =
+        running.stream()
+            .filter(each -> stragglers.isOverdue(each.worker, each.quietNanos()))
+            .toList();
+    overdue.forEach(each -> hedge(each, routing.everyReplica().without(workersOf(overdue))));
   }
 
   /** Only once, since a hedge that is late too suggests that the keys are dear anywhere. */

@@ -74,6 +74,11 @@ final class Routing {
     return ReplicaChoice.divide(other, ranges, replicas, failed);
   }
 
+  /** As if all workers were well. */
+  Outlook everyReplica() {
+    return new Outlook(ReplicaChoice.workersOf(layout), Map.of(), Set.of());
+  }
+
   /** The error for a tile that no replica could answer for. */
   SqlException unavailable(Tile tile, String tables) {
     String message =

@@ -23,6 +23,7 @@ record Stragglers(Outlook outlook, boolean healthyAreDone, long slowestAcceptedN
 
   private static final long SILENT_GRACE_NANOS = Duration.ofMillis(500).toNanos();
   private static final long LAGGING_GRACE_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long LAST_RESORT_GRACE_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long LATE_GRACE_NANOS = Duration.ofMillis(100).toNanos();
 
   /** Whether the attempts that still run may be {@link #isLate late}. */
@@ -49,6 +50,11 @@ record Stragglers(Outlook outlook, boolean healthyAreDone, long slowestAcceptedN
   boolean isStuck(long quietNanos, int awaited, int completed) {
     return awaited * FEW <= completed
         && quietNanos > LAGGING_GRACE_NANOS + 2 * slowestAcceptedNanos;
+  }
+
+  /** Whether an attempt does nothing on a worker that is only a last resort. */
+  boolean isOverdue(String worker, long quietNanos) {
+    return !outlook.usable().contains(worker) && quietNanos > LAST_RESORT_GRACE_NANOS;
   }
 
   boolean includes(String worker, long elapsedNanos) {

@@ -98,7 +98,9 @@ public final class IncomingCall<Q, A> {
     byte[] message = RecordCodec.of(method.answer()).encode(answer);
     beginAnswers();
     mailbox.awaitRoom(call::isReady, message);
-    call.sendMessage(message);
+    synchronized (this) {
+      call.sendMessage(message);
+    }
   }
 
   /**
@@ -117,7 +119,7 @@ public final class IncomingCall<Q, A> {
                 }));
   }
 
-  private void beginAnswers() {
+  private synchronized void beginAnswers() {
     if (!answering) {
       answering = true;
       call.sendHeaders(new Metadata());
@@ -142,7 +144,7 @@ public final class IncomingCall<Q, A> {
     begin(
         _ -> {
           handler.accept(this);
-          call.close(Status.OK, new Metadata());
+          close(Status.OK, new Metadata());
         });
   }
 
@@ -151,10 +153,15 @@ public final class IncomingCall<Q, A> {
     try {
       handler.accept(this);
     } catch (RpcException e) {
-      call.close(Status.ABORTED.withDescription(e.getMessage()), new Metadata());
+      close(Status.ABORTED.withDescription(e.getMessage()), new Metadata());
     } catch (RuntimeException | Error e) {
-      call.close(Status.ABORTED, Wire.trailersOf(explain(e)));
+      close(Status.ABORTED, Wire.trailersOf(explain(e)));
     }
+  }
+
+  /** A thread that the handler gave up waiting for may be sending just now. */
+  private synchronized void close(Status status, Metadata trailers) {
+    call.close(status, trailers);
   }
 
   private SqlException explain(Throwable failure) {

@@ -31,6 +31,8 @@ import org.junit.jupiter.api.io.TempDir;
 class DispatchTest {
   private static final List<Long> EVERY_TILE = LongStream.range(0, CELLS.size()).boxed().toList();
 
+  private static final Pressure DEGRADED = new Pressure(0, 1, true);
+
   private ScriptedWorkers workers;
   private GatewayScope query;
 
@@ -112,6 +114,46 @@ class DispatchTest {
     workers.scripts.put(
         name(2), (_, call) -> end(call, new Reply.Failed(SqlState.UNAVAILABLE, "cut off", null)));
     assertThat(rows()).isEqualTo(EVERY_TILE);
+  }
+
+  @Test
+  void aWorkerThatAnswersButHasAStalledDiskIsHedged() {
+    workers.pressures.put(name(3), DEGRADED);
+    workers.scripts.put(name(3), workers::hang);
+    assertThat(rows()).isEqualTo(EVERY_TILE);
+  }
+
+  @Test
+  void whenAllAreSickOneThatHangsIsHedgedByAnother() {
+    for (int worker = 0; worker < WORKERS; worker++) {
+      workers.pressures.put(name(worker), DEGRADED);
+    }
+    everyWorker(
+        (task, call) -> {
+          sendRows(task.ranges(), call);
+          end(call, new Reply.Complete(), DEGRADED);
+        });
+    assertThat(rows()).isEqualTo(EVERY_TILE);
+    workers.scripts.put(name(3), workers::hang);
+    assertThat(rows()).isEqualTo(EVERY_TILE);
+  }
+
+  @Test
+  void anyErrorOfASickWorkerIsRetried() {
+
+    workers.scripts.put(
+        name(2),
+        (_, call) -> end(call, new Reply.Failed(SqlState.OUT_OF_MEMORY, "oh", null), DEGRADED));
+    assertThat(rows()).isEqualTo(EVERY_TILE);
+  }
+
+  @Test
+  void aFullDiskFailsAQueryOnlyIfAllReplicasHaveOne() {
+    Script full = (_, call) -> end(call, new Reply.Failed(SqlState.DISK_FULL, "full", null));
+    workers.scripts.put(name(2), full);
+    assertThat(rows()).isEqualTo(EVERY_TILE);
+    everyWorker(full);
+    assertThatThrownBy(this::rows).hasMessage("full");
   }
 
   @Test

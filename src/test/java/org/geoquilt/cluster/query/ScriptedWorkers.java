@@ -148,7 +148,11 @@ final class ScriptedWorkers implements Directory, AutoCloseable {
   }
 
   static void end(IncomingCall<Task, Reply> call, Reply.Outcome outcome) {
-    call.send(new Reply(List.of(), NO_USAGE, 0, new Reply.Ending(outcome, Pressure.NONE)));
+    end(call, outcome, Pressure.NONE);
+  }
+
+  static void end(IncomingCall<Task, Reply> call, Reply.Outcome outcome, Pressure pressure) {
+    call.send(new Reply(List.of(), NO_USAGE, 0, new Reply.Ending(outcome, pressure)));
   }
 
   @Override
