@@ -20,12 +20,17 @@ import org.geoquilt.expression.regex.RegexNode.Traits;
  */
 final class RegexCompiler {
   private final Nfa nfa;
+  private int compiledParts;
 
   RegexCompiler(Nfa nfa) {
     this.nfa = nfa;
   }
 
   Subexpression compile(RegexNode node, Subgraph graph) {
+    // A group takes memory, but no state.
+    if (++compiledParts > Nfa.MAX_STATES) {
+      throw RegexParser.tooComplex();
+    }
     Dissection dissection =
         switch (node) {
           case OneOf _, Anchor _ -> {

@@ -34,6 +34,8 @@ class RegexTest {
     assertThatThrownBy(() -> matches("", "a(?=b)", "")).hasMessageContaining("not supported");
     assertThatThrownBy(() -> matches("", "((a{255}){255}){255}", ""))
         .hasMessageContaining("too complex");
+    String deep = "(".repeat(90) + "a" + ")".repeat(90) + "{0,200}){0,200}";
+    assertThatThrownBy(() -> matches("", "(" + deep, "")).hasMessageContaining("too complex");
     assertThatThrownBy(() -> matches("", "(".repeat(5000), "")).hasMessageContaining("too complex");
   }
 
