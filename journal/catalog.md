@@ -120,4 +120,4 @@ intact, it joined an old catalog that had since passed the remembered version ag
 - A catalog can go back only when coordinators start, so each start is noted in it, with a random token and the version. A node remembers the last one,
   and refuses a catalog that lacks it, or that has a later start at a version below the one it saw.
 
-Not covered: the file deleted *and* a wrong catalog; a catalog that went back by less than the 10 s between two records; more than 64 starts since.
+Not covered, until [segments named their cluster](stored-formats.md#whose-segment-is-it): the file deleted *and* a wrong catalog; a catalog that went back by less than the 10 s between two records; more than 64 starts since.

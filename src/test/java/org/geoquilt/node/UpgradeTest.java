@@ -79,7 +79,8 @@ class UpgradeTest {
   private void requireTheSameUsersAndRules() throws SQLException {
     assertThatThrownBy(() -> logIn("ann", "bob loads")).hasMessageContaining("authentication");
     assertThatThrownBy(() -> logIn("eve", "eve may not")).hasMessageContaining("authentication");
-    try (Analyst ann = logIn("ann", "ann reads");
+    try (Analyst loader = administrator();
+        Analyst ann = logIn("ann", "ann reads");
         Analyst bob = logIn("bob", "bob loads")) {
       assertThat(ann.failure("DELETE FROM notes")).isEqualTo("42501");
       assertThat(bob.failure("DROP USER ann")).isEqualTo("42501");
@@ -91,8 +92,8 @@ class UpgradeTest {
       assertThat(bob.failure("SELECT * FROM unfilled")).isEqualTo("55000");
       String again =
           "SET geoquilt.load_label = 'notes'; INSERT INTO notes VALUES (1, 'one'), (2, 'two')";
-      assertThat(bob.failure(again)).isEqualTo("42710");
-      bob.run(again + ", (3, 'three')");
+      assertThat(loader.failure(again)).isEqualTo("42710");
+      loader.run(again + ", (3, 'three')");
       assertThat(ann.run("SELECT count(*) FROM notes")).containsExactly("3");
       // A tombstone finds its row only if both releases give it the same key.
       bob.run("DELETE FROM spots WHERE kind <> 'east'; DELETE FROM areas WHERE id > 1");
@@ -145,6 +146,15 @@ class UpgradeTest {
       cluster.start(worker);
       assertThat(analyst.run("SELECT * FROM notes")).hasSize(3);
     }
+  }
+
+  /** It fails if a field's number, a type's OID, a key or a hash has changed since. */
+  @Test
+  void theSecondReleaseIsReadAsItIs() throws Exception {
+    StoredRelease.SECOND.unpackInto(directory);
+    cluster = new TestCluster(directory, 1, 4);
+    requireTheSameAnswers();
+    requireTheSameUsersAndRules();
   }
 
   @Test

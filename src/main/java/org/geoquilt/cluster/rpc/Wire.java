@@ -39,7 +39,7 @@ final class Wire {
    * Raise it when two releases must not work together though their records have the same shape:
    * when a key, a hash or a function's result changes.
    */
-  private static final int PROTOCOL = 1;
+  private static final int PROTOCOL = 2;
 
   /** Shared by all the process's connections: one daemon thread for every eight processors. */
   static final EventLoopGroup EVENT_LOOPS =
