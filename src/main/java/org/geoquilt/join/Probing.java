@@ -42,8 +42,10 @@ final class Probing {
   /** Every pair of the batch's rows with the partner that satisfies the predicate, once. */
   Iterator<Pairs> pairs(Batch batch) {
     Vector probes = geometry.evaluate(batch);
-    link.srids().verify(probes);
     StoredColumn stored = StoredColumn.tiledBehind(probes);
+    if (stored == null || !link.srids().accepts(stored.segment.srids())) {
+      link.srids().verify(probes);
+    }
     if (stored != null
         && stored.segment.onlyPoints()
         && link.isLocalForPoints(stored.segment)

@@ -29,12 +29,8 @@ record SridCheck(Reach reach, Set<Integer> partner) {
     return true;
   }
 
-  /** Stored probes are decoded only if their segment has an SRID that could fail. */
+  /** Decodes the probes, and fails if any does clash. */
   void verify(Vector probes) {
-    StoredColumn stored = StoredColumn.tiledBehind(probes);
-    if (stored != null && accepts(stored.segment.srids())) {
-      return;
-    }
     for (int probe : sridsOf(probes)) {
       for (int other : partner) {
         if (clash(probe, other)) {
