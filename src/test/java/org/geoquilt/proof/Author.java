@@ -15,8 +15,8 @@ final class Author {
   /** Long joins are rarer, since each costs as much as many short ones. */
   private static final List<Integer> SIZES = List.of(2, 2, 2, 2, 2, 3, 3, 3, 3, 3, 4, 4, 4, 5, 6);
 
-  /** So many tosses of a coin come out alike once in 5 * 10^11 times. */
-  private static final int MANY_PARTNERS = 40;
+  /** So many tosses of a coin all come out as foretold once in 10^12 times. */
+  private static final int TOSSES = 40;
 
   private final RandomGenerator random;
   private final List<Table> tables;
@@ -32,7 +32,7 @@ final class Author {
   }
 
   Query query() {
-    if (random.nextInt(8) == 0) {
+    if (random.nextInt(4) == 0) {
       return sample();
     }
     int size = conditions.pick(SIZES);
@@ -63,8 +63,8 @@ final class Author {
   }
 
   /**
-   * A join that tosses a coin for each pair. A row with many partners keeps some and loses some,
-   * which it would not if one toss decided for all its pairs.
+   * A join that tosses a coin for each pair. Some row then keeps a part of its partners, which none
+   * would if one toss decided for all its pairs.
    */
   private Query sample() {
     Source left = Source.of(newAlias());
@@ -73,23 +73,29 @@ final class Author {
     on.add(random.nextInt(on.size() + 1), new Term<>("random() < 0.5", _ -> true));
     Source pairs =
         left.join(conditions.pick(List.of(Kind.INNER, Kind.LEFT, Kind.RIGHT)), right, Term.all(on));
-    List<Alias> sides = random.nextBoolean() ? pairs.aliases() : pairs.aliases().reversed();
-    Term<Long> row = sides.getFirst().serial();
-    Term<Long> partner = sides.getLast().serial();
+    Term<Long> first = left.aliases().getFirst().serial();
+    Term<Long> second = right.aliases().getFirst().serial();
+    return new Query(
+        "SELECT "
+            + someRowIsSplit(pairs, first, second)
+            + ", "
+            + someRowIsSplit(pairs, second, first),
+        List.of("t|t"));
+  }
+
+  private static String someRowIsSplit(Source pairs, Term<Long> row, Term<Long> partner) {
     Map<Long, Long> partners =
         pairs.tuples().stream()
             .filter(tuple -> row.of(tuple) != null && partner.of(tuple) != null)
             .collect(Collectors.groupingBy(row::of, TreeMap::new, Collectors.counting()));
-    partners.values().removeIf(count -> count < MANY_PARTNERS);
-    if (partners.isEmpty()) {
+    partners.values().removeIf(count -> count == 1);
+    if (partners.values().stream().mapToLong(count -> count - 1).sum() < TOSSES) {
       throw new Unsuitable();
     }
     StringBuilder all = new StringBuilder("CASE " + row.sql());
     partners.forEach((serial, count) -> all.append(" WHEN " + serial + " THEN " + count));
-    return new Query(
-        "SELECT %s FROM %s GROUP BY 1 HAVING count(%s) BETWEEN 1 AND %s END - 1"
-            .formatted(row.sql(), pairs.sql(), partner.sql(), all),
-        partners.keySet().stream().map(String::valueOf).toList());
+    return "EXISTS (SELECT FROM %s GROUP BY %s HAVING count(%s) BETWEEN 1 AND %s END - 1)"
+        .formatted(pairs.sql(), row.sql(), partner.sql(), all);
   }
 
   /** A DELETE, whose rows are taken out of the table at once. */

@@ -34,6 +34,13 @@ record Outputs(RandomGenerator random, Conditions conditions) {
         columns.add(shape && random.nextBoolean() ? alias.geom() : number(List.of(alias)));
       }
     }
+    if (random.nextInt(10) == 0) {
+      columns.add(
+          number(from.aliases())
+              .map(
+                  "(SELECT string_agg(i::text, ',') FROM generate_series(%1$s + 1, %1$s, -1) i)",
+                  n -> (n + 1) + "," + n));
+    }
     boolean distinct = random.nextInt(8) == 0;
     Stream<String> rows = from.tuples().stream().map(tuple -> line(values(columns, tuple)));
     return new Query(
