@@ -118,6 +118,9 @@ record ChangePlanning(Planning planning) {
         names.isEmpty()
             ? table.columns()
             : names.stream().map(name -> column(table, name)).toList();
+    if (given > 0 && targets.isEmpty()) {
+      throw SqlException.unsupported("INSERT into a table without columns");
+    }
     if (given > targets.size()) {
       throw new SqlException(
           SqlState.SYNTAX_ERROR, "INSERT has more expressions than target columns");

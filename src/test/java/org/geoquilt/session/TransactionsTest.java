@@ -335,6 +335,12 @@ class TransactionsTest {
   }
 
   @Test
+  void aRowWithoutColumnsIsRefused() {
+    assertThat(ann.failure("CREATE TABLE bare (); INSERT INTO bare DEFAULT VALUES"))
+        .isEqualTo("0A000");
+  }
+
+  @Test
   void aSettingThatCouldNotBeHonouredIsRefused() {
     assertThat(ann.failure("SET TIME ZONE 'Europe/Oslo'")).isEqualTo("0A000");
     assertThat(ann.failure("SET search_path TO staging")).isEqualTo("22023");
