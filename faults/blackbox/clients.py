@@ -1,14 +1,15 @@
 """Single requests, and the record of each."""
 
+import collections
 import contextlib
 import hashlib
 import itertools
 import threading
 
 from .files import load_files
-from .queries import LEDGER, QUERIES, SPILLING, STORED_VIEW, VIEW
+from .queries import LEDGER, NAMED, STORED_VIEW, VIEW
 from .wire import Connection, Failure
-from .world import COLUMNS, FIRST_LOAD, TABLES, Load
+from .world import COLUMNS, FIRST_LOAD, PLACES, TABLES, Load, padding
 
 PLAIN_TABLES = ["ledger (id serial, entry integer)", "claims (key integer PRIMARY KEY)", "scratch (n integer)"]
 TALLY = "tally AS SELECT 0 AS n"
@@ -23,6 +24,8 @@ class Clients:
         self.gateways = gateways
         self.login = login
         self.atlas = {}  # name -> statement
+        self.acknowledged = []  # loads
+        self.tracks = []  # the numbers of the first batches, if there is such a table
         self.numbers = itertools.count()
         self.roaming = threading.Lock()  # Held while a command may choose gateways for itself.
 
@@ -34,7 +37,10 @@ class Clients:
     def load(self, gateway, load, patience=None):
         """With `patience`, waits only so many seconds for the acknowledgement."""
         send = _sender(self.world.statements(load), patience, finish=load.spoiled != "hang up")
-        return self.request("load", gateway, send, number=load.number)
+        event = self.request("load", gateway, send, number=load.number)
+        if not event["error"] and not load.spoiled:
+            self.acknowledged.append(load)
+        return event
 
     def load_files(self, gateway, load, machine=1, patience=None):
         about = {"number": load.number, "machine": machine}
@@ -56,7 +62,7 @@ class Clients:
         """Several queries share one snapshot, under REPEATABLE READ. With a `pause` to call, one uses a cursor."""
 
         def send(connection):
-            texts = [self.atlas.get(name) or SPILLING.get(name) or QUERIES[name] for name in names]
+            texts = [self.atlas.get(name) or NAMED[name] for name in names]
             if len(names) > 1:
                 connection.run("BEGIN ISOLATION LEVEL REPEATABLE READ")
                 results = [connection.run(texts[0])]
@@ -69,10 +75,13 @@ class Clients:
                 results = [first + connection.run("FETCH ALL FROM slow")]
             else:
                 results = [connection.run(texts[0])]
-            return [(_digest if name in self.atlas else _numbers)(rows) for name, rows in zip(names, results)]
+            return [self._summary(name)(rows) for name, rows in zip(names, results)]
 
         with door(gateway, self.login) as connection:
-            return self.record("query", connection, send, names=names, door=door.__name__)
+            return self.record("query", connection, send, names=names, door=door.__name__, paused=bool(pause))
+
+    def _summary(self, name):
+        return _digest if name in self.atlas else _audit if name == "exported_tracks" else _numbers
 
     def refresh(self, gateway, other):
         """The stored view, read at another gateway, must be the answer of a query that began with its refresh."""
@@ -111,7 +120,13 @@ class Clients:
     def administer(self, gateway, sql):
         return self.request("administer", gateway, lambda connection: connection.run(sql), sql=sql)
 
+    def create_places(self, every=1):
+        """Before all else, so that any two clusters give the table and its part the same numbers."""
+        steps = [(f"CREATE TABLE {PLACES}", None), ("COPY places FROM STDIN CSV", self.world.places(every))]
+        self.insist(self.request("places", self.gateways[0], _sender(steps)))
+
     def create_tables(self):
+        self.create_places()
         for table in [*PLAIN_TABLES, TALLY, *(f"{name} {COLUMNS}" for name in TABLES)]:
             self.insist(self.administer(self.gateways[0], f"CREATE TABLE {table}"))
         self.insist(self.load(self.gateways[0], self.new_load(FIRST_LOAD)))
@@ -150,6 +165,15 @@ def _sender(steps, patience=None, finish=True):
 
 def _numbers(rows):
     return sorted([int(value) for value in row] for row in rows)
+
+
+def _audit(rows):
+    totals = collections.defaultdict(lambda: [0, 0, 0])
+    for *numbers, text in rows:
+        load, shape, tag = (int(number or -1) for number in numbers)
+        count, total, spoiled = totals[load]
+        totals[load] = [count + 1, total + shape * tag, spoiled + (text != padding(shape, tag))]
+    return sorted([load, *total] for load, total in totals.items())
 
 
 def _digest(rows):

@@ -2,12 +2,15 @@
 
 import contextlib
 import glob
+import http.client
 import os
 import shutil
 import signal
 import subprocess
 
 from .commands import ROOT, geoquilt, output
+from .disks import BlockDisk
+from .scratch import scratch_files
 from .wire import Login
 
 NETWORK = ROOT / "faults/network"
@@ -15,23 +18,31 @@ COORDINATORS = ["coordinator-1", "coordinator-2", "coordinator-3"]
 GATEWAYS = COORDINATORS + ["gateway-1"]
 DISK_SIZE = "2g"
 REPAIR_SECONDS = 20
+SMALL_POOL_MIB = 16
 SETTINGS = ["--min-tiles", "200", "--repair-after", str(REPAIR_SECONDS)]
 
 
 class Cluster:
     """A private cluster runs inside `faults/network empty`, with a namespace and a disk for each node.
 
-    Any other gives each node a loopback address, and can neither cut a link nor fill a disk.
+    Any other gives each node a loopback address, and can neither cut a link nor fill a disk. The workers of
+    a `large` one have small heaps and buffer pools, one core, and where the machine allows it, block devices.
     """
 
-    def __init__(self, directory, workers, private, port, tls):
+    def __init__(self, directory, workers, private, port, tls, large, launcher):
         self.directory = directory
+        self.large = large
+        self.launcher = launcher
+        self.block_disks = {}
         self.private = private
         self.port = port
         self.hosts = {}
         self.processes = {}
-        for part in ("disks", "copies", "newest", "logs", "clocks"):
+        for part in ("disks", "copies", "newest", "foreign", "images", "logs", "clocks"):
             (directory / part).mkdir(parents=True)
+        if private:  # Shared, so that a disk is unmounted in every node's namespace too.
+            subprocess.run(["mount", "--bind", "--make-shared", directory / "disks", directory / "disks"], check=True)
+            subprocess.run(["mount", "-t", "tmpfs", "images", directory / "images"], check=True)
         self.certificates = directory / "certificates" if tls else None
         for node in GATEWAYS:
             self._attach(node)
@@ -68,19 +79,32 @@ class Cluster:
 
     def spilled_bytes(self, node):
         """The size of the nameless files that it has open in its `spill` directory."""
-        total = 0
-        for descriptor in glob.glob(f"/proc/{self.processes[node].pid}/fd/*"):
-            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-                if os.readlink(descriptor).startswith(f"{self.disk(node)}/spill/"):
-                    total += os.path.getsize(descriptor)
-        return total
+        files = scratch_files(self.processes[node].pid)
+        return sum(size for _, name, size in files if name.startswith(f"{self.disk(node)}/spill/"))
+
+    def bytes_read(self, node):
+        """By its system calls, whether from the disk or from the kernel's cache."""
+        with open(f"/proc/{self.processes[node].pid}/io") as counters:
+            return int(counters.readline().removeprefix("rchar:"))
+
+    def readiness(self, worker):
+        """The status of its /ready, or None if it gives none."""
+        with contextlib.closing(http.client.HTTPConnection(self._monitor_address(worker), timeout=2)) as web:
+            with contextlib.suppress(OSError, http.client.HTTPException):
+                web.request("GET", "/ready")
+                return web.getresponse().status
+        return None
+
+    def logs(self, coordinator):
+        """ZooKeeper's transaction logs, oldest first."""
+        return sorted(self.disk(coordinator).rglob("version-2/log.*"), key=lambda path: int(path.suffix[1:], 16))
 
     def segment_files(self):
         return [path for node in self.workers for path in self.disk(node).glob("segments/*")]
 
     def start(self, node, *flags):
         namespace = ["ip", "netns", "exec", node] if self.private else []
-        command = [*namespace, ROOT / "geoquilt", *self._arguments(node), *flags]
+        command = [*namespace, self.launcher, *self._arguments(node), *flags]
         with open(self.directory / "logs" / node, "a") as log:
             self.processes[node] = subprocess.Popen(
                 command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=self._environment(node), process_group=0
@@ -130,23 +154,35 @@ class Cluster:
         self.disk(node).mkdir()
         (self.directory / "copies" / node).mkdir()
         self.set_clock(node, 0)
-        if self.private:
+        block_disk = BlockDisk(self.directory / "images" / node, self.disk(node))
+        if self.private and self._is_cramped(node) and block_disk.format():
+            self.block_disks[node] = block_disk
+        elif self.private:
             subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={DISK_SIZE}", node, self.disk(node)], check=True)
         self.hosts[node] = self.network("attach", node) if self.private else f"127.0.0.{len(self.hosts) + 1}"
         if self.certificates:
             output(geoquilt("certificates", "--dir", self.certificates, self.hosts[node]))
         return node
 
-    def _peer_address(self, node):
-        return f"{self.hosts[node]}:{self.port + 10 + 4 * list(self.hosts).index(node)}"
+    def _is_cramped(self, node):
+        return self.large and node not in GATEWAYS
+
+    def _peer_address(self, node, above=0):
+        return f"{self.hosts[node]}:{self.port + 10 + 4 * list(self.hosts).index(node) + above}"
+
+    def _monitor_address(self, worker):
+        return self._peer_address(worker, above=1)
 
     def _arguments(self, node):
         role, number = node.split("-")
-        arguments = [role, "--dir", self.disk(node), "--memory", "768m", "--threads", "2"]
+        memory, threads = ("256m", "1") if self._is_cramped(node) else ("768m", "2")
+        arguments = [role, "--dir", self.disk(node), "--memory", memory, "--threads", threads]
         arguments += ["--certificates", self.certificates / self.hosts[node]] if self.certificates else ["--insecure"]
         arguments += ["--coordinators", ",".join(map(self._peer_address, COORDINATORS))]
         if node in GATEWAYS:
             arguments += ["--port", self.gateway(node).split(":")[1]]
+        else:
+            arguments += ["--monitor", self._monitor_address(node)]
         if node in COORDINATORS:
             return arguments + ["--number", number, "--password-file", self.directory / "password", *SETTINGS]
         return arguments + ["--name", node, "--bind", self._peer_address(node)]
@@ -158,6 +194,7 @@ class Cluster:
             raise RuntimeError("install libfaketime")
         return {
             **os.environ,
+            **({"_JAVA_OPTIONS": f"-Dgeoquilt.buffers={SMALL_POOL_MIB}"} if self._is_cramped(node) else {}),
             "LD_PRELOAD": libraries[0],
             "FAKETIME_TIMESTAMP_FILE": str(self.directory / "clocks" / node),
             "FAKETIME_CACHE_DURATION": "1",

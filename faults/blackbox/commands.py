@@ -5,6 +5,7 @@ import subprocess
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
+LAUNCHER = Path(os.environ.get("GEOQUILT", ROOT / "geoquilt")).resolve()
 PATIENCE_SECONDS = 600
 
 
@@ -14,7 +15,7 @@ def geoquilt(*arguments, gateways=(), login=None, patience=PATIENCE_SECONDS):
     if gateways:
         hosts, ports = zip(*(gateway.split(":") for gateway in gateways))
         environment |= {"PGHOST": ",".join(hosts), "PGPORT": ",".join(ports), **login.environment()}
-    command = ["timeout", "--signal=KILL", str(patience), ROOT / "geoquilt", *map(str, arguments)]
+    command = ["timeout", "--signal=KILL", str(patience), LAUNCHER, *map(str, arguments)]
     return subprocess.run(command, env=environment, stdin=subprocess.DEVNULL, capture_output=True, text=True)
 
 

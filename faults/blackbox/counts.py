@@ -2,7 +2,8 @@
 
 import collections
 
-from .queries import SPILLING
+from .queries import LARGE, SPILLING
+from .sickness import delays
 from .wire import UNDECIDED
 
 
@@ -24,10 +25,12 @@ def counts(verdict):
         "by kind": tally(event["name"] for event in events["fault"]),
         "by role": tally(event["node"].split("-")[0] for event in events["fault"]),
         "episodes": tally(event["name"] for event in events["episode"]),
+        "skipped": tally(event["why"] for event in events["skipped"]),
         "answers checked": len(verdict.answers),
         "of them Atlas's": sum(query["names"][0].startswith("atlas") for query in verdict.answers),
         "of them through the console": sum(query.get("door") == "Console" for query in verdict.answers),
         "of them spilled": sum(query["names"][0] in SPILLING for query in verdict.answers),
+        "of them on the large table": sum(query["names"][0] in LARGE for query in verdict.answers),
         "queries": outcomes("query"),
         "loads committed": len(verdict.order),
         "of them from many writers": sum(load.writers + load.machines > 0 for load in committed),
@@ -51,6 +54,11 @@ def counts(verdict):
         "tiles seen to move": sum(event["moved"] for event in events["layout"]),
         "tiles seen to split or merge": sum(event["new"] for event in events["layout"]),
         "outages by replicas alive": tally(event["alive"] for event in events["outage"]),
+        "uses of a shared label": outcomes("use"),
+        "workers that served with foreign files": tally(event["serves"] for event in events["foreign"]),
+        "bits flipped in scratch files, by directory": [event.get("flips") for event in events["rot"]],
+        "MiB of the large table": [event["mib"] for event in events["pools"]],
+        **{f"slowest seconds with {name} ({k})": slowest for k, (name, slowest) in enumerate(delays(events), 1)},
         "longest stall without one node": round(max((e["seconds"] for e in events["progress"]), default=0)),
         "longest healing": round(max((event["seconds"] for event in events["healed"]), default=0)),
         "nodes that exited by themselves": len(events["exited"]),

@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import random
+import signal
 import time
 
 from . import faults
@@ -13,6 +14,10 @@ STUCK_SECONDS = 180
 
 
 class Stuck(Exception):
+    pass
+
+
+class Skipped(Exception):
     pass
 
 
@@ -44,9 +49,25 @@ class Director:
             try:
                 getattr(self, name)()
                 self._heal()
+            except Skipped as skipped:
+                self.history.tell("skipped", why=f"{name} needs {skipped}")
             except Stuck:
                 self._rescue()
             self.cluster.copy_disk(self.draw.choice(list(self.cluster.hosts)))
+
+    @staticmethod
+    def _require(condition, what):
+        if not condition:
+            raise Skipped(what)
+
+    @contextlib.contextmanager
+    def _period(self, kind, **fields):
+        """Records when it began and ended, even if it gets stuck. More fields can be added meanwhile."""
+        begin = self.history.now()
+        try:
+            yield fields
+        finally:
+            self.history.add(kind, begin=begin, **fields)
 
     def _one_fault(self, kind, node):
         with self._fault(kind, node):
@@ -73,6 +94,12 @@ class Director:
         if self.just_damaged:
             self.cluster.empty_disk(self.just_damaged)
         self._heal()
+
+    def _kill_all(self, nodes):
+        for node in nodes:
+            self.cluster.signal(node, signal.SIGKILL)
+        for node in nodes:
+            self.cluster.kill(node)
 
     def _revive(self):
         stopped = [node for node in self.cluster.hosts if not self.cluster.running(node)]

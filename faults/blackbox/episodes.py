@@ -5,7 +5,6 @@ unseen for long, so only one worker's disk, and one coordinator's, is ever damag
 """
 
 import contextlib
-import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -13,8 +12,11 @@ from concurrent.futures import ThreadPoolExecutor
 from . import faults
 from .cluster import COORDINATORS, GATEWAYS, REPAIR_SECONDS
 from .commands import geoquilt
-from .director import Director
+from .foreign import ForeignDisks
+from .labels import Labels
 from .queries import SPILLING, TABLE_NAMES, VIEW
+from .sickness import Sickness
+from .upgrade import Upgrade
 from .world import COLUMNS, FIRST_LOAD, LANDMARK, TABLES
 
 MOST_WORKERS = 8
@@ -23,7 +25,7 @@ SPILLED_BYTES = 64 << 20
 REMEMBERED_SECONDS = 10  # How far behind a node's memory of the catalog's version may be.
 
 
-class Episodes(Director):
+class Episodes(Sickness, ForeignDisks, Labels, Upgrade):
     def worker_stops(self):
         """No query may fail, and loads go on."""
         begin = self.history.now()
@@ -43,8 +45,7 @@ class Episodes(Director):
 
     def controller_is_cut_off(self):
         """From one worker, which all others still reach. Even so, every tile must get three current replicas."""
-        if not self.cluster.private:
-            return
+        self._require(self.cluster.private, "network namespaces")
         begin, worker = self.history.now(), self.draw.choice(self.cluster.workers)
         with self._fault(faults.cut_from(self._leader()), worker):
             time.sleep(2 * REPAIR_SECONDS)
@@ -196,12 +197,6 @@ class Episodes(Director):
             self.cluster.restore_disk(node, "newest")
         self.clients.gateways = everywhere
 
-    def _kill_all(self, nodes):
-        for node in nodes:
-            self.cluster.signal(node, signal.SIGKILL)
-        for node in nodes:
-            self.cluster.kill(node)
-
     def one_replica_is_left(self):
         """Just two workers die, so no tile is lost, and only the lack of a second copy can make a load fail."""
         for _ in range(3):  # The tile may move meanwhile.
@@ -270,8 +265,12 @@ class Episodes(Director):
         return rows[0] if rows else None
 
 
-ALL = """worker_stops storm disk_is_lost tile_is_lost leader_fails storm disk_is_damaged node_fails storm
+FOREIGN = ["disk_is_foreign", "disk_is_foreign_and_nameless", "segment_is_foreign"]
+SICK = ["worker_is_killed", "disk_hangs", "disk_is_read_only", "disk_stays_full", "descriptors_run_out"]
+ROTTEN = ["one_scratch_rots", "workers_scratch_rots", "gateways_scratch_rots"]
+LAST = "tile_is_gone"
+_MIXED = """worker_stops storm disk_is_lost tile_is_lost leader_fails storm disk_is_damaged node_fails storm
 all_crash storm spill_is_interrupted controller_is_cut_off storm worker_joins lagging_coordinator storm
 coordinator_was_full log_is_damaged storm coordinator_is_gone log_is_damaged catalog_goes_back
-rolling_restart snapshots_age one_replica_is_left tile_is_gone""".split()
-LAST = "tile_is_gone"
+rolling_restart snapshots_age one_replica_is_left""".split()
+ALL = ["upgrade", *_MIXED, "label_is_reused", *FOREIGN, *SICK, *ROTTEN, LAST]

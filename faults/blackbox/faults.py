@@ -3,7 +3,9 @@
 None starts a node again: the episode does, as a service manager would.
 """
 
+import contextlib
 import os
+import resource
 import shutil
 import signal
 
@@ -58,11 +60,74 @@ def jump_clock(cluster, node, draw):
 
 
 def fill_disk(cluster, node, draw):
+    if node in cluster.block_disks:
+        with cluster.block_disks[node].full():
+            yield
+        return
     for _ in range(20):  # The size is refused if the node has written more meanwhile.
         if cluster.resize_disk(node, max(4096, shutil.disk_usage(cluster.disk(node)).used)):
             break
     yield
     cluster.resize_disk(node)
+
+
+def hang_disk(cluster, node, draw):
+    with cluster.block_disks[node].frozen():
+        yield
+
+
+def abort_disk(cluster, node, draw):
+    """It turns read-only, and only a restart of the machine mends that."""
+    cluster.block_disks[node].abort()
+    yield
+    cluster.kill(node)
+    cluster.block_disks[node].remount()
+
+
+def use_up_descriptors(cluster, node, draw):
+    """As in a leak, which also takes every one that is closed."""
+    pid = cluster.processes[node].pid
+    limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, (3, limits[1]))
+    yield
+    with contextlib.suppress(ProcessLookupError):
+        resource.prlimit(pid, resource.RLIMIT_NOFILE, limits)
+
+
+def foreign_disk(cluster, node, draw):
+    with _own_disk_kept(cluster, node):
+        cluster.restore_disk(node, "foreign")
+        yield
+
+
+def foreign_disk_without_lineage(cluster, node, draw):
+    with _own_disk_kept(cluster, node):
+        cluster.restore_disk(node, "foreign")
+        for path in cluster.disk(node).iterdir():
+            if path.is_file():  # Only the segments are left to tell.
+                path.unlink()
+        yield
+
+
+def foreign_segments(cluster, node, draw):
+    """They take the place of its own for the same parts, under their names or under those."""
+    with _own_disk_kept(cluster, node):
+        segments = cluster.disk(node) / "segments"
+        for foreign in sorted((cluster.directory / "foreign" / node).glob("segments/*.segment")):
+            own = sorted(segments.glob(foreign.name.split("-")[0] + "-*.segment"))
+            for path in own:
+                path.unlink()
+            shutil.copy(foreign, draw.choice([segments, *own[:1]]))
+        yield
+
+
+@contextlib.contextmanager
+def _own_disk_kept(cluster, node):
+    cluster.kill(node)
+    cluster.copy_disk(node)
+    yield
+    cluster.kill(node)
+    cluster.restore_disk(node)
 
 
 def empty_disk(cluster, node, draw):
@@ -100,7 +165,7 @@ def rot_disk(cluster, node, draw):
 def shorten_log(cluster, node, draw):
     """A coordinator's newest log loses its end, as if the disk had lied about a sync."""
     cluster.kill(node)
-    for path in _logs(cluster, node)[-1:]:
+    for path in cluster.logs(node)[-1:]:
         size, used = path.stat().st_size, len(path.read_bytes().rstrip(b"\0"))
         os.truncate(path, max(0, used - draw.randint(1, draw.choice([300, 30000, used + 1]))))
         if draw.random() < 0.5:
@@ -111,7 +176,7 @@ def shorten_log(cluster, node, draw):
 def hole_in_log(cluster, node, draw):
     """One block of one of its last logs reads as zeros."""
     cluster.kill(node)
-    for path in _one_of(_logs(cluster, node)[-2:], draw):
+    for path in _one_of(cluster.logs(node)[-2:], draw):
         with open(path, "r+b", buffering=0) as file:
             blocks = len(file.read().rstrip(b"\0")) // 512
             os.pwrite(file.fileno(), bytes(512), 512 * draw.randint(0, blocks))
@@ -120,14 +185,9 @@ def hole_in_log(cluster, node, draw):
 
 def lose_log(cluster, node, draw):
     cluster.kill(node)
-    for path in _one_of(_logs(cluster, node)[-3:], draw):
+    for path in _one_of(cluster.logs(node)[-3:], draw):
         path.unlink()
     yield
-
-
-def _logs(cluster, node):
-    """ZooKeeper's transaction logs, oldest first."""
-    return sorted(cluster.disk(node).rglob("version-2/log.*"), key=lambda path: int(path.suffix[1:], 16))
 
 
 def _one_of(paths, draw):

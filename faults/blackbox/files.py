@@ -19,6 +19,10 @@ def load_files(clients, gateway, load, machine, patience):
     how = {"gateways": gateways, "login": clients.login, "patience": patience or PATIENCE_SECONDS}
     process = geoquilt("load", min(load.adds), *paths, *arguments, **how)
     shutil.rmtree(directory)
+    raise_failure(process, patience)
+
+
+def raise_failure(process, patience=None):
     if process.returncode in EXIT_CODES:
         raise Failure(EXIT_CODES[process.returncode], process.stderr[-500:])
     if process.returncode:

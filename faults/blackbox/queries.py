@@ -1,6 +1,6 @@
 """The analysts' queries. `reference.Snapshot` has a method of each name."""
 
-from .world import TABLES
+from .world import PADDING, TABLES
 
 WINDOW = (-1.5, 0.25, 4.0, 5.5)
 NEARBY = 0.1234567
@@ -64,6 +64,19 @@ SPILLING = {
     "spilled_sort": f"SELECT count(*), sum(tag) FROM (SELECT tag, {_PADDING} AS padding FROM {_FAT_ROWS}"
     f" WHERE shape < {FAT_SHAPES} ORDER BY tag, padding OFFSET {SKIPPED}) s",
 }
+
+_SPOILED = f"padding <> {PADDING} OR x <> ST_X(geom) OR y <> ST_Y(geom)"
+EXPORTED_TAGS = 2
+LARGE = {
+    "tracks": f"SELECT load, count(*), sum(shape * tag), count(*) FILTER (WHERE {_SPOILED}) FROM tracks GROUP BY load",
+    "tracks_in_parks": _pairs("tracks", "parks", f"{_meets('a', 'b')} AND a.padding > '0'"),
+    "spilled_tracks": f"SELECT load, count(*), sum(total), count(*) FILTER (WHERE twice <> repeat({PADDING}, 2)) FROM"
+    " (SELECT load, shape, tag, repeat(padding, 2) AS twice, sum(shape * tag) AS total FROM tracks GROUP BY 1, 2, 3, 4) g"
+    " GROUP BY load",
+    # The client adds these rows up, as `tracks` does.
+    "exported_tracks": f"SELECT load, shape, tag, padding FROM tracks WHERE tag <= {EXPORTED_TAGS}",
+}
+NAMED = QUERIES | SPILLING | LARGE | {"places": "SELECT count(*), sum(shape) FROM places"}
 
 VIEW = f"CREATE OR REPLACE VIEW nests_by_park (shape, pairs, checksum) AS {QUERIES['nests_in_parks']}"
 STORED_VIEW = f"CREATE MATERIALIZED VIEW stored AS {QUERIES['through_view']}"

@@ -13,8 +13,8 @@ from shapely import wkt
 from shapely.geometry import box
 from shapely.prepared import prep
 
-from .queries import COPIES, FAT_COPIES, FAT_SHAPES, FEW, METRES, NEARBY, SKIPPED, WINDOW
-from .world import MOST_TAG, MOVING_TAG, TABLES
+from .queries import COPIES, EXPORTED_TAGS, FAT_COPIES, FAT_SHAPES, FEW, METRES, NEARBY, SKIPPED, WINDOW
+from .world import MOST_TAG, MOVING_TAG, TABLES, TRACK_TAGS
 
 warnings.filterwarnings("ignore", module="shapely")
 
@@ -56,7 +56,7 @@ class Reference:
 
     def snapshots(self, loads):
         """Yields the empty snapshot, then the one after each load."""
-        snapshot = Snapshot(self, {table: {} for table in TABLES}, "remove")
+        snapshot = Snapshot(self, {table: {} for table in (*TABLES, "tracks")}, "remove")
         yield snapshot
         for load in loads:
             tables = dict(snapshot.tables)
@@ -67,6 +67,8 @@ class Reference:
                 tables[table] = {**tables[table], old: _moved(tables[table][old], shape)}
             if load.alters:
                 tables[load.alters] = {number: _altered(rows) for number, rows in tables[load.alters].items()}
+            if load.batch:
+                tables["tracks"] = {**tables["tracks"], load.number: None}  # All batches have the same rows.
             for table in load.adds:
                 kept = {} if load.replaces else tables[table]
                 tables[table] = {**kept, load.number: numpy.array(self.world.rows(load, table))}
@@ -167,6 +169,25 @@ class Snapshot:
         shapes, tags = self._columns("nests")
         rest = numpy.repeat(numpy.sort(tags[shapes < FAT_SHAPES]), FAT_COPIES)[SKIPPED:]
         return [(len(rest), rest.sum())]
+
+    def places(self):
+        count = len(self.reference.shapes["nests"])
+        return [(count, sum(range(count)))]
+
+    def tracks(self, tags=TRACK_TAGS):
+        ((count, total),) = self.places()
+        return [(load, count * tags, total * sum(range(tags + 1)), 0) for load in self.tables["tracks"]]
+
+    def spilled_tracks(self):
+        return self.tracks()
+
+    def exported_tracks(self):
+        return self.tracks(EXPORTED_TAGS)
+
+    def tracks_in_parks(self):
+        each = len(self.tables["tracks"]) * numpy.array([TRACK_TAGS, sum(range(TRACK_TAGS + 1))])
+        totals = numpy.outer(each, numpy.ones(len(self.reference.shapes["nests"])))
+        return _groups(self._hand(totals, "nests", "parks") * self._totals("parks"))
 
     def _columns(self, table):
         return numpy.concatenate([numpy.empty((0, 2), int), *self.tables[table].values()]).T

@@ -2,7 +2,7 @@
 
 `system.loads` gives an order of commits. It is not trusted: it must agree with what clients saw, and
 every answer must equal the reference after some prefix of it. Only the order of events matters here,
-never how long they took.
+never how long they took, unless the verdict is `timed`.
 """
 
 import bisect
@@ -11,11 +11,13 @@ import itertools
 import math
 import re
 
+from .labels import label_violations
 from .ledger import ledger_violations
 from .reference import Reference
 from .rights import DENIALS, rights_violations
+from .sickness import overlapping, sickness_violations
 from .wire import CONFLICT, DISK_FULL, DUPLICATE, HUNG_UP, IN_DOUBT, INTERNAL, LOST, REFUSED, SHUTDOWN
-from .wire import UNAVAILABLE, UNDECIDED
+from .wire import CORRUPTED, IO_ERROR, SILENT, UNAVAILABLE, UNDECIDED
 from .world import Load, World
 
 LOADS_REMEMBERED = 20000
@@ -31,7 +33,7 @@ MORE_ERRORS = {
 
 
 class Verdict:
-    def __init__(self, events):
+    def __init__(self, events, timed):
         self.events = collections.defaultdict(list, events)
         self.world = World(events["run"][0]["seed"])
         self.loads = {event["load"][0]: Load(*event["load"]) for event in self.events["plan"]}
@@ -54,6 +56,7 @@ class Verdict:
         self._check_progress()
         self._check_restarts()
         self.violations += [*ledger_violations(self.events), *rights_violations(self.events)]
+        self.violations += [*label_violations(self.events), *sickness_violations(self.events, timed)]
 
     def _violated(self, promise, **evidence):
         self.violations.append({"promise": promise, **evidence})
@@ -136,6 +139,10 @@ class Verdict:
         code = event["error"][0]
         if code in (UNAVAILABLE, LOST, SHUTDOWN, DISK_FULL):
             return True
+        if code in (CORRUPTED, IO_ERROR) and overlapping(event, self.events["rot"]):
+            return True
+        if event["kind"] == "use":  # How a label is refused is not laid down.
+            return code not in (INTERNAL, SILENT)
         if event["kind"] == "administer":  # It may wait for long, or name a worker that has just changed.
             return code != INTERNAL
         if event["kind"] != "load":

@@ -19,6 +19,7 @@ REFUSED = "refused"  # by a command, which says that it changed nothing
 HUNG_UP = "the client hung up"
 UNAVAILABLE, IN_DOUBT, CONFLICT, DISK_FULL, SHUTDOWN = "58000", "08007", "40001", "53100", "57P01"
 DUPLICATE, INTERNAL = "23505", "XX000"
+IO_ERROR, CORRUPTED = "58030", "XX001"
 UNDECIDED = (LOST, SILENT, IN_DOUBT, SHUTDOWN)  # A write that ends so may have happened, or may yet.
 
 
@@ -96,7 +97,7 @@ class Connection:
                     raise ConnectionAbortedError(f"{HUNG_UP} in the middle of its COPY")
                 self._send(b"c", b"")
             elif kind == b"E":
-                fields = {field[:1]: field[1:] for field in body.decode().split("\0")}
+                fields = {field[:1]: field[1:] for field in body.decode(errors="replace").split("\0")}
                 raise Failure(fields["C"], fields["M"])
             elif kind == b"Z":
                 return rows
@@ -167,6 +168,6 @@ def _values(body):
     values, at = [], 2
     while at < len(body):
         (length,) = struct.unpack_from("!i", body, at)
-        values.append(None if length < 0 else body[at + 4 : at + 4 + length].decode())
+        values.append(None if length < 0 else body[at + 4 : at + 4 + length].decode(errors="replace"))
         at += 4 + max(length, 0)
     return values

@@ -38,6 +38,8 @@ class Workload:
             roles.append(self._archivist)
         if clients.atlas:
             roles += [self._late_writer] + [self._atlas_analyst] * atlas.ANALYSTS
+        if clients.tracks:
+            roles += [self._tracker, self._scanner]
         self.threads = [threading.Thread(target=self._play, args=role, daemon=True) for role in enumerate(roles)]
 
     def __enter__(self):
@@ -86,6 +88,18 @@ class Workload:
         ways = itertools.cycle(["add", "remove"])
         while not self.stopped.wait(15):
             self._deliver(draw, self.clients.new_load({}, late=next(ways)))
+
+    def _tracker(self, draw):
+        """Replaces the oldest batch, so that the large table is merged again and again."""
+        batches = list(self.clients.tracks)
+        while not self.stopped.wait(draw.uniform(1, 4)):
+            load = self.clients.new_load({}, batch=True, deletes={"tracks": batches.pop(0)})
+            self._deliver(draw, load)
+            batches.append(load.number)
+
+    def _scanner(self, draw):
+        while not self.stopped.wait(draw.uniform(0.5, 2)):
+            self.clients.query(self._gateway(draw), draw.choice(["tracks", "tracks", "tracks_in_parks", "places"]))
 
     def _clerk(self, draw):
         entries = itertools.count(1)
@@ -226,7 +240,8 @@ class Workload:
                 self._administer(draw, f"CALL system.undrain('{draining[0]}')")
                 self._administer(draw, "CALL system.rebalance()")
             elif len(up) > 4:
-                self._administer(draw, f"CALL system.throttle({draw.choice([1, 32])})")
+                rates = [16, 64] if self.clients.tracks else [1, 32]  # MiB a second
+                self._administer(draw, f"CALL system.throttle({draw.choice(rates)})")
                 self._administer(draw, f"CALL system.drain('{draw.choice(up)}')")
 
     def _lister(self, draw):

@@ -5,6 +5,7 @@ the shape's place in the stock, and a small random number for checksums. So shap
 repeat, and the reference need relate each two shapes only once.
 """
 
+import hashlib
 import math
 import random
 from typing import NamedTuple
@@ -14,6 +15,12 @@ COLUMNS = "(load integer, shape integer, tag bigint, geom geometry)"
 FIRST_LOAD = {"nests": 20000, "fields": 1500, "fires": 100, "parks": 20, "zones": 6}
 MOVING_TAG = 4
 MOST_TAG = 30
+
+# `places` has each nest of the stock once, and never changes. A batch of `tracks` has each place with each of some tags.
+PLACES = "places (shape integer, geom geometry)"
+TRACKS = "tracks (load integer, shape integer, tag bigint, geom geometry, x float8, y float8, padding text)"
+TRACK_TAGS = 10
+PADDING = "repeat(md5((shape * 100 + tag)::text), 8)"
 
 # The first nest of the stock. Every load of nests has it, and so touches its tile.
 LANDMARK = "POINT(3.3001 1.7003)"
@@ -31,6 +38,7 @@ class Load(NamedTuple):
     alters: str = ""  # the table that ALTER TABLE copies, so that each tag becomes tag % MOST_TAG + 1
     files: int = 0  # how many each `./geoquilt load` reads; it only appends
     machines: int = 0  # how many such commands run side by side, each with two writers; or 0 for one plain command
+    batch: bool = False  # whether it adds a batch of tracks
 
     @property
     def label(self):
@@ -65,6 +73,9 @@ class World:
             steps.append(self._updating(*load.update))
         if load.alters:
             steps.append((f"ALTER TABLE {load.alters} ALTER tag TYPE bigint USING tag % {MOST_TAG} + 1", None))
+        if load.batch:
+            columns = f"{load.number}, shape, tag, geom, ST_X(geom), ST_Y(geom), {PADDING}"
+            steps.append((f"INSERT INTO tracks SELECT {columns} FROM places, generate_series(1, {TRACK_TAGS}) tag", None))
         for table in load.adds:
             steps += self._filling(load, table)
         if load.spoiled == "bad row":
@@ -73,6 +84,9 @@ class World:
             end = "ROLLBACK" if load.spoiled == "rollback" else "COMMIT"
             steps = [("BEGIN", None), *steps, (end, None)]
         return [_labelling(load.label), *steps]
+
+    def places(self, every):
+        return "".join(f"{shape},{text}\n" for shape, text in list(enumerate(self.stock["nests"]))[::every])
 
     def share(self, load, writer):
         rows = self._values(load, min(load.adds))[writer :: load.writers]
@@ -103,6 +117,10 @@ class World:
 
     def _values(self, load, table):
         return [(load.number, shape, tag, self.stock[table][shape]) for shape, tag in self.rows(load, table)]
+
+
+def padding(shape, tag):
+    return hashlib.md5(b"%d" % (shape * 100 + tag)).hexdigest() * 8
 
 
 def _labelling(label):
