@@ -144,7 +144,7 @@ class Cluster:
         self.signal(node, signal.SIGCONT)
 
     def keep_disks(self, name):
-        subprocess.run(["cp", "-a", self.directory / "disks", self.directory / name])
+        subprocess.run(["cp", "-a", self.directory / "disks", self.directory / name], stderr=subprocess.DEVNULL)
 
     def restore_disk(self, node, shelf="copies"):
         self.empty_disk(node)
