@@ -39,7 +39,7 @@ class Labels(Director):
     def label_is_reused(self):
         """The controller dies between the first uses and the second. The first are also sent again."""
         self._insist(f"CREATE TABLE IF NOT EXISTS {table} {COLUMNS}" for table in TABLES)
-        self._insist(f"DROP USER IF EXISTS {user}; CREATE USER {user} PASSWORD '{user}' IN ROLE loader" for user in USERS)
+        self._insist(map("DROP USER IF EXISTS {0}; CREATE USER {0} PASSWORD '{0}' IN ROLE loader".format, USERS))
         markers, firsts, seconds = itertools.count(1000 * self.played), [], []
         for way, reuses in WAYS.items():
             for first_tables, user, tables in reuses:

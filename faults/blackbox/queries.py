@@ -66,13 +66,16 @@ SPILLING = {
 }
 
 _SPOILED = f"padding <> {PADDING} OR x <> ST_X(geom) OR y <> ST_Y(geom)"
-EXPORTED_TAGS = 2
+EXPORTED_TAGS, PLACE_COPIES = 2, 60
 LARGE = {
     "tracks": f"SELECT load, count(*), sum(shape * tag), count(*) FILTER (WHERE {_SPOILED}) FROM tracks GROUP BY load",
     "tracks_in_parks": _pairs("tracks", "parks", f"{_meets('a', 'b')} AND a.padding > '0'"),
     "spilled_tracks": f"SELECT load, count(*), sum(total), count(*) FILTER (WHERE twice <> repeat({PADDING}, 2)) FROM"
-    " (SELECT load, shape, tag, repeat(padding, 2) AS twice, sum(shape * tag) AS total FROM tracks GROUP BY 1, 2, 3, 4) g"
-    " GROUP BY load",
+    " (SELECT load, shape, tag, repeat(padding, 2) AS twice, sum(shape * tag) AS total FROM tracks"
+    " GROUP BY 1, 2, 3, 4) g GROUP BY load",
+    # A sick worker soon misses a load of any other table, and is then not asked for it.
+    "spilled_places": "SELECT count(*), sum(total) FROM (SELECT sum(shape * tag) AS total"
+    f" FROM places, generate_series(1, {PLACE_COPIES}) tag GROUP BY repeat({PADDING}, 4)) g",
     # The client adds these rows up, as `tracks` does.
     "exported_tracks": f"SELECT load, shape, tag, padding FROM tracks WHERE tag <= {EXPORTED_TAGS}",
 }

@@ -13,7 +13,7 @@ from shapely import wkt
 from shapely.geometry import box
 from shapely.prepared import prep
 
-from .queries import COPIES, EXPORTED_TAGS, FAT_COPIES, FAT_SHAPES, FEW, METRES, NEARBY, SKIPPED, WINDOW
+from .queries import COPIES, EXPORTED_TAGS, FAT_COPIES, FAT_SHAPES, FEW, METRES, NEARBY, PLACE_COPIES, SKIPPED, WINDOW
 from .world import MOST_TAG, MOVING_TAG, TABLES, TRACK_TAGS
 
 warnings.filterwarnings("ignore", module="shapely")
@@ -177,6 +177,10 @@ class Snapshot:
     def tracks(self, tags=TRACK_TAGS):
         ((count, total),) = self.places()
         return [(load, count * tags, total * sum(range(tags + 1)), 0) for load in self.tables["tracks"]]
+
+    def spilled_places(self):
+        ((count, total),) = self.places()
+        return [(count * PLACE_COPIES, total * sum(range(PLACE_COPIES + 1)))]
 
     def spilled_tracks(self):
         return self.tracks()

@@ -13,7 +13,6 @@ import time
 
 from . import faults, scratch
 from .director import Director
-from .queries import LARGE
 from .wire import DISK_FULL
 
 SPILLED_BYTES = 4 << 20
@@ -43,7 +42,8 @@ class Sickness(Director):
         worker = self.draw.choice(self.cluster.workers)
         if kind not in (faults.kill, faults.use_up_descriptors):
             self._require(worker in self.cluster.block_disks, "a loop device")
-        with self._period("calm"), self._asking("spilled_tracks"):
+        self._await("a large grouping", self._groups)
+        with self._period("calm"), self._asking("spilled_places"), self._asking("places"):
             self._await(f"a spill on {worker}", lambda: self._is_spilling(worker))
             with self._fault(kind, worker), self._period("sickness", name=kind.__name__) as sickness:
                 sickness["told"] = self._timed(f"{worker} saying that it is sick", lambda: self._tells(worker, kind))
@@ -63,10 +63,11 @@ class Sickness(Director):
     def _tells(self, worker, kind):
         """One that has stopped, or has no descriptor for the connection, cannot answer."""
         mute = not self.cluster.running(worker) or kind is faults.use_up_descriptors
-        return self.cluster.readiness(worker) in (503, None if mute else 503) and self._state(worker) in ("down", "sick")
+        status = self.cluster.readiness(worker)
+        return (status == 503 or (mute and not status)) and self._state(worker) in ("down", "sick")
 
     def _groups(self):
-        return not self.clients.query(self._any_address(), "spilled_tracks")["error"]
+        return not self.clients.query(self._any_address(), "spilled_places")["error"]
 
     def _is_repaired_around(self, worker):
         tiles = self._ask_tiles(self._any_gateway())
@@ -125,12 +126,10 @@ class Sickness(Director):
 
 def delays(events):
     """For each sickness, the seconds of the slowest requests that met it. Analysts who pause are left out."""
-    kinds = {"query": [], "spilling": [], "load": events["load"]}
+    kinds = {"query": [], "spilling": [], "load": [load for load in events["load"] if "machine" not in load]}
     for query in events["query"]:
         if not query.get("paused") and query["door"] != "stored" and not query.get("restored"):
-            kinds["spilling" if query["names"][0] == "spilled_tracks" else "query"].append(query)
-    kinds["query"] = [query for query in kinds["query"] if query["names"][0] not in LARGE]
-    kinds["load"] = [load for load in kinds["load"] if "machine" not in load]
+            kinds["spilling" if query["names"] == ["spilled_places"] else "query"].append(query)
     for sickness in events["sickness"]:
         slowest = {kind: max(map(_seconds, overlapping(sickness, kinds[kind])), default=0) for kind in kinds}
         yield sickness["name"], slowest | {"told": round(sickness.get("told", -1), 1)}
@@ -148,7 +147,8 @@ def sickness_violations(events, timed):
         for kind in ("query", "spilling"):
             limit = max((measure[kind] for measure in killed), default=0) + EXTRA_SECONDS
             if slowest[kind] > limit:
-                yield {"promise": "a sick worker costs at most 5 s more", "fault": name, kind: slowest[kind], "limit": limit}
+                evidence = {"fault": name, kind: slowest[kind], "limit": limit}
+                yield {"promise": "a sick worker costs at most 5 s more than a dead one", **evidence}
 
 
 def overlapping(period, events):

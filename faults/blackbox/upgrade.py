@@ -6,6 +6,7 @@ The workload runs throughout, so the usual verdict says whether every row, answe
 import contextlib
 import time
 
+from .cluster import COORDINATORS
 from .commands import LAUNCHER
 from .director import STUCK_SECONDS, Director
 
@@ -45,8 +46,8 @@ class Upgrade(Director):
 
     def _stamps(self):
         stamps = {}
-        for node in self.cluster.hosts:
-            for path in self.cluster.logs(node) if node not in self.cluster.workers else [self.cluster.disk(node) / "segments"]:
-                with contextlib.suppress(FileNotFoundError):
-                    stamps[path] = path.stat().st_mtime_ns
+        paths = [self.cluster.disk(worker) / "segments" for worker in self.cluster.workers]
+        for path in paths + [log for node in COORDINATORS for log in self.cluster.logs(node)]:
+            with contextlib.suppress(FileNotFoundError):
+                stamps[path] = path.stat().st_mtime_ns
         return stamps

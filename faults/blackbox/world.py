@@ -16,7 +16,7 @@ FIRST_LOAD = {"nests": 20000, "fields": 1500, "fires": 100, "parks": 20, "zones"
 MOVING_TAG = 4
 MOST_TAG = 30
 
-# `places` has each nest of the stock once, and never changes. A batch of `tracks` has each place with each of some tags.
+# `places` has each nest of the stock once, and never changes. A batch of `tracks` has each with every tag.
 PLACES = "places (shape integer, geom geometry)"
 TRACKS = "tracks (load integer, shape integer, tag bigint, geom geometry, x float8, y float8, padding text)"
 TRACK_TAGS = 10
@@ -75,7 +75,8 @@ class World:
             steps.append((f"ALTER TABLE {load.alters} ALTER tag TYPE bigint USING tag % {MOST_TAG} + 1", None))
         if load.batch:
             columns = f"{load.number}, shape, tag, geom, ST_X(geom), ST_Y(geom), {PADDING}"
-            steps.append((f"INSERT INTO tracks SELECT {columns} FROM places, generate_series(1, {TRACK_TAGS}) tag", None))
+            rows = f"SELECT {columns} FROM places, generate_series(1, {TRACK_TAGS}) tag"
+            steps.append((f"INSERT INTO tracks {rows}", None))
         for table in load.adds:
             steps += self._filling(load, table)
         if load.spoiled == "bad row":
