@@ -105,7 +105,9 @@ class Cluster:
     def start(self, node, *flags):
         namespace = ["ip", "netns", "exec", node] if self.private else []
         command = [*namespace, self.launcher, *self._arguments(node), *flags]
-        with open(self.directory / "logs" / node, "a") as log:
+        self.kill(node)
+        on_its_disk = node in self.block_disks  # As under `up`, so that its log hangs and fills too.
+        with open(self.disk(node) / "log", "w") if on_its_disk else open(self.directory / "logs" / node, "a") as log:
             self.processes[node] = subprocess.Popen(
                 command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=self._environment(node), process_group=0
             )
@@ -118,6 +120,9 @@ class Cluster:
         self.signal(node, signal.SIGKILL)
         if node in self.processes:
             self.processes.pop(node).wait()
+            if node in self.block_disks:
+                with open(self.directory / "logs" / node, "ab") as log:
+                    log.write((self.disk(node) / "log").read_bytes())
 
     def network(self, *arguments):
         return subprocess.check_output([NETWORK, *arguments], text=True).strip()

@@ -1,11 +1,10 @@
-"""Labels that are used again by another user, or for other tables: the episode, and the verdict on it.
+"""Labels that are used again by another user, or for other tables or rows: the episode, and the verdict on it.
 
 The second load may be stored or refused. It may not be acknowledged and left out.
 """
 
 import collections
 import itertools
-import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
@@ -21,10 +20,10 @@ TABLES = ("left_bank", "right_bank")
 USERS = ("ann", "bob")
 LEFT, RIGHT = TABLES[:1], TABLES[1:]
 # The tables of Ann's first load, and then who uses its label again, for which.
-REUSES = [(LEFT, "bob", LEFT), (LEFT, "ann", RIGHT), (LEFT, "bob", RIGHT)]
+REUSES = [(LEFT, "bob", LEFT), (LEFT, "ann", RIGHT), (LEFT, "ann", LEFT), (LEFT, "bob", RIGHT)]
 REUSES_IN_A_BLOCK = [*REUSES, (LEFT, "ann", TABLES), (TABLES, "ann", RIGHT)]
 WAYS = {"copy": REUSES, "append": REUSES, "block": REUSES_IN_A_BLOCK, "overlap": REUSES_IN_A_BLOCK}
-WAYS |= {"command": REUSES[:2], "writers": REUSES[:2]}
+WAYS |= {"command": REUSES[:3], "writers": REUSES[:3]}
 
 
 class Use(NamedTuple):
@@ -36,6 +35,10 @@ class Use(NamedTuple):
 
 
 class Labels(Director):
+    def __init__(self, cluster, clients):
+        super().__init__(cluster, clients)
+        self.staged = set()
+
     def label_is_reused(self):
         """The controller dies between the first uses and the second. The first are also sent again."""
         self._insist(f"CREATE TABLE IF NOT EXISTS {table} {COLUMNS}" for table in TABLES)
@@ -73,9 +76,14 @@ class Labels(Director):
 
         def send(connection):
             if use.way in ("command", "writers"):
-                _run_command(use, connection)
+                _run_command(use, connection, self.history.directory / f"reused-{use.marker}.csv")
+            elif use.way == "append" and use in self.staged:  # A retry sends only the call.
+                _send(connection, _steps(use)[-2:])
             else:
-                _send(connection, _steps(use))
+                *steps, last = _steps(use)
+                _send(connection, steps)
+                self.staged.add(use)
+                _send(connection, [last])
 
         def is_decided():
             with Connection(self._any_address(), self._login(use)) as connection:
@@ -112,12 +120,11 @@ def _send(connection, steps):
         connection.run(sql, data)
 
 
-def _run_command(use, connection):
-    with tempfile.NamedTemporaryFile("w", suffix=".csv") as file:
-        print("load,shape,tag,geom", _rows(use), sep="\n", end="", file=file, flush=True)
-        options = ["--label", use.label, "--srid", 0, *(["--writers", 2] if use.way == "writers" else [])]
-        cluster = {"gateways": [connection.address], "login": connection.login}
-        raise_failure(geoquilt("load", use.tables[0], file.name, *options, **cluster))
+def _run_command(use, connection, path):
+    path.write_text("load,shape,tag,geom\n" + _rows(use))
+    options = ["--label", use.label, "--srid", 0, *(["--writers", 2] if use.way == "writers" else [])]
+    cluster = {"gateways": [connection.address], "login": connection.login}
+    raise_failure(geoquilt("load", use.tables[0], path, *options, **cluster))
 
 
 def _is_passing(error):

@@ -17,6 +17,7 @@ from .wire import DISK_FULL
 
 SPILLED_BYTES = 4 << 20
 ROTTING_SECONDS = 20
+QUERY_KINDS = ("places", "spilled_places", "other query")
 EXTRA_SECONDS = 5  # What a sick worker may cost, beyond a killed one.
 
 
@@ -126,10 +127,10 @@ class Sickness(Director):
 
 def delays(events):
     """For each sickness, the seconds of the slowest requests that met it. Analysts who pause are left out."""
-    kinds = {"query": [], "spilling": [], "load": [load for load in events["load"] if "machine" not in load]}
+    kinds = {kind: [] for kind in QUERY_KINDS} | {"load": [load for load in events["load"] if "machine" not in load]}
     for query in events["query"]:
         if not query.get("paused") and query["door"] != "stored" and not query.get("restored"):
-            kinds["spilling" if query["names"] == ["spilled_places"] else "query"].append(query)
+            kinds[query["names"][0] if query["names"][0] in QUERY_KINDS else "other query"].append(query)
     for sickness in events["sickness"]:
         slowest = {kind: max(map(_seconds, overlapping(sickness, kinds[kind])), default=0) for kind in kinds}
         yield sickness["name"], slowest | {"told": round(sickness.get("told", -1), 1)}
@@ -144,7 +145,7 @@ def sickness_violations(events, timed):
     measured = list(delays(events))
     killed = [slowest for name, slowest in measured if name == faults.kill.__name__]
     for name, slowest in measured if timed else []:
-        for kind in ("query", "spilling"):
+        for kind in QUERY_KINDS:
             limit = max((measure[kind] for measure in killed), default=0) + EXTRA_SECONDS
             if slowest[kind] > limit:
                 evidence = {"fault": name, kind: slowest[kind], "limit": limit}
