@@ -273,4 +273,4 @@ _MIXED = """worker_stops storm disk_is_lost tile_is_lost leader_fails storm disk
 all_crash storm spill_is_interrupted controller_is_cut_off storm worker_joins lagging_coordinator storm
 coordinator_was_full log_is_damaged storm coordinator_is_gone log_is_damaged catalog_goes_back
 rolling_restart snapshots_age one_replica_is_left""".split()
-ALL = ["upgrade", *_MIXED, "label_is_reused", *FOREIGN, *SICK, *ROTTEN, LAST]
+ALL = ["upgrade", *_MIXED, "label_is_reused", *FOREIGN, *SICK, "sickness_spreads", *ROTTEN, LAST]

@@ -12,6 +12,7 @@ import threading
 import time
 
 from . import faults, scratch
+from .cluster import REPAIR_SECONDS
 from .director import Director
 from .wire import DISK_FULL
 
@@ -53,6 +54,18 @@ class Sickness(Director):
                 if len(self.cluster.workers) > 3:
                     self._await(f"repair around {worker}", lambda: self._is_repaired_around(worker))
             self._await(f"the return of {worker}", lambda: self._is_back(worker))
+
+    def sickness_spreads(self):
+        """To any number of workers, and the controller dies. Nothing need be served, but nothing may be wrong."""
+        self._require(self.cluster.block_disks, "--large and loop devices")
+        workers = self.draw.sample(self.cluster.workers, self.draw.randint(2, len(self.cluster.workers)))
+        leader = self._leader()
+        with self._asking("spilled_places"), contextlib.ExitStack() as epidemic:
+            for worker in workers:
+                epidemic.enter_context(self._fault(self.draw.choice(faults.SICKNESSES), worker))
+                time.sleep(self.draw.uniform(0, 6))
+            with self._fault(faults.kill, leader):
+                time.sleep(self.draw.choice([2, 10, 2 * REPAIR_SECONDS]))
 
     def _is_spilling(self, worker):
         for _ in range(50):
