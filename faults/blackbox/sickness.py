@@ -76,9 +76,12 @@ class Sickness(Director):
 
     def _tells(self, worker, kind):
         """One that has stopped, or has no descriptor for the connection, cannot answer."""
-        mute = not self.cluster.running(worker) or kind is faults.use_up_descriptors
+        stopped = not self.cluster.running(worker)
+        mute = stopped or kind is faults.use_up_descriptors
         status = self.cluster.readiness(worker)
-        return (status == 503 or (mute and not status)) and self._state(worker) in ("down", "sick")
+        shown = self._ask(f"SELECT state, sickness IS NULL FROM system.workers WHERE name = '{worker}'")
+        is_shown = shown == [["down", "f"]] or (stopped and shown == [["down", "t"]])
+        return is_shown and (status == 503 or (mute and not status))
 
     def _groups(self):
         return not self.clients.query(self._any_address(), "spilled_places")["error"]
@@ -88,12 +91,8 @@ class Sickness(Director):
         return tiles and all(int(healthy) >= 3 and worker not in replicas.split(",") for replicas, healthy, _ in tiles)
 
     def _is_back(self, worker):
-        holds = self._ask(f"SELECT tiles > 0 FROM system.workers WHERE name = '{worker}'") == [["t"]]
-        return holds and self._state(worker) == "up" and self.cluster.readiness(worker) == 200
-
-    def _state(self, worker):
-        rows = self._ask(f"SELECT state FROM system.workers WHERE name = '{worker}'")
-        return rows and rows[0][0]
+        shown = self._ask(f"SELECT state, tiles > 0 FROM system.workers WHERE name = '{worker}'")
+        return shown == [["up", "t"]] and self.cluster.readiness(worker) == 200
 
     def one_scratch_rots(self):
         """On one worker, which is then a sick one: no query may fail."""

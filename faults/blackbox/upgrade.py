@@ -11,7 +11,8 @@ from .commands import LAUNCHER
 from .director import STUCK_SECONDS, Director
 
 EARLIER_SECONDS = 30
-MOST_KILLS = 12
+KILLS = 8
+LOG_STEP_BLOCKS = 64  # of 512 bytes
 SENT_AGAIN = 20
 
 
@@ -23,31 +24,31 @@ class Upgrade(Director):
         self.history.tell("fault", name="upgrade", node="all")
         self._kill_all(self.cluster.hosts)
         self.cluster.launcher = LAUNCHER
-        writes = 1
-        for _ in range(MOST_KILLS):  # Each start gets further than the last.
+        for kill in range(KILLS):
             self._revive()
-            if not self._await_writes(round(writes)):
-                break
-            self.history.tell("fault", name="kill", node="all")
+            changed = self._await_changes(self.draw.randint(1, 1 + kill))
             self._kill_all(self.cluster.hosts)
-            writes *= self.draw.uniform(1.1, 1.9)
+            self.history.tell("fault", name="kill", node="all", writing=changed)
         self._heal()
         for load in self.draw.sample(earlier, min(SENT_AGAIN, len(earlier))):
             self._await(f"{load.label} again", lambda: not self.clients.load(self._any_address(), load)["error"])
 
-    def _await_writes(self, count):
-        """Until the catalog's logs or the workers' segments have changed so often. False if they come to rest."""
-        deadline, last = time.monotonic() + STUCK_SECONDS, self._stamps()
-        while count and time.monotonic() < deadline:
-            time.sleep(0.005)
+    def _await_changes(self, count):
+        """Until the catalog or the segments have been seen to change so often. Returns which did last."""
+        deadline, last, changed = time.monotonic() + STUCK_SECONDS, self._stamps(), []
+        while len(changed) < count and time.monotonic() < deadline:
+            time.sleep(0.002)
             stamps = self._stamps()
-            count, last = count - (stamps != last), stamps
-        return not count
+            changed += [path.parent.name for path in stamps.keys() & last if stamps[path] != last[path]][:1]
+            last = stamps
+        return changed and ("segments" if changed[-1] in self.cluster.workers else "catalog")
 
     def _stamps(self):
+        """The logs' sizes are in steps so large that the new sessions of each start seldom show."""
         stamps = {}
-        paths = [self.cluster.disk(worker) / "segments" for worker in self.cluster.workers]
-        for path in paths + [log for node in COORDINATORS for log in self.cluster.logs(node)]:
-            with contextlib.suppress(FileNotFoundError):
-                stamps[path] = path.stat().st_mtime_ns
+        with contextlib.suppress(FileNotFoundError):
+            for log in (log for node in COORDINATORS for log in self.cluster.logs(node)):
+                stamps[log] = log.stat().st_blocks // LOG_STEP_BLOCKS
+            for segments in (self.cluster.disk(worker) / "segments" for worker in self.cluster.workers):
+                stamps[segments] = segments.stat().st_mtime_ns
         return stamps
