@@ -44,5 +44,8 @@ Segments of 0.1 are rewritten, not listed in a file of adopted ones, which would
 in its old form. It is renamed only after the last segment, so it also says that the work is unfinished, and a file of 0.1 that is copied in later is never adopted. This is why a
 worker's own new lineage file must not count: a foreign directory would be believed at its second start.
 
-**Not covered.** A file of another 0.1 cluster that was put into a good directory *before* its upgrade is refused only if its types, rows or extent contradict the catalog; if its part is unknown,
-it is adopted and deleted as garbage. Only a comparison of replicas could do better. A worker that holds a reissued id while the load that takes it is still open never serves it, but counts as a replica of it until its next start.
+**A wrong guess.** That the catalog's types, counts and extents would give away a file that was put into a good directory *before* its upgrade. With the files of a cluster that had run the same script,
+two were refused, but one passed, and a row came twice. So the files of one part are now also compared where they overlap, and both go if they differ.
+
+**Not covered.** Such a file is still believed if it fits the catalog and has *replaced* the worker's own, or overlaps none; if its part is unknown, it is adopted and deleted as garbage.
+Only a comparison between workers could do better. A worker that holds a reissued id while the load that takes it is still open never serves it, but counts as a replica of it until its next start.

@@ -185,12 +185,17 @@ final class SegmentDirectory {
   }
 
   /** It may hold the only copy of commits that the catalog has lost, so it is kept for good. */
-  void setAsideStray(Path file) {
+  void setAsideStray(Path file, String why) {
     unreadable.incrementAndGet();
     Path aside = withExtension(file, STRAY);
-    LOG.error(
-        "setting aside {}: its part's id was given out twice, so the catalog went back", aside);
+    LOG.error("setting aside {}: {}", aside, why);
     rename(file, aside);
+  }
+
+  List<Path> strays() throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.filter(file -> file.toString().endsWith(STRAY)).toList();
+    }
   }
 
   private static boolean rename(Path file, Path aside) {

@@ -1,8 +1,14 @@
 package org.geoquilt.storage;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multimap;
+import com.google.common.collect.Multimaps;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.geoquilt.data.SqlException;
@@ -56,6 +62,7 @@ public final class SegmentMigration {
       for (Path file : directory.tidy()) {
         adopt(file);
       }
+      setAsideContradictions();
     } catch (IOException e) {
       throw DiskErrors.of("upgrade the segments", volume.path(), e);
     }
@@ -70,6 +77,52 @@ public final class SegmentMigration {
         case DATA_CORRUPTED -> LOG.error("{} is not adopted: {}", file, e.getMessage());
         default -> throw e;
       }
+    }
+  }
+
+  /**
+   * Nothing says which of two is right, so both go, and other replicas make up for them. Those that
+   * went before a kill still testify.
+   */
+  private void setAsideContradictions() throws IOException {
+    List<StoredSegment> segments = new ArrayList<>();
+    try {
+      for (Path file : Iterables.concat(directory.tidy(), directory.strays())) {
+        openOwn(file).ifPresent(segments::add);
+      }
+      Multimap<PartIdentity, StoredSegment> byPart =
+          Multimaps.index(segments, stored -> stored.segment().identity());
+      for (StoredSegment stored : segments) {
+        if (byPart.get(stored.segment().identity()).stream()
+            .anyMatch(other -> contradict(stored, other))) {
+          directory.setAsideStray(stored.path(), "another file of its part has other rows");
+        }
+      }
+    } finally {
+      segments.forEach(StoredSegment::release);
+    }
+  }
+
+  /** The store reports the others when it is opened. */
+  private Optional<StoredSegment> openOwn(Path file) throws IOException {
+    try {
+      StoredSegment stored = new StoredSegment(volume.disk(), file, BufferPool.COMMON);
+      if (stored.segment().identity().cluster().equals(cluster)) {
+        return Optional.of(stored);
+      }
+      stored.release();
+    } catch (SqlException e) {
+      LOG.debug("{} is not compared: {}", file, e.getMessage());
+    }
+    return Optional.empty();
+  }
+
+  private static boolean contradict(StoredSegment one, StoredSegment other) {
+    try {
+      return !one.equals(other) && !SegmentComparison.agree(one.segment(), other.segment());
+    } catch (SqlException damaged) {
+      LOG.warn("{} is not compared: {}", one.path(), damaged.getMessage());
+      return false;
     }
   }
 

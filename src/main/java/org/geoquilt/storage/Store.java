@@ -75,7 +75,8 @@ public final class Store implements AutoCloseable {
 
   private void setAside(List<StoredSegment> strays) {
     for (StoredSegment stray : strays) {
-      directory.setAsideStray(stray.path());
+      directory.setAsideStray(
+          stray.path(), "the catalog went back, and gave its part's id out again");
       stray.release();
     }
   }

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.geoquilt.data.Batch;
 import org.geoquilt.data.Type;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.KeyRanges;
@@ -71,6 +73,38 @@ class SegmentMigrationTest {
     Directories.copy(killed, resumed);
     migrate(Volume.of(resumed), Map.of());
     assertThat(Directories.contents(resumed)).isEqualTo(Directories.contents(done));
+  }
+
+  @Test
+  void theFilesOfSeveralReplicasAgree() throws IOException {
+    Directories.copy(directory.resolve("worker-1/segments"), old);
+    Directories.copy(directory.resolve("worker-2/segments"), old);
+    migrate(Volume.of(old), Map.of());
+    assertThat(Directories.list(old, "*.stray")).isEmpty();
+  }
+
+  @Test
+  void twoFilesThatContradictEachOtherAreBothSetAside() throws IOException {
+    // The same ids, types and number of rows as the notes of part 39.
+    Path foreign = old.resolve("39-foreign.segment");
+    List<Type> types = List.of(Type.INTEGER, Type.TEXT);
+    PartIdentity part = new PartIdentity(CLUSTER, 39, LegacyFormat.nonce(39));
+    try (Spool spool = new Spool(part, new Schema(types, -1), Volume.of(directory), (_, _) -> {});
+        OutputStream out = Files.newOutputStream(foreign)) {
+      spool.append(
+          Batch.ofRows(
+              types,
+              List.of(
+                  new Object[] {1L, "one"}, new Object[] {2L, "two"}, new Object[] {3L, "drei"})));
+      spool.writeSegment(spool.finish(), out);
+    }
+    migrate(Volume.of(old), Map.of());
+    assertThat(Directories.list(old, "39-*.stray")).hasSize(2);
+
+    // As after a kill between the two renames.
+    Files.move(old.resolve("39-foreign.stray"), foreign);
+    migrate(Volume.of(old), Map.of());
+    assertThat(Directories.list(old, "*.stray")).hasSize(2);
   }
 
   @Test
