@@ -15,6 +15,7 @@ class LayeringTest {
       List.of(
           "geometry",
           "data",
+          "crs",
           "tiling",
           "expression",
           "plan",

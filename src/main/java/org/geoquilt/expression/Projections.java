@@ -4,55 +4,25 @@ import static org.geoquilt.data.Type.GEOMETRY;
 import static org.geoquilt.data.Type.INTEGER;
 import static org.geoquilt.data.Type.TEXT;
 
-import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.CacheLoader;
-import com.google.common.cache.LoadingCache;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.BiFunction;
-import java.util.regex.Pattern;
+import org.geoquilt.crs.CrsTables;
+import org.geoquilt.crs.Transformation;
 import org.geoquilt.data.Shapes;
-import org.geoquilt.data.SqlException;
 import org.geoquilt.data.Type;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.GeocentricBox;
 import org.locationtech.jts.geom.Geometry;
-import org.locationtech.proj4j.CRSFactory;
-import org.locationtech.proj4j.CoordinateTransform;
-import org.locationtech.proj4j.CoordinateTransformFactory;
-import org.locationtech.proj4j.Proj4jException;
-import org.locationtech.proj4j.ProjCoordinate;
-import org.locationtech.proj4j.io.Proj4FileReader;
 
-/** {@code ST_Transform} on Proj4J. One instance keeps its latest transformation, for one thread. */
+/** {@code ST_Transform}. One instance keeps its latest transformation, for one thread. */
 final class Projections {
   private static final String LON_LAT = "+proj=longlat +datum=WGS84";
   private static final String IN_METRES = " +datum=WGS84 +units=m";
 
-  private static final int FIRST_ESRI_CODE = 37_000;
+  private final Latest<List<Object>, Transformation> transformation =
+      new Latest<>(ends -> Transformation.between(ends.getFirst(), ends.getLast()));
 
-  /** It needs grids that Proj4J lacks, and would silently come out tens of metres off. */
-  private static final String GRID_DATUM = "+datum=NAD27";
-
-  /** Those parameters that are numbers or names of what is built in. */
-  private static final Pattern HARMLESS =
-      Pattern.compile(
-          "\\+(nadgrids=@null|(proj|ellps|datum|towgs84|pm|axis|units|to_meter|zone|south|no_defs|no_uoff|wktext|type"
-              + "|lat_(0|1|2|ts)|lon_0|lonc|alpha|gamma|azi|[xyk]_0|[abfhkR]|R_A|rf|es)(=[\\w.,+'\"-]+)?)");
-
-  /** Proj4J finds a definition by reading through its whole file. */
-  private static final LoadingCache<Integer, Optional<String>> DEFINITIONS =
-      CacheBuilder.newBuilder().maximumSize(256).build(CacheLoader.from(Projections::lookUp));
-
-  private final Latest<List<String>, CoordinateTransform> transformation =
-      new Latest<>(
-          ends ->
-              new CoordinateTransformFactory()
-                  .createTransform(
-                      new CRSFactory().createFromParameters(null, ends.getFirst()),
-                      new CRSFactory().createFromParameters(null, ends.getLast())));
+  private final Latest<Integer, String> projText = new Latest<>(CrsTables::projText);
 
   static void defineIn(Library library) {
     for (Type target : List.of(INTEGER, TEXT)) {
@@ -86,80 +56,25 @@ final class Projections {
     };
   }
 
+  /** As in PostGIS, an SRID that is paired with a text stands for its {@code proj4text}. */
   private Geometry transform(Arguments row) {
     Geometry shape = row.shape(0);
-    boolean labelled = row.size() == 2;
-    if (labelled && shape.getSRID() == 0) {
+    if (row.size() == 2 && shape.getSRID() == 0) {
       throw Arguments.invalid("ST_Transform: Input geometry has unknown (0) SRID");
     }
-    Object target = row.get(row.size() - 1);
-    int srid = target instanceof Long code ? code.intValue() : 0;
-    return labelled && srid == shape.getSRID()
-        ? shape
-        : project(
-            shape,
-            system(labelled ? (Object) (long) shape.getSRID() : row.get(1)),
-            system(target),
-            srid);
-  }
-
-  /** The parameters for an SRID, for {@code EPSG:n}, or as they were given. */
-  private static String system(Object name) {
-    String text = name.toString();
-    return text.matches("(?i)(epsg:)?-?\\d{1,9}")
-        ? definition(Integer.parseInt(text.replaceFirst(".*:", "")))
-        : withoutFiles(text);
-  }
-
-  /** Proj4J opens any path that is given as a grid. */
-  private static String withoutFiles(String definition) {
-    for (String parameter : definition.strip().split("\\s+", -1)) {
-      if (!HARMLESS.matcher(parameter).matches()) {
-        throw SqlException.unsupported("the projection parameter \"" + parameter + "\"");
-      }
+    if (!(row.get(row.size() - 1) instanceof Long target)) {
+      Object source = row.size() == 2 ? projText.of(shape.getSRID()) : row.get(1);
+      return project(shape, source, row.get(row.size() - 1), 0);
     }
-    return definition;
+    int srid = target.intValue();
+    if (row.size() == 3) {
+      return project(shape, row.get(1), projText.of(srid), srid);
+    }
+    return srid == shape.getSRID() ? shape : project(shape, shape.getSRID(), srid, srid);
   }
 
-  private Geometry project(Geometry shape, String from, String to, int srid) {
-    if (from.contains(GRID_DATUM) != to.contains(GRID_DATUM)) {
-      throw SqlException.unsupported("a transformation between NAD27 and another datum");
-    }
-    try {
-      CoordinateTransform transform = transformation.of(List.of(from, to));
-      return Shapes.move(
-          shape,
-          srid,
-          at -> {
-            ProjCoordinate moved =
-                transform.transform(new ProjCoordinate(at[0], at[1]), new ProjCoordinate());
-            if (!moved.hasValidXandYOrdinates()) {
-              throw Arguments.invalid("transform: a point lies outside the projection's domain");
-            }
-            at[0] = moved.x;
-            at[1] = moved.y;
-          });
-    } catch (Proj4jException | IllegalStateException e) {
-      throw Arguments.invalid("transform: " + e.getMessage());
-    }
-  }
-
-  private static String definition(int srid) {
-    return DEFINITIONS
-        .getUnchecked(srid)
-        .orElseThrow(() -> Arguments.invalid("Cannot find SRID (" + srid + ") in spatial_ref_sys"));
-  }
-
-  private static Optional<String> lookUp(int srid) {
-    try {
-      return Optional.ofNullable(
-              new Proj4FileReader()
-                  .readParametersFromFile(
-                      srid < FIRST_ESRI_CODE ? "epsg" : "esri", String.valueOf(srid)))
-          .map(parameters -> String.join(" ", parameters));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  private Geometry project(Geometry shape, Object from, Object to, int srid) {
+    return transformation.of(List.of(from, to)).apply(shape, srid);
   }
 
   /** A polar plane, a UTM zone, an equal-area zone 30 degrees high, or else Mercator's. */

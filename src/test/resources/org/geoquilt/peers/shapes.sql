@@ -114,9 +114,19 @@ $projected := ST_Point(-74.006, 40.7128, 4326), 3857 ;; ST_Point(-74.006, 40.712
   ;; ST_Point(1, 2), 3857 ;; ST_Point(1, 2, 4326), 99999
 ~0.001 ST_AsEWKT(ST_Transform($projected))
 ~1e-8 ST_AsEWKT(ST_Transform(ST_Transform($projected), 4326))
--- Between datums, PROJ may choose another shift than Proj4J has.
+-- Between datums: a metre
 $shifted := ST_Point(-1.5, 52, 4326), 27700 ;; ST_Point(5, 52, 4326), 28992 ;; ST_Point(8, 47, 4326), 2056 ;; ST_Point(9, 50, 4326), 31467 ;; ST_Point(4.5, 50.7, 4326), 31370
 ~1 ST_AsEWKT(ST_Transform($shifted))
+$written := '+proj=stere +lat_0=45 +lon_0=10 +k=0.99 +datum=WGS84' ;; '+proj=aeqd +lat_0=90 +lon_0=10 +datum=WGS84 +units=km' ;; '+proj=aeqd +lat_0=40 +R=6371000' ;; '+proj=lcc +lat_1=44d30''N +lat_2=49 +lon_0=2d20''14"E +ellps=intl +to_meter=0.5'
+  ;; '+proj=tmerc +lon_0=9 +lat_0=10 +R=6371000' ;; '+proj=tmerc +lon_0=9 +ellps=bessel +towgs84=598.1,73.7,418.2,0.202,0.045,-2.455,6.7' ;; '+proj=utm +zone=32 +south +datum=NAD83' ;; '+proj=cea +k_0=0.9 +ellps=GRS80' ;; '+proj=mill +ellps=WGS84'
+  ;; '+proj=eqc +lat_0=5 +lat_ts=30 +pm=paris +ellps=clrk80ign' ;; '+proj=merc +lat_ts=20 +a=6378137 +b=6378137 +nadgrids=@null +wktext' ;; '+proj=cass +lon_0=9 +R=6371000' ;; '+proj=poly +lon_0=5 +lat_0=30 +datum=WGS84' ;; 'EPSG:3035' ;; 'ESRI:54009' ;; '+proj=longlat +pm=ferro +datum=WGS84'
+~0.001 ST_AsEWKT(ST_Transform('SRID=4326;LINESTRING ZM (9 50 100 1, 12 48 -20 2)'::geometry, $written))
+~1e-8 ST_AsEWKT(ST_Transform(ST_Point(10, 20), $written, 4326))
+$raised := 'SRID=4326;POINT Z (9 50 800)'::geometry ;; 'SRID=4979;POINT Z (9 50 800)'::geometry ;; 'SRID=4326;POINT M (9 50 800)'::geometry ;; 'SRID=4326;POINT EMPTY'::geometry
+~0.001 ST_AsEWKT(ST_Transform($raised, 4978))
+~0.001 ST_AsEWKT(ST_Transform($raised, 32632))
+~1e-6 ST_AsEWKT(ST_Transform('SRID=4978;POINT Z (4057796 642692 4863402)'::geometry, 4979))
+~1 ST_AsEWKT(ST_Transform('SRID=4326;POINT Z (-1.5 52 800)'::geometry, 27700))
 
 -- Geography: a millimetre, or a tenth of a square metre
 $spot := 'POINT(0 0)'::geography ;; 'POINT(179.9 10)'::geography ;; 'POINT(-180 0.5)'::geography ;; 'POINT(20 90)'::geography ;; 'POINT(-122.4 37.8)'::geography ;; 'POINT(100 -85)'::geography

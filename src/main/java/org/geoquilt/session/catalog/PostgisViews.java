@@ -1,29 +1,22 @@
 package org.geoquilt.session.catalog;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.geoquilt.session.catalog.View.row;
 
 import com.google.common.base.Suppliers;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Locale;
-import java.util.Properties;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
+import org.geoquilt.crs.CrsTables;
 import org.geoquilt.data.Dimensions;
 import org.geoquilt.data.Modifiers;
 import org.geoquilt.data.Type;
 import org.geoquilt.session.catalog.Relation.Attribute;
-import org.locationtech.proj4j.CRSFactory;
 
 /** PostGIS's lists of spatial columns and of reference systems. */
 record PostgisViews(Database database) {
   /** The release whose behaviour Geoquilt follows. */
   static final String VERSION = "3.3.0";
 
-  private static final Pattern DEFINITION = Pattern.compile("(?m)^<(\\d+)> *(.*?) *<>");
   private static final Supplier<List<Object[]>> SYSTEMS =
       Suppliers.memoize(PostgisViews::readSystems);
 
@@ -34,7 +27,7 @@ record PostgisViews(Database database) {
         new View(
             "public",
             "spatial_ref_sys",
-            "srid int4, auth_name varchar=EPSG, auth_srid int4, srtext varchar, proj4text varchar",
+            "srid int4, auth_name varchar, auth_srid int4, srtext varchar, proj4text varchar",
             () -> SYSTEMS.get().stream()));
   }
 
@@ -67,23 +60,9 @@ record PostgisViews(Database database) {
         type);
   }
 
-  /** The very definitions that ST_Transform uses. */
   private static List<Object[]> readSystems() {
-    try (InputStream definitions = CRSFactory.class.getResourceAsStream("/proj4/nad/epsg");
-        InputStream texts = CRSFactory.class.getResourceAsStream("/proj4/wkt/epsg.properties")) {
-      Properties wellKnown = new Properties();
-      wellKnown.load(texts);
-      return DEFINITION
-          .matcher(new String(definitions.readAllBytes(), ISO_8859_1))
-          .results()
-          .map(
-              system -> {
-                Long code = Long.valueOf(system.group(1));
-                return row(code, code, wellKnown.getProperty(system.group(1), ""), system.group(2));
-              })
-          .toList();
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
+    return CrsTables.listings().stream()
+        .map(s -> row(s.srid(), s.authority(), s.srid(), s.wellKnownText(), s.projText()))
+        .toList();
   }
 }

@@ -1,0 +1,127 @@
+package org.geoquilt.crs;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toMap;
+
+import com.google.common.base.Splitter;
+import com.google.common.base.Suppliers;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.zip.GZIPInputStream;
+import org.geoquilt.data.SqlException;
+import org.geoquilt.data.SqlState;
+
+/** The generated tables, which a README beside them describes. Each is read when first needed. */
+public final class CrsTables {
+  /** A row of {@code spatial_ref_sys}. */
+  public record Listing(int srid, String authority, String wellKnownText, String projText) {}
+
+  private static final Splitter TABS = Splitter.on('\t');
+  private static final Pattern UNSHIFTED =
+      Pattern.compile("datum=(WGS84|NAD83)|nadgrids=@null|towgs84=0(,0)+ ");
+
+  /** Lines are kept whole, since few of them are ever used. */
+  private static final Supplier<Map<Integer, String>> SYSTEMS =
+      Suppliers.memoize(
+          () ->
+              lines("systems").stream()
+                  .collect(toMap(line -> Integer.valueOf(key(line)), line -> line)));
+
+  private static final Supplier<Map<String, List<String>>> SHIFTS =
+      Suppliers.memoize(() -> lines("shifts").stream().collect(groupingBy(CrsTables::key)));
+
+  private CrsTables() {}
+
+  public static List<Listing> listings() {
+    return read("wkt").stream()
+        .map(
+            text -> {
+              int srid = Integer.parseInt(text.getFirst());
+              List<String> row = system(srid);
+              return new Listing(srid, row.get(1), text.getLast(), row.get(2));
+            })
+        .toList();
+  }
+
+  /**
+   * The PROJ string of an SRID, if its datum is as good as WGS 84. A string has room for only one
+   * of a datum's shifts, and for other datums PostGIS's table often has another than ours, or none.
+   */
+  public static String projText(int srid) {
+    List<String> row = system(srid);
+    if (row.size() == 3 || !UNSHIFTED.matcher(row.get(2)).find()) {
+      throw SqlException.unsupported(
+          "a transformation between SRID " + srid + " and a text",
+          "Give both systems as SRIDs or both as texts, or go through SRID 4326.");
+    }
+    return row.get(2);
+  }
+
+  static ReferenceSystem referenceSystem(int srid) {
+    List<String> row = system(srid);
+    if (row.size() == 3) {
+      throw SqlException.unsupported("a transformation from or to SRID " + srid);
+    }
+    return new ReferenceSystem(
+        srid,
+        ReferenceSystem.Kind.valueOf(row.get(3)),
+        Integer.parseInt(row.get(4)),
+        Math.toRadians(Double.parseDouble(row.get(5))),
+        AreaOfUse.parse(row.get(6)),
+        ConcatenatedOperation.parse(row.get(7)));
+  }
+
+  /** In the order of preference among those that cover equally much. */
+  static List<DatumShift> shifts(int from, int to) {
+    return SHIFTS.get().getOrDefault(from + " " + to, List.of()).stream()
+        .map(TABS::splitToList)
+        .map(
+            row ->
+                new DatumShift(
+                    AreaOfUse.parse(row.get(1)),
+                    Double.parseDouble(row.get(2)),
+                    row.get(3).equals("1"),
+                    row.get(4)))
+        .toList();
+  }
+
+  private static List<String> system(int srid) {
+    String line = SYSTEMS.get().get(srid);
+    if (line == null) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE, "Cannot find SRID (" + srid + ") in spatial_ref_sys");
+    }
+    return TABS.splitToList(line);
+  }
+
+  static double[] numbers(String text) {
+    return Splitter.on(' ').splitToStream(text).mapToDouble(Double::parseDouble).toArray();
+  }
+
+  static List<List<String>> read(String table) {
+    return lines(table).stream().map(TABS::splitToList).toList();
+  }
+
+  private static String key(String line) {
+    return line.substring(0, line.indexOf('\t'));
+  }
+
+  private static List<String> lines(String table) {
+    try (BufferedReader reader =
+        new BufferedReader(
+            new InputStreamReader(
+                new GZIPInputStream(CrsTables.class.getResourceAsStream(table + ".tsv.gz")),
+                UTF_8))) {
+      return reader.lines().toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
