@@ -38,7 +38,7 @@ Other things stood in the way:
 
 Through psql, on five workers with one thread and 128 MiB of heap and of pool, each on its own ext4 on a loop device. Four clients each repeated one statement: a scan
 of 20 million points (570 MiB on each worker), a join across borders, a grouping through an exchange, and a small load. The machine was shared, at load 40 to 60. Each
-fault ran once, for 10 to 25 s; those marked * with 8 million points. No statement failed, and every answer was the same.
+fault ran once, for 10 to 25 s unless it says otherwise; those marked * with 8 million points. No statement failed, and every answer was the same.
 
 | fault | worst scan | join | grouping | load | shown as down after |
 |---|--:|--:|--:|--:|--:|
@@ -53,6 +53,10 @@ fault ran once, for 10 to 25 s; those marked * with 8 million points. No stateme
 | slow: 5 MiB/s, with a cold cache | 1.9 | 1.9 | 5.5 | 0.7 | never |
 | slow: 1 MiB/s | 2.6 | 3.1 | 3.1 | 0.8 | for 1 s of 20 |
 | all five frozen | 0.3 | 0.3 | not run | not run | 5.4 |
+| one of three workers frozen, with 12 million points | 0.8 | 0.7 | 1.5 | 0.8 | 4.4 |
+| the same, its reads hanging | 2.6 | 2.5 | 2.3 | 0.2 | 4.1 |
+| one of 24 frozen, with 4 million points, on four cores at load 120 | 1.0 | 1.3 | 3.1 | 1.7 | 5.3 |
+| the same, killed | 1.6 | 1.9 | 4.3 | 1.7 | 10.6 |
 
 Each worker whose disk was given back was `up` within 1.5 s. With two frozen, queries took up to 2.4 s, and loads waited for the thaw. With all five full, scans and joins went on, and groupings and loads failed with 53100.
 With 200 MB left on each, an oversized grouping failed after 5 s and an oversized load after 15 s. No worker was shown as down, and 30 groupings and 30 loads beside them succeeded.
