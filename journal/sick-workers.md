@@ -32,6 +32,8 @@ Other things stood in the way:
 - I took a failed probe for the sign of a full disk. On a real one the worker kept freeing its own outboxes and merged parts, the probe found
   8 KiB, and the worker stayed `up` while its writes failed. Hence the least room.
 - I let the controller go on repairing a sick worker. One without descriptors began 876 copies from its peers in 14 s.
+- I let every spill enter the kernel and hang. With all workers sick, the hung one gathered abandoned tasks until they held its memory, and the
+  black-box check got 53200 for queries that fit. A spill now waits for a stalled disk where it can be cancelled, and 53200 there counts as that worker's fault.
 - The first last resort could be a replica that hangs, while a full one could have answered. That was found by reading, and the others are now tried after 2 s.
 
 ## Measured

@@ -29,9 +29,10 @@ final class SpilledContacts {
     entries = new AtomicIntegerArray(IntStream.range(0, blocks).map(_ -> ABSENT).toArray());
   }
 
+  /** A block is worked out again sooner than a stalled disk would take it. */
   void put(int block, Contacts contacts) {
     try {
-      if (open) {
+      if (open && !file.isStalled()) {
         entries.set(block, file.append(contacts.encode()));
       }
     } catch (SqlException e) {

@@ -15,6 +15,7 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.zip.CRC32C;
 import org.geoquilt.data.SqlException;
@@ -36,6 +37,9 @@ public final class ScratchFile implements AutoCloseable {
   /** The free space is looked at whenever a file has grown by this much. */
   private static final int GROWTH_BYTES = 1 << 18;
 
+  /** How long to pause between looks at a disk that {@link #isStalled}. */
+  public static final Duration STALL_PAUSE = Duration.ofMillis(50);
+
   private record Extent(long position, int length, int checksum) {}
 
   private final Volume volume;
@@ -56,6 +60,11 @@ public final class ScratchFile implements AutoCloseable {
   ScratchFile(Volume volume, boolean mappable) {
     this.volume = volume;
     this.mappable = mappable;
+  }
+
+  /** Whether a write would probably wait in the kernel, where nothing can cancel it. */
+  public boolean isStalled() {
+    return volume.disk().isStalled();
   }
 
   /** Returns the number by which to read it. They count up from 0. */
@@ -83,11 +92,8 @@ public final class ScratchFile implements AutoCloseable {
     synchronized (opening) {
       if (file == null && !closed) {
         Path directory = volume.disk().timed(() -> Files.createDirectories(volume.path()));
-        Path path =
-            directory.resolve(
-                "spill-"
-                    + Long.toHexString(ThreadLocalRandom.current().nextLong())
-                    + SegmentDirectory.PARTIAL);
+        String name = "spill-" + Long.toHexString(ThreadLocalRandom.current().nextLong());
+        Path path = directory.resolve(name + SegmentDirectory.PARTIAL);
         file = volume.disk().open(path, CREATE_NEW, READ, WRITE);
         try {
           mapper = mappable ? FileChannel.open(path) : null;

@@ -109,19 +109,18 @@ final class Attempt implements AutoCloseable {
     }
   }
 
-  private void keep(List<byte[]> batches) {
+  private void keep(List<byte[]> batches) throws InterruptedException {
     try {
-      batches.forEach(rows::add);
+      for (byte[] batch : batches) {
+        rows.add(batch);
+      }
     } catch (SqlException e) {
       failedHere = true;
       throw e;
     }
   }
 
-  /**
-   * Whether another replica might not fail so. Anything may be the fault of a worker whose disk is
-   * in trouble, since the tasks that wait for it keep their memory.
-   */
+  /** Whether another replica might not fail so. A disk in trouble may cause any error. */
   boolean mayFareBetterElsewhere(SqlState failure) {
     return !failedHere
         && (workerIsDegraded || failure == SqlState.UNAVAILABLE || failure == SqlState.DISK_FULL);

@@ -207,6 +207,10 @@ final class Scheduler {
     started.forEach(this::wake);
   }
 
+  synchronized boolean isStalled() {
+    return disk.stalled();
+  }
+
   private int runningLimit() {
     return disk.stalled() ? ADMITTED_PER_CORE * cores : cores;
   }

@@ -29,7 +29,7 @@ final class Spool implements AutoCloseable {
     reservation = memory.reserve("a task's rows");
   }
 
-  synchronized void add(byte[] batch) {
+  synchronized void add(byte[] batch) throws InterruptedException {
     if (closed) {
       return;
     }
@@ -39,6 +39,16 @@ final class Spool implements AutoCloseable {
     if (entriesWritten == 0 && total <= MAX_MEMORY_BYTES && reservation.tryResize(total)) {
       inMemory.add(batch);
     } else {
+      spill(batch);
+    }
+  }
+
+  /** It waits for a stalled disk without the lock, so that it can be closed meanwhile. */
+  private void spill(byte[] batch) throws InterruptedException {
+    while (file.isStalled() && !closed) {
+      wait(ScratchFile.STALL_PAUSE.toMillis());
+    }
+    if (!closed) {
       file.append(batch);
       entriesWritten++;
     }

@@ -132,9 +132,12 @@ public final class TaskService {
     TaskRun run = new TaskRun(scope);
     Reply.Outcome outcome = run.run(task.plan());
     turn.account();
-    if (outcome instanceof Reply.Failed failed && failed.state() == SqlState.DISK_FULL) {
+    SqlState failure = outcome instanceof Reply.Failed failed ? failed.state() : null;
+    if (failure == SqlState.DISK_FULL) {
       // They can be computed again, and those of this query would keep the room for minutes.
       dispatcher.outboxes().close();
+    } else if (failure == SqlState.OUT_OF_MEMORY && scheduler.isStalled()) {
+      outcome = new Reply.Unable("tasks that wait for its disk hold its memory");
     }
     finish(task, scope, call, run.lastBatches(), outcome);
   }

@@ -1,11 +1,13 @@
 package org.geoquilt.operator.memory;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import org.geoquilt.data.Batch;
 import org.geoquilt.data.BatchSource;
 import org.geoquilt.data.RecordCodec;
+import org.geoquilt.expression.Checkpoint;
 import org.geoquilt.storage.ScratchFile;
 
 /** Numbered streams of batches in one {@link ScratchFile}, for any number of threads. */
@@ -19,7 +21,14 @@ public final class SpillFile implements AutoCloseable {
     file = budget.newScratchFile();
   }
 
+  /**
+   * It waits for a stalled disk at a checkpoint, so that a cancelled task gives its memory back.
+   */
   public void append(int stream, Batch batch) {
+    while (file.isStalled()) {
+      Checkpoint.pass();
+      Uninterruptibles.sleepUninterruptibly(ScratchFile.STALL_PAUSE);
+    }
     if (batch.size() > 0) {
       int entry = file.append(CODEC.encode(batch));
       synchronized (this) {
