@@ -55,4 +55,4 @@ The results may differ from PostgreSQL's in the last digits, since it rounds at 
 and regressions use the same sums, with products split exactly by `fma`, unless they underflow.
 
 Where order shows and the query gave none (`string_agg`, `array_agg`, `ST_Collect`), merged rows are
-sorted by value, for the same reason.
+sorted by value, for the same reason. That scrambled lines, and [was replaced](row-order.md).

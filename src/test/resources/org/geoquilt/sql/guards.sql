@@ -142,3 +142,29 @@ SELECT k, k FROM a GROUP BY 1, 2 HAVING k > 1 ORDER BY k
   -- (k int4, k int4) [2|2, 3|3]
 SELECT 'x', 'x', count(*) FROM a GROUP BY 1, 2
   -- (?column? text, ?column? text, count int8) [x|x|6]
+SELECT count(DISTINCT r) FROM (SELECT ARRAY(SELECT random() FROM generate_series(1, 2 + k)) r FROM many) s
+  -- (count int8) [200]
+SELECT count(DISTINCT r) FROM (SELECT ARRAY(SELECT random() FROM generate_series(1, 2) WHERE k = k) r FROM many) s
+  -- (count int8) [200]
+SELECT count(DISTINCT r) > 20 FROM many x, LATERAL (SELECT y.id r FROM many y WHERE y.k = x.k ORDER BY random() LIMIT 1) s
+  -- (?column? bool) [t]
+SELECT max(c) FROM (SELECT count(*) c FROM (SELECT * FROM many LIMIT 10) s GROUP BY ROLLUP (k)) t
+  -- (max int8) [10]
+SELECT k FROM a WHERE k = 1 OR EXISTS (SELECT FROM b WHERE b.k < 6 / (a.k - 1))
+  -- (k int4) [1, 1, 2, 3, 3]
+SELECT k, k > 1 AND (SELECT count(*) > 0 FROM b WHERE b.k < 6 / (a.k - 1)) FROM a
+  -- (k int4, ?column? bool) [1|f, 1|f, 2|t, 3|t, 3|t, null|f]
+SELECT a.k, i FROM a, generate_series(1, 2 / (a.k - 1)) i WHERE a.k > 1
+  -- (k int4, i int4) [2|1, 2|2, 3|1, 3|1]
+SELECT a.k, x FROM a, LATERAL (SELECT 6 / (a.k - 1) x FROM b ORDER BY 1 LIMIT 1) l WHERE a.k > 1
+  -- (k int4, x int4) [2|6, 3|3, 3|3]
+SELECT * FROM (SELECT k, sum(6 / (k - 1)) OVER (PARTITION BY k) FROM a) s WHERE k > 1
+  -- (k int4, sum int8) [2|6, 3|6, 3|6]
+SELECT k FROM (SELECT k, 6 / (k - 1), sum(6 / (k - 1)) OVER () FROM a) s
+  -- (k int4) [1, 1, 2, 3, 3, null]
+SELECT id, e::text FROM (VALUES (1, '[2, 1]'::jsonb), (2, '{}')) v(id, j), jsonb_array_elements(j) e, generate_series(1, id) WHERE jsonb_typeof(j) = 'array' AND id > 0
+  -- (id int4, e text) [1|1, 1|2]
+SELECT * FROM (SELECT k, i FROM a, generate_series(1, 2 / (k - 1)) i) s WHERE k > 1
+  -- (k int4, i int4) [2|1, 2|2, 3|1, 3|1]
+SELECT k, n FROM a JOIN LATERAL (SELECT a.id k, 1 n) l USING (k) WHERE k > 0
+  -- (k int4, n int4) [1|1]

@@ -124,6 +124,9 @@ final class ColumnPruning {
 
   private static Plan prune(Window window, BitSet read) {
     int width = window.input().types().size();
+    if (read.length() <= width) {
+      return prune(window.input(), read);
+    }
     window.sortKeys().forEach(key -> read.set(key.column()));
     window.calls().forEach(call -> addInputs(call.function(), read));
     read.set(width, window.types().size());

@@ -13,6 +13,7 @@ import org.geoquilt.expression.Functions;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.Fence;
 import org.geoquilt.plan.Filter;
+import org.geoquilt.plan.Generate;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.NearestJoin;
@@ -20,6 +21,7 @@ import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.Union;
+import org.geoquilt.plan.Window;
 
 /** Moves each condition as far towards the tables as it can go. */
 final class FilterPushdown {
@@ -73,8 +75,21 @@ final class FilterPushdown {
                 .toList();
         yield Plans.filter(aggregate.mapInputs(input -> push(input, below)), all);
       }
+      case Generate generate ->
+          pushPart(generate, Plans.range(0, generate.input().types().size()), all);
+      case Window window -> {
+        BitSet partition = new BitSet();
+        window.partition().forEach(partition::set);
+        yield pushPart(window, partition, all);
+      }
       default -> Plans.filter(plan.mapInputs(FilterPushdown::apply), all);
     };
+  }
+
+  /** For a step that only appends columns, and treats rows that differ in these apart. */
+  private static Plan pushPart(Plan step, BitSet columns, List<Expr> conditions) {
+    List<Expr> below = extract(conditions, condition -> canPushTo(columns, condition));
+    return Plans.filter(step.mapInputs(input -> push(input, below)), conditions);
   }
 
   private static Plan push(Join join, List<Expr> above) {

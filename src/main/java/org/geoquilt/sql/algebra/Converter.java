@@ -34,10 +34,7 @@ import org.apache.calcite.sql2rel.StandardConvertletTable;
 import org.apache.calcite.util.ImmutableBitSet;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
-import org.geoquilt.data.Type;
 import org.geoquilt.expression.Checkpoint;
-import org.geoquilt.expression.Expr;
-import org.geoquilt.expression.Functions;
 import org.geoquilt.sql.syntax.LateralJoin;
 import org.geoquilt.sql.syntax.Meaning;
 import org.geoquilt.sql.syntax.Opaque;
@@ -102,8 +99,7 @@ final class Converter extends SqlToRelConverter {
       return hoisted.get(number).query.equals(query) ? hoisted.get(number).value : captured(node);
     }
     SqlOperator operator = call.getOperator();
-    if (Opaque.meaningOf(node) instanceof Meaning.Function function
-        && Functions.isVolatile(new Expr.Call(function.name(), List.of(), Type.UNKNOWN))) {
+    if (Opaque.meaningOf(node) instanceof Meaning.Function function && function.isVolatile()) {
       // Calcite would compute equal calls once.
       operator = new Opaque.Scalar("volatile" + volatileCalls++, function);
     }

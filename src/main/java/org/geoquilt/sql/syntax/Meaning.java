@@ -6,6 +6,7 @@ import java.util.stream.IntStream;
 import org.apache.calcite.rel.RelNode;
 import org.geoquilt.data.Type;
 import org.geoquilt.expression.Expr;
+import org.geoquilt.expression.Functions;
 import org.geoquilt.plan.SortKey;
 import org.geoquilt.plan.WindowCall;
 
@@ -19,7 +20,11 @@ public sealed interface Meaning {
   record Parameter(int number) implements Meaning {}
 
   /** A function, operator or special form, by the name that the expression layer knows. */
-  record Function(String name) implements Meaning {}
+  record Function(String name) implements Meaning {
+    public boolean isVolatile() {
+      return Functions.isVolatile(new Expr.Call(name, List.of(), Type.UNKNOWN));
+    }
+  }
 
   record Cast(Type type, List<String> modifiers) implements Meaning {}
 

@@ -8,6 +8,7 @@ import org.geoquilt.data.SqlState;
 import org.geoquilt.data.Type;
 import org.geoquilt.expression.Expr;
 import org.geoquilt.expression.Functions;
+import org.geoquilt.plan.Determinism;
 import org.geoquilt.sql.syntax.Meaning;
 
 /** The forms that SQL defines by simple comparisons. */
@@ -122,6 +123,9 @@ final class Comparisons {
   /** The first pair that is not equal decides, and gives NULL if it holds a NULL. */
   private static Expr lexicographic(String operator, List<Expr> left, List<Expr> right) {
     List<Expr> equal = pairwise("=", left, right);
+    if (!equal.subList(0, left.size() - 1).stream().allMatch(Determinism::canMove)) {
+      throw SqlException.unsupported("comparing rows by a function like random()");
+    }
     List<Expr> verdicts = pairwise(operator, left, right);
     List<Expr> branches = new ArrayList<>();
     for (int i = 0; i < left.size() - 1; i++) {

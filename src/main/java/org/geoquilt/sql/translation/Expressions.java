@@ -3,6 +3,7 @@ package org.geoquilt.sql.translation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.calcite.rex.RexInputRef;
 import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
@@ -24,6 +25,8 @@ import org.geoquilt.sql.unnesting.Plans;
  * @param guard true for the rows whose value is wanted; a subquery must not fail for the others
  */
 record Expressions(Relations relations, Row row, Expr guard) {
+  private static final Set<String> CONDITIONALS = Set.of("case", "coalesce", "and", "or");
+
   Expressions(Relations relations, Row row) {
     this(relations, row, Expr.TRUE);
   }
@@ -53,8 +56,11 @@ record Expressions(Relations relations, Row row, Expr guard) {
     return guard.equals(Expr.TRUE) ? value : guarded(value, guard);
   }
 
+  /** A parameter must stay as it is until its use has given it a type. */
   private Expr guarded(Expr value, Expr condition) {
-    return Plans.mayFail(row.plan(), value) ? Functions.call("case", condition, value) : value;
+    return value.type() != Type.UNKNOWN && Plans.mayFail(row.plan(), value)
+        ? Functions.call("case", condition, value)
+        : value;
   }
 
   Expr translate(RexNode node) {
@@ -75,7 +81,7 @@ record Expressions(Relations relations, Row row, Expr guard) {
       case Meaning.Literal literal -> literal.value();
       case Meaning.Parameter parameter -> bindings().parameter(parameter.number());
       case Meaning.Captured captured -> row.captured(captured.index());
-      case Meaning.Function(String name) when name.equals("case") || name.equals("coalesce") ->
+      case Meaning.Function(String name) when CONDITIONALS.contains(name) ->
           Functions.call(name, branches(node));
       case Meaning.Function function -> function(function.name(), operands);
       case Meaning.Cast cast -> cast(operands.getFirst(), cast);
@@ -109,7 +115,7 @@ record Expressions(Relations relations, Row row, Expr guard) {
     return values;
   }
 
-  /** The operands of CASE or COALESCE, each guarded by the tests that lead to it. */
+  /** The operands of CASE, COALESCE, AND or OR, each guarded by the tests that lead to it. */
   private List<Expr> branches(RexNode conditional) {
     List<RexNode> operands = Calls.operands(conditional);
     if (!Calls.hasSubquery(conditional)) {
@@ -123,6 +129,10 @@ record Expressions(Relations relations, Row row, Expr guard) {
       values.add(value);
       if (Calls.isFunction(conditional, "coalesce")) {
         undecided = undecided.given(Functions.call("is_null", value));
+      } else if (Calls.isFunction(conditional, "and")) {
+        undecided = undecided.given(Functions.call("is_not_false", value));
+      } else if (Calls.isFunction(conditional, "or")) {
+        undecided = undecided.given(Functions.call("is_not_true", value));
       } else if (values.size() < operands.size()) {
         Expr test =
             simple

@@ -1,6 +1,9 @@
 package org.geoquilt.sql.translation;
 
 import java.util.List;
+import org.apache.calcite.plan.RelOptUtil;
+import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.logical.LogicalFilter;
 import org.apache.calcite.rel.logical.LogicalJoin;
 import org.apache.calcite.rex.RexNode;
 import org.geoquilt.data.SqlException;
@@ -10,6 +13,7 @@ import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.SortKey;
 import org.geoquilt.sql.syntax.Meaning;
+import org.geoquilt.sql.syntax.Opaque;
 import org.geoquilt.sql.unnesting.Captures;
 import org.geoquilt.sql.unnesting.Lateral;
 import org.geoquilt.sql.unnesting.Plans;
@@ -21,6 +25,46 @@ record Joins(Relations relations, LogicalJoin node) {
   /** Whether the right side reads the left. */
   static boolean isCorrelated(LogicalJoin join) {
     return !readByRight(join).isEmpty();
+  }
+
+  /** Takes the terms that can be asked before a lateral join, and returns the join with them. */
+  static RelNode filteringLeft(LogicalJoin join, List<RexNode> terms) {
+    if (!leadsToLateral(join)) {
+      return join;
+    }
+    RelNode left = join.getLeft();
+    int width = left.getRowType().getFieldCount();
+    List<RexNode> early =
+        terms.stream()
+            .filter(
+                term ->
+                    RelOptUtil.InputFinder.bits(term).length() <= width
+                        && Calls.count(term, Joins::waitsForJoin) == 0)
+            .toList();
+    terms.removeAll(early);
+    return early.isEmpty()
+        ? join
+        : join.copy(
+            join.getTraitSet(),
+            List.of(LogicalFilter.create(left, conjunction(early, join)), join.getRight()));
+  }
+
+  private static RexNode conjunction(List<RexNode> terms, RelNode owner) {
+    Opaque.Scalar and = new Opaque.Scalar("and", new Meaning.Function("and"));
+    return owner.getCluster().getRexBuilder().makeCall(terms.getFirst().getType(), and, terms);
+  }
+
+  private static boolean leadsToLateral(RelNode node) {
+    return node instanceof LogicalJoin join
+        && !join.getJoinType().generatesNullsOnLeft()
+        && (isCorrelated(join) || leadsToLateral(join.getLeft()));
+  }
+
+  /** The type of a column of USING is not known before its join. */
+  private static boolean waitsForJoin(Meaning meaning) {
+    return meaning instanceof Meaning.Subquery
+        || meaning instanceof Meaning.Merged
+        || (meaning instanceof Meaning.Function function && function.isVolatile());
   }
 
   private static List<RexNode> readByRight(LogicalJoin join) {
@@ -88,7 +132,7 @@ record Joins(Relations relations, LogicalJoin node) {
     if (!Calls.hasSubquery(on())) {
       return new Join(kind(), left.plan(), right.plan(), expressions.condition(on(), CLAUSE));
     }
-    new Subqueries(expressions).filter(on(), CLAUSE);
+    new Subqueries(expressions).filter(Calls.conjuncts(on()), CLAUSE);
     return row.plan();
   }
 
@@ -108,7 +152,7 @@ record Joins(Relations relations, LogicalJoin node) {
             Plans.concat(references.subList(read.size(), leftEnd), right.columns()),
             references.subList(leftEnd, references.size()),
             List.of());
-    new Subqueries(new Expressions(relations, row)).filter(on(), CLAUSE);
+    new Subqueries(new Expressions(relations, row)).filter(Calls.conjuncts(on()), CLAUSE);
     Plan partners = Plans.project(row.plan(), Plans.columns(right.plan()));
     return new Lateral(kind(), left.plan(), captures)
         .attach(partners)

@@ -1,5 +1,6 @@
 package org.geoquilt.sql.translation;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -11,6 +12,7 @@ import org.apache.calcite.rel.logical.LogicalJoin;
 import org.apache.calcite.rel.logical.LogicalProject;
 import org.apache.calcite.rel.logical.LogicalSort;
 import org.apache.calcite.rel.logical.LogicalValues;
+import org.apache.calcite.rex.RexNode;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 import org.geoquilt.expression.Expr;
@@ -101,18 +103,26 @@ public record Relations(Bindings bindings, List<Expr> captured, boolean repeatab
             repeatableIf(use.usedAgain().getAsBoolean()).typed(mark.getInput(), ordered);
         yield rows.with(Sizes.checked(rows.plan()));
       }
-      case LogicalFilter filter -> {
-        OrderedPlan input = typed(filter.getInput(), ordered);
-        Row row = Row.over(input.plan(), captured);
-        new Subqueries(new Expressions(this, row)).filter(filter.getCondition(), "WHERE");
-        yield OrderedPlan.project(row.plan(), input.columns(), input.order());
-      }
+      case LogicalFilter filter ->
+          where(filter.getInput(), Calls.conjuncts(filter.getCondition()), ordered);
       case LogicalJoin join -> new Joins(this, join).translate(ordered);
       case GroupingSets groups -> Aggregates.translate(this, groups, ordered);
       case LogicalSort sort -> new Sorts(this, sort).translate(ordered);
       case SetOp sets -> SetOperations.translate(this, sets, ordered);
       default -> throw SqlException.unsupported("the operator " + node.getRelTypeName());
     };
+  }
+
+  /** A lateral relation may fail for a row that WHERE drops, so it is never given one. */
+  private OrderedPlan where(RelNode from, List<RexNode> terms, boolean ordered) {
+    List<RexNode> remaining = new ArrayList<>(terms);
+    OrderedPlan input =
+        typed(
+            from instanceof LogicalJoin join ? Joins.filteringLeft(join, remaining) : from,
+            ordered);
+    Row row = Row.over(input.plan(), captured);
+    new Subqueries(new Expressions(this, row)).filter(remaining, "WHERE");
+    return OrderedPlan.project(row.plan(), input.columns(), input.order());
   }
 
   private OrderedPlan table(TableName table, boolean ordered) {

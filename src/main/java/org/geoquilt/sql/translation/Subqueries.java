@@ -27,9 +27,9 @@ record Subqueries(Expressions expressions) {
       Use use, boolean negated, Subquery subquery, Expr comparison, List<SortKey> order) {}
 
   /** Keeps the rows that pass a condition. Its plain terms go first, since they cost least. */
-  void filter(RexNode condition, String clause) {
+  void filter(List<RexNode> terms, String clause) {
     Row row = expressions.row();
-    List<RexNode> terms = Calls.conjuncts(condition);
+
     List<Expr> plain =
         terms.stream()
             .filter(term -> !Calls.hasSubquery(term))

@@ -40,7 +40,9 @@ public record Captures(List<Expr> values) {
   private static boolean relatesShapes(Expr term) {
     return term instanceof Expr.Call call
         && call.type() == Type.BOOLEAN
-        && call.arguments().stream().noneMatch(Functions::mayFail)
+        && Plans.parts(call)
+            .skip(1)
+            .noneMatch(part -> Functions.mayFail(part) && !isCastOfShape(part))
         && call.arguments().stream().filter(each -> each.type().isSpatial()).count() == 2;
   }
 
@@ -82,5 +84,11 @@ public record Captures(List<Expr> values) {
     return Plans.parts(expression)
         .filter(Expr.Input.class::isInstance)
         .map(input -> ((Expr.Input) input).index());
+  }
+
+  private static boolean isCastOfShape(Expr part) {
+    return part instanceof Expr.Call call
+        && call.function().equals("cast")
+        && call.arguments().getFirst().type().isSpatial();
   }
 }
