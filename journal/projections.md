@@ -14,7 +14,7 @@ The counts are of every twentieth code, since SIS did not finish all 5,985 in 20
 
 | | Proj4J 1.4.1 | Apache SIS 1.7 | PROJ 9.1.1 | PROJ's tables, our formulas |
 |---|---|---|---|---|
-| refused; within 1 m; up to 10 m off; more | 37; 209; 33; 20 | not finished | the reference | 0; 299; 0; 0 |
+| refused; within 1 m; up to 10 m off; more | 37; 209; 33; 20 | 27; 227; 17; 28 | the reference | 0; 299; 0; 0 |
 | ns a point: 3857, 32632, 3035, 27700 | 48, 195, 100, 220 | 29, 210, 188, 364 | 108, 163, 115, 497 | 90, 137, 148, 276 |
 | the first transformation | 0.2 s | 3.8 s | | 0.4 s |
 | size | 1.5 MB | 9.3 MB | 12 MB, and its libraries | 1.0 MB, and 2,600 lines |
