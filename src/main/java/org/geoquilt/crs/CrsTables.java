@@ -64,6 +64,11 @@ public final class CrsTables {
     return row.get(2);
   }
 
+  /** Who gave out the code. One that is not listed is taken for EPSG's. */
+  public static String authority(int srid) {
+    return SYSTEMS.get().getOrDefault(srid, "").startsWith(srid + "\tESRI") ? "ESRI" : "EPSG";
+  }
+
   static ReferenceSystem referenceSystem(int srid) {
     List<String> row = system(srid);
     if (row.size() == 3) {

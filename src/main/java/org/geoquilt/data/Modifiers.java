@@ -3,6 +3,7 @@ package org.geoquilt.data;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
+import java.util.Locale;
 import org.locationtech.jts.geom.Geometry;
 
 /** What a type's modifiers demand of a value: a length, a precision, a kind of shape, an SRID. */
@@ -167,7 +168,10 @@ public sealed interface Modifiers {
           }
         }
       }
-      throw invalid("Invalid geometry type modifier: " + word);
+      String kind = word.toUpperCase(Locale.ROOT);
+      throw WktReader.CURVED.matcher(kind).matches()
+          ? SqlException.unsupported("geometry of type " + kind)
+          : invalid("Invalid geometry type modifier: " + word);
     }
 
     @Override

@@ -20,6 +20,8 @@ public final class TextForm {
   private static final HexFormat UPPER_HEX = HexFormat.of().withUpperCase();
   private static final int QUOTED_BYTES = 100;
   private static final int NAME_BYTES = 63;
+  private static final Pattern BOX_WITH_Z =
+      Pattern.compile("(?i)\\s*BOX3D\\(\\s*(?:[^\\s,]+\\s+){2}[^\\s,]");
   private static final Pattern BOX =
       Pattern.compile(
           "(?i)\\s*BOX(?:3D)?\\(\\s*([^\\s,]+)\\s+([^\\s,]+)\\s*,\\s*([^\\s,]+)\\s+([^\\s)]+)\\s*\\)\\s*");
@@ -174,7 +176,9 @@ public final class TextForm {
   private static Box parseBox(byte[] text, int from, int to) {
     Matcher corners = BOX.matcher(decode(text, from, to));
     if (!corners.matches()) {
-      throw invalid(Type.BOX2D, text, from, to);
+      throw BOX_WITH_Z.matcher(decode(text, from, to)).lookingAt()
+          ? SqlException.unsupported("a box3d with Z")
+          : invalid(Type.BOX2D, text, from, to);
     }
     double[] at = new double[4];
     Arrays.setAll(at, i -> (Double) parse(Type.DOUBLE, corners.group(i + 1)));

@@ -18,7 +18,7 @@ import org.locationtech.jts.geom.Point;
 /** Reads PostGIS's text forms of a geometry straight from bytes: WKT, EWKT and hex (E)WKB. */
 final class WktReader {
   private static final int HINT_LENGTH = 40;
-  private static final Pattern CURVED =
+  static final Pattern CURVED =
       Pattern.compile(
           "(CIRCULARSTRING|COMPOUNDCURVE|CURVEPOLYGON|MULTICURVE|MULTISURFACE|POLYHEDRALSURFACE|TRIANGLE|TIN)Z?M?");
 

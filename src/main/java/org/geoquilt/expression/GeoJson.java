@@ -8,6 +8,7 @@ import java.util.function.DoubleBinaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.geoquilt.crs.CrsTables;
 import org.geoquilt.data.Dimensions;
 import org.geoquilt.data.ShapeKind;
 import org.geoquilt.data.Shapes;
@@ -41,7 +42,9 @@ final class GeoJson {
         srid != 0
             && ((options & (SHORT_CRS | LONG_CRS)) != 0
                 || ((options & SHORT_CRS_UNLESS_WGS_84) != 0 && srid != Shapes.WGS_84));
-    String name = ((options & LONG_CRS) != 0 ? "urn:ogc:def:crs:EPSG::" : "EPSG:") + srid;
+    String authority = named ? CrsTables.authority(srid) : "";
+    String name =
+        ((options & LONG_CRS) != 0 ? "urn:ogc:def:crs:" + authority + ":" : authority) + ":" + srid;
     String crs = "\"crs\":{\"type\":\"name\",\"properties\":{\"name\":\"" + name + "\"}},";
     GeoJson writer = new GeoJson(shape, decimals);
     boolean boxed =

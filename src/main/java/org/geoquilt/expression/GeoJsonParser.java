@@ -38,7 +38,7 @@ final class GeoJsonParser {
               .build());
 
   private static final Pattern EPSG =
-      Pattern.compile("(?:urn:ogc:def:crs:)?EPSG:(?:[\\d.]*:)?(\\d{1,6})");
+      Pattern.compile("(?:urn:ogc:def:crs:)?(?:EPSG|ESRI):(?:[\\d.]*:)?(\\d{1,6})");
 
   private final GeometryFactory factory;
   private boolean hasZ;

@@ -191,7 +191,11 @@ final class LinearReferencing {
     }
     int end = nearestEdge(point.getCoordinate());
     double into = edgeTo(end).closestPoint(point.getCoordinate()).distance(path[end - 1]);
-    return length() == 0 ? 1 : (reached[end - 1] + into) / length();
+    if (length() == 0) {
+      // PostGIS gives 1 only if the nearest edge is the last.
+      return end == path.length - 1 ? 1.0 : 0.0;
+    }
+    return (reached[end - 1] + into) / length();
   }
 
   private int nearestEdge(Coordinate place) {

@@ -9,7 +9,10 @@ import static org.geoquilt.expression.DimensionRule.FLAT;
 import static org.geoquilt.expression.DimensionRule.KEEP_Z;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.geoquilt.data.Dimensions;
@@ -99,11 +102,31 @@ final class Linework {
     return Dimensions.of(Dimensions.of(like).hasZ(), false).mark(like.getFactory().createPolygon());
   }
 
+  /**
+   * Lines are cut where they meet and where one of them ends, but not all along a shared stretch.
+   */
   private static Geometry node(Geometry lines) {
     if (lines.getDimension() != 1) {
       throw Arguments.invalid("ST_Node takes only lines");
     }
-    return lines.getFactory().buildGeometry(Geodesy.simpleParts(Overlays.union(lines)));
+    Set<Coordinate> ends = new HashSet<>();
+    for (Geometry part : Geodesy.simpleParts(lines)) {
+      if (part instanceof LineString line && !line.isEmpty()) {
+        ends.add(line.getCoordinateN(0));
+        ends.add(line.getCoordinateN(line.getNumPoints() - 1));
+      }
+    }
+    List<Geometry> pieces = new ArrayList<>();
+    for (Geometry merged : Geodesy.simpleParts(ShapeProcessing.mergeLines(Overlays.union(lines)))) {
+      Coordinate[] path = merged.getCoordinates();
+      for (int from = 0, to = 1; to < path.length; to++) {
+        if (to == path.length - 1 || ends.contains(path[to])) {
+          pieces.add(lines.getFactory().createLineString(Arrays.copyOfRange(path, from, to + 1)));
+          from = to;
+        }
+      }
+    }
+    return lines.getFactory().buildGeometry(pieces);
   }
 
   private static Geometry offset(Geometry lines, double distance) {

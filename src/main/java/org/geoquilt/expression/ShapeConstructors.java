@@ -256,9 +256,14 @@ final class ShapeConstructors {
           "ST_TileEnvelope: there is no tile " + zoom + "/" + column + "/" + row);
     }
     double size = 2 * MERCATOR_EDGE / (double) (1L << zoom);
-    double west = -MERCATOR_EDGE + size * (double) column;
-    double north = MERCATOR_EDGE - size * (double) row;
-    return rectangle(new Box(west, north - size, west + size, north), WEB_MERCATOR);
+    // Each edge is found from its own number, so that neighbours share it to the bit.
+    return rectangle(
+        new Box(
+            size * (double) column - MERCATOR_EDGE,
+            MERCATOR_EDGE - size * (double) (row + 1),
+            size * (double) (column + 1) - MERCATOR_EDGE,
+            MERCATOR_EDGE - size * (double) row),
+        WEB_MERCATOR);
   }
 
   private static Box expand(Box box, Arguments row) {

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.geoquilt.data.Dimensions;
 import org.geoquilt.data.ShapeKind;
 import org.geoquilt.data.Shapes;
+import org.geoquilt.data.SqlException;
 import org.geoquilt.data.Type;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.GeodesicCentroid;
@@ -164,14 +165,26 @@ final class ShapeProcessing {
   }
 
   private static Geometry inside(Geometry shape, Geometry window) {
-    Geometry rim = window.getBoundary();
+
     return shape
         .getFactory()
         .buildGeometry(
             Geodesy.simpleParts(shape).stream()
-                .flatMap(part -> Geodesy.simpleParts(intersection(part, window)).stream())
-                .filter(piece -> piece instanceof Polygon || !rim.covers(piece))
+                .flatMap(part -> piecesInside(part, window).stream())
                 .toList());
+  }
+
+  /** What lies only on the window's rim is left out. */
+  private static List<Geometry> piecesInside(Geometry part, Geometry window) {
+    List<Geometry> pieces =
+        Geodesy.simpleParts(intersection(part, window)).stream()
+            .filter(piece -> piece instanceof Polygon || !window.getBoundary().covers(piece))
+            .toList();
+    boolean collapsed = pieces.stream().anyMatch(piece -> !(piece instanceof Polygon));
+    if (part instanceof Polygon && collapsed && !part.isValid()) {
+      throw SqlException.unsupported("ST_ClipByBox2D of an invalid polygon", "Use ST_MakeValid.");
+    }
+    return pieces;
   }
 
   private static Geometry geodesicCentroid(Arguments row) {
@@ -256,7 +269,7 @@ final class ShapeProcessing {
     return union.getDimension() == 0 ? union.norm() : union;
   }
 
-  private static Geometry mergeLines(Geometry shape) {
+  static Geometry mergeLines(Geometry shape) {
     LineMerger merger = new LineMerger();
     merger.add(ShapeConstructors.extract(shape, 1));
     return shape.getFactory().buildGeometry(merger.getMergedLineStrings());

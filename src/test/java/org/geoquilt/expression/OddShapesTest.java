@@ -46,6 +46,9 @@ class OddShapesTest {
           st_orientedenvelope;LINESTRING EMPTY | POLYGON EMPTY
           st_geomfromgeojson;{"coordinates": [[]], "type": "MultiPoint"} | MULTIPOINT EMPTY
           st_issimple;LINESTRING(0 0,0 0,2 1,4 0,4 0) | t
+          st_node;MULTILINESTRING((0 0,2 1,4 1,6 0),(2 1,4 1,6 0,9 9)) | MULTILINESTRING((0 0,2 1),(2 1,4 1,6 0),(6 0,9 9))
+          st_linelocatepoint;LINESTRING(5 5,5 5,5 5);POINT(7 7) | 0
+          st_tileenvelope;3;3;3 | POLYGON((-5009377.085697312 0,-5009377.085697312 5009377.085697312,0 5009377.085697312,0 0,-5009377.085697312 0))
           st_centroid;geography LINESTRING(3 4,3 4) | POINT(3 4)
           st_snap;LINESTRING(0 0,0.2 0,5 0);POINT(0.3 0.1);1 | LINESTRING(0 0,0.3 0.1,5 0)
           st_relate;GEOMETRYCOLLECTION(POLYGON EMPTY,POINT(1 1));GEOMETRYCOLLECTION(POINT(9 1),POLYGON((2 2,3 2,3 4,2 2))) | FF0FFF212
@@ -89,6 +92,23 @@ class OddShapesTest {
         .hasMessage("st_difference cannot work with an invalid Polygon: Self-intersection[2 2]");
     assertThatThrownBy(() -> value(parse("st_collect;POINT(1 1);POINT Z(2 2 2)")))
         .hasMessage("can not mix dimensionality in a geometry: XY and XYZ");
+  }
+
+  @Test
+  void whatWeLackIsRefusedAndNotCalledInvalid() {
+    assertThatThrownBy(() -> value(parse("st_clipbybox2d;POLYGON((1 1,1 4,1 9,1 1));BOX(0 0,5 5)")))
+        .hasMessageContaining("not supported");
+    assertThatThrownBy(() -> TextForm.parse(Type.BOX2D, "BOX3D(0 1 2,3 4 5)"))
+        .hasMessageContaining("not supported");
+  }
+
+  @Test
+  void geoJsonNamesTheAuthorityOfItsCode() {
+    Expr point = Functions.call("st_setsrid", parse("st_point;1;2"), Functions.number("54009"));
+    Expr json = Functions.call("st_asgeojson", point);
+    assertThat(print(json)).contains("ESRI:54009");
+    assertThat(value(Functions.call("st_srid", Functions.call("st_geomfromgeojson", json))))
+        .isEqualTo(54009L);
   }
 
   private static Expr parse(String call) {

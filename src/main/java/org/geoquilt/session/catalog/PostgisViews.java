@@ -37,9 +37,9 @@ record PostgisViews(Database database) {
         type.sqlName() + "_columns",
         """
         f_table_catalog varchar, f_table_schema name=public, f_table_name name, f_%s_column name,
-        coord_dimension int4, srid int4, type varchar
+        coord_dimension int4, srid int4, type %s
         """
-            .formatted(type.sqlName()),
+            .formatted(type.sqlName(), type == Type.GEOMETRY ? "varchar" : "text"),
         () -> database.storedAttributes().filter(a -> a.column().type() == type).map(this::column));
   }
 
