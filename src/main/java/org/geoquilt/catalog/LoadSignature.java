@@ -16,8 +16,9 @@ import java.util.Set;
  * which in a retry may well differ.
  *
  * @param tables as the statements that change rows named them
- * @param digest the sum of the hashes of COPY's lines, and of the other statements with their
- *     parameters. So their order does not count. It is stored, and its hashes must never change
+ * @param digest the sum of the hashes of COPY's lines and of the statements that add rows, so their
+ *     order does not count. One that changes rows hashes the sum so far. It is stored, and its
+ *     hashes must never change
  */
 public record LoadSignature(String user, Set<String> tables, long digest) {
   public LoadSignature {
@@ -35,16 +36,26 @@ public record LoadSignature(String user, Set<String> tables, long digest) {
 
   /** With a statement, given as its words and the text of its parameters, which may be null. */
   public LoadSignature plusStatement(List<String> words) {
+    return new LoadSignature(user, tables, digest + hashOf(words));
+  }
+
+  /** The same for a statement whose effect depends on those before it. */
+  public LoadSignature thenStatement(List<String> words) {
+    return new LoadSignature(user, tables, hashOf(List.of(Long.toString(digest))))
+        .plusStatement(words);
+  }
+
+  /** With a sum of {@link #hashOfLine}, and the words that say where and how the lines are read. */
+  public LoadSignature plusLines(List<String> words, long sum) {
+    return new LoadSignature(user, tables, digest + (hashOf(words) | 1) * sum);
+  }
+
+  private static long hashOf(List<String> words) {
     Hasher hasher = Hashing.murmur3_128().newHasher();
     for (String word : words) {
       hasher.putInt(word == null ? -1 : word.length()).putUnencodedChars(Strings.nullToEmpty(word));
     }
-    return plusHashes(hasher.hash().asLong());
-  }
-
-  /** With a sum of {@link #hashOfLine}. */
-  public LoadSignature plusHashes(long sum) {
-    return new LoadSignature(user, tables, digest + sum);
+    return hasher.hash().asLong();
   }
 
   public static long hashOfLine(byte[] bytes, int from, int to) {

@@ -168,7 +168,22 @@ final class Scope implements Environment, AutoCloseable {
       words.add(
           parameter.value() == null ? null : TextForm.print(parameter.type(), parameter.value()));
     }
-    transaction.sign(signature -> signature.plusStatement(words));
+    transaction.sign(
+        switch (statement) {
+          case Statement.Insert insert -> {
+            words.addAll(insert.columns());
+            yield signature -> signature.plusStatement(words);
+          }
+          case Statement.CreateTableAs create -> {
+            words.addAll(create.columns());
+            yield signature -> signature.plusStatement(words);
+          }
+          case Statement.Update update -> {
+            words.addAll(update.columns());
+            yield signature -> signature.thenStatement(words);
+          }
+          default -> signature -> signature.thenStatement(words);
+        });
     return transaction.loadOfRows(command, table);
   }
 

@@ -144,7 +144,7 @@ final class Writes {
         reader.columnCount(),
         data -> {
           long rows = drain(reader.read(data), append);
-          scope.transaction().sign(signature -> signature.plusHashes(reader.sumOfHashes()));
+          scope.transaction().sign(reader::sign);
           return rows;
         });
   }

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A label that is used again either names the same load, or fails. No rows vanish. */
@@ -128,6 +129,37 @@ class LoadLabelsTest {
     ann.run(label);
     assertThatThrownBy(() -> ann.copy("t", "1\n3\n")).hasMessageContaining("other rows");
     assertThat(contents()).containsExactly("t|1", "t|2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "INSERT INTO t (n) VALUES (1) | INSERT INTO t (m) VALUES (1)",
+        "UPDATE t SET n = 1 | UPDATE t SET m = 1",
+        "INSERT INTO t VALUES (1); DELETE FROM t | DELETE FROM t; INSERT INTO t VALUES (1)"
+      })
+  void columnsCountAndSoDoesTheOrderOfChanges(String first, String second) throws SQLException {
+    ann.run("ALTER TABLE t ADD m int");
+    ann.run(labelled(first));
+    assertThat(ann.failure(labelled(second))).isEqualTo(TAKEN);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"u, t (n)", "t (m), u"})
+  void copiedLinesCountWithTheirTableAndColumns(String first, String second) throws SQLException {
+    ann.run("ALTER TABLE t ADD m int");
+    copyTwo("t (n)", "u");
+    copyTwo("t (n)", "u");
+    assertThatThrownBy(() -> copyTwo(first, second)).hasMessageContaining("other rows");
+    assertThat(contents()).containsExactly("t|1", "u|2");
+  }
+
+  private void copyTwo(String first, String second) throws SQLException {
+    ann.run(labelled("BEGIN"));
+    ann.copy(first, "1\n");
+    ann.copy(second, "2\n");
+    ann.run("COMMIT");
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.io.InputStreamReader;
 import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -20,6 +21,7 @@ import org.geoquilt.data.Column;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 import org.geoquilt.data.Vector;
+import org.geoquilt.sql.CopyOptions;
 import org.geoquilt.sql.Statement;
 
 /** Reads the data of one COPY FROM as batches of valid rows. */
@@ -82,9 +84,20 @@ public final class CopyReader {
     };
   }
 
-  /** Of the lines that have been read, for the {@link LoadSignature}. */
-  public long sumOfHashes() {
-    return sumOfHashes;
+  /** Adds the lines that have been read, with what decides the values that come of them. */
+  public LoadSignature sign(LoadSignature signature) {
+    CopyOptions options = copy.options();
+    List<String> words =
+        new ArrayList<>(
+            List.of(
+                copy.table(),
+                options.format().name(),
+                options.nullText(),
+                "" + options.delimiter() + options.quote() + options.escape(),
+                String.join(",", options.forceNull()),
+                String.join(",", options.forceNotNull())));
+    words.addAll(copy.columns());
+    return signature.plusLines(words, sumOfHashes);
   }
 
   private InputStream inUtf8(InputStream input) {
