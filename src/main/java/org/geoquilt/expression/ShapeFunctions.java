@@ -1,11 +1,15 @@
 package org.geoquilt.expression;
 
+import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.geoquilt.data.Batch;
+import org.geoquilt.data.Dimensions;
 import org.geoquilt.data.Shapes;
 import org.geoquilt.data.Type;
 import org.geoquilt.data.Vector;
+import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
 
 /** SQL's functions on a single shape, for callers that have no batch. For one thread. */
@@ -27,9 +31,33 @@ public final class ShapeFunctions {
         call(transform, Vector.of(Type.GEOMETRY, shape), Vector.of(Type.INTEGER, (long) srid));
   }
 
-  /** Unlike {@code ST_MakeValid}, it leaves a valid shape its M. */
+  /** Unlike {@code ST_MakeValid}, it keeps M, which a second repair carries in the place of Z. */
   public Geometry makeValid(Geometry shape) {
-    return shape.isValid() ? shape : (Geometry) call(makeValid, Vector.of(Type.GEOMETRY, shape));
+    if (shape.isValid()) {
+      return shape;
+    }
+    Dimensions dimensions = Dimensions.of(shape);
+    if (!dimensions.hasM()) {
+      return repair(shape);
+    }
+    Geometry measuresAsZ =
+        Shapes.rebuild(
+            Dimensions.XYM.force(shape),
+            shape.getSRID(),
+            path -> {
+              double[] ordinates = new double[path.size() * 3];
+              Arrays.setAll(ordinates, i -> path.getOrdinate(i / 3, i % 3));
+              return Dimensions.XYZ.vertices(ordinates);
+            });
+    Iterator<Coordinate> measures = List.of(repair(measuresAsZ).getCoordinates()).iterator();
+    return Shapes.move(
+        dimensions.force(repair(shape)),
+        shape.getSRID(),
+        vertex -> vertex[vertex.length - 1] = measures.next().getZ());
+  }
+
+  private Geometry repair(Geometry shape) {
+    return (Geometry) call(makeValid, Vector.of(Type.GEOMETRY, shape));
   }
 
   public Geometry fromGeoJson(String text) {
