@@ -11,11 +11,13 @@ import org.geoquilt.data.Batch;
 import org.geoquilt.data.Rows;
 import org.geoquilt.data.Vector;
 import org.geoquilt.expression.Evaluator;
+import org.geoquilt.expression.Expr;
 import org.geoquilt.geometry.Form;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.PointTree.Where;
 import org.geoquilt.join.ShapeSearch.Scope;
 import org.geoquilt.operator.Pairs;
+import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Operand;
 
 /**
@@ -43,7 +45,14 @@ final class Probing {
   Iterator<Pairs> pairs(Batch batch) {
     Vector probes = geometry.evaluate(batch);
     StoredColumn stored = StoredColumn.tiledBehind(probes);
-    if (stored == null || !link.srids().accepts(stored.segment.srids())) {
+    if ((stored == null || !link.srids().accepts(stored.segment.srids()))
+        && !link.srids().accepts(SridCheck.sridsOf(probes))) {
+      int[] eligible = eligible(batch);
+      if (eligible.length == 0) {
+        return Collections.emptyIterator();
+      } else if (eligible.length < batch.size()) {
+        return renumber(pairs(batch.take(eligible)), eligible);
+      }
       link.srids().verify(probes);
     }
     if (stored != null
@@ -68,6 +77,17 @@ final class Probing {
     Fanout repeats = new Fanout(distinct.positions(), distinct.values().length);
     Iterator<Pairs> once = ofShapes(stored.at(distinct.values()), sameDistance);
     return Iterators.concat(Iterators.transform(once, pairs -> repeat(pairs, repeats)));
+  }
+
+  /** An outer join keeps the other rows, but compares them with nothing, whatever their SRIDs. */
+  private int[] eligible(Batch batch) {
+    BitSet columns = new BitSet();
+    columns.set(0, batch.columns().size());
+    List<Expr> own =
+        link.plan.residual().conjuncts().stream()
+            .filter(condition -> Determinism.canPushTo(columns, condition))
+            .toList();
+    return Evaluator.compile(Expr.and(own)).select(batch);
   }
 
   private Iterator<Pairs> ofPoints(StoredColumn points) {

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Shapes in degrees and in metres lie far apart, so no search brings them together. */
 class MixedSridsTest {
@@ -101,6 +102,22 @@ class MixedSridsTest {
     String filtered = "(SELECT * FROM strays WHERE ST_SRID(g) = 4326)";
     assertThat(analyst.run(join.formatted("mended", filtered))).isEqualTo(expected);
     assertThat(analyst.run(join.formatted(filtered, "mended"))).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(*), count(b.id) FROM %s a LEFT JOIN cells b ON %s",
+        "SELECT count(*), count(b.id) FROM cells b FULL JOIN %s a ON %s",
+        "SELECT count(*) FROM %s a WHERE NOT EXISTS (SELECT FROM cells b WHERE %s)"
+      })
+  void rowsThatAnOuterJoinKeepsButNeverComparesDoNotCount(String join) throws SQLException {
+    String on = "ST_Intersects(a.g, b.g) AND ";
+    for (String table : List.of("strays", "stray_points")) {
+      assertThat(analyst.run(join.formatted(table, on + "a.id >= 0")))
+          .containsExactly(join.contains("EXISTS") ? "1" : "1601|1600");
+      assertFails(join.formatted(table, on + "a.id < 9"));
+    }
   }
 
   @Test
