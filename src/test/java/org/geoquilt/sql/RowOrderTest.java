@@ -47,6 +47,8 @@ class RowOrderTest {
           SELECT x, (SELECT max(k) FROM b WHERE id = x) FROM unnest(ARRAY[9, 1, 8, 2]) x; 9| 1|1 8| 2|2
           SELECT z, l.id FROM (SELECT id z, geom FROM zones ORDER BY id DESC) s, LATERAL (SELECT id FROM spots WHERE ST_Intersects(geom, s.geom) ORDER BY id DESC LIMIT 2) l; 3|4 2|3 2|2 1|7 1|3
           WITH RECURSIVE r(n) AS (SELECT 3 UNION SELECT 1 FROM r) SELECT array_agg(n) FROM a JOIN r ON id = n; {3,1}
+          WITH s AS MATERIALIZED (SELECT x, (SELECT max(k) FROM b WHERE id = x) FROM unnest(ARRAY[9, 1]) x) TABLE s; 9| 1|1
+          SELECT x, id FROM (SELECT 3 x UNION ALL SELECT 2) v, LATERAL (SELECT id FROM unnest(ARRAY[1, 0]) id WHERE id < x) l; 3|1 3|0 2|1 2|0
           SELECT j FROM generate_series(1, 100000000000) i, generate_series(i, 1, -1) j LIMIT 3; 1 2 1
           """)
   void theOrderIsKept(String query, String rows) throws SQLException {

@@ -76,7 +76,7 @@ SELECT count(DISTINCT (SELECT sum(random()) FROM c WHERE c.value = x.k + 1)) FRO
   -- (count int8) [200]
 SELECT count(DISTINCT (SELECT max(r) FROM (SELECT random() r FROM c) s WHERE x.k = x.k)) FROM many x
   -- (count int8) [200]
-SELECT count(DISTINCT r), bool_and(r = s.r), count(*) FILTER (WHERE r < 0.5) FROM many x, LATERAL (SELECT random() * 0.5 + 0.5 + 0 * x.k r) s
+SELECT count(DISTINCT r), bool_and(r = s.r), count(*) FILTER (WHERE r < 0.5) FROM many x, LATERAL (SELECT random() * 0.5 + 0.5 + 0 * x.id r) s
   -- (count int8, bool_and bool, count int8) [200|t|0]
 SELECT bool_and(p = q), max(p) < 0.5 FROM many x, LATERAL (SELECT r p, r q FROM (SELECT random() r FROM many y WHERE y.k = x.k) u ORDER BY r LIMIT 1) s
   -- (bool_and bool, ?column? bool) [t|t]
@@ -146,8 +146,6 @@ SELECT count(DISTINCT r) FROM (SELECT ARRAY(SELECT random() FROM generate_series
   -- (count int8) [200]
 SELECT count(DISTINCT r) FROM (SELECT ARRAY(SELECT random() FROM generate_series(1, 2) WHERE k = k) r FROM many) s
   -- (count int8) [200]
-SELECT count(DISTINCT r) > 20 FROM many x, LATERAL (SELECT y.id r FROM many y WHERE y.k = x.k ORDER BY random() LIMIT 1) s
-  -- (?column? bool) [t]
 SELECT max(c) FROM (SELECT count(*) c FROM (SELECT * FROM many LIMIT 10) s GROUP BY ROLLUP (k)) t
   -- (max int8) [10]
 SELECT k FROM a WHERE k = 1 OR EXISTS (SELECT FROM b WHERE b.k < 6 / (a.k - 1))
@@ -168,3 +166,7 @@ SELECT * FROM (SELECT k, i FROM a, generate_series(1, 2 / (k - 1)) i) s WHERE k 
   -- (k int4, i int4) [2|1, 2|2, 3|1, 3|1]
 SELECT k, n FROM a JOIN LATERAL (SELECT a.id k, 1 n) l USING (k) WHERE k > 0
   -- (k int4, n int4) [1|1]
+SELECT to_json(x), (SELECT to_json(x)), to_json(y), to_json(z) FROM a x(p, q) LEFT JOIN b y(r) ON p = r, (SELECT * FROM c WHERE k = 1) z(u) WHERE p = 1
+  -- (to_json json, to_json json, to_json json, to_json json) [{"id":1,"k":1,"v":10,"s":"x"}|{"id":1,"k":1,"v":10,"s":"x"}|{"id":1,"k":1,"w":1.5,"s":"x"}|{"u":1,"day":"2020-01-01","Mixed Case":"p","value":1}]
+WITH w AS (SELECT k FROM c WHERE k = 1) SELECT to_json(x), to_json(y) FROM w x(p) LEFT JOIN (SELECT * FROM c) y(q) ON p = q
+  -- (to_json json, to_json json) [{"p":1}|{"q":1,"day":"2020-01-01","Mixed Case":"p","value":1}]

@@ -146,9 +146,12 @@ record Visible(List<Named> unqualified, List<Named> qualified, Set<String> optio
           || (columnsOf(alias).isEmpty() && outer.columnsOf(alias).contains(ColumnNames.ROW_ID))) {
         operands.add(visit(Nodes.name(alias, ColumnNames.ROW_ID)));
       }
-      Meaning row =
-          new Meaning.Row(
-              columns.stream().map(Named::name).toList(), operands.size() > columns.size());
+      List<String> names =
+          outer
+              .fieldsOfRenamedTable(alias)
+              .map(fields -> fields.subList(0, columns.size()))
+              .orElse(columns.stream().map(Named::name).toList());
+      Meaning row = new Meaning.Row(names, operands.size() > columns.size());
       return new Opaque.Scalar(row.toString(), row).createCall(Nodes.NOWHERE, operands);
     }
 

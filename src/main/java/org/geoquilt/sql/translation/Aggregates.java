@@ -70,7 +70,6 @@ record Aggregates(Row row) {
     if (!(node.getInput() instanceof LogicalProject project) || ValuesLists.isOne(project)) {
       return relations.translate(node.getInput(), ordered);
     }
-
     return SelectList.over(relations, project, ordered).translate(guards(node, calls));
   }
 

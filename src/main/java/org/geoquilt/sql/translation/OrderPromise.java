@@ -12,6 +12,7 @@ import org.apache.calcite.rel.logical.LogicalUnion;
 import org.apache.calcite.rel.logical.LogicalValues;
 import org.apache.calcite.rex.RexNode;
 import org.geoquilt.plan.Values;
+import org.geoquilt.sql.syntax.Meaning;
 import org.geoquilt.sql.syntax.TableName;
 
 /**
@@ -32,10 +33,7 @@ enum OrderPromise {
       case LogicalValues _ -> KEPT;
       case TableScan scan -> ofTable(Relations.nameOf(scan), bindings);
       case LogicalSort sort ->
-          sort.getCollation().getFieldCollations().isEmpty()
-                  && of(sort.getInput(), bindings) == NONE
-              ? NONE
-              : KEPT;
+          sort.getCollation().getFieldCollations().isEmpty() ? of(sort.getInput(), bindings) : KEPT;
       case LogicalProject _, LogicalFilter _ -> of(node.getInput(0), bindings).atMost(ofStep(node));
       case LogicalUnion union when union.all ->
           of(union.getInput(0), bindings).atMost(of(union.getInput(1), bindings));
@@ -78,10 +76,17 @@ enum OrderPromise {
   private static boolean isRowWise(RelNode node) {
     return switch (node) {
       case LogicalValues _ -> true;
-      case LogicalProject _, LogicalFilter _ ->
-          !ValuesLists.isOne(node) && ofStep(node) == KEPT && isRowWise(node.getInput(0));
+      case LogicalProject project when ValuesLists.isOne(project) || hasOwnRows(project) -> false;
+      case LogicalProject _, LogicalFilter _ -> ofStep(node) == KEPT && isRowWise(node.getInput(0));
       default -> false;
     };
+  }
+
+  /** A function that reads nothing of the left row becomes a relation, and is joined like any. */
+  private static boolean hasOwnRows(LogicalProject project) {
+    return Calls.find(project.getProjects(), SetFunctions::isOne).stream()
+        .filter(call -> !Calls.isFunction(call, Meaning.ORDINALITY))
+        .anyMatch(call -> Calls.count(call, Meaning.Captured.class::isInstance) == 0);
   }
 
   private OrderPromise atMost(OrderPromise other) {

@@ -36,11 +36,7 @@ record Sorts(Relations relations, LogicalSort node) {
             ? relations.typed(node.getInput(), ordered || picksInOrder)
             : distinct();
     List<SortKey> order = Plans.concat(keys(), ordered || picksInOrder ? input.order() : List.of());
-    boolean sorts =
-        !order.isEmpty()
-            && (!keys().isEmpty()
-                || picksInOrder
-                || relations.promise(node.getInput()) == OrderPromise.NEEDS_SORT);
+    boolean sorts = !order.isEmpty() && (!keys().isEmpty() || picksInOrder);
     Plan plan =
         sorts ? new Sort(input.plan(), order, LongMath.saturatedAdd(offset, count)) : input.plan();
     if (limited) {

@@ -41,7 +41,6 @@ final class Domain {
   Domain(Lateral original, Plan inner) {
     this.original = original;
     this.inner = inner;
-
     List<Integer> read = Captures.readBy(inner);
     values = read.stream().map(original.captures().values()::get).map(Domain::asKey).toList();
     width = values.size();
@@ -81,7 +80,6 @@ final class Domain {
    * chance keeps may differ from run to run, and surplus values do no harm.
    */
   private static Plan repeatable(Plan plan) {
-
     return switch (plan) {
       case Limit _, Sort _ -> repeatable(plan.inputs().getFirst());
       case Fence _, Project _, Union _ -> plan.mapInputs(Domain::repeatable);
