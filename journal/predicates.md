@@ -72,3 +72,7 @@ Reading PostGIS's whole catalog, it mostly calls functions that we lack, so it g
   after exchanging them, which doubled with each level.
 - A row with a NULL distance that became a candidate, because the empty box meets the unbounded one.
 - Subqueries that capture `json`, which has no equality; `_int4` as a type's name; casts of integers to `"char"`.
+
+Our runner hid some differences at first: it took the limits that it had raised for limits that leave the rows open.
+Eight of the 100,000 statements were judged again, and all were the order of geometries. Release 0.1's column was not, and
+four of its undetermined statements may be differences.
