@@ -40,6 +40,10 @@ So each batch of probes is checked against the partner's SRIDs (`SridCheck`), fr
 Only if the catalog lists two for a partner are its rows counted, once a query (`SridCensus`). That replaced the
 special cases in three searches. `ST_Equals` can run as a hash join, which gets a branch that only checks.
 
+A review found joins that release 0.1 and PostGIS answer, and that this refused. Two kinds are mended: a row that a left join's `ON` rules out by
+itself is not checked, and a join that says `ST_SRID(a.g) = ST_SRID(b.g)` is searched by boxes. Excusing every join with an equality would make
+`a.year = b.year AND ST_Intersects(...)` silently empty again, so `a.id = b.id` on a column of several SRIDs still fails.
+
 ## ST_Relate and collections
 
 RelateNG 1.20 skips the far lines of a multi-line once it has seen any end outside the other shape, even if that end

@@ -120,6 +120,19 @@ class MixedSridsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"ST_Intersects(a.g, b.g)", "ST_Equals(a.g, b.g)", "ST_DWithin(a.g, b.g, 0.1)"})
+  void aJoinThatDemandsEqualSridsComparesNoOthers(String on) throws SQLException {
+    String join = "SELECT count(b.id) FROM %s a %s JOIN %s b ON ST_SRID(b.g) = ST_SRID(a.g) AND ";
+    String twice = "(SELECT * FROM cells UNION ALL SELECT id, ST_SetSRID(g, 3857) FROM cells)";
+    for (String kind : List.of("INNER", "FULL")) {
+      assertThat(analyst.run(join.formatted("strays", kind, "strays") + on))
+          .containsExactly("1601");
+      assertThat(analyst.run(join.formatted(twice, kind, "cells") + on)).containsExactly("1600");
+    }
+  }
+
   @Test
   void aConstantFailsEvenWhereItWouldPruneTheWholeScan() {
     for (String table : List.of("degrees", "cells")) {

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.Column;
 import org.geoquilt.data.Type;
@@ -38,6 +39,11 @@ record ImpliedConditions(Estimates estimates) {
         conditions.add(condition);
         continue;
       }
+      List<Expr> withinSrids = withinEachSrid(join, condition);
+      if (!withinSrids.isEmpty()) {
+        conditions.addAll(withinSrids);
+        continue;
+      }
       if (condition instanceof Expr.Call(String function, List<Expr> shapes, _)
           && (function.equals("st_equals") || function.equals("~="))) {
         boolean ofBoxes = function.equals("~=");
@@ -57,6 +63,45 @@ record ImpliedConditions(Estimates estimates) {
     }
     branches.add(new Join(join.kind(), join.left(), join.right(), Expr.and(conditions)));
     return branches.size() == 1 ? branches.getFirst() : new Union(branches);
+  }
+
+  /**
+   * What replaces a predicate in a join that itself demands equal SRIDs of its shapes: a search by
+   * boxes, which overlooks SRIDs, and the predicate for the pairs that agree. Otherwise nothing.
+   */
+  private List<Expr> withinEachSrid(Join join, Expr condition) {
+    if (!(condition instanceof Expr.Call(String function, List<Expr> arguments, _))) {
+      return List.of();
+    }
+    List<Expr> shapes = arguments.stream().filter(each -> each.type() == Type.GEOMETRY).toList();
+    List<Expr> srids = shapes.stream().map(shape -> Functions.call("st_srid", shape)).toList();
+    if (shapes.size() != 2
+        || Stream.of(srids, srids.reversed())
+            .noneMatch(both -> join.condition().conjuncts().contains(Functions.call("=", both)))
+        || haveOneSrid(join, shapes)) {
+      return List.of();
+    }
+    Expr search;
+    if (function.equals("st_equals")) {
+      search = sameBox(shapes);
+    } else if (SpatialCondition.IMPLY_CONTACT.contains(function)) {
+      search = Functions.call("&&", shapes);
+    } else if (function.equals("st_dwithin") && arguments.get(2).inputs().isEmpty()) {
+      Expr reach = Functions.call("*", arguments.get(2), ROUNDING);
+      Expr widened = Functions.call("st_expand", shapes.getFirst(), reach);
+      search = Functions.call("&&", widened, shapes.getLast());
+    } else {
+      return List.of();
+    }
+    return List.of(search, Functions.call("case", Functions.call("=", srids), condition));
+  }
+
+  /** Whether the catalog knows that. */
+  private boolean haveOneSrid(Join join, List<Expr> shapes) {
+    return summary(join, shapes.getFirst())
+        .flatMap(one -> summary(join, shapes.getLast()).map(one::merge))
+        .filter(both -> both.srids().size() <= 1)
+        .isPresent();
   }
 
   /** Spatial conditions that hold whenever the condition does. */
@@ -171,12 +216,9 @@ record ImpliedConditions(Estimates estimates) {
         shapes.stream().sorted(Comparator.comparingInt(shape -> shape.inputs().length())).toList();
     Expr left = sides.getFirst();
     Expr right = sides.getLast();
-    boolean agree =
-        summary(join, left)
-            .flatMap(one -> summary(join, right).map(one::merge))
-            .filter(both -> both.srids().size() <= 1)
-            .isPresent();
-    if (agree || left.inputs().length() > width || right.inputs().nextSetBit(0) < width) {
+    if (haveOneSrid(join, shapes)
+        || left.inputs().length() > width
+        || right.inputs().nextSetBit(0) < width) {
       return List.of();
     }
     Plan clashes =
