@@ -10,7 +10,8 @@ The catalog is now Protocol Buffers. Its small records are the generated message
 users keep their own classes, and are mapped by hand, since a mapping by name would be the old mistake again. Segments keep their grammar: they are read in place.
 
 Two tests guard this. One opens clusters that each release wrote. The other reads the compiled code that stores or places rows, and fails on a name or an ordinal.
-When it was first run it named the two calls in `Descriptor` that were still to be mended.
+When it was first run it named the two calls in `Descriptor` that were still to be mended. As a trial, two constants, two fields and a rule's class were renamed and
+`Form` was reordered: both fixtures still opened. A changed field number failed the first test, and a planted `ordinal()` the second.
 
 ## Migrating it
 

@@ -1,7 +1,8 @@
 package org.geoquilt.data;
 
 /**
- * Turns a tree of records into bytes and back: plans, messages and the catalog's values.
+ * Turns a tree of records into bytes and back: plans and messages. Nothing that outlives a process
+ * may be written so, since the bytes depend on Java names.
  *
  * <p>A component may be a record, a sealed interface of records, an enum, a {@code List}, {@code
  * Set}, {@code Map}, {@code Optional} or array of those, a {@link Vector} (and so a {@link Batch}),

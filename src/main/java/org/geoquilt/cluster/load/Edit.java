@@ -1,5 +1,7 @@
 package org.geoquilt.cluster.load;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -8,6 +10,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.LoadRecord;
+import org.geoquilt.catalog.LoadRequest;
+import org.geoquilt.catalog.LoadSignature;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
@@ -43,7 +47,26 @@ record Edit(Table table, Table defined, Kind kind, List<Part> added) {
     return kind == Kind.DROP || kind == Kind.REPLACE;
   }
 
-  long addedRows() {
+  /** How a load of these edits asks to be remembered. */
+  static LoadRequest request(Collection<Edit> edits, String label, LoadSignature signature) {
+    List<Edit> adding = edits.stream().filter(edit -> edit.addedRows() > 0).toList();
+    return new LoadRequest(
+        label,
+        signature,
+        adding.stream().map(edit -> edit.table.id()).collect(toSet()),
+        adding.stream().mapToLong(Edit::addedRows).sum());
+  }
+
+  /** Fails with 42710 unless these edits of a snapshot can be a retry of the earlier load. */
+  static void requireRetry(
+      Collection<Edit> edits, LoadRequest request, LoadRecord earlier, Snapshot base) {
+    request.requireRetryOf(earlier);
+    if (edits.stream().anyMatch(edit -> edit.refills(earlier, base))) {
+      throw earlier.labelIsTaken("for a table that has been dropped since");
+    }
+  }
+
+  private long addedRows() {
     return added.stream().filter(part -> !part.tombstones()).mapToLong(Part::rows).sum();
   }
 
@@ -51,7 +74,7 @@ record Edit(Table table, Table defined, Kind kind, List<Part> added) {
    * Whether this fills a table anew after the earlier load's was dropped, so that it is no retry.
    * If the table in its place has rows, they may be that load's: ALTER TABLE copies them.
    */
-  boolean refills(LoadRecord earlier, Snapshot base) {
+  private boolean refills(LoadRecord earlier, Snapshot base) {
     return addedRows() > 0
         && base.version() >= earlier.version()
         && !defined.name().startsWith(Table.TEMPORARY)

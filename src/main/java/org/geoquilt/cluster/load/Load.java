@@ -1,7 +1,5 @@
 package org.geoquilt.cluster.load;
 
-import static java.util.stream.Collectors.toSet;
-
 import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.List;
@@ -238,7 +236,7 @@ public final class Load implements AutoCloseable {
    */
   public Outcome commit(String label, LoadSignature signature, KeySearch search) {
     spools.sealAll();
-    LoadRequest request = request(label, signature);
+    LoadRequest request = Edit.request(edits.values(), label, signature);
     Optional<LoadRecord> earlier = catalog.load(label);
     if (earlier.isPresent()) {
       return outcome(earlier.get(), request);
@@ -259,15 +257,6 @@ public final class Load implements AutoCloseable {
         "could not serialize access: other transactions kept writing to a table that has a key",
         "Nothing was changed. Run the transaction again.",
         null);
-  }
-
-  private LoadRequest request(String label, LoadSignature signature) {
-    List<Edit> adding = edits.values().stream().filter(edit -> edit.addedRows() > 0).toList();
-    return new LoadRequest(
-        label,
-        signature,
-        adding.stream().map(edit -> edit.table().id()).collect(toSet()),
-        adding.stream().mapToLong(Edit::addedRows).sum());
   }
 
   /** For a load of no user's, whose tables have no keys. */
@@ -324,10 +313,7 @@ public final class Load implements AutoCloseable {
     boolean repeated = load.id() != lease.id();
     mayBeVisible = !repeated;
     if (repeated) {
-      request.requireRetryOf(load);
-      if (edits.values().stream().anyMatch(edit -> edit.refills(load, base))) {
-        throw load.labelIsTaken("for a table that has been dropped since");
-      }
+      Edit.requireRetry(edits.values(), request, load, base);
     }
     return new Outcome(load.version(), load.rows(), repeated);
   }
