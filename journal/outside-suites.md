@@ -24,5 +24,13 @@ It found more than the suite had, and `sql/scalars.sql` keeps a case of each kin
 We had expected the functions that are not strict to be the large class. There were three.
 
 **Where we did not follow.** PostgreSQL 15 drops the fraction of `INTERVAL '1:30 0.7 weeks'`, and its `width_bucket` puts 10
-beyond a range from 1e30 down to -7. Both look like its bugs. `COPY` differed on 7 of 2,500 random inputs, each with an
-end-of-data mark in its header or a lone backslash as its last byte.
+beyond a range from 1e30 down to -7. Both look like its bugs.
+
+**What was left after that.**
+- `COPY` differed on 7 of 2,500 random inputs. An end-of-data mark inside the header is now an error, and a lone backslash as
+  the last byte no longer hides a NULL.
+- All arrays of strings were `text[]`, which cannot say whether its spaces are padding: either rule for `= ANY` was wrong for
+  some. They now have PostgreSQL's three types. We had expected that to be large, but every array function was already defined for each type.
+  `varchar[]` was needed too, since a `char(n)` ignores the trailing spaces of a `varchar` and not those of a `text`.
+- `COLLATE "C"` would need a collation on every value, and second versions of the case functions and letter classes. Its usual
+  use is `ORDER BY`, so the parser refuses the functions that it may reach instead.

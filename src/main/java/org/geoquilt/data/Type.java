@@ -72,6 +72,8 @@ public enum Type {
   UUID_ARRAY(UUID),
   RECORD_ARRAY(RECORD),
   GEOGRAPHY_ARRAY(GEOGRAPHY),
+  VARCHAR_ARRAY(VARCHAR),
+  BPCHAR_ARRAY(BPCHAR),
 
   /** A String or NULL literal whose type its context has yet to decide. */
   UNKNOWN("unknown", Storage.OBJECT);
@@ -112,10 +114,10 @@ public enum Type {
     return element;
   }
 
-  /** The type of an array of this. All kinds of string share one. */
+  /** The type of an array of this. The catalog's kinds of string share that of text. */
   public Type array() {
     for (Type type : values()) {
-      if (type.element == (isString() ? TEXT : this)) {
+      if (type.element == (this == NAME || this == CHAR ? TEXT : this)) {
         return type;
       }
     }
@@ -148,6 +150,8 @@ public enum Type {
       case SMALLINT_ARRAY -> 1005;
       case INTEGER_ARRAY -> 1007;
       case TEXT_ARRAY -> 1009;
+      case BPCHAR_ARRAY -> 1014;
+      case VARCHAR_ARRAY -> 1015;
       case BIGINT_ARRAY -> 1016;
       case DOUBLE_ARRAY -> 1022;
       case OID_ARRAY -> 1028;

@@ -31,7 +31,6 @@ final class Library {
     NumericFunctions.defineIn(library);
     TextFunctions.defineIn(library);
     TextFormatting.defineIn(library);
-    Padding.defineIn(library);
     ByteFunctions.defineIn(library);
     PatternFunctions.defineIn(library);
     TimeFunctions.defineIn(library);

@@ -7,7 +7,6 @@ import static org.geoquilt.data.Type.UNKNOWN;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import org.geoquilt.data.SqlException;
 import org.geoquilt.data.Type;
 
 /**
@@ -22,38 +21,13 @@ final class Padding {
 
   private Padding() {}
 
-  /**
-   * There is only one kind of array of strings, which cannot say whether its spaces are padding.
-   */
-  static void defineIn(Library library) {
-    library
-        .define("in_array", BPCHAR, Type.TEXT_ARRAY)
-        .returnsGivenNulls(
-            Type.BOOLEAN,
-            row ->
-                ArrayFunctions.contains(
-                    TEXT,
-                    row.get(1) == null
-                        ? null
-                        : row.array(1).stream().map(Padding::trimmed).toList(),
-                    trimmed(row.get(0))));
-    library
-        .define("array_element", BPCHAR)
-        .returns(
-            TEXT,
-            row -> {
-              if (row.text(0).endsWith(" ")) {
-                throw SqlException.unsupported("ARRAY[] of a char(n) that is padded");
-              }
-              return row.get(0);
-            });
-  }
-
-  private static Object trimmed(Object text) {
-    return text == null ? null : Casts.convert(text, BPCHAR, TEXT);
-  }
-
   static List<Expr> arguments(String function, List<Expr> given) {
+    if (function.equals("||") && given.stream().allMatch(each -> each.type().element() == null)) {
+      // Or the literal beside a char(n) or a varchar would be taken for an array of them.
+      return given.stream()
+          .map(each -> each.type().isString() ? Functions.coerce(each, TEXT) : each)
+          .toList();
+    }
     if (given.stream().noneMatch(argument -> argument.type() == BPCHAR)) {
       return given;
     }

@@ -165,7 +165,8 @@ final class Resolution {
 
   private static boolean isSameOrPreferred(Type argument, Type parameter) {
     return argument == parameter
-        || (PREFERRED.contains(parameter) && category(argument) == category(parameter));
+        || ((PREFERRED.contains(parameter) || parameter == Type.TEXT_ARRAY)
+            && category(argument) == category(parameter));
   }
 
   private static boolean isImplicit(Type from, Type to) {

@@ -158,10 +158,7 @@ final class SpecialForms {
 
   private static Expr array(List<Expr> elements) {
     Type common = Functions.commonType("ARRAY", Functions.typesOf(elements));
-    List<Expr> alike =
-        coerceAll(elements, common).stream()
-            .map(each -> common == Type.BPCHAR ? Functions.call("array_element", each) : each)
-            .toList();
+    List<Expr> alike = coerceAll(elements, common);
     return form("array", coerceAll(alike, common.array().element()), common.array());
   }
 

@@ -32,6 +32,13 @@ final class TextFunctions {
     defineConcatenation(library);
     defineSlices(library);
     library
+        .define("unsupported", TEXT)
+        .returns(
+            TEXT,
+            row -> {
+              throw SqlException.unsupported(row.text(0));
+            });
+    library
         .define("length char_length character_length", TEXT)
         .returns(INTEGER, row -> length(row.text(0)));
     library

@@ -61,7 +61,9 @@ record Planning(Environment environment, StatementBindings bindings) {
         tables.put(
             table,
             new Algebra.Source(
-                bindings.columns(table).stream().map(Column::name).toList(), bindings.key(table)));
+                bindings.columns(table).stream().map(Column::name).toList(),
+                bindings.key(table),
+                bindings.isRecursive(table)));
       }
     }
     return Algebra.of(tree, nodes, tables);

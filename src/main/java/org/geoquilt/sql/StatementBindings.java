@@ -2,9 +2,11 @@ package org.geoquilt.sql;
 
 import com.google.common.base.Suppliers;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.geoquilt.catalog.Rule;
@@ -35,6 +37,7 @@ final class StatementBindings implements Bindings {
   private final boolean withRows;
   private final String rowId;
   private final Map<TableName, Relation> relations = new HashMap<>();
+  private final Set<TableName> recursive = new HashSet<>();
   private final Map<Integer, Type> usingTypes = new HashMap<>();
 
   private final Map<TableName, List<String>> keys = new HashMap<>();
@@ -70,6 +73,7 @@ final class StatementBindings implements Bindings {
 
   /** Makes a name mean these rows from now on, and returns them. */
   Plan bind(String name, List<Column> columns, List<Batch> rows) {
+    recursive.add(new TableName(null, name));
     TableName table = new TableName(null, name);
     views.remove(table);
     relations.put(table, held(columns, () -> Batch.concat(typesOf(columns), rows)));
@@ -197,5 +201,9 @@ final class StatementBindings implements Bindings {
     }
     parameters.inferFrom(expression);
     return null;
+  }
+
+  boolean isRecursive(TableName table) {
+    return recursive.contains(table);
   }
 }

@@ -10,7 +10,10 @@ import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TranscriptsTest {
   private static TestCluster cluster;
@@ -34,6 +37,25 @@ class TranscriptsTest {
     return Transcript.NAMES.stream()
         .flatMap(name -> Transcript.read(name).exchanges().stream())
         .map(exchange -> dynamicTest(exchange.statement(), () -> check(exchange)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT upper(s COLLATE \"C\") FROM a",
+        "SELECT s ILIKE ('x' COLLATE \"POSIX\") || '%' FROM a",
+        "SELECT s COLLATE \"C\" ~ ANY (ARRAY['\\w']) FROM a",
+        "SELECT lower(t) FROM (SELECT s COLLATE \"C\" AS t FROM a) q",
+        "SELECT has_column_privilege('a', 2::int2, 'select')",
+        "SELECT format_type(1043, id + 1000) FROM a"
+      })
+  void refusesWhatItMightAnswerOtherwise(String sql) {
+    assertThat(Transcript.answer(connection, sql)).isEqualTo("error 0A000");
+  }
+
+  @Test
+  void printsARegtypeByName() {
+    assertThat(Transcript.answer(connection, "SELECT 'int4'::regtype")).endsWith("[integer]");
   }
 
   private static void check(Transcript.Exchange exchange) {

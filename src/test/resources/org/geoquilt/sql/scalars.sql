@@ -76,3 +76,29 @@ SELECT current_setting('app.tenant', true) a, has_table_privilege(1, 'select') b
   -- (a text, b bool, c bool, d bool) [null|null|null|t]
 SELECT has_table_privilege('nowhere', 'select')
   -- error 42P01
+SELECT row_to_json(x), (SELECT to_json(x)) FROM a x(p, q) WHERE p = 1
+  -- (row_to_json json, to_json json) [{"id":1,"k":1,"v":10,"s":"x"}|{"id":1,"k":1,"v":10,"s":"x"}]
+SELECT row_to_json(x) FROM (VALUES (1), (9)) v(n) LEFT JOIN a x(p) ON p = n
+  -- (row_to_json json) [null, {"id":1,"k":1,"v":10,"s":"x"}]
+WITH w AS (SELECT id, k FROM a WHERE id = 1) SELECT row_to_json(x), row_to_json(y), row_to_json(z) FROM w x(p), (SELECT * FROM w) y(q), (SELECT * FROM a i(r) WHERE r = 1) z
+  -- (row_to_json json, row_to_json json, row_to_json json) [{"p":1,"k":1}|{"q":1,"k":1}|{"r":1,"k":1,"v":10,"s":"x"}]
+WITH RECURSIVE w(n) AS (SELECT 1 UNION SELECT n FROM w) SELECT row_to_json(x) FROM w x(p)
+  -- (row_to_json json) [{"p":1}]
+SELECT c = ANY (ARRAY['a ']), c = ANY ('{"a "}'::varchar[]), c >= ALL ('{"a "}'), c >= ALL (ARRAY['a ']), c LIKE ANY ('{"a  "}'), 'a '::varchar = ANY (ARRAY[c]) FROM (VALUES ('a'::char(3))) t(c)
+  -- (?column? bool, ?column? bool, ?column? bool, ?column? bool, ?column? bool, ?column? bool) [f|t|t|f|t|t]
+SELECT array_agg(c), 'a'::text = ANY (array_agg(c)), 'a  '::text = ANY (array_agg(c)), array_position(array_agg(c), 'a'), array_agg(c)::text[], array_to_string(array_agg(c), '|'), json_agg(c) FROM (VALUES ('a'::char(3))) t(c)
+  -- (array_agg _bpchar, ?column? bool, ?column? bool, array_position int4, array_agg _text, array_to_string text, json_agg json) [{"a  "}|t|f|1|{a}|a  |["a  "]]
+SELECT c || 'x', 'x' || c, c || c, ARRAY[c] || c, (ARRAY[c])[1] = 'a', length(unnest(ARRAY[c])) FROM (VALUES ('a'::char(3))) t(c)
+  -- (?column? text, ?column? text, ?column? text, ?column? _bpchar, ?column? bool, length int4) [ax|xa|aa|{"a  ","a  "}|t|1]
+SELECT s || 'x', s || s, s || 1, ARRAY[s], ARRAY[s] || s, ARRAY[s] || 'y'::text = '{q,y}', ARRAY['y'] || s, array_position(ARRAY['q'], s), s = ANY (ARRAY['q']), 'q' = ANY (ARRAY[s]) FROM b WHERE id = 2
+  -- (?column? text, ?column? text, ?column? text, array _varchar, ?column? _varchar, ?column? bool, ?column? _text, array_position int4, ?column? bool, ?column? bool) [qx|qq|q1|{q}|{q,q}|t|{y,q}|1|t|t]
+SELECT N'a ', N'a ' = 'a', length(n'a ')
+  -- (bpchar bpchar, ?column? bool, length int4) [a |t|1]
+SELECT upper(s) FROM (SELECT s FROM a ORDER BY s COLLATE "C" LIMIT 3) t WHERE lower(s) COLLATE "C" < 'y' ORDER BY lower(s) COLLATE "POSIX"
+  -- (upper text) [X, X]
+SELECT 'int4'::regtype::text a, 'a'::regclass::text b, pg_typeof(pg_typeof(0))::text c, pg_typeof('a'::regclass)::text d, 23 IN (SELECT 'int'::regtype) e
+  -- (a text, b text, c text, d text, e bool) [integer|a|regtype|regclass|t]
+SELECT has_column_privilege('a', 'nowhere', 'select')
+  -- error 42703
+SELECT has_column_privilege('a', 0::int2, 'select')
+  -- (has_column_privilege bool) [null]

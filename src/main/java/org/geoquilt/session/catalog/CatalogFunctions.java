@@ -61,6 +61,8 @@ record CatalogFunctions(Database database, List<Expr> arguments) {
       case "regclass" -> regclass(true);
       case "to_regclass" -> regclass(false);
       case "regtype" -> regtype();
+      case "regclassout" -> isName() ? argument(0) : regclass(true);
+      case "regtypeout" -> isName() ? argument(0) : regtype();
       case "regnamespace" ->
           lookUp(
               isName() ? Type.OID : Type.TEXT,
@@ -102,14 +104,24 @@ record CatalogFunctions(Database database, List<Expr> arguments) {
         instanceof Constant(Long oid, Type _))) {
       return held;
     }
-    long column =
-        objectArguments > 1 && object.getLast() instanceof Constant(Long number, Type _)
-            ? number
-            : 0;
-    boolean exists =
-        database.relations().stream()
-            .anyMatch(each -> each.oid() == oid && column <= each.columns().size());
-    return exists ? held : new Constant(null, Type.BOOLEAN);
+    return database.relations().stream()
+            .anyMatch(
+                each -> each.oid() == oid && (objectArguments == 1 || has(each, object.getLast())))
+        ? held
+        : new Constant(null, Type.BOOLEAN);
+  }
+
+  /** PostgreSQL keeps the number of a dropped column, so only one from the catalog is certain. */
+  private static boolean has(Relation relation, Expr column) {
+    if (column instanceof Constant(String name, Type _) && !name.equals("oid")) {
+      Column.positions(relation.columns(), List.of(name));
+    } else if (column instanceof Constant(Long number, Type _)) {
+      if (number != 0 && number <= relation.columns().size()) {
+        throw SqlException.unsupported("naming a column by a constant number");
+      }
+      return false;
+    }
+    return true;
   }
 
   private PrivilegeFunctions privileges() {
@@ -129,14 +141,11 @@ record CatalogFunctions(Database database, List<Expr> arguments) {
         : argument(0);
   }
 
-  /** It knows the modifiers that some column has. */
+  /** It knows the modifiers that some column has, and refuses others. */
   private Expr formatType() {
-    if (argument(1) instanceof Constant(Long modifier, Type _) && modifier > 0) {
-      throw SqlException.unsupported("format_type with a constant modifier");
-    }
     Stream<Object[]> modified =
         database
-            .storedAttributes()
+            .attributes()
             .map(Relation.Attribute::column)
             .filter(column -> !column.modifiers().isEmpty())
             .map(column -> new Column("", column.type(), column.modifiers(), false))
@@ -147,8 +156,17 @@ record CatalogFunctions(Database database, List<Expr> arguments) {
         lookUp(
             Type.TEXT,
             2,
-            Stream.concat(modified, Stream.<Object[]>of(row(Type.BPCHAR.oid(), -1, "bpchar")))),
-        lookUp(Type.TEXT, 1, types(type -> row(type.oid(), type.sqlName()))));
+            Stream.concat(
+                modified,
+                Stream.of(
+                    row(Type.BPCHAR.oid(), -1, "bpchar"),
+                    row(Type.BPCHAR_ARRAY.oid(), -1, "bpchar[]")))),
+        Functions.call(
+            "case",
+            Functions.call(
+                ">=", Functions.cast(argument(1), Type.INTEGER), new Constant(0L, Type.INTEGER)),
+            Functions.call("unsupported", text("format_type with a modifier that no column has")),
+            lookUp(Type.TEXT, 1, types(type -> row(type.oid(), type.sqlName())))));
   }
 
   /** A name becomes an OID and an OID a name, which is all that a regclass is ever used for. */

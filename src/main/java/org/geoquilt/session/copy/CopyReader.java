@@ -119,7 +119,7 @@ public final class CopyReader {
   }
 
   private Batch readBatch(LineReader lines) throws IOException {
-    if (lines.number() == 0 && copy.options().header() && !lines.advance()) {
+    if (lines.number() == 0 && copy.options().header() && !skipHeader(lines)) {
       return null;
     }
     int rows = 0;
@@ -129,6 +129,18 @@ public final class CopyReader {
       readRow(lines, rows++);
     }
     return rows == 0 ? null : assemble(rows);
+  }
+
+  /** Its fields are read, so that an end-of-data mark among them is not overlooked. */
+  private boolean skipHeader(LineReader lines) throws IOException {
+    if (!lines.advance()) {
+      return false;
+    }
+    fields.reset(lines);
+    while (fields.hasNext()) {
+      fields.advance();
+    }
+    return true;
   }
 
   private void readRow(LineReader line, int row) {

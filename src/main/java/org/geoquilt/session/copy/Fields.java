@@ -100,9 +100,12 @@ final class Fields {
   private int endOfEscaped() {
     int at = position;
     while (at < lineEnd && bytes[at] != delimiter) {
+      if (bytes[at] == '\\' && at + 1 == lineEnd) {
+        break; // A backslash that ends the input is no part of the field.
+      }
       at += bytes[at] == '\\' ? 2 : 1;
     }
-    return Math.min(at, lineEnd);
+    return at;
   }
 
   private void removeEscapes() {

@@ -28,8 +28,11 @@ public record Algebra(RelNode root, List<String> names) {
   private static final RexBuilder EXPRESSIONS = new RexBuilder(TYPES);
   private static final HepProgram NO_RULES = HepProgram.builder().build();
 
-  /** The names of a table's columns, and of those in its primary key if it has one. */
-  public record Source(List<String> columns, List<String> key) {}
+  /**
+   * The names of a table's columns, and of those in its primary key if it has one. It may hold the
+   * rows of a recursive query.
+   */
+  public record Source(List<String> columns, List<String> key, boolean recursive) {}
 
   /**
    * Validates and converts a query, whose tree is changed on the way.
@@ -38,7 +41,7 @@ public record Algebra(RelNode root, List<String> names) {
    */
   public static Algebra of(SqlNode query, Nodes nodes, Map<TableName, Source> tables) {
     CalciteSchema schema = CalciteSchema.createRootSchema(false, false);
-    tables.forEach((name, source) -> schema.add(name.key(), new UntypedTable(source.columns())));
+    tables.forEach((name, source) -> schema.add(name.key(), new UntypedTable(source)));
     CalciteCatalogReader catalog =
         new CalciteCatalogReader(schema, List.of(), TYPES, CalciteConnectionConfig.DEFAULT);
     Validator validator = new Validator(catalog, TYPES, nodes, tables);
@@ -58,17 +61,17 @@ public record Algebra(RelNode root, List<String> names) {
     }
   }
 
-  private static final class UntypedTable extends AbstractTable {
-    private final List<String> columns;
+  static final class UntypedTable extends AbstractTable {
+    final Source source;
 
-    UntypedTable(List<String> columns) {
-      this.columns = columns;
+    UntypedTable(Source source) {
+      this.source = source;
     }
 
     @Override
     public RelDataType getRowType(RelDataTypeFactory types) {
       return types.createStructType(
-          Collections.nCopies(columns.size(), Opaque.valueType(types)), columns);
+          Collections.nCopies(source.columns().size(), Opaque.valueType(types)), source.columns());
     }
   }
 }

@@ -32,7 +32,9 @@ record OuterNames(SqlValidatorScope scope) {
       return Optional.empty();
     }
     SqlValidatorNamespace source = scope.getValidator().getNamespace(renaming.getFrom());
-    return Optional.ofNullable(source.getTable()).map(table -> table.getRowType().getFieldNames());
+    return Optional.ofNullable(source.getTable())
+        .filter(table -> !table.unwrap(Algebra.UntypedTable.class).source.recursive())
+        .map(table -> table.getRowType().getFieldNames());
   }
 
   private Optional<SqlValidatorNamespace> relation(String alias) {

@@ -170,6 +170,7 @@ final class ExpressionGrammar {
       return operands.subquery(all ? Use.ALL : Use.ANY, symbol, List.of(left));
     }
     SqlNode array = tokens.bracketed(this::expression);
+    nodes.collations().noteCall(symbol, List.of(left, array));
     return nodes.call(new Meaning.ArrayComparison(symbol, all), List.of(left, array));
   }
 
@@ -232,13 +233,9 @@ final class ExpressionGrammar {
     return nodes.function("in", arguments);
   }
 
-  /** Text is always compared by code point, which is what these collations ask for. */
   private SqlNode collated(SqlNode value) {
     tokens.expect("collate");
-    String collation = tokens.dottedName().getLast();
-    if (!List.of("C", "POSIX", "ucs_basic", "default").contains(collation)) {
-      throw SqlException.unsupported("the collation \"" + collation + "\"");
-    }
+    nodes.collations().collate(value, tokens.dottedName().getLast());
     return value;
   }
 }

@@ -120,8 +120,11 @@ public final class Lexer {
       at++;
     }
     String word = Ascii.toLowerCase(text.substring(start, at));
-    if (peek(0) == '\'' && (word.equals("e") || word.equals("n"))) {
-      return new Token(Kind.STRING, string(word.equals("e")));
+    if (peek(0) == '\'' && word.equals("e")) {
+      return new Token(Kind.STRING, string(true));
+    }
+    if (peek(0) == '\'' && word.equals("n")) {
+      return new Token(Kind.WORD, "bpchar");
     }
     if (peek(0) == '\'' && (word.equals("b") || word.equals("x"))) {
       throw SqlException.unsupported("a bit string");

@@ -28,6 +28,7 @@ public final class Nodes {
   private final IdentityHashMap<SqlNode, Heading> headings = new IdentityHashMap<>();
   private final Set<TableName> tables = new LinkedHashSet<>();
   private final Set<Integer> columnPositions = new HashSet<>();
+  private final Collations collations = new Collations();
   private int aliases;
   private boolean takesAllColumns;
 
@@ -51,7 +52,37 @@ public final class Nodes {
   }
 
   public SqlNode function(String name, List<SqlNode> operands) {
+    collations.noteCall(name, operands);
+    if (name.equals("pg_typeof")
+        && operands.size() == 1
+        && aliasType(operands.getFirst()) != null) {
+      return literal(new Expr.Constant(aliasType(operands.getFirst()), Type.TEXT));
+    }
     return call(new Meaning.Function(name), operands);
+  }
+
+  Collations collations() {
+    return collations;
+  }
+
+  /** The OID alias type that a call gives, of those that are printed by name; or null. */
+  private static String aliasType(SqlNode node) {
+    if (!(Opaque.meaningOf(node) instanceof Meaning.Function(String name))) {
+      return null;
+    }
+    return switch (name) {
+      case "regtype", "pg_typeof" -> "regtype";
+      case "regclass", "to_regclass" -> "regclass";
+      default -> null;
+    };
+  }
+
+  /** A {@code regtype} or a {@code regclass} as its name. Any other value stays as it is. */
+  SqlNode printed(SqlNode value) {
+    return aliasType(value) == null
+            || new Meaning.Function("pg_typeof").equals(Opaque.meaningOf(value))
+        ? value
+        : function(aliasType(value) + "out", value);
   }
 
   SqlNode literal(Expr.Constant value) {
@@ -94,7 +125,9 @@ public final class Nodes {
     SqlNode cast =
         type.namesCatalogObject()
             ? function(type.name(), value)
-            : call(new Meaning.Cast(type.resolve(), type.modifiers()), List.of(value));
+            : call(
+                new Meaning.Cast(type.resolve(), type.modifiers()),
+                List.of(type.resolve().isString() ? printed(value) : value));
     return headedLike(value, type.name(), cast);
   }
 
@@ -168,6 +201,7 @@ public final class Nodes {
 
   /** A table or a query, with new names for its first columns if there are any. */
   SqlNode renamed(SqlNode relation, List<String> names) {
+    collations.noteRelation(relation);
     return names.isEmpty() ? relation : new Renaming(as(relation, freshAlias()), names);
   }
 

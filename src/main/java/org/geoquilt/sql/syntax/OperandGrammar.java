@@ -203,6 +203,9 @@ final class OperandGrammar {
     List<SqlNode> parts = new ArrayList<>(compared);
     SqlNode select = query instanceof SqlSelect ? query : nodes.selectAllFrom(query);
     parts.add(SqlStdOperatorTable.EXISTS.createCall(Nodes.NOWHERE, select));
+    if (operator != null) {
+      nodes.collations().noteCall(operator, parts);
+    }
     return nodes.call(new Meaning.Subquery(use, operator), parts);
   }
 }

@@ -29,6 +29,7 @@ public final class QueryGrammar {
   private final FromGrammar relations;
   private WindowGrammar windows;
   private int queries;
+  private int depth;
 
   public QueryGrammar(Tokens tokens, Nodes nodes) {
     this.tokens = tokens;
@@ -65,11 +66,18 @@ public final class QueryGrammar {
         () -> {
           WindowGrammar enclosing = windows;
           boolean outermost = queries++ == 0;
+          depth++;
           List<SqlNode> named = tokens.accept("with") ? withItems(outermost) : List.of();
           SqlNode body = arranged(union());
           windows = enclosing;
+          depth--;
           return named.isEmpty() ? body : new SqlWith(NOWHERE, Nodes.list(named), body);
         });
+  }
+
+  /** Whether the query that is being read is inside no other. */
+  boolean atTop() {
+    return depth == 1;
   }
 
   private List<SqlNode> withItems(boolean outermost) {

@@ -93,7 +93,11 @@ final class SelectGrammar {
         tokens.accept("as")
             || next.kind() == Kind.QUOTED_NAME
             || (next.kind() == Kind.WORD && Keywords.mayLabelWithoutAs(next.text()));
-    return List.of(Nodes.as(value, labelled ? tokens.label() : nodes.headingOf(value)));
+    String heading = labelled ? tokens.label() : nodes.headingOf(value);
+    // Tools read a regclass as an OID, so only a regtype goes to the client by name.
+    boolean named =
+        queries.atTop() && new Meaning.Function("regtype").equals(Opaque.meaningOf(value));
+    return List.of(Nodes.as(named ? nodes.printed(value) : value, heading));
   }
 
   private SqlNode group() {

@@ -45,7 +45,8 @@ final class Comparisons {
     Expr value = operands.get(0);
     Expr array = operands.get(1);
     if (array.type() == Type.UNKNOWN) {
-      array = Functions.coerce(array, Row.typed(value).type().array());
+      boolean ofPatterns = value.type().isString() && how.operator().contains("~");
+      array = Functions.coerce(array, (ofPatterns ? Type.TEXT : Row.typed(value).type()).array());
     }
     if (array.type().element() == null) {
       throw new SqlException(
@@ -66,10 +67,11 @@ final class Comparisons {
   }
 
   private static Expr membership(Expr value, Expr array) {
-    if (value.type() == Type.BPCHAR) {
-      return Functions.call("in_array", value, array);
-    }
-    Type type = Functions.comparedAs(value.type(), array.type().element()).array();
+    List<Type> sides = List.of(value.type(), array.type().element());
+    boolean padded =
+        sides.contains(Type.BPCHAR)
+            && List.of(Type.BPCHAR, Type.VARCHAR, Type.UNKNOWN).containsAll(sides);
+    Type type = (padded ? Type.BPCHAR : Functions.comparedAs(sides.get(0), sides.get(1))).array();
     return Functions.call(
         "in_array", Functions.coerce(value, type.element()), Functions.coerce(array, type));
   }

@@ -60,6 +60,18 @@ class CopyFormatsTest {
   }
 
   @Test
+  void anEndMarkerInsideTheHeaderIsAnError() {
+    CopyOptions headed = options(Format.TEXT, true, '\t', "\\N", '"');
+    assertThat(catchThrowableOfType(SqlException.class, () -> read(headed, PAIR, "a\tb\\.\nc\td")))
+        .hasMessageContaining("marker corrupt");
+  }
+
+  @Test
+  void aBackslashThatEndsTheInputIsDropped() {
+    assertThat(read(TEXT, PAIR, "a\t\\N\\")).containsExactly(Arrays.asList("a", null));
+  }
+
+  @Test
   void forcedColumnsOverruleTheQuotes() {
     CopyOptions forced =
         new CopyOptions(
