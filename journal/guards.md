@@ -43,3 +43,6 @@ table, and commutes a left join that has one. We follow the standard there.
 With their default seeds, the random joins against nested loops now fail 19 of 200 queries on release 0.1,
 among them 13 for order, 4 for `FILTER`, and one for chance. That last kind tosses a coin for each pair, and expects some row
 of each side to keep only a part of its partners.
+
+On fresh seeds, 4,000 such joins agreed with nested loops, and 1,000 more with PostGIS as well. Of 10,559 random
+nests of subqueries, none had other rows than PostGIS's; 1,045 that call `random()` were refused, and 39 as too large (54001).

@@ -16,7 +16,7 @@ only queries whose answers do not depend on order.
 A translated relation is an `OrderedPlan`: its columns, and sort keys that may be further columns. A function
 gives its ordinal, `VALUES` and `UNION ALL` their position, a table its row id, a grouping its keys, and a join
 those of both sides. Since they are plain columns, unnesting and the optimiser know nothing of them. They are
-added only when something above asks, so other plans are as before: `EXPLAIN` of Atlas did not change.
+added only when something above asks, so other plans are as before.
 
 **Row ids, and not values, break ties.** An id grows with the order of loading and survives every move, so
 a track that was loaded in order makes the line that PostGIS makes. The order is then total, which replaced the
