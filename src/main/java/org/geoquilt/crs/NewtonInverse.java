@@ -10,7 +10,7 @@ final class NewtonInverse {
   private static final double CLOSE_ENOUGH = 1e-13;
 
   /** Far from their central meridian, the projections that need this fold over. */
-  private static final double MAX_LONGITUDE = 0.8;
+  private static final double MAX_GUESS = 0.8;
 
   private NewtonInverse() {}
 
@@ -19,11 +19,11 @@ final class NewtonInverse {
       CoordinateOperation projection, double[] point, double longitude, double latitude) {
     double x = point[0];
     double y = point[1];
-    for (int round = 0;
-        round < MAX_ROUNDS
-            && Math.abs(longitude) < MAX_LONGITUDE
-            && Math.abs(latitude) <= Math.PI / 2;
-        round++) {
+    boolean near = Math.abs(longitude) < MAX_GUESS;
+    for (int round = 0; near && round < MAX_ROUNDS; round++) {
+      if (!(Math.abs(longitude) < Math.PI / 2 && Math.abs(latitude) <= Math.PI / 2)) {
+        break;
+      }
       project(projection, point, longitude, latitude);
       double missX = point[0] - x;
       double missY = point[1] - y;

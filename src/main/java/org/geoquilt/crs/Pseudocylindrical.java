@@ -92,7 +92,10 @@ record Pseudocylindrical(
 
   /** PROJ draws it on the authalic sphere, whether or not {@code +R_A} asks for that. */
   private static CoordinateOperation miller(Ellipsoid ellipsoid, ProjParameters parameters) {
-    parameters.has("R_A");
+    if (parameters.has("R_A") && (parameters.has("datum") || parameters.has("towgs84"))) {
+      // PROJ would then shift the datum onto that sphere.
+      throw parameters.refusal("R_A");
+    }
     double radius = SineSeries.polynomial(AUTHALIC_RADIUS, ellipsoid.es);
     return cylindrical(
         radius,

@@ -63,6 +63,7 @@ class TransformationTest {
     "24100, 24200, projections that are tied by a formula",
     "4978, 27700, a shift in three dimensions",
     "4326, +proj=merc +datum=WGS84 +over, a parameter that would be ignored",
+    "4326, +proj=mill +R_A +datum=WGS84, a shift onto a sphere",
     "4326, +proj=hgridshift +grids=systems, a step that names a table"
   })
   void refuses(String source, String target, String what) {
