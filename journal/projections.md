@@ -11,6 +11,7 @@ PROJ has a list, and chooses for each point. No better table of PROJ strings can
 
 From 4326 to PostGIS's EPSG codes, the geocentric ones apart, at nine points of each area of use, against PROJ 9.1.1.
 The counts are of every twentieth code, since SIS did not finish all 5,985 in 200 s. Times are of one core of a busy machine.
+Other axis directions than PostGIS's count as errors.
 
 | | Proj4J 1.4.1 | Apache SIS 1.7 | PROJ 9.1.1 | PROJ's tables, our formulas |
 |---|---|---|---|---|
@@ -22,7 +23,7 @@ The counts are of every twentieth code, since SIS did not finish all 5,985 in 20
 | a node needs | jars | jars; it starts a SQL database | a native library | jars |
 | the same bits on every processor | not promised (`Math`) | not promised (`Math`) | not promised (libm) | `StrictMath` |
 
-On all 5,985 codes, Proj4J refuses 775, is within a metre for 4,164, and is over 10 m off for 419; ours refuses 28, and the rest are within a metre.
+Of all 5,985 codes, Proj4J refuses 775, is within a metre for 4,164, and is over 10 m off for 419; ours refuses 28, and the rest are within a metre.
 SIS chooses one shift for a pair of systems, from a later EPSG, so a difference from PostGIS is not always its mistake.
 PROJ itself is right by definition, but a node must run from the jars alone, and two replicas with two versions of it would disagree.
 
@@ -36,6 +37,7 @@ calls GeographicLib, which allocates and uses `Math`.)
 
 `TransformAgainstPostgisTest` compares every SRID of PostGIS in both directions, at 49 points of its area and 8 anywhere
 on the globe; every SRID that may be paired with a text; and 1,000 random pairs that share a place (`-Dpairs=`).
+Of the 8,499 SRIDs other than 4326, 8,111 are answered and agree; half of the rest are geocentric. So did 5,000 pairs. It takes two minutes on three cores.
 
 ## What failed, and wrong guesses
 
@@ -49,4 +51,4 @@ on the globe; every SRID that may be paired with a text; and 1,000 random pairs 
 - A PROJ string is not run as written: Miller's goes onto the authalic sphere, and a cone with one parallel gains a second at the equator.
 - I took PROJ 9.1's Cassini series to have a sign unlike Snyder's. It has not. Within every area of use both signs passed;
   only the points far outside told them apart.
-- PostGIS's 900913 is 38 km from 3857 at 63° south. It is refused, with five other codes that PostGIS reads differently.
+- PostGIS's 900913 is 38 km from 3857 at 63° south. It is refused, with six other codes that PostGIS reads differently.

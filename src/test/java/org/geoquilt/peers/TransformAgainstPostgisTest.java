@@ -1,5 +1,6 @@
 package org.geoquilt.peers;
 
+import static java.util.function.Predicate.not;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.crs.AreaOfUse;
@@ -132,9 +134,7 @@ class TransformAgainstPostgisTest {
       AreaOfUse area = areas.get(source);
       if (source != target
           && area.width() < 360
-          && (centre[0] - area.west() + 360) % 360 < area.width()
-          && centre[1] > area.south()
-          && centre[1] < area.north()
+          && holding(centre[0], centre[1]).test(area)
           && isAnswered(new Pair(source, target))) {
         pairs.add(new Pair(source, target));
       }
@@ -206,9 +206,10 @@ class TransformAgainstPostgisTest {
       for (int i = share; i < pairs.size(); i += shares) {
         Pair pair = pairs.get(i);
         Pair back = pair.reversed();
-        double[] start = move(moved, places(pair.target), new Pair(WGS_84, pair.source));
+        double[] places = places(pair.target);
+        double[] start = move(moved, places, new Pair(WGS_84, pair.source));
         double[] there = move(moved, start, pair);
-        found.add(difference(pair, start, there));
+        found.add(difference(pair, places, start, there));
         double[] again = move(moved, there, back);
         for (int stray = INSIDE; stray < again.length; stray += 2) {
           double[] returned = {again[stray], again[stray + 1]};
@@ -217,7 +218,7 @@ class TransformAgainstPostgisTest {
             again[stray] = Double.NaN;
           }
         }
-        found.add(difference(back, there, again));
+        found.add(difference(back, places, there, again));
       }
     } catch (SQLException e) {
       throw new AssertionError(e);
@@ -226,14 +227,16 @@ class TransformAgainstPostgisTest {
   }
 
   /**
-   * The first point that differs. An error is none outside the area of use, nor is a refusal
+   * The first point that differs. An error is none outside either area of use, nor is a refusal
    * between two other datums than WGS 84.
    */
-  private static String difference(Pair pair, double[] given, double[] expected) {
+  private static String difference(Pair pair, double[] places, double[] given, double[] expected) {
     Transformation transformation = Transformation.between(pair.source, pair.target);
     double tolerance = tolerance(pair);
+    List<AreaOfUse> areas =
+        List.of(area(pair.source).orElseThrow(), area(pair.target).orElseThrow());
     for (int i = 0; i < given.length; i += 2) {
-      boolean stray = i >= INSIDE;
+      boolean stray = areas.stream().anyMatch(not(holding(places[i], places[i + 1])));
       if (!Double.isFinite(expected[i])) {
         continue;
       }
@@ -306,6 +309,13 @@ class TransformAgainstPostgisTest {
       Math.IEEEremainder(area.west() + east * area.width(), 360),
       area.south() + north * (area.north() - area.south())
     };
+  }
+
+  private static Predicate<AreaOfUse> holding(double longitude, double latitude) {
+    return area ->
+        (longitude - area.west() + 360) % 360 < area.width()
+            && latitude > area.south()
+            && latitude < area.north();
   }
 
   private static Optional<AreaOfUse> area(int srid) {
