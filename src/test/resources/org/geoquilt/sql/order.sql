@@ -94,3 +94,11 @@ SELECT k, i FROM b LEFT JOIN generate_series(2, k) i ON true
   -- (k int4, i int4) [1|null, 2|2, 2|2, 4|2, 4|3, 4|4, null|null]
 SELECT k, (SELECT count(*) FROM unnest(ARRAY[k, NULL]) e, generate_series(2, k) i), ARRAY(SELECT generate_series(k, 2, -1)) FROM b
   -- (k int4, count int8, array _int4) [1|0|{}, 2|2|{2}, 2|2|{2}, 4|6|{4,3,2}, null|0|{}]
+CREATE TABLE stamped (n int, day date, seen boolean)
+  -- changed 0
+INSERT INTO stamped SELECT n, '2020-01-05', NULL FROM generate_series(1, 3) n ORDER BY n DESC LIMIT 2
+  -- changed 2
+INSERT INTO stamped SELECT n, NULL, 't' FROM generate_series(4, 5) n ORDER BY -n
+  -- changed 2
+SELECT array_agg(n), min(day) FROM stamped
+  -- (array_agg _int4, min date) [{3,2,5,4}|2020-01-05]

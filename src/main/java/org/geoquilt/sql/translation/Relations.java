@@ -12,6 +12,7 @@ import org.apache.calcite.rel.logical.LogicalJoin;
 import org.apache.calcite.rel.logical.LogicalProject;
 import org.apache.calcite.rel.logical.LogicalSort;
 import org.apache.calcite.rel.logical.LogicalValues;
+import org.apache.calcite.rex.RexInputRef;
 import org.apache.calcite.rex.RexNode;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
@@ -45,6 +46,17 @@ public record Relations(Bindings bindings, List<Expr> captured, boolean repeatab
 
   /** If the result is a Project, its literals may still be of unknown type. */
   public Plan untyped(RelNode node) {
+    if (node instanceof LogicalProject project
+        && project.getInput() instanceof LogicalSort sort
+        && project.getProjects().stream().allMatch(RexInputRef.class::isInstance)) {
+      // Such a projection drops the sort keys that are not in the select list.
+      Project top = asProject(untyped(sort));
+      return Plans.project(
+          top.input(),
+          project.getProjects().stream()
+              .map(item -> top.expressions().get(((RexInputRef) item).getIndex()))
+              .toList());
+    }
     return translate(node, false).plan();
   }
 
@@ -62,14 +74,17 @@ public record Relations(Bindings bindings, List<Expr> captured, boolean repeatab
   }
 
   static Plan convert(Plan plan, BiFunction<Integer, Expr, Expr> conversion) {
-    Project top =
-        plan instanceof Project project ? project : new Project(plan, Plans.columns(plan));
+    Project top = asProject(plan);
     List<Expr> values = top.expressions();
     return Plans.project(
         top.input(),
         Plans.range(0, values.size()).stream()
             .map(i -> conversion.apply(i, values.get(i)))
             .toList());
+  }
+
+  private static Project asProject(Plan plan) {
+    return plan instanceof Project project ? project : new Project(plan, Plans.columns(plan));
   }
 
   OrderPromise promise(RelNode node) {

@@ -1,6 +1,7 @@
 package org.geoquilt.sql.translation;
 
 import com.google.common.math.LongMath;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import org.geoquilt.plan.Fence;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Limit;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Sort;
 import org.geoquilt.plan.SortKey;
 import org.geoquilt.sql.syntax.Meaning;
@@ -31,10 +33,11 @@ record Sorts(Relations relations, LogicalSort node) {
     long count = amount(node.fetch, "LIMIT", Long.MAX_VALUE);
     boolean limited = offset > 0 || count < Long.MAX_VALUE;
     boolean picksInOrder = limited && mustPickInOrder();
-    OrderedPlan input =
+    OrderedPlan untyped =
         distinctOn().isEmpty()
-            ? relations.typed(node.getInput(), ordered || picksInOrder)
+            ? relations.translate(node.getInput(), ordered || picksInOrder)
             : distinct();
+    OrderedPlan input = untyped.typed();
     List<SortKey> order = Plans.concat(keys(), ordered || picksInOrder ? input.order() : List.of());
     boolean sorts = !order.isEmpty() && (!keys().isEmpty() || picksInOrder);
     Plan plan =
@@ -44,7 +47,23 @@ record Sorts(Relations relations, LogicalSort node) {
     } else if (node.offset != null && relations.captured().isEmpty()) {
       plan = new Fence(plan);
     }
-    return OrderedPlan.project(plan, input.columns(), ordered ? order : List.of());
+    return OrderedPlan.project(
+        plan, withLiterals(untyped, input.columns()), ordered ? order : List.of());
+  }
+
+  /** A literal that is no sort key is left without a type, for INSERT to give it its column's. */
+  private List<Expr> withLiterals(OrderedPlan untyped, List<Expr> columns) {
+    List<Expr> values = new ArrayList<>(columns);
+    if (untyped.plan() instanceof Project project) {
+      for (int column = 0; column < values.size(); column++) {
+        if (project.expressions().get(column) instanceof Expr.Constant literal
+            && literal.type() == Type.UNKNOWN) {
+          values.set(column, literal);
+        }
+      }
+      keys().forEach(key -> values.set(key.column(), columns.get(key.column())));
+    }
+    return values;
   }
 
   /**
