@@ -39,5 +39,9 @@ Atlas at scale 0.00025 on three workers; the least CPU time of six runs, in mill
 The first three carry row ids that their answers do not need. The last gained because a function in a
 subquery is now an outer `Generate`, and no longer a join on the distinct geometries.
 
+A review found that `ALTER TABLE` and `UPDATE` gave rows new ids as they arrived, so adding a column scrambled a track. Both now sort
+by the old id, at the gateway, whose disk must hold what does not fit in memory. For a million points that took 5.5 to 6.7 s and not
+2.4 to 4.1 s (three runs each, on a busy machine).
+
 **Wrong guess.** That PostgreSQL is a reference for all of this. Under a hash join or a sorted grouping it
 scrambles the same lines itself, so `RowOrderTest` holds the cases in which we promise more than it does.

@@ -17,6 +17,7 @@ import org.geoquilt.data.Vector;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Scan;
+import org.geoquilt.plan.Sort;
 import org.geoquilt.sql.PlannedQuery;
 import org.geoquilt.sql.Planner;
 import org.geoquilt.sql.RowRules;
@@ -216,7 +217,9 @@ final class SchemaChanges {
   }
 
   private static boolean keepsEachRow(Plan plan) {
-    return plan instanceof Project project ? keepsEachRow(project.input()) : plan instanceof Scan;
+    return (plan instanceof Project || plan instanceof Sort)
+        ? keepsEachRow(plan.inputs().getFirst())
+        : plan instanceof Scan;
   }
 
   private Result drop(Statement.DropTable drop) {

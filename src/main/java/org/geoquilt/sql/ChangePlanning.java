@@ -11,6 +11,8 @@ import org.geoquilt.data.Type;
 import org.geoquilt.expression.Expr;
 import org.geoquilt.expression.Functions;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.Sort;
+import org.geoquilt.plan.SortKey;
 import org.geoquilt.sql.algebra.Algebra;
 import org.geoquilt.sql.syntax.ColumnNames;
 import org.geoquilt.sql.translation.Relations;
@@ -44,6 +46,8 @@ record ChangePlanning(Planning planning) {
       rows =
           Plans.filter(numbered, Functions.call("=", Plans.lastColumn(numbered), Plans.bigint(1)));
     }
+    // The rows get new ids, which must keep the order in which they were loaded.
+    rows = new Sort(rows, SortKey.ascending(List.of(0)), Long.MAX_VALUE);
     List<Integer> positions = new ArrayList<>();
     for (Column column : table.columns()) {
       positions.add(

@@ -14,7 +14,9 @@ import org.geoquilt.data.Quoting;
 import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 import org.geoquilt.data.Type;
+import org.geoquilt.sql.syntax.ColumnNames;
 import org.geoquilt.sql.syntax.Lexer;
+import org.geoquilt.sql.syntax.Token;
 
 /** A table's definition while the clauses of CREATE TABLE or ALTER TABLE are applied to it. */
 public final class TableDraft {
@@ -92,17 +94,22 @@ public final class TableDraft {
     return table().serial().filter(column -> added.contains(column.name())).isPresent();
   }
 
-  /** The rows of the altered table, from those that it has, for a copy that has no rules yet. */
+  /**
+   * The rows of the altered table, in the order in which they were loaded, for a copy that has no
+   * rules yet.
+   */
   public Statement.Insert copy(String to) {
     List<Integer> given =
         IntStream.range(0, columns.size()).filter(i -> sources.get(i) != null).boxed().toList();
     String query =
-        "SELECT %s FROM public.%s"
+        "SELECT %s FROM public.%s ORDER BY"
             .formatted(
                 String.join(", ", given.stream().map(sources::get).toList()),
                 Quoting.name(original.name()));
+    List<Token> tokens = new ArrayList<>(Lexer.tokens(query));
+    tokens.add(new Token(Token.Kind.QUOTED_NAME, ColumnNames.ROW_ID));
     List<String> names = given.stream().map(i -> columns.get(i).name()).toList();
-    return new Statement.Insert(to, names, new Statement.Query(Lexer.tokens(query)), List.of());
+    return new Statement.Insert(to, names, new Statement.Query(tokens), List.of());
   }
 
   void rename(String other) {

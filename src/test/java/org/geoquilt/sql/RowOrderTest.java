@@ -3,6 +3,7 @@ package org.geoquilt.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
+import java.util.List;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.session.Analyst;
 import org.junit.jupiter.api.AfterAll;
@@ -65,12 +66,24 @@ class RowOrderTest {
     for (int tiles : new int[] {1, 64}) {
       cluster.catalog().setMinTiles(tiles);
       analyst.run("CALL system.rebalance()");
-      assertThat(
-              analyst.run(
-                  """
+      assertTrackIsInOrder();
+    }
+    for (String rewrite :
+        List.of(
+            "ALTER TABLE track ADD speed int DEFAULT 1",
+            "UPDATE track SET geom = ST_Translate(geom, 1, 1)",
+            "UPDATE track SET speed = 2 FROM generate_series(1, 2)")) {
+      analyst.run(rewrite);
+      assertTrackIsInOrder();
+    }
+  }
+
+  private static void assertTrackIsInOrder() throws SQLException {
+    assertThat(
+            analyst.run(
+                """
           SELECT ST_OrderingEquals(ST_MakeLine(geom), ST_MakeLine(geom ORDER BY id)), bool_and(n = id)
           FROM (SELECT *, row_number() OVER () n FROM track) t"""))
-          .containsExactly("t|t");
-    }
+        .containsExactly("t|t");
   }
 }
