@@ -66,6 +66,14 @@ class BlockDisk:
                 ended.set()
                 thread.join()
 
+    @contextlib.contextmanager
+    def cramped(self, room):
+        """Another program leaves only so many bytes, once."""
+        with tempfile.TemporaryFile(dir=self._own()) as filler:
+            _take_space(filler.fileno())
+            filler.truncate(max(0, os.fstat(filler.fileno()).st_size - room))
+            yield
+
     def _own(self):
         """The path, once it is certain that our image is mounted there, and not a file system of the machine."""
         device = os.stat(self.path).st_dev

@@ -267,10 +267,11 @@ class Episodes(Sickness, ForeignDisks, Labels, Upgrade):
 
 FOREIGN = ["disk_is_foreign", "disk_is_foreign_and_nameless", "segment_is_foreign"]
 SICK = ["worker_is_killed", "disk_hangs", "disk_is_read_only", "disk_stays_full", "descriptors_run_out"]
+SICK += ["sickness_comes_and_goes", "sickness_spreads"]
 ROTTEN = ["one_scratch_rots", "workers_scratch_rots", "gateways_scratch_rots"]
 LAST = "tile_is_gone"
 _MIXED = """worker_stops storm disk_is_lost tile_is_lost leader_fails storm disk_is_damaged node_fails storm
 all_crash storm spill_is_interrupted controller_is_cut_off storm worker_joins lagging_coordinator storm
 coordinator_was_full log_is_damaged storm coordinator_is_gone log_is_damaged catalog_goes_back
 rolling_restart snapshots_age one_replica_is_left""".split()
-ALL = ["upgrade", *_MIXED, "label_is_reused", *FOREIGN, *SICK, "sickness_spreads", *ROTTEN, LAST]
+ALL = ["upgrade", *_MIXED, "label_is_reused", *FOREIGN, *SICK, *ROTTEN, LAST]

@@ -76,6 +76,12 @@ def hang_disk(cluster, node, draw):
         yield
 
 
+def cramp_disk(cluster, node, draw):
+    """Small writes succeed, and a large spill does not."""
+    with cluster.block_disks[node].cramped(draw.choice([1, 30, 70, 120]) << 20):
+        yield
+
+
 def abort_disk(cluster, node, draw):
     """It turns read-only, and only a restart of the machine mends that."""
     cluster.block_disks[node].abort()
@@ -219,6 +225,7 @@ CUTS = [isolate, cut_outgoing, cut_incoming, cut_some]
 LOSSES = [empty_disk, old_disk]
 DAMAGE = [corrupt_disk, rot_disk]
 SICKNESSES = [hang_disk, abort_disk, fill_disk, use_up_descriptors]
+PASSING_SICKNESSES = [hang_disk, fill_disk, cramp_disk, use_up_descriptors]
 LOG_DAMAGE = [shorten_log, hole_in_log, lose_log]
 HARMLESS_TO_DISKS = [kill, terminate, pause, *CUTS, jump_clock, fill_disk]
 NEED_ROOT = [*CUTS, fill_disk]

@@ -55,6 +55,17 @@ class Sickness(Director):
                     self._await(f"repair around {worker}", lambda: self._is_repaired_around(worker))
             self._await(f"the return of {worker}", lambda: self._is_back(worker))
 
+    def sickness_comes_and_goes(self):
+        """Often before anybody has noticed it. No query may fail."""
+        worker = self.draw.choice(self.cluster.workers)
+        self._require(worker in self.cluster.block_disks, "--large and a loop device")
+        with self._period("calm"), self._asking("spilled_places"), self._asking("spilled_tracks"):
+            for kind in faults.PASSING_SICKNESSES * 2:
+                self._await(f"a spill on {worker}", lambda: self._is_spilling(worker))
+                with self._fault(kind, worker):
+                    time.sleep(self.draw.choice([0.5, 2, 3.5, 8]))
+                self._await(f"the return of {worker}", lambda: self._is_back(worker))
+
     def sickness_spreads(self):
         """To any number of workers, and the controller dies. Nothing need be served, but nothing may be wrong."""
         self._require(self.cluster.block_disks, "--large and loop devices")
