@@ -17,7 +17,7 @@ from .reference import Reference
 from .rights import DENIALS, rights_violations
 from .sickness import overlapping, sickness_violations
 from .wire import CONFLICT, DISK_FULL, DUPLICATE, HUNG_UP, IN_DOUBT, INTERNAL, LOST, REFUSED, SHUTDOWN
-from .wire import CORRUPTED, IO_ERROR, SILENT, UNAVAILABLE, UNDECIDED
+from .wire import CORRUPTED, SILENT, UNAVAILABLE, UNDECIDED
 from .world import Load, World
 
 LOADS_REMEMBERED = 20000
@@ -139,7 +139,7 @@ class Verdict:
         code = event["error"][0]
         if code in (UNAVAILABLE, LOST, SHUTDOWN, DISK_FULL):
             return True
-        if code in (CORRUPTED, IO_ERROR) and overlapping(event, self.events["rot"]):
+        if code == CORRUPTED and overlapping(event, self.events["rot"]):
             return True
         if event["kind"] == "use":  # How a label is refused is not laid down.
             return code not in (INTERNAL, SILENT)

@@ -18,8 +18,7 @@ SILENT = "silent"
 REFUSED = "refused"  # by a command, which says that it changed nothing
 HUNG_UP = "the client hung up"
 UNAVAILABLE, IN_DOUBT, CONFLICT, DISK_FULL, SHUTDOWN = "58000", "08007", "40001", "53100", "57P01"
-DUPLICATE, INTERNAL = "23505", "XX000"
-IO_ERROR, CORRUPTED = "58030", "XX001"
+DUPLICATE, INTERNAL, CORRUPTED = "23505", "XX000", "XX001"
 UNDECIDED = (LOST, SILENT, IN_DOUBT, SHUTDOWN)  # A write that ends so may have happened, or may yet.
 
 
