@@ -48,3 +48,22 @@ All were on 5 January 2027, on six cores of a busy machine, often two at a time.
 | upgrade, foreign disks, labels | 31674e8 | 5 | 5 | 395 | 1,432 | passed |
 | every sickness, and spreading, with TLS | 31674e8 | 4 | 4 | 547 | 2,748 | **failed**: with all four workers sick, 66 queries got 53200, "out of memory" |
 | the second pass of `faults/short` | 31ff2a6 | 3 | 1 | 107 | 806 | passed, in 112 s in all |
+| upgrade with aimed kills (2 met the catalog, 6 the segments), then 12 older episodes and foreign segments, all `--large` | 31ff2a6 | 5 | 7 | 685 | 3,064 | passed |
+| sickness that comes and goes | 05eff95 | 3 | 8 | 268 | 486 | passed |
+| on loopback: descriptors, scratch files, a foreign disk | fe15909 | 3 | 1 | 179 | 841 | passed; the hung disk was skipped |
+| the run that failed with 53200, after its fix in 36870e5 | 823fb9e | 4 | 4 | 620 | 2,538 | passed |
+| 9 older episodes, labels, foreign disks, with backups | 823fb9e | 5 | 10 | 577 | 2,508 | passed |
+| every sickness, `--timed`, alone on its cores | 4699c26 | 5 | 11 | 244 | 2,209 | passed |
+
+## Delays
+
+The slowest request that met each fault, in seconds, in the two timed runs: with three workers, and with five. The six cores were saturated by
+the workload, and each figure is one fault, or the worse of two. A killed worker is "told" when `system.workers` shows it as down.
+
+| the worker | told | a small query | the large grouping | any other query | a load |
+|---|---|---|---|---|---|
+| is killed | 9.9, 10.1 | 3.2, 1.5 | 12.0, 7.8 | 4.8, 5.0 | 5.0, 6.9 |
+| hangs | 4.0, 4.4 | 1.2, 1.4 | 11.0, 10.2 | 5.6, 5.3 | 5.4, 6.5 |
+| is full | 3.6, 3.0 | 0.3, 0.4 | 8.8, 7.7 | 3.4, 3.9 | 3.0, 2.6 |
+| is read-only | 3.4, 3.8 | 0.3, 0.6 | 9.6, 7.6 | 5.2, 3.2 | 4.8, 6.2 |
+| has no descriptors | 4.4, 4.5 | 0.3, 0.4 | 9.5, 8.0 | 4.8, 5.5 | 3.2, 2.8 |
