@@ -39,6 +39,7 @@ All were on 5 January 2027, on six cores of a busy machine, often two at a time.
 | hung, no descriptors | b587c5f | 5 | 1 | 539 | 1,485 | **failed**: neither worker said that it was sick; 3 queries got 53100 |
 | full, read-only, gateways' scratch | b587c5f | 3 | 1 | 535 | 2,311 | **failed**: the same, and 8 queries. Damage on gateways gave 58030, and nothing wrong was seen |
 | hung, with the larger grouping | b587c5f | 5 | 1 | 298 | 640 | **failed**: it did not say so, and no query ended for 55 s |
+| a foreign disk, sickness that comes and goes, scratch files | b587c5f | 3 | 1 | 205 | 652 | **failed**: 12 wrong answers on the foreign disk, 19 on the large table, and 14 queries got 53100 |
 | **After it** | | | | | | |
 | upgrade | 44fd67f | 4 | 1 | 180 | 543 | passed |
 | every sickness, scratch files | 05df111 | 5 | 1 | 355 | 2,448 | passed |
