@@ -45,7 +45,10 @@ public record LoadSignature(String user, Set<String> tables, long digest) {
         .plusStatement(words);
   }
 
-  /** With a sum of {@link #hashOfLine}, and the words that say where and how the lines are read. */
+  /**
+   * With a sum of the hashes of COPY's lines, and the words that say where and how the lines are
+   * read.
+   */
   public LoadSignature plusLines(List<String> words, long sum) {
     return new LoadSignature(user, tables, digest + (hashOf(words) | 1) * sum);
   }
@@ -56,10 +59,6 @@ public record LoadSignature(String user, Set<String> tables, long digest) {
       hasher.putInt(word == null ? -1 : word.length()).putUnencodedChars(Strings.nullToEmpty(word));
     }
     return hasher.hash().asLong();
-  }
-
-  public static long hashOfLine(byte[] bytes, int from, int to) {
-    return Hashing.farmHashFingerprint64().hashBytes(bytes, from, to - from).asLong();
   }
 
   /** How an earlier load differs, in words that follow "it was committed". */

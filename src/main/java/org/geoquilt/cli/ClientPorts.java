@@ -7,14 +7,19 @@ import picocli.CommandLine.Option;
 
 /** Where a gateway listens for clients: on the same interface as for other nodes. */
 final class ClientPorts {
+  static final int DEFAULT_PORT = 5480;
+
+  /** From a gateway's port to its console's, unless there are more gateways than this. */
+  static final int CONSOLE_OFFSET = 5;
+
   @Option(names = "--port", description = "Where PostgreSQL's clients connect.")
-  int port = ClusterShape.DEFAULT_PORT;
+  int port = DEFAULT_PORT;
 
   @Option(
       names = "--console-port",
       description =
           "Where browsers connect, or 0 for no console. Default: --port plus "
-              + ClusterShape.CONSOLE_OFFSET
+              + CONSOLE_OFFSET
               + ".")
   Integer consolePort;
 
@@ -23,7 +28,7 @@ final class ClientPorts {
   }
 
   Optional<InetSocketAddress> console(Node node) {
-    int chosen = consolePort == null ? port + ClusterShape.CONSOLE_OFFSET : consolePort;
+    int chosen = consolePort == null ? port + CONSOLE_OFFSET : consolePort;
     return chosen == 0 ? Optional.empty() : Optional.of(beside(node, chosen));
   }
 

@@ -27,11 +27,7 @@ import org.geoquilt.security.Accounts;
  * @param port the first gateway's
  */
 record ClusterShape(int port, Ensemble ensemble, List<Integer> workerPorts) {
-  static final int DEFAULT_PORT = 5480;
   static final String LOOPBACK = "127.0.0.1";
-
-  /** From a gateway's port to its console's, unless there are more gateways than this. */
-  static final int CONSOLE_OFFSET = 5;
 
   private static final String SECOND_LOOPBACK = "127.0.0.2";
   private static final int MAX_COORDINATORS = 9;
@@ -58,7 +54,7 @@ record ClusterShape(int port, Ensemble ensemble, List<Integer> workerPorts) {
   }
 
   private static int consoleOffset(int coordinators) {
-    return Math.max(CONSOLE_OFFSET, coordinators);
+    return Math.max(ClientPorts.CONSOLE_OFFSET, coordinators);
   }
 
   /** The first gateway's; the others follow. */

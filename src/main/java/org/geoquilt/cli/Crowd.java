@@ -46,7 +46,8 @@ record Crowd(NodeProcesses processes, Startup startup, List<String> usualOptions
   private void makeArchive() throws IOException, InterruptedException {
     Path draft = processes.directory().resolve("classes.new");
     Path log = processes.directory().resolve("classes.log");
-    List<String> command = new ArrayList<>(List.of(NodeProcesses.java(), "-cp", classPath()));
+    List<String> command =
+        new ArrayList<>(List.of(NodeProcesses.java(), "-cp", NodeProcesses.classPath()));
     command.addAll(usualOptions);
     command.add("-Xshare:dump");
     command.add("-XX:SharedClassListFile=" + list());
@@ -69,10 +70,7 @@ record Crowd(NodeProcesses processes, Startup startup, List<String> usualOptions
     return processes
         .directory()
         .resolve(
-            "classes-%08x.jsa".formatted(Objects.hash(classPath(), Runtime.version().toString())));
-  }
-
-  private static String classPath() {
-    return System.getProperty("java.class.path");
+            "classes-%08x.jsa"
+                .formatted(Objects.hash(NodeProcesses.classPath(), Runtime.version().toString())));
   }
 }

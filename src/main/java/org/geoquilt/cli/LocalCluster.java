@@ -98,7 +98,7 @@ final class LocalCluster {
         old != null
             ? old
             : ClusterShape.create(
-                requireNonNullElse(request.port, ClusterShape.DEFAULT_PORT),
+                requireNonNullElse(request.port, ClientPorts.DEFAULT_PORT),
                 requireNonNullElse(request.coordinators, DEFAULT_COORDINATORS),
                 LocalCluster::isFree);
     keep("--port", request.port, base.port());

@@ -50,6 +50,11 @@ record NodeProcesses(Path directory) {
     return Path.of(System.getProperty("java.home"), "bin", "java").toString();
   }
 
+  /** The launcher names the nodes' own jars. Without it, as in a test, they share this JVM's. */
+  static String classPath() {
+    return System.getProperty("geoquilt.nodeClassPath", System.getProperty("java.class.path"));
+  }
+
   /** Starts a JVM that outlives this one and its terminal. */
   ProcessHandle start(String node, List<String> jvmOptions, List<String> arguments)
       throws IOException {
@@ -62,7 +67,7 @@ record NodeProcesses(Path directory) {
     command.add(java());
     command.add(MARK + home);
     command.addAll(jvmOptions);
-    command.add(Main.class.getName());
+    command.add(NodeMain.class.getName());
     command.addAll(arguments);
     command.addAll(List.of("--dir", home.toString()));
     ProcessBuilder builder =
@@ -72,7 +77,7 @@ record NodeProcesses(Path directory) {
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(log(node).toFile()));
     // Not an argument: the arguments of a process can only be read if they are short.
-    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    builder.environment().put("CLASSPATH", classPath());
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
     return builder.start().toHandle();
   }

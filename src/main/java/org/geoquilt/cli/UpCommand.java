@@ -21,9 +21,7 @@ final class UpCommand implements Callable<Integer> {
   @Option(
       names = "--port",
       description =
-          "The first gateway's port; the others follow. Default: "
-              + ClusterShape.DEFAULT_PORT
-              + ".")
+          "The first gateway's port; the others follow. Default: " + ClientPorts.DEFAULT_PORT + ".")
   Integer port;
 
   @Option(names = "--min-tiles", description = "Cut space into at least this many tiles.")

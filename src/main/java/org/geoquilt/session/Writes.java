@@ -132,9 +132,7 @@ final class Writes {
           SqlState.INVALID_COLUMN_REFERENCE, "generated columns cannot be used in COPY");
     }
     List<String> columns = copy.columns().isEmpty() ? table.copiedColumns() : copy.columns();
-    CopyReader reader =
-        new CopyReader(
-            new Statement.CopyFrom(copy.table(), columns, copy.options()), table.columns());
+    CopyReader reader = new CopyReader(copy.table(), table.columns(), columns, copy.options());
     RowRules rules = new RowRules(table, scope);
     List<Integer> unchecked =
         table.rules(Rule.Generated.class).isEmpty() ? reader.omitted() : positions(table);
@@ -144,7 +142,9 @@ final class Writes {
         reader.columnCount(),
         data -> {
           long rows = drain(reader.read(data), append);
-          scope.transaction().sign(reader::sign);
+          scope
+              .transaction()
+              .sign(signed -> signed.plusLines(reader.settings(), reader.sumOfHashes()));
           return rows;
         });
   }

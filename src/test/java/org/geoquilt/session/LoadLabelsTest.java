@@ -12,6 +12,7 @@ import java.util.Locale;
 import java.util.UUID;
 import org.geoquilt.catalog.LoadSignature;
 import org.geoquilt.node.TestCluster;
+import org.geoquilt.session.copy.CopyReader;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -208,7 +209,6 @@ class LoadLabelsTest {
   void theHashesNeverChange() {
     assertThat(LoadSignature.of("").plusStatement(Arrays.asList("é", null)).digest())
         .isEqualTo(-8116039202972206157L);
-    assertThat(LoadSignature.hashOfLine(new byte[] {1, 2, 3}, 1, 3))
-        .isEqualTo(7715226842736579010L);
+    assertThat(CopyReader.hashOfLine(new byte[] {1, 2, 3}, 1, 3)).isEqualTo(7715226842736579010L);
   }
 }

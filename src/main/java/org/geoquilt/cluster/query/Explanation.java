@@ -45,21 +45,6 @@ record Explanation(Snapshot snapshot) {
     return new Step("At the gateway", List.of(), List.of(root), root.columns()).lines();
   }
 
-  /** What EXPLAIN ANALYZE adds. */
-  static List<String> statistics(QueryStatus status, long rows) {
-    return List.of(
-        "Rows: " + rows,
-        String.format(
-            Locale.ROOT,
-            "Workers: %d, CPU %.1f ms, busiest %.1f ms",
-            status.workers(),
-            status.cpuMillis(),
-            status.busiestWorkerCpuMillis()),
-        "Exchanged: %d bytes, tasks: %d, retries: %d"
-            .formatted(status.exchangedBytes(), status.tasks(), status.retries()),
-        String.format(Locale.ROOT, "Execution Time: %.3f ms", status.elapsedMillis()));
-  }
-
   private Step step(Plan plan) {
     if (plan instanceof SpatialJoin join) {
       return link(step(join.input()), join.link(), probesWithPoints(join));

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -81,7 +82,7 @@ public final class QueryDriver {
         rows += batch.size();
       }
       List<String> lines = new ArrayList<>(query.explain());
-      lines.addAll(Explanation.statistics(query.status(), rows));
+      lines.addAll(statistics(query.status(), rows));
       return lines;
     }
   }
@@ -117,5 +118,20 @@ public final class QueryDriver {
       }
     }
     return answers;
+  }
+
+  /** What EXPLAIN ANALYZE adds. */
+  private static List<String> statistics(QueryStatus status, long rows) {
+    return List.of(
+        "Rows: " + rows,
+        String.format(
+            Locale.ROOT,
+            "Workers: %d, CPU %.1f ms, busiest %.1f ms",
+            status.workers(),
+            status.cpuMillis(),
+            status.busiestWorkerCpuMillis()),
+        "Exchanged: %d bytes, tasks: %d, retries: %d"
+            .formatted(status.exchangedBytes(), status.tasks(), status.retries()),
+        String.format(Locale.ROOT, "Execution Time: %.3f ms", status.elapsedMillis()));
   }
 }

@@ -2,6 +2,7 @@ package org.geoquilt.session.copy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.Hashing;
 import com.google.common.io.CharSource;
 import java.io.IOException;
 import java.io.InputStream;
@@ -14,7 +15,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.geoquilt.catalog.LoadSignature;
 import org.geoquilt.data.Batch;
 import org.geoquilt.data.BatchSource;
 import org.geoquilt.data.Column;
@@ -22,7 +22,6 @@ import org.geoquilt.data.SqlException;
 import org.geoquilt.data.SqlState;
 import org.geoquilt.data.Vector;
 import org.geoquilt.sql.CopyOptions;
-import org.geoquilt.sql.Statement;
 
 /** Reads the data of one COPY FROM as batches of valid rows. */
 public final class CopyReader {
@@ -35,7 +34,9 @@ public final class CopyReader {
 
   private static final int QUOTED_BYTES = 100;
 
-  private final Statement.CopyFrom copy;
+  private final String table;
+  private final List<String> named;
+  private final CopyOptions options;
   private final CopyFormat format;
   private final List<Column> tableColumns;
   private final List<Integer> positions;
@@ -46,19 +47,21 @@ public final class CopyReader {
   private long sumOfHashes;
 
   /** Checks the statement against the table, before the client is asked for any data. */
-  public CopyReader(Statement.CopyFrom copy, List<Column> tableColumns) {
-    this.copy = copy;
-    this.format = CopyFormat.of(copy.options());
+  public CopyReader(
+      String table, List<Column> tableColumns, List<String> named, CopyOptions options) {
+    this.table = table;
+    this.named = List.copyOf(named);
+    this.options = options;
+    this.format = CopyFormat.of(options);
     this.tableColumns = List.copyOf(tableColumns);
-    this.positions =
-        Column.positions(tableColumns, copy.columns().isEmpty() ? List.of("*") : copy.columns());
+    this.positions = Column.positions(tableColumns, named.isEmpty() ? List.of("*") : named);
     if (Set.copyOf(positions).size() < positions.size()) {
       throw new SqlException(SqlState.DUPLICATE_COLUMN, "a column is specified more than once");
     }
     List<Column> columns = positions.stream().map(tableColumns::get).toList();
     this.parsers = columns.stream().map(ColumnParser::new).toArray(ColumnParser[]::new);
-    this.forceNull = CopyFormat.mark(columns, copy.options().forceNull());
-    this.forceNotNull = CopyFormat.mark(columns, copy.options().forceNotNull());
+    this.forceNull = CopyFormat.mark(columns, options.forceNull());
+    this.forceNotNull = CopyFormat.mark(columns, options.forceNotNull());
     this.fields = new Fields(format);
   }
 
@@ -84,31 +87,40 @@ public final class CopyReader {
     };
   }
 
-  /** Adds the lines that have been read, with what decides the values that come of them. */
-  public LoadSignature sign(LoadSignature signature) {
-    CopyOptions options = copy.options();
+  /** The sum of the hashes of the lines that have been read. */
+  public long sumOfHashes() {
+    return sumOfHashes;
+  }
+
+  /** It goes into what is stored with a load's label, so it must never change. */
+  public static long hashOfLine(byte[] bytes, int from, int to) {
+    return Hashing.farmHashFingerprint64().hashBytes(bytes, from, to - from).asLong();
+  }
+
+  /** All that decides, besides the lines, which values come of them. */
+  public List<String> settings() {
     List<String> words =
         new ArrayList<>(
             List.of(
-                copy.table(),
+                table,
                 options.format().name(),
                 options.nullText(),
                 "" + options.delimiter() + options.quote() + options.escape(),
                 String.join(",", options.forceNull()),
                 String.join(",", options.forceNotNull())));
-    words.addAll(copy.columns());
-    return signature.plusLines(words, sumOfHashes);
+    words.addAll(named);
+    return words;
   }
 
   private InputStream inUtf8(InputStream input) {
-    if (copy.options().encoding().equals(UTF_8)) {
+    if (options.encoding().equals(UTF_8)) {
       return input;
     }
     CharSource text =
         new CharSource() {
           @Override
           public Reader openStream() {
-            return new InputStreamReader(input, copy.options().encoding().newDecoder());
+            return new InputStreamReader(input, options.encoding().newDecoder());
           }
         };
     try {
@@ -119,13 +131,13 @@ public final class CopyReader {
   }
 
   private Batch readBatch(LineReader lines) throws IOException {
-    if (lines.number() == 0 && copy.options().header() && !skipHeader(lines)) {
+    if (lines.number() == 0 && options.header() && !skipHeader(lines)) {
       return null;
     }
     int rows = 0;
     for (long bytes = 0; rows < Batch.TARGET_ROWS && bytes < BATCH_BYTES && lines.advance(); ) {
       bytes += lines.end() - lines.start();
-      sumOfHashes += LoadSignature.hashOfLine(lines.bytes(), lines.start(), lines.end());
+      sumOfHashes += hashOfLine(lines.bytes(), lines.start(), lines.end());
       readRow(lines, rows++);
     }
     return rows == 0 ? null : assemble(rows);
@@ -189,7 +201,7 @@ public final class CopyReader {
   }
 
   private String where(LineReader lines) {
-    return "COPY " + copy.table() + ", line " + lines.number();
+    return "COPY " + table + ", line " + lines.number();
   }
 
   private String quoteField(LineReader line) {

@@ -22,7 +22,6 @@ import org.geoquilt.data.Type;
 import org.geoquilt.data.Vector;
 import org.geoquilt.sql.CopyOptions;
 import org.geoquilt.sql.CopyOptions.Format;
-import org.geoquilt.sql.Statement;
 import org.junit.jupiter.api.Test;
 
 class CopyFormatsTest {
@@ -164,8 +163,7 @@ class CopyFormatsTest {
 
   private static List<List<Object>> read(CopyOptions options, List<Column> columns, String data) {
     BatchSource source =
-        new CopyReader(new Statement.CopyFrom("t", List.of(), options), columns)
-            .read(trickle(data.getBytes(UTF_8)));
+        new CopyReader("t", columns, List.of(), options).read(trickle(data.getBytes(UTF_8)));
     List<List<Object>> rows = new ArrayList<>();
     for (Batch batch = source.next(); batch != null; batch = source.next()) {
       rows.addAll(boxed(batch));
