@@ -13,6 +13,8 @@ class LayeringTest {
   /** Each package may depend only on those before it. */
   private static final List<String> LAYERS =
       List.of(
+          "error",
+          "runtime",
           "geometry",
           "data",
           "crs",
@@ -20,18 +22,22 @@ class LayeringTest {
           "expression",
           "plan",
           "storage",
-          "security",
           "catalog",
           "operator",
+          "scan",
           "join",
+          "optimizer",
           "sql",
+          "security",
+          "metadata",
+          "rpc",
           "cluster",
           "session",
           "pgwire",
           "console",
           "monitoring",
           "node",
-          "files",
+          "client",
           "bench",
           "cli");
 

@@ -1,7 +1,7 @@
 package org.geoquilt;
 
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
-import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -24,15 +24,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.geoquilt.catalog.Catalog;
-import org.geoquilt.data.BinaryForm;
-import org.geoquilt.data.Ewkb;
-import org.geoquilt.data.RecordCodec;
-import org.geoquilt.data.ShapeKind;
-import org.geoquilt.files.backup.Manifest;
-import org.geoquilt.geometry.Grid;
-import org.geoquilt.storage.Store;
+import org.geoquilt.catalog.Role;
+import org.geoquilt.data.codec.RecordCodec;
+import org.geoquilt.data.format.BinaryFormat;
+import org.geoquilt.data.format.Ewkb;
+import org.geoquilt.data.type.GeometryType;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -42,11 +38,15 @@ import org.junit.jupiter.api.Test;
 class StoredFormatTest {
   /** All that writes or reads what outlives a process, or decides where a row lies. */
   private static final DescribedPredicate<JavaClass> STORING =
-      Stream.of(Catalog.class, Store.class, Manifest.class, Grid.class)
-          .map(anchor -> resideInAPackage(anchor.getPackageName()))
-          .reduce(
-              belongToAnyOf(BinaryForm.class, Ewkb.class, ShapeKind.class),
-              (some, more) -> some.or(more));
+      resideInAnyPackage(
+              "org.geoquilt.geometry..",
+              "org.geoquilt.storage..",
+              "org.geoquilt.catalog..",
+              "org.geoquilt.metadata",
+              "org.geoquilt.client.backup..")
+          // Its order is its rank, and is not stored.
+          .and(DescribedPredicate.not(belongToAnyOf(Role.class)))
+          .or(belongToAnyOf(BinaryFormat.class, Ewkb.class, GeometryType.class));
 
   private static final JavaClasses CODE =
       new ClassFileImporter()

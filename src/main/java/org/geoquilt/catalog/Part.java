@@ -3,15 +3,15 @@ package org.geoquilt.catalog;
 import java.util.List;
 import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.KeyRanges;
-import org.geoquilt.storage.Footprint;
-import org.geoquilt.storage.PartRef;
+import org.geoquilt.storage.store.PartRef;
+import org.geoquilt.storage.write.FootprintBuilder;
 
 /**
  * An immutable set of one table's rows: what a load added, what it deleted, or several earlier
  * parts merged. Workers hold it as segments.
  *
  * @param id never used again, in any table
- * @param nonce as in {@link org.geoquilt.storage.PartIdentity}
+ * @param nonce as in {@code PartIdentity}
  * @param tombstones whether it names rows of other parts that are deleted
  * @param footprint a few ranges, outside which none of its rows is present
  */
@@ -37,7 +37,7 @@ public record Part(
         PartRef.mergedNonce(sources.stream().map(Part::ref).toList()),
         live.isEmpty(),
         rows(kept) - (rows(sources) - rows(kept)),
-        Footprint.around(
+        FootprintBuilder.around(
             kept.stream().map(Part::footprint).reduce(KeyRanges.NONE, KeyRanges::union)),
         kept.stream().map(Part::geometry).reduce(GeometrySummary.NONE, GeometrySummary::merge));
   }

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import org.geoquilt.data.SqlException;
+import org.geoquilt.error.SqlException;
 import org.geoquilt.tiling.Layout;
 
 /** Every table, and where its rows are, at one version of the catalog. */

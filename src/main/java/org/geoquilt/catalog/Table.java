@@ -2,7 +2,7 @@ package org.geoquilt.catalog;
 
 import java.util.List;
 import java.util.Optional;
-import org.geoquilt.data.Column;
+import org.geoquilt.data.type.Column;
 import org.geoquilt.geometry.GeometrySummary;
 
 /**
@@ -15,7 +15,7 @@ public record Table(
     long id,
     String name,
     List<Column> columns,
-    List<Rule> rules,
+    List<TableRule> rules,
     List<Part> parts,
     long deletions,
     long keyWrites) {
@@ -37,7 +37,7 @@ public record Table(
     return new Table(id, name, columns, rules, others, deletions, keyWrites);
   }
 
-  public Table withRules(List<Rule> others) {
+  public Table withRules(List<TableRule> others) {
     return new Table(id, name, columns, others, parts, deletions, keyWrites);
   }
 
@@ -66,7 +66,7 @@ public record Table(
 
   /** Whether the column is computed from the others. */
   public boolean generates(String column) {
-    return rules(Rule.Generated.class).stream().anyMatch(rule -> rule.column().equals(column));
+    return rules(TableRule.Generated.class).stream().anyMatch(rule -> rule.column().equals(column));
   }
 
   public boolean storesRows() {
@@ -83,8 +83,8 @@ public record Table(
     return columns.stream().filter(Column::serial).findAny();
   }
 
-  public Optional<Rule.View> view() {
-    return rules(Rule.View.class).stream().findAny();
+  public Optional<TableRule.View> view() {
+    return rules(TableRule.View.class).stream().findAny();
   }
 
   /** After so many more commits of each kind. */
@@ -93,7 +93,7 @@ public record Table(
         id, name, columns, rules, parts, deletions + moreDeletions, keyWrites + moreKeyWrites);
   }
 
-  public <R extends Rule> List<R> rules(Class<R> kind) {
+  public <R extends TableRule> List<R> rules(Class<R> kind) {
     return rules.stream().filter(kind::isInstance).map(kind::cast).toList();
   }
 

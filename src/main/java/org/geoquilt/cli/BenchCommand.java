@@ -7,16 +7,16 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.geoquilt.bench.atlas.Atlas;
-import org.geoquilt.bench.client.AtlasFeed;
-import org.geoquilt.bench.client.Audit;
-import org.geoquilt.bench.client.Loader;
-import org.geoquilt.bench.client.Solo;
+import org.geoquilt.bench.mix.AtlasFeed;
+import org.geoquilt.bench.mix.AtlasLoader;
+import org.geoquilt.bench.mix.Audit;
+import org.geoquilt.bench.mix.SoloRun;
 import org.geoquilt.bench.operator.GroupingBenchmark;
 import org.geoquilt.bench.operator.LargeQueriesBenchmark;
 import org.geoquilt.bench.operator.TightLoopBenchmark;
 import org.geoquilt.bench.placement.PlacementBenchmark;
-import org.geoquilt.files.load.BulkLoad;
-import org.geoquilt.files.load.Feed;
+import org.geoquilt.client.load.BulkLoad;
+import org.geoquilt.client.load.RowSource;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -77,7 +77,7 @@ final class BenchCommand implements Callable<Integer> {
           int writers,
       @Option(names = "--postgis", description = "Then build PostGIS's indexes.") boolean postgis)
       throws IOException, SQLException, InterruptedException {
-    Loader loader = new Loader(target.server(), data.atlas(), writers);
+    AtlasLoader loader = new AtlasLoader(target.server(), data.atlas(), writers);
     loader.load(System.out);
     if (postgis) {
       loader.tunePostgis(System.out);
@@ -95,8 +95,8 @@ final class BenchCommand implements Callable<Integer> {
           String label)
       throws IOException, SQLException, InterruptedException {
     BulkLoad.Crew crew = new BulkLoad.Crew(label, share.machine, share.machines);
-    new Loader(target.server(), data.atlas(), writers).createMissingTables();
-    Feed feed = new AtlasFeed(data.atlas(), crew, writers);
+    new AtlasLoader(target.server(), data.atlas(), writers).createMissingTables();
+    RowSource feed = new AtlasFeed(data.atlas(), crew, writers);
     return new LoadReport(label, "Atlas").of(LoadCommand.runInBulk(crew, feed, target.server()));
   }
 
@@ -113,13 +113,13 @@ final class BenchCommand implements Callable<Integer> {
 
   @Command(description = "Compare each answer with PostGIS's: for seed 1, before any mix.")
   int check(@Mixin ServerOption target, @Mixin AtlasOptions data) throws IOException, SQLException {
-    return new Solo(target.server(), System.out).check(data.scale).isEmpty() ? 0 : 1;
+    return new SoloRun(target.server(), System.out).check(data.scale).isEmpty() ? 0 : 1;
   }
 
   @Command(description = "Print a digest of each answer, which no mix, fault or move may change.")
   void answers(@Mixin ServerOption target, @Mixin AtlasOptions data)
       throws IOException, SQLException {
-    new Solo(target.server(), System.out).digest(data.atlas());
+    new SoloRun(target.server(), System.out).digest(data.atlas());
   }
 
   @Command(description = "Time each query alone.")
@@ -127,6 +127,6 @@ final class BenchCommand implements Callable<Integer> {
       @Mixin ServerOption target,
       @Option(names = "--runs", defaultValue = "5", description = "Of each query.") int runs)
       throws IOException, SQLException {
-    new Solo(target.server(), System.out).time(runs);
+    new SoloRun(target.server(), System.out).time(runs);
   }
 }

@@ -5,7 +5,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
-import org.geoquilt.security.Authority;
+import org.geoquilt.security.CertificateAuthority;
 import org.geoquilt.security.Certificates;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -26,7 +26,7 @@ final class CertificatesCommand implements Callable<Integer> {
   Path directory;
 
   @Option(names = "--days", description = "How long they are valid.")
-  int days = Authority.DEFAULT_DAYS;
+  int days = CertificateAuthority.DEFAULT_DAYS;
 
   @Parameters(
       arity = "1..*",
@@ -38,7 +38,8 @@ final class CertificatesCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     for (String machine : machines) {
       Certificates issued =
-          new Authority(directory).issue(List.of(machine.split(",", -1)), Duration.ofDays(days));
+          new CertificateAuthority(directory)
+              .issue(List.of(machine.split(",", -1)), Duration.ofDays(days));
       System.out.printf("%s, valid for %d days%n", issued.directory(), days);
     }
     return 0;

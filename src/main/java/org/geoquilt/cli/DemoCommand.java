@@ -8,10 +8,13 @@ import me.tongfei.progressbar.ProgressBar;
 import org.geoquilt.bench.atlas.Atlas;
 import org.geoquilt.bench.atlas.AtlasQuery;
 import org.geoquilt.bench.atlas.AtlasTable;
-import org.geoquilt.bench.atlas.Parameters;
-import org.geoquilt.bench.client.Client;
-import org.geoquilt.bench.client.Loader;
-import org.geoquilt.bench.client.Server;
+import org.geoquilt.bench.atlas.QueryParameters;
+import org.geoquilt.bench.mix.AtlasLoader;
+import org.geoquilt.bench.mix.BenchClient;
+import org.geoquilt.bench.mix.BenchServer;
+import org.geoquilt.cli.local.ClusterOption;
+import org.geoquilt.cli.local.ClusterTopology;
+import org.geoquilt.cli.local.LocalCluster;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -32,15 +35,15 @@ final class DemoCommand implements Callable<Integer> {
     Atlas atlas = data.atlas();
     System.out.println("Starting a cluster in " + target.directory() + " ...");
     LocalCluster cluster = target.cluster();
-    ClusterShape shape =
+    ClusterTopology shape =
         cluster.up(
             new LocalCluster.Request(null, null, port, null, null, false, null, null, false));
     System.out.printf(
         "%d coordinators and %d workers are up.%n%n",
         shape.coordinators().size(), shape.workers().size());
-    Server server = Server.of(cluster.keys().variables(shape));
-    try (Client client = server.connect(0)) {
-      load(new Loader(server, atlas, 1), client);
+    BenchServer server = BenchServer.of(cluster.keys().variables(shape));
+    try (BenchClient client = server.connect(0)) {
+      load(new AtlasLoader(server, atlas, 1), client);
       showJoin(client);
     }
     System.out.printf("%nThe console:  %s", cluster.keys().describeConsole(shape));
@@ -54,7 +57,8 @@ final class DemoCommand implements Callable<Integer> {
     return 0;
   }
 
-  private static void load(Loader loader, Client client) throws SQLException, InterruptedException {
+  private static void load(AtlasLoader loader, BenchClient client)
+      throws SQLException, InterruptedException {
     loader.createMissingTables();
     for (AtlasTable table : AtlasTable.values()) {
       long rows = client.number("SELECT count(*) FROM " + table.sqlName());
@@ -71,8 +75,8 @@ final class DemoCommand implements Callable<Integer> {
     }
   }
 
-  private static void showJoin(Client client) throws SQLException {
-    String sql = AtlasQuery.BURNED_RESERVES.sql(Parameters.CHECKED);
+  private static void showJoin(BenchClient client) throws SQLException {
+    String sql = AtlasQuery.BURNED_RESERVES.sql(QueryParameters.CHECKED);
     System.out.printf("%n%s%n", sql);
     long started = System.nanoTime();
     List<List<String>> rows = client.rows(sql);

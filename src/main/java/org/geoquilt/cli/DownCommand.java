@@ -2,6 +2,7 @@ package org.geoquilt.cli;
 
 import java.io.IOException;
 import java.util.concurrent.Callable;
+import org.geoquilt.cli.local.ClusterOption;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 

@@ -3,12 +3,12 @@ package org.geoquilt.cli;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
-import org.geoquilt.bench.client.Client;
 import org.geoquilt.bench.hard.BlowUp;
 import org.geoquilt.bench.hard.Giants;
 import org.geoquilt.bench.hard.Hostile;
 import org.geoquilt.bench.hard.Skew;
 import org.geoquilt.bench.hard.Stopping;
+import org.geoquilt.bench.mix.BenchClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -21,7 +21,7 @@ final class HardCasesCommand {
       @Option(names = "--points", defaultValue = "32000000", description = "In all.") int points,
       @Option(names = "--runs", defaultValue = "100", description = "After each load.") int runs)
       throws IOException, SQLException {
-    try (Client client = target.server().connect(0)) {
+    try (BenchClient client = target.server().connect(0)) {
       Skew.run(client, points, runs, System.out);
     }
   }
@@ -31,7 +31,7 @@ final class HardCasesCommand {
       @Mixin ServerOption target,
       @Option(names = "--vertices", defaultValue = "1000000", description = "Of it.") int vertices)
       throws IOException, SQLException {
-    try (Client client = target.server().connect(0)) {
+    try (BenchClient client = target.server().connect(0)) {
       Giants.run(client, vertices, System.out);
     }
   }
@@ -41,7 +41,7 @@ final class HardCasesCommand {
       @Mixin ServerOption target,
       @Option(names = "--rows", defaultValue = "500000", description = "Of each input.") int rows)
       throws IOException, SQLException {
-    try (Client client = target.server().connect(0)) {
+    try (BenchClient client = target.server().connect(0)) {
       BlowUp.run(client, rows, System.out);
     }
   }

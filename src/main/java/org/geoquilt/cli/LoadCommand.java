@@ -10,14 +10,14 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.Callable;
-import org.geoquilt.bench.client.Server;
-import org.geoquilt.data.Shapes;
-import org.geoquilt.files.load.BulkLoad;
-import org.geoquilt.files.load.Feed;
-import org.geoquilt.files.load.FileFeed;
-import org.geoquilt.files.load.FileLoad;
-import org.geoquilt.files.read.Hints;
-import org.geoquilt.files.read.InputFile;
+import org.geoquilt.bench.mix.BenchServer;
+import org.geoquilt.client.load.BulkLoad;
+import org.geoquilt.client.load.FileLoad;
+import org.geoquilt.client.load.FileRowSource;
+import org.geoquilt.client.load.RowSource;
+import org.geoquilt.client.read.InputFile;
+import org.geoquilt.client.read.InputOptions;
+import org.geoquilt.data.type.Geometries;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -72,7 +72,7 @@ final class LoadCommand implements Callable<Integer> {
       names = "--srid",
       paramLabel = "EPSG",
       description = "The coordinate system of a new table; 0 keeps the numbers as they are.")
-  int srid = Shapes.WGS_84;
+  int srid = Geometries.WGS_84;
 
   @Option(
       names = "--wkt",
@@ -137,7 +137,7 @@ final class LoadCommand implements Callable<Integer> {
     } else if (label == null && share.machines > 1) {
       throw new IllegalArgumentException("give all the machines the same --label");
     }
-    FileFeed feed;
+    FileRowSource feed;
     try (Connection connection = target.server().open(APPLICATION);
         RowBar progress = new RowBar()) {
       if (share.machines == 1) {
@@ -153,7 +153,7 @@ final class LoadCommand implements Callable<Integer> {
     return code;
   }
 
-  static FileLoad.Outcome runInBulk(BulkLoad.Crew crew, Feed feed, Server server)
+  static FileLoad.Outcome runInBulk(BulkLoad.Crew crew, RowSource feed, BenchServer server)
       throws IOException, SQLException, InterruptedException {
     try (TallyLines lines = new TallyLines()) {
       BulkLoad load =
@@ -166,7 +166,7 @@ final class LoadCommand implements Callable<Integer> {
   }
 
   private FileLoad load() throws IOException {
-    Hints hints = new Hints(fromSrid, wkt, longitude, latitude);
+    InputOptions hints = new InputOptions(fromSrid, wkt, longitude, latitude);
     List<InputFile> inputs = files.stream().map(file -> new InputFile(file, hints)).toList();
     for (Path file : files) {
       if (rejects != null && Files.exists(rejects) && Files.isSameFile(rejects, file)) {

@@ -1,7 +1,7 @@
 package org.geoquilt.cli;
 
 import java.util.List;
-import org.geoquilt.files.load.FileLoad;
+import org.geoquilt.client.load.FileLoad;
 
 /** Tells a person what became of a load. */
 record LoadReport(String label, String table) {

@@ -1,6 +1,10 @@
 package org.geoquilt.cli;
 
 import java.util.List;
+import org.geoquilt.node.command.CommandRunner;
+import org.geoquilt.node.command.CoordinatorCommand;
+import org.geoquilt.node.command.GatewayCommand;
+import org.geoquilt.node.command.WorkerCommand;
 
 /** The entry point of {@code ./geoquilt}. */
 public final class Main {

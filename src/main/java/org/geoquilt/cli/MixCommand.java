@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
-import org.geoquilt.bench.client.Mix;
-import org.geoquilt.bench.client.Server;
+import org.geoquilt.bench.mix.BenchServer;
+import org.geoquilt.bench.mix.Mix;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -40,8 +40,8 @@ final class MixCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, SQLException, InterruptedException {
-    Server server = target.server();
-    Server judge = reference == null ? server : Server.parse(reference);
+    BenchServer server = target.server();
+    BenchServer judge = reference == null ? server : BenchServer.parse(reference);
     Mix.Traffic traffic =
         new Mix.Traffic(
             analysts,

@@ -4,13 +4,17 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Optional;
 import java.util.concurrent.Callable;
-import org.geoquilt.catalog.Catalog;
-import org.geoquilt.catalog.ledger.Ensemble;
-import org.geoquilt.catalog.ledger.ZooKeeperLedger;
+import org.geoquilt.cli.local.ClusterOption;
+import org.geoquilt.cli.local.ClusterTopology;
+import org.geoquilt.cli.local.LocalCluster;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.zookeeper.Ensemble;
+import org.geoquilt.metadata.zookeeper.ZooKeeperStore;
+import org.geoquilt.node.command.CertificatesOption;
 import org.geoquilt.security.Accounts;
 import org.geoquilt.security.Certificates;
+import org.geoquilt.security.ScramVerifier;
 import org.geoquilt.security.Secrets;
-import org.geoquilt.security.Verifier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -43,7 +47,7 @@ final class PasswordCommand implements Callable<Integer> {
     String servers = coordinators == null ? zooKeeper : coordinators.servers();
     String password = Secrets.random();
     if (servers == null) {
-      ClusterShape shape =
+      ClusterTopology shape =
           cluster
               .shape()
               .orElseThrow(() -> new IllegalStateException("no cluster in " + target.directory()));
@@ -64,9 +68,9 @@ final class PasswordCommand implements Callable<Integer> {
   private static void readmit(
       String servers, Optional<Certificates> certificates, String password) {
     try (Catalog catalog =
-        new Catalog(new ZooKeeperLedger(servers, ZooKeeperLedger.PATIENCE, certificates))) {
+        new Catalog(new ZooKeeperStore(servers, ZooKeeperStore.PATIENCE, certificates))) {
       catalog.requireMigrated();
-      catalog.users().update(accounts -> accounts.readmit(Verifier.of(password)));
+      catalog.users().update(accounts -> accounts.readmit(ScramVerifier.of(password)));
     }
   }
 }

@@ -8,17 +8,17 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import me.tongfei.progressbar.ProgressBar;
-import org.geoquilt.bench.client.Server;
-import org.geoquilt.files.Progress;
+import org.geoquilt.bench.mix.BenchServer;
+import org.geoquilt.client.RowCounter;
 
 /**
  * Shows how far a query has come until its first row arrives, and then may count its rows. It asks
  * on a connection of its own, since the query's is busy.
  */
-final class QueryBar implements Progress, AutoCloseable {
+final class QueryBar implements RowCounter, AutoCloseable {
   private static final Duration INTERVAL = Duration.ofMillis(300);
 
-  private final Server server;
+  private final BenchServer server;
   private final String application;
   private final boolean countsRows;
   private final CountDownLatch answered = new CountDownLatch(1);
@@ -27,7 +27,7 @@ final class QueryBar implements Progress, AutoCloseable {
   private volatile boolean writing;
 
   /** No other connection may have the query's application name. */
-  QueryBar(Server server, String application, boolean countsRows) {
+  QueryBar(BenchServer server, String application, boolean countsRows) {
     this.countsRows = countsRows;
     this.server = server;
     this.application = application;

@@ -10,8 +10,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
-import org.geoquilt.files.write.Export;
-import org.geoquilt.files.write.Format;
+import org.geoquilt.client.export.Export;
+import org.geoquilt.client.export.ExportFormat;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -45,14 +45,15 @@ final class QueryCommand implements Callable<Integer> {
       paramLabel = "FORMAT",
       description =
           "table, csv, geojson or geoparquet. Default: by the file's extension, or table.")
-  Format format;
+  ExportFormat format;
 
   @Mixin ServerOption target;
 
   @Override
   public Integer call() throws IOException, SQLException {
     String text = sql.equals("-") ? new String(System.in.readAllBytes(), UTF_8) : sql;
-    Format chosen = format != null ? format : output == null ? Format.TABLE : Format.of(output);
+    ExportFormat chosen =
+        format != null ? format : output == null ? ExportFormat.TABLE : ExportFormat.of(output);
     Export export = new Export(text, chosen);
     String application = "geoquilt query %08x".formatted(ThreadLocalRandom.current().nextInt());
     long rows;

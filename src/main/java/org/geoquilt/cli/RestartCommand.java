@@ -5,9 +5,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import org.geoquilt.bench.client.Server;
-import org.geoquilt.catalog.Catalog;
-import org.geoquilt.catalog.ledger.ZooKeeperLedger;
+import org.geoquilt.bench.mix.BenchServer;
+import org.geoquilt.cli.local.ClusterOption;
+import org.geoquilt.cli.local.ClusterTopology;
+import org.geoquilt.cli.local.LocalCluster;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.zookeeper.ZooKeeperStore;
+import org.geoquilt.node.command.MemorySize;
+import org.geoquilt.node.command.NodeCommand;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -28,7 +33,7 @@ final class RestartCommand implements Callable<Integer> {
   long timeout = Settling.USUAL_SECONDS;
 
   @Option(names = "--memory", description = "Each worker's heap, as for `up`.")
-  Size memory;
+  MemorySize memory;
 
   @Option(names = "--threads", description = "Each worker's processors, as for `up`.")
   Integer threads;
@@ -36,15 +41,15 @@ final class RestartCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     LocalCluster cluster = target.cluster();
-    ClusterShape shape = cluster.existingShape();
+    ClusterTopology shape = cluster.existingShape();
     Map<String, ProcessHandle> running = cluster.processes().running();
     if (running.isEmpty()) {
       throw new IllegalStateException("nothing is running; use `up`");
     }
-    try (Catalog catalog = cluster.connect(shape, ZooKeeperLedger.PATIENCE)) {
+    try (Catalog catalog = cluster.connect(shape, ZooKeeperStore.PATIENCE)) {
       catalog.requireMigrated();
     }
-    Settling settling = new Settling(Server.of(cluster.keys().variables(shape)));
+    Settling settling = new Settling(BenchServer.of(cluster.keys().variables(shape)));
     settling.await(Duration.ofSeconds(timeout));
     for (String node : shape.nodes().reversed().stream().filter(running::containsKey).toList()) {
       System.out.println("Restarting " + node);

@@ -5,10 +5,10 @@ import java.util.Locale;
 import me.tongfei.progressbar.ProgressBar;
 import me.tongfei.progressbar.ProgressBarBuilder;
 import me.tongfei.progressbar.ProgressBarStyle;
-import org.geoquilt.files.Progress;
+import org.geoquilt.client.RowCounter;
 
 /** Shows progress on standard error, unless the command is run by a script. */
-final class RowBar implements Progress, AutoCloseable {
+final class RowBar implements RowCounter, AutoCloseable {
   private static final int WIDTH = 90;
   private static final int UPDATE_MILLIS = 200;
 

@@ -2,7 +2,10 @@ package org.geoquilt.cli;
 
 import java.io.IOException;
 import java.util.Map;
-import org.geoquilt.bench.client.Server;
+import org.geoquilt.bench.mix.BenchServer;
+import org.geoquilt.cli.local.ClusterOption;
+import org.geoquilt.cli.local.ClusterTopology;
+import org.geoquilt.cli.local.LocalCluster;
 import picocli.CommandLine.Mixin;
 
 /** Chooses the database that a command talks to. */
@@ -12,12 +15,12 @@ final class ServerOption {
   /**
    * The cluster in {@code --dir}; else the server in the PG variables; else the default cluster.
    */
-  Server server() throws IOException {
+  BenchServer server() throws IOException {
     if (isByVariables()) {
-      return Server.of(System.getenv());
+      return BenchServer.of(System.getenv());
     }
     LocalCluster cluster = target.cluster();
-    ClusterShape shape =
+    ClusterTopology shape =
         cluster
             .shape()
             .orElseThrow(
@@ -26,7 +29,7 @@ final class ServerOption {
                         "no cluster in "
                             + target.directory()
                             + "; run `./geoquilt demo`, or set PGHOST"));
-    return Server.of(cluster.keys().variables(shape));
+    return BenchServer.of(cluster.keys().variables(shape));
   }
 
   boolean isByVariables() {

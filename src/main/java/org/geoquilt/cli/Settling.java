@@ -5,11 +5,11 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.geoquilt.bench.client.Server;
-import org.geoquilt.files.Answers;
+import org.geoquilt.bench.mix.BenchServer;
+import org.geoquilt.client.TextResults;
 
 /** Whether a cluster can spare any one node: nothing that matters is down, or still catching up. */
-record Settling(Server server) {
+record Settling(BenchServer server) {
   static final long USUAL_SECONDS = 600;
   private static final Duration QUIET_LIMIT = Duration.ofSeconds(15);
   private static final Duration POLL = Duration.ofMillis(250);
@@ -31,7 +31,7 @@ record Settling(Server server) {
     List<String> troubles = new ArrayList<>();
     try (Connection connection = server.open("geoquilt settle")) {
       for (String query : TROUBLES) {
-        troubles.addAll(Answers.values(connection, query));
+        troubles.addAll(TextResults.values(connection, query));
       }
     } catch (SQLException e) {
       troubles.add(e.getMessage());

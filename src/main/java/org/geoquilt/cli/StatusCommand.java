@@ -9,12 +9,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
-import org.geoquilt.bench.client.Server;
-import org.geoquilt.catalog.Catalog;
-import org.geoquilt.catalog.Member;
+import org.geoquilt.bench.mix.BenchServer;
 import org.geoquilt.catalog.Snapshot;
-import org.geoquilt.data.SqlException;
-import org.geoquilt.files.Answers;
+import org.geoquilt.cli.local.ClusterOption;
+import org.geoquilt.cli.local.ClusterTopology;
+import org.geoquilt.cli.local.LocalCluster;
+import org.geoquilt.client.TextResults;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.Member;
 import org.geoquilt.node.NodeStatus;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -47,9 +50,9 @@ final class StatusCommand implements Callable<Integer> {
   }
 
   /** What a gateway knows, and whether the cluster has settled. */
-  private static boolean showMembers(Server server) throws SQLException {
+  private static boolean showMembers(BenchServer server) throws SQLException {
     try (Connection connection = server.open("geoquilt status")) {
-      Answers.rows(connection, MEMBERS)
+      TextResults.rows(connection, MEMBERS)
           .forEach(row -> System.out.printf("%-15s %-9s %s%n", row.toArray()));
     }
     List<String> troubles = new Settling(server).troubles();
@@ -60,7 +63,7 @@ final class StatusCommand implements Callable<Integer> {
 
   private static boolean showProcesses(ClusterOption target) throws IOException {
     LocalCluster cluster = target.cluster();
-    ClusterShape shape = cluster.existingShape();
+    ClusterTopology shape = cluster.existingShape();
     Map<String, ProcessHandle> running = cluster.processes().running();
     Map<String, Member> members = running.isEmpty() ? Map.of() : askCatalog(cluster, shape);
     boolean healthy = true;
@@ -89,7 +92,7 @@ final class StatusCommand implements Callable<Integer> {
   }
 
   /** Prints what the catalog holds, and returns its members. */
-  private static Map<String, Member> askCatalog(LocalCluster cluster, ClusterShape shape) {
+  private static Map<String, Member> askCatalog(LocalCluster cluster, ClusterTopology shape) {
     Map<String, Member> members = new HashMap<>();
     try (Catalog catalog = cluster.connect(shape, PATIENCE)) {
       Snapshot latest = catalog.latest();

@@ -5,7 +5,7 @@ import java.util.Locale;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import org.geoquilt.files.load.Tally;
+import org.geoquilt.client.load.LoadProgress;
 
 /** Shows a bulk load on standard error: a line for each event, and its counts as they change. */
 final class TallyLines implements AutoCloseable {
@@ -15,7 +15,7 @@ final class TallyLines implements AutoCloseable {
 
   private final boolean watched = RowBar.isWatched();
   private final long started = System.nanoTime();
-  private final Tally tally = new Tally(news -> show(news, true));
+  private final LoadProgress tally = new LoadProgress(news -> show(news, true));
   private final ScheduledExecutorService clock = Executors.newSingleThreadScheduledExecutor();
   private String shown = "";
 
@@ -26,7 +26,7 @@ final class TallyLines implements AutoCloseable {
             () -> show(tally.line(), !watched), millis, millis, TimeUnit.MILLISECONDS);
   }
 
-  Tally tally() {
+  LoadProgress tally() {
     return tally;
   }
 

@@ -2,6 +2,11 @@ package org.geoquilt.cli;
 
 import java.io.IOException;
 import java.util.concurrent.Callable;
+import org.geoquilt.cli.local.ClusterOption;
+import org.geoquilt.cli.local.ClusterTopology;
+import org.geoquilt.cli.local.LocalCluster;
+import org.geoquilt.node.command.ClientPorts;
+import org.geoquilt.node.command.MemorySize;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -34,7 +39,7 @@ final class UpCommand implements Callable<Integer> {
   boolean forceRecover;
 
   @Option(names = "--memory", description = "Each worker's heap, as 512m or 4g.")
-  Size memory;
+  MemorySize memory;
 
   @Option(names = "--threads", description = "How many processors each worker uses.")
   Integer threads;
@@ -48,7 +53,7 @@ final class UpCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--force-recover needs --only coordinator-K");
     }
     LocalCluster cluster = target.cluster();
-    ClusterShape shape =
+    ClusterTopology shape =
         cluster.up(
             new LocalCluster.Request(
                 workers, coordinators, port, minTiles, only, forceRecover, memory, threads, tls));

@@ -3,22 +3,22 @@ package org.geoquilt.console;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
-import org.geoquilt.data.Batch;
-import org.geoquilt.data.BatchSource;
-import org.geoquilt.session.Result;
-import org.geoquilt.session.export.GeoJsonOutput;
-import org.geoquilt.session.export.RowWriter;
+import org.geoquilt.data.format.export.GeoJsonOutput;
+import org.geoquilt.data.format.export.RowWriter;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.session.state.StatementResult;
 
 /** All the rows of one query, as a file. */
 final class Download {
   private Download() {}
 
-  static void send(Visit visit, Request request) throws IOException {
+  static void send(ConsoleSession visit, HttpExchangeRequest request) throws IOException {
     String format = request.parameter("format");
     if (!format.equals("csv") && !format.equals("geojson")) {
-      throw Request.invalid("the format must be csv or geojson");
+      throw HttpExchangeRequest.invalid("the format must be csv or geojson");
     }
-    Result.Rows rows = visit.query(request.text());
+    StatementResult.Rows rows = visit.query(request.text());
     try (BatchSource _ = rows.source()) {
       // Most errors come before the first batch, while they can still be explained.
       Batch batch = visit.next(rows);

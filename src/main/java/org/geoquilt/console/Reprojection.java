@@ -1,7 +1,7 @@
 package org.geoquilt.console;
 
-import org.geoquilt.data.Shapes;
-import org.geoquilt.expression.ShapeFunctions;
+import org.geoquilt.data.type.Geometries;
+import org.geoquilt.expression.GeometryCalls;
 import org.geoquilt.geometry.Box;
 import org.locationtech.jts.densify.Densifier;
 import org.locationtech.jts.geom.Envelope;
@@ -12,10 +12,10 @@ final class Reprojection {
   /** A box's edges bend, so each is followed in about so many steps. */
   private static final int STEPS = 32;
 
-  private final ShapeFunctions functions = new ShapeFunctions();
+  private final GeometryCalls functions = new GeometryCalls();
 
   static boolean isLonLat(int srid) {
-    return srid == 0 || srid == Shapes.WGS_84;
+    return srid == 0 || srid == Geometries.WGS_84;
   }
 
   /** The box around what a box becomes in another system. */
@@ -24,9 +24,10 @@ final class Reprojection {
       return box;
     }
     Envelope corners = new Envelope(box.minX(), box.maxX(), box.minY(), box.maxY());
-    Geometry outline = Shapes.factory(from).toGeometry(corners);
+    Geometry outline = Geometries.factory(from).toGeometry(corners);
     if (corners.getDiameter() > 0) {
-      outline = Shapes.withSrid(Densifier.densify(outline, corners.getDiameter() / STEPS), from);
+      outline =
+          Geometries.withSrid(Densifier.densify(outline, corners.getDiameter() / STEPS), from);
     }
     return Box.of(functions.transform(outline, to));
   }

@@ -8,7 +8,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.geoquilt.data.Shapes;
+import org.geoquilt.data.type.Geometries;
 import org.locationtech.jts.algorithm.Area;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.CoordinateArrays;
@@ -87,7 +87,7 @@ final class VectorTile {
             ? line
             : OverlayNGRobust.overlay(
                 line, line.getFactory().toGeometry(frame), OverlayNG.INTERSECTION);
-    for (Geometry piece : Shapes.parts(inside)) {
+    for (Geometry piece : Geometries.parts(inside)) {
       Coordinate[] path = onGrid(piece.getCoordinates());
       if (path.length > 1) {
         pen.line(Arrays.asList(path));
@@ -98,7 +98,7 @@ final class VectorTile {
   /** The format tells a shell from a hole by its direction. What has no area left is dropped. */
   private void trace(Polygon polygon, Pen pen) {
     boolean shell = true;
-    for (CoordinateSequence ring : Shapes.rings(polygon)) {
+    for (CoordinateSequence ring : Geometries.rings(polygon)) {
       Coordinate[] path = onGrid(new RingClipper(frame).clip(ring.toCoordinateArray()));
       double area = Area.ofRingSigned(path);
       if (area != 0) {

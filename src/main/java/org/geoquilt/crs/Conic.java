@@ -9,7 +9,7 @@ import static java.lang.StrictMath.sqrt;
 import static org.geoquilt.crs.CoordinateOperation.set;
 
 import java.util.function.DoubleUnaryOperator;
-import org.geoquilt.data.SqlException;
+import org.geoquilt.error.SqlException;
 
 /**
  * The conic projections (Snyder, chapters 14 to 16). Parallels are arcs around the apex, and each

@@ -15,8 +15,8 @@ import java.util.Map;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
-import org.geoquilt.data.SqlException;
-import org.geoquilt.data.SqlState;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 
 /** The generated tables, which a README beside them describes. Each is read when first needed. */
 public final class CrsTables {

@@ -11,7 +11,7 @@ import static java.lang.StrictMath.sqrt;
 import static java.util.Map.entry;
 
 import java.util.Map;
-import org.geoquilt.data.SqlException;
+import org.geoquilt.error.SqlException;
 
 /**
  * An ellipsoid of revolution and its auxiliary latitudes (Snyder, "Map Projections: A Working

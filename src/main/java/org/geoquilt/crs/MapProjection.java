@@ -4,7 +4,7 @@ import static java.lang.Math.PI;
 import static org.geoquilt.crs.CoordinateOperation.fail;
 import static org.geoquilt.crs.CoordinateOperation.set;
 
-import org.geoquilt.data.SqlException;
+import org.geoquilt.error.SqlException;
 
 /**
  * What all map projections share: a central meridian, a size and a false origin. The method within

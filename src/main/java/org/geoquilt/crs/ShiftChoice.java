@@ -8,7 +8,7 @@ import static org.geoquilt.crs.ReferenceSystem.WGS_84;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.geoquilt.data.SqlException;
+import org.geoquilt.error.SqlException;
 import org.geoquilt.geometry.Box;
 
 /**

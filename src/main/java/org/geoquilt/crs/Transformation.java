@@ -6,9 +6,9 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import java.util.List;
 import org.geoquilt.crs.ReferenceSystem.Kind;
-import org.geoquilt.data.Dimensions;
-import org.geoquilt.data.Shapes;
-import org.geoquilt.data.SqlException;
+import org.geoquilt.data.type.Dimensions;
+import org.geoquilt.data.type.Geometries;
+import org.geoquilt.error.SqlException;
 import org.locationtech.jts.geom.Geometry;
 
 /**
@@ -76,7 +76,7 @@ public final class Transformation {
     }
     double[] point = new double[3];
     int ordinates = hasZ ? 3 : 2;
-    return Shapes.move(
+    return Geometries.move(
         shape,
         srid,
         vertex -> {

@@ -1,30 +1,30 @@
 package org.geoquilt.expression;
 
-import static org.geoquilt.data.Type.BIGINT;
-import static org.geoquilt.data.Type.BOOLEAN;
-import static org.geoquilt.data.Type.BOX2D;
-import static org.geoquilt.data.Type.BPCHAR;
-import static org.geoquilt.data.Type.BYTEA;
-import static org.geoquilt.data.Type.CHAR;
-import static org.geoquilt.data.Type.DATE;
-import static org.geoquilt.data.Type.DOUBLE;
-import static org.geoquilt.data.Type.GEOGRAPHY;
-import static org.geoquilt.data.Type.GEOMETRY;
-import static org.geoquilt.data.Type.INTEGER;
-import static org.geoquilt.data.Type.INTERVAL;
-import static org.geoquilt.data.Type.JSON;
-import static org.geoquilt.data.Type.JSONB;
-import static org.geoquilt.data.Type.NAME;
-import static org.geoquilt.data.Type.NUMERIC;
-import static org.geoquilt.data.Type.OID;
-import static org.geoquilt.data.Type.REAL;
-import static org.geoquilt.data.Type.SMALLINT;
-import static org.geoquilt.data.Type.TEXT;
-import static org.geoquilt.data.Type.TIME;
-import static org.geoquilt.data.Type.TIMESTAMP;
-import static org.geoquilt.data.Type.TIMESTAMPTZ;
-import static org.geoquilt.data.Type.UNKNOWN;
-import static org.geoquilt.data.Type.VARCHAR;
+import static org.geoquilt.data.type.Type.BIGINT;
+import static org.geoquilt.data.type.Type.BOOLEAN;
+import static org.geoquilt.data.type.Type.BOX2D;
+import static org.geoquilt.data.type.Type.BPCHAR;
+import static org.geoquilt.data.type.Type.BYTEA;
+import static org.geoquilt.data.type.Type.CHAR;
+import static org.geoquilt.data.type.Type.DATE;
+import static org.geoquilt.data.type.Type.DOUBLE;
+import static org.geoquilt.data.type.Type.GEOGRAPHY;
+import static org.geoquilt.data.type.Type.GEOMETRY;
+import static org.geoquilt.data.type.Type.INTEGER;
+import static org.geoquilt.data.type.Type.INTERVAL;
+import static org.geoquilt.data.type.Type.JSON;
+import static org.geoquilt.data.type.Type.JSONB;
+import static org.geoquilt.data.type.Type.NAME;
+import static org.geoquilt.data.type.Type.NUMERIC;
+import static org.geoquilt.data.type.Type.OID;
+import static org.geoquilt.data.type.Type.REAL;
+import static org.geoquilt.data.type.Type.SMALLINT;
+import static org.geoquilt.data.type.Type.TEXT;
+import static org.geoquilt.data.type.Type.TIME;
+import static org.geoquilt.data.type.Type.TIMESTAMP;
+import static org.geoquilt.data.type.Type.TIMESTAMPTZ;
+import static org.geoquilt.data.type.Type.UNKNOWN;
+import static org.geoquilt.data.type.Type.VARCHAR;
 
 import com.google.common.base.CharMatcher;
 import java.math.BigDecimal;
@@ -33,21 +33,25 @@ import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.EnumSet;
 import java.util.List;
-import org.geoquilt.data.BinaryForm;
-import org.geoquilt.data.Ewkb;
-import org.geoquilt.data.Interval;
-import org.geoquilt.data.Json;
-import org.geoquilt.data.Numerics;
-import org.geoquilt.data.Shapes;
-import org.geoquilt.data.TextForm;
-import org.geoquilt.data.Times;
-import org.geoquilt.data.Type;
-import org.geoquilt.data.WktWriter;
+import org.geoquilt.data.format.BinaryFormat;
+import org.geoquilt.data.format.Ewkb;
+import org.geoquilt.data.format.TextFormat;
+import org.geoquilt.data.format.WktWriter;
+import org.geoquilt.data.type.Geometries;
+import org.geoquilt.data.type.Interval;
+import org.geoquilt.data.type.Json;
+import org.geoquilt.data.type.Numerics;
+import org.geoquilt.data.type.Times;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.function.Arguments;
+import org.geoquilt.expression.function.math.ArithmeticOperators;
+import org.geoquilt.expression.function.spatial.GeoJson;
+import org.geoquilt.expression.function.spatial.GeometryConstructors;
 import org.geoquilt.geometry.Box;
 import org.locationtech.jts.geom.Geometry;
 
 /** Which types convert to which, when, and how. */
-final class Casts {
+public final class Casts {
   /** Where a conversion may happen. Each allows all that those before it do. */
   enum Context {
     IMPLICIT,
@@ -58,8 +62,8 @@ final class Casts {
   private static final List<Type> NUMBERS =
       List.of(SMALLINT, INTEGER, BIGINT, NUMERIC, REAL, DOUBLE);
   static final List<Type> TIMES = List.of(DATE, TIMESTAMP, TIMESTAMPTZ);
-  static final MathContext DOUBLE_DIGITS = new MathContext(15, RoundingMode.HALF_EVEN);
-  static final MathContext REAL_DIGITS = new MathContext(6, RoundingMode.HALF_EVEN);
+  public static final MathContext DOUBLE_DIGITS = new MathContext(15, RoundingMode.HALF_EVEN);
+  public static final MathContext REAL_DIGITS = new MathContext(6, RoundingMode.HALF_EVEN);
 
   private Casts() {}
 
@@ -115,7 +119,7 @@ final class Casts {
   }
 
   /** Converts a value that is not NULL, by a cast that {@link #allows} has. */
-  static Object convert(Object value, Type from, Type to) {
+  public static Object convert(Object value, Type from, Type to) {
     if (changesNothing(from, to)) {
       return value;
     }
@@ -127,23 +131,23 @@ final class Casts {
           "cannot cast jsonb " + Json.kind((String) value) + " to type boolean");
     }
     if (from == JSONB && NUMBERS.contains(to)) {
-      return convert(TextForm.parse(NUMERIC, (String) value), NUMERIC, to);
+      return convert(TextFormat.parse(NUMERIC, (String) value), NUMERIC, to);
     }
     if (to.isString()) {
       if (to == CHAR || to == NAME) {
-        return TextForm.parse(to, TextForm.print(from, value));
+        return TextFormat.parse(to, TextFormat.print(from, value));
       }
-      return from == BOOLEAN ? String.valueOf((Long) value != 0) : TextForm.print(from, value);
+      return from == BOOLEAN ? String.valueOf((Long) value != 0) : TextFormat.print(from, value);
     }
     return switch (value) {
-      case String text -> TextForm.parse(to, text);
+      case String text -> TextFormat.parse(to, text);
       case Long number -> fromLong(number, to);
       case Double number -> fromDouble(number, from, to);
       case BigDecimal number -> fromNumeric(number, to);
       case Geometry shape -> fromShape(shape, to);
       case Interval span -> Math.floorMod(span.micros(), Times.MICROS_PER_DAY);
-      case Box box -> ShapeConstructors.ofBox(box, 0);
-      case byte[] bytes -> BinaryForm.read(to, bytes, 0, bytes.length);
+      case Box box -> GeometryConstructors.ofBox(box, 0);
+      case byte[] bytes -> BinaryFormat.read(to, bytes, 0, bytes.length);
       case List<?> elements ->
           elements.stream()
               .map(each -> each == null ? null : convert(each, from.element(), to.element()))
@@ -168,7 +172,7 @@ final class Casts {
 
   private static Object fromDouble(double value, Type from, Type to) {
     if (to == REAL) {
-      return Arithmetic.checked((float) value, Double.isInfinite(value), value == 0);
+      return ArithmeticOperators.checked((float) value, Double.isInfinite(value), value == 0);
     }
     if (to == NUMERIC) {
       if (!Double.isFinite(value)) {
@@ -187,7 +191,7 @@ final class Casts {
   private static Object fromNumeric(BigDecimal value, Type to) {
     if (!to.isInteger()) {
       double nearest = to == REAL ? value.floatValue() : value.doubleValue();
-      return Arithmetic.checked(nearest, false, value.signum() == 0);
+      return ArithmeticOperators.checked(nearest, false, value.signum() == 0);
     }
     BigInteger rounded = value.setScale(0, RoundingMode.HALF_UP).toBigInteger();
     if (rounded.bitLength() >= Long.SIZE) {
@@ -198,7 +202,7 @@ final class Casts {
 
   private static Object fromShape(Geometry shape, Type to) {
     return switch (to) {
-      case GEOGRAPHY -> Shapes.toGeography(shape);
+      case GEOGRAPHY -> Geometries.toGeography(shape);
       case BOX2D -> shape.isEmpty() ? null : Box.of(shape);
       case JSON -> GeoJson.write(shape, WktWriter.DEFAULT_DECIMALS, GeoJson.SHORT_CRS);
       case JSONB -> Json.normalised((String) fromShape(shape, JSON));

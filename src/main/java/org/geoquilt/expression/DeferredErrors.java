@@ -2,11 +2,15 @@ package org.geoquilt.expression;
 
 import com.google.common.base.Enums;
 import java.util.List;
-import org.geoquilt.data.Batch;
-import org.geoquilt.data.SqlException;
-import org.geoquilt.data.SqlState;
-import org.geoquilt.data.Type;
-import org.geoquilt.data.Vector;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.eval.Evaluator;
+import org.geoquilt.expression.function.FunctionRegistry;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.runtime.Checkpoint;
 
 /**
  * Errors as values, after Trino's {@code TRY}. A plan that evaluates an expression for more rows
@@ -43,7 +47,7 @@ public final class DeferredErrors extends Evaluator {
     return Functions.call("case", Functions.call("is_null", Functions.call(RAISE, error)), value);
   }
 
-  static void defineIn(Library library) {
+  public static void defineIn(FunctionRegistry library) {
     library
         .define(RAISE, Type.TEXT)
         .returns(

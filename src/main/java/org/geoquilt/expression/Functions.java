@@ -1,10 +1,10 @@
 package org.geoquilt.expression;
 
-import static org.geoquilt.data.Type.BIGINT;
-import static org.geoquilt.data.Type.INTEGER;
-import static org.geoquilt.data.Type.NUMERIC;
-import static org.geoquilt.data.Type.TEXT_ARRAY;
-import static org.geoquilt.data.Type.UNKNOWN;
+import static org.geoquilt.data.type.Type.BIGINT;
+import static org.geoquilt.data.type.Type.INTEGER;
+import static org.geoquilt.data.type.Type.NUMERIC;
+import static org.geoquilt.data.type.Type.TEXT_ARRAY;
+import static org.geoquilt.data.type.Type.UNKNOWN;
 
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -12,15 +12,21 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
-import org.geoquilt.data.Batch;
-import org.geoquilt.data.Column;
-import org.geoquilt.data.Modifiers;
-import org.geoquilt.data.Numerics;
-import org.geoquilt.data.SqlException;
-import org.geoquilt.data.SqlState;
-import org.geoquilt.data.TextForm;
-import org.geoquilt.data.Type;
-import org.geoquilt.data.Vector;
+import org.geoquilt.data.format.TextFormat;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Numerics;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.type.TypeModifiers;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.eval.Evaluator;
+import org.geoquilt.expression.eval.Let;
+import org.geoquilt.expression.function.FunctionRegistry;
+import org.geoquilt.expression.function.Overload;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.runtime.Checkpoint;
 
 /** Builds typed expressions by PostgreSQL's rules, and folds those that are constant. */
 public final class Functions {
@@ -54,11 +60,11 @@ public final class Functions {
 
   /** A function, operator or special form, by the name that {@link Expr.Call} describes. */
   public static Expr call(String name, List<Expr> given) {
-    List<Expr> arguments = Padding.arguments(name, given);
+    List<Expr> arguments = BlankPadding.arguments(name, given);
     if (SpecialForms.has(name)) {
       return SpecialForms.build(name, arguments);
     }
-    Overload overload = Library.STANDARD.resolve(name, typesOf(arguments));
+    Overload overload = FunctionRegistry.STANDARD.resolve(name, typesOf(arguments));
     List<Expr> coerced = new ArrayList<>();
     for (int i = 0; i < arguments.size(); i++) {
       coerced.add(coerce(arguments.get(i), overload.parameters().get(i)));
@@ -88,13 +94,13 @@ public final class Functions {
   }
 
   public static boolean exists(String name) {
-    return SpecialForms.has(name) || Library.STANDARD.has(name);
+    return SpecialForms.has(name) || FunctionRegistry.STANDARD.has(name);
   }
 
   /** Whether the same row may give another value next time. */
   public static boolean isVolatile(Expr expr) {
     return expr instanceof Expr.Call call
-        && (Library.STANDARD.isVolatile(call.function())
+        && (FunctionRegistry.STANDARD.isVolatile(call.function())
             || call.arguments().stream().anyMatch(Functions::isVolatile));
   }
 
@@ -118,7 +124,7 @@ public final class Functions {
 
   /** A numeric literal: an integer or a bigint if it fits one, and otherwise a numeric. */
   public static Expr number(String literal) {
-    BigDecimal value = (BigDecimal) TextForm.parse(NUMERIC, literal);
+    BigDecimal value = (BigDecimal) TextFormat.parse(NUMERIC, literal);
     boolean whole = literal.chars().allMatch(c -> c == '-' || Character.isDigit(c));
     if (!whole || value.unscaledValue().bitLength() >= Long.SIZE) {
       return new Expr.Constant(value, NUMERIC);
@@ -140,10 +146,10 @@ public final class Functions {
   /** {@code CAST(expr AS type(modifiers))}, which cuts a string that is too long. */
   public static Expr cast(Expr expr, Type type, List<String> modifiers) {
     Expr converted = cast(expr, type);
-    if (Modifiers.of(type, modifiers) instanceof Modifiers.Padded) {
+    if (TypeModifiers.of(type, modifiers) instanceof TypeModifiers.Padded) {
       return fit(cast(cast(converted, Type.VARCHAR, modifiers), type), modifiers);
     }
-    if (Modifiers.of(type, modifiers) instanceof Modifiers.Length(int characters)) {
+    if (TypeModifiers.of(type, modifiers) instanceof TypeModifiers.Length(int characters)) {
       return cast(call("left", converted, new Expr.Constant((long) characters, INTEGER)), type);
     }
     return fit(converted, modifiers);
@@ -184,7 +190,7 @@ public final class Functions {
    * @param construct what needs it, such as UNION or CASE, for the error message
    */
   public static Type commonType(String construct, List<Type> types) {
-    return Resolution.commonType(construct, types);
+    return OverloadResolver.commonType(construct, types);
   }
 
   /**
@@ -192,7 +198,8 @@ public final class Functions {
    * and a numeric are compared in double precision.
    */
   public static Type comparedAs(Type left, Type right) {
-    return commonType("=", Library.STANDARD.resolve("=", List.of(left, right)).parameters());
+    return commonType(
+        "=", FunctionRegistry.STANDARD.resolve("=", List.of(left, right)).parameters());
   }
 
   private static Optional<Expr> convert(Expr expr, Type type, Casts.Context context) {
@@ -210,7 +217,7 @@ public final class Functions {
   }
 
   private static Expr fit(Expr expr, List<String> modifiers) {
-    if (Modifiers.of(expr.type(), modifiers) instanceof Modifiers.None) {
+    if (TypeModifiers.of(expr.type(), modifiers) instanceof TypeModifiers.None) {
       return expr;
     }
     Expr words = new Expr.Constant(List.copyOf(modifiers), TEXT_ARRAY);
@@ -231,7 +238,7 @@ public final class Functions {
     }
   }
 
-  static List<Type> typesOf(List<Expr> expressions) {
+  public static List<Type> typesOf(List<Expr> expressions) {
     return expressions.stream().map(Expr::type).toList();
   }
 

@@ -1,8 +1,8 @@
 package org.geoquilt.expression;
 
-import static org.geoquilt.data.Type.BOOLEAN;
-import static org.geoquilt.data.Type.TEXT;
-import static org.geoquilt.data.Type.UNKNOWN;
+import static org.geoquilt.data.type.Type.BOOLEAN;
+import static org.geoquilt.data.type.Type.TEXT;
+import static org.geoquilt.data.type.Type.UNKNOWN;
 
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
@@ -12,7 +12,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.geoquilt.data.Type;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.function.FunctionRegistry;
+import org.geoquilt.expression.ir.Expr;
 
 /** The typing of constructs that are no ordinary functions: they are lazy, or take any type. */
 final class SpecialForms {
@@ -47,7 +49,7 @@ final class SpecialForms {
 
   static Expr build(String name, List<Expr> arguments) {
     if (arguments.isEmpty() && !Set.of("and", "or", "array").contains(name)) {
-      throw Resolution.undefined(name, List.of());
+      throw OverloadResolver.undefined(name, List.of());
     }
     return FORMS.get(name).apply(arguments);
   }
@@ -110,7 +112,7 @@ final class SpecialForms {
   /** A time or a char(n) is compared as it is, and so keeps its type. */
   private static Expr nullIf(List<Expr> operands) {
     Type compared =
-        Library.STANDARD.resolve("=", Functions.typesOf(operands)).parameters().getFirst();
+        FunctionRegistry.STANDARD.resolve("=", Functions.typesOf(operands)).parameters().getFirst();
     Type given = operands.getFirst().type();
     Type type = Casts.TIMES.contains(given) || given == Type.BPCHAR ? given : compared;
     Expr nothing = new Expr.Constant(null, type);
@@ -133,7 +135,7 @@ final class SpecialForms {
     List<Expr> choices = operands.subList(1, operands.size());
     List<Expr> fixed = choices.stream().filter(choice -> choice.inputs().isEmpty()).toList();
     List<Type> types = Functions.typesOf(Lists.asList(value, fixed.toArray(Expr[]::new)));
-    if (fixed.size() < 2 || !Resolution.haveCommonType(types)) {
+    if (fixed.size() < 2 || !OverloadResolver.haveCommonType(types)) {
       return equalsAny(value, choices);
     }
     List<Expr> varying = choices.stream().filter(choice -> !choice.inputs().isEmpty()).toList();
@@ -143,7 +145,8 @@ final class SpecialForms {
 
   /** Of choices of one type. It stays {@code in} for constants, which one look-up can test. */
   private static Expr inList(Expr value, List<Expr> choices) {
-    List<Expr> operands = Padding.arguments("=", Lists.asList(value, choices.toArray(Expr[]::new)));
+    List<Expr> operands =
+        BlankPadding.arguments("=", Lists.asList(value, choices.toArray(Expr[]::new)));
     Type left = operands.getFirst().type();
     Type compared = Functions.comparedAs(left, operands.getLast().type());
     List<Expr> coerced = coerceAll(operands, left == operands.getLast().type() ? left : compared);

@@ -13,8 +13,8 @@ final class ArcTree {
   static final class Nearest {
     private final double enough;
     double separation;
-    Direction first;
-    Direction second;
+    UnitVector first;
+    UnitVector second;
 
     /** Looks for places closer than {@code limit}, until it has some within {@code enough}. */
     Nearest(double limit, double enough) {
@@ -26,7 +26,7 @@ final class ArcTree {
       return first != null && separation <= enough;
     }
 
-    void offer(Direction one, Direction other) {
+    void offer(UnitVector one, UnitVector other) {
       double candidate = one.separation(other);
       if (candidate < separation) {
         separation = candidate;
@@ -75,7 +75,7 @@ final class ArcTree {
     int arc = 0;
     for (CoordinateSequence path : paths) {
       for (int i = 0; i < Math.max(2, path.size()); i++, vertex++) {
-        Direction place = Direction.of(path.getX(i % path.size()), path.getY(i % path.size()));
+        UnitVector place = UnitVector.of(path.getX(i % path.size()), path.getY(i % path.size()));
         vertices[AXES * vertex] = place.x();
         vertices[AXES * vertex + 1] = place.y();
         vertices[AXES * vertex + 2] = place.z();
@@ -96,16 +96,16 @@ final class ArcTree {
     return starts.length;
   }
 
-  Direction start(int arc) {
+  UnitVector start(int arc) {
     return vertex(starts[arc]);
   }
 
-  Direction end(int arc) {
+  UnitVector end(int arc) {
     return vertex(starts[arc] + 1);
   }
 
-  private Direction vertex(int index) {
-    return new Direction(
+  private UnitVector vertex(int index) {
+    return new UnitVector(
         vertices[AXES * index], vertices[AXES * index + 1], vertices[AXES * index + 2]);
   }
 
@@ -141,11 +141,11 @@ final class ArcTree {
     highs[at] = Math.max(highs[at], high);
   }
 
-  void search(Direction place, Nearest nearest) {
+  void search(UnitVector place, Nearest nearest) {
     search(root, gap(root, place), place, nearest);
   }
 
-  private void search(Node node, double gap, Direction place, Nearest nearest) {
+  private void search(Node node, double gap, UnitVector place, Nearest nearest) {
     if (gap >= nearest.separation || nearest.isSettled()) {
       return;
     }
@@ -184,25 +184,26 @@ final class ArcTree {
     }
   }
 
-  private static void compare(Direction a, Direction b, Direction c, Direction d, Nearest nearest) {
+  private static void compare(
+      UnitVector a, UnitVector b, UnitVector c, UnitVector d, Nearest nearest) {
     nearest.offer(a, a.nearestOnArc(c, d));
     nearest.offer(b, b.nearestOnArc(c, d));
     nearest.offer(c, c.nearestOnArc(a, b));
     nearest.offer(d, d.nearestOnArc(a, b));
-    if (Direction.arcsCross(a, b, c, d) && overlapAlong(a, b, c, d)) {
+    if (UnitVector.arcsCross(a, b, c, d) && overlapAlong(a, b, c, d)) {
       nearest.offer(a, a);
     }
   }
 
   /** Rounding can make arcs on one great circle seem to cross, however far apart they lie. */
-  private static boolean overlapAlong(Direction a, Direction b, Direction c, Direction d) {
+  private static boolean overlapAlong(UnitVector a, UnitVector b, UnitVector c, UnitVector d) {
     double lengths = Math.sqrt(a.separation(b)) + Math.sqrt(c.separation(d));
     double apart = a.plus(1, b).unit().separation(c.plus(1, d).unit());
     return lengths > 1 || 2 * Math.sqrt(apart) <= lengths * (1 + lengths * lengths);
   }
 
   /** A lower bound of the separation between a place and a node's arcs. */
-  private double gap(Node node, Direction place) {
+  private double gap(Node node, UnitVector place) {
     int at = AXES * node.index;
     return squaredGap(at, place.x(), place.x())
         + squaredGap(at + 1, place.y(), place.y())
@@ -223,11 +224,11 @@ final class ArcTree {
   }
 
   /** How many arcs the way from one place to another crosses. The way's plane has this normal. */
-  int crossings(Direction from, Direction to, Direction normal) {
+  int crossings(UnitVector from, UnitVector to, UnitVector normal) {
     return crossings(root, normal, normal.cross(from), to.cross(normal));
   }
 
-  private int crossings(Node node, Direction normal, Direction afterStart, Direction beforeEnd) {
+  private int crossings(Node node, UnitVector normal, UnitVector afterStart, UnitVector beforeEnd) {
     if (extreme(node, normal) < -SLACK
         || extreme(node, normal.times(-1)) < -SLACK
         || extreme(node, afterStart) < -SLACK) {
@@ -242,7 +243,7 @@ final class ArcTree {
       double startSide = normal.dot(start(arc));
       double endSide = normal.dot(end(arc));
       if ((startSide > 0) != (endSide > 0)) {
-        Direction crossing =
+        UnitVector crossing =
             start(arc).times(Math.abs(endSide)).plus(Math.abs(startSide), end(arc));
         count += crossing.dot(afterStart) > 0 && crossing.dot(beforeEnd) > 0 ? 1 : 0;
       }
@@ -251,7 +252,7 @@ final class ArcTree {
   }
 
   /** The greatest product of a direction with any corner of a node's box. */
-  private double extreme(Node node, Direction along) {
+  private double extreme(Node node, UnitVector along) {
     int at = AXES * node.index;
     return along.x() * (along.x() > 0 ? highs : lows)[at]
         + along.y() * (along.y() > 0 ? highs : lows)[at + 1]

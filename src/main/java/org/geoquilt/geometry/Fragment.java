@@ -5,7 +5,7 @@ package org.geoquilt.geometry;
  * cell's corner is inside. A covered cell has no edges; an untouched one has no fragment.
  *
  * @param dimension of the giant: 0 for points, 1 for lines, 2 for areas
- * @param cornerInside for the lower left corner, nudged as {@link Edges} describes
+ * @param cornerInside for the lower left corner, nudged as {@link EdgePredicates} describes
  * @param coordinates x and y of each vertex, chain after chain
  * @param chainEnds for each run of connected edges, the number of vertices up to its end
  */

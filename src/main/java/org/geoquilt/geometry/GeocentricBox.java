@@ -8,8 +8,8 @@ import org.locationtech.jts.geom.Polygon;
 
 /** The box in space around a geography on the unit sphere: what PostGIS's {@code &&} compares. */
 public final class GeocentricBox {
-  private static final List<Direction> AXES =
-      List.of(new Direction(1, 0, 0), new Direction(0, 1, 0), new Direction(0, 0, 1));
+  private static final List<UnitVector> AXES =
+      List.of(new UnitVector(1, 0, 0), new UnitVector(0, 1, 0), new UnitVector(0, 0, 1));
 
   /** More than rounding both sides of a box outwards adds. */
   private static final double FLOAT_SLACK = 0x1p-21;
@@ -52,16 +52,16 @@ public final class GeocentricBox {
    * may reach past the antimeridian or a pole.
    */
   public Box roughExtent() {
-    List<Direction> corners =
+    List<UnitVector> corners =
         IntStream.range(0, 8)
-            .mapToObj(i -> new Direction(side(0, i & 1), side(1, i & 2), side(2, i & 4)).unit())
+            .mapToObj(i -> new UnitVector(side(0, i & 1), side(1, i & 2), side(2, i & 4)).unit())
             .toList();
-    Direction centre = corners.stream().reduce((sum, next) -> sum.plus(1, next)).orElseThrow();
+    UnitVector centre = corners.stream().reduce((sum, next) -> sum.plus(1, next)).orElseThrow();
     DoubleSummaryStatistics latitudes =
-        corners.stream().mapToDouble(Direction::latitude).summaryStatistics();
+        corners.stream().mapToDouble(UnitVector::latitude).summaryStatistics();
     double width = 0;
-    for (Direction one : corners) {
-      for (Direction other : corners) {
+    for (UnitVector one : corners) {
+      for (UnitVector other : corners) {
         width =
             Math.max(width, Math.abs(Math.IEEEremainder(one.longitude() - other.longitude(), 360)));
       }
@@ -79,7 +79,7 @@ public final class GeocentricBox {
   }
 
   private void include(ArcTree arcs, int axis) {
-    Direction up = AXES.get(axis);
+    UnitVector up = AXES.get(axis);
     for (int arc = 0; arc < arcs.size(); arc++) {
       highs[axis] = Math.max(highs[axis], up.nearestOnArc(arcs.start(arc), arcs.end(arc)).dot(up));
       lows[axis] =

@@ -15,7 +15,7 @@ public final class GeodesicCentroid {
 
   /** Of the parts of the highest dimension. The geometry is not empty. */
   public static Coordinate of(Geometry geometry, Geodesic earth) {
-    Direction sum = new Direction(0, 0, 0);
+    UnitVector sum = new UnitVector(0, 0, 0);
     Coordinate apex = geometry.getCoordinate();
     for (Geometry part : Geodesy.simpleParts(geometry)) {
       if (part.getDimension() != geometry.getDimension()) {
@@ -41,7 +41,7 @@ public final class GeodesicCentroid {
         : new Coordinate(sum.longitude(), sum.latitude());
   }
 
-  private static Direction edge(Coordinate from, Coordinate to, Geodesic earth) {
+  private static UnitVector edge(Coordinate from, Coordinate to, Geodesic earth) {
     return direction(from)
         .plus(1, direction(to))
         .times(earth.Inverse(from.y, from.x, to.y, to.x).s12);
@@ -50,10 +50,10 @@ public final class GeodesicCentroid {
   /**
    * PostGIS counts every triangle of the fan as positive, which pulls a concave shape's centroid.
    */
-  private static Direction triangle(
+  private static UnitVector triangle(
       Coordinate apex, Coordinate from, Coordinate to, Geodesic earth) {
     PolygonArea triangle = new PolygonArea(earth, false);
-    Direction middle = new Direction(0, 0, 0);
+    UnitVector middle = new UnitVector(0, 0, 0);
     for (Coordinate corner : List.of(from, to, apex)) {
       triangle.AddPoint(corner.y, corner.x);
       middle = middle.plus(1, direction(corner));
@@ -61,7 +61,7 @@ public final class GeodesicCentroid {
     return middle.unit().times(Math.abs(triangle.Compute(false, true).area));
   }
 
-  private static Direction direction(Coordinate place) {
-    return Direction.of(place.x, place.y);
+  private static UnitVector direction(Coordinate place) {
+    return UnitVector.of(place.x, place.y);
   }
 }

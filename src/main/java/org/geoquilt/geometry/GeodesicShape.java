@@ -28,14 +28,14 @@ public final class GeodesicShape {
    *
    * @param spread the separation from the centre within which the whole polygon lies
    */
-  private record Region(ArcTree rings, Direction centre, double spread) {
+  private record Region(ArcTree rings, UnitVector centre, double spread) {
     static Region of(ArcTree rings) {
-      Direction sum = rings.start(0).times(1e-100);
+      UnitVector sum = rings.start(0).times(1e-100);
       for (int arc = 0; arc < rings.size(); arc++) {
         double length = Math.sqrt(rings.start(arc).separation(rings.end(arc)));
         sum = sum.plus(length, rings.start(arc).plus(1, rings.end(arc)));
       }
-      Direction centre = sum.unit();
+      UnitVector centre = sum.unit();
       double spread = 0;
       for (int arc = 0; arc < rings.size(); arc++) {
         spread = Math.max(spread, centre.separation(rings.start(arc)));
@@ -45,15 +45,15 @@ public final class GeodesicShape {
     }
 
     /** Either answer may be given for a place on a ring. */
-    boolean contains(Direction place) {
+    boolean contains(UnitVector place) {
       if (centre.separation(place) > spread) {
         return false;
       }
-      Direction normal = place.cross(place.plus(-1, centre));
+      UnitVector normal = place.cross(place.plus(-1, centre));
       if (normal.dot(normal) < COINCIDENT) {
         normal =
             place.cross(
-                Math.abs(place.z()) < 0.5 ? new Direction(0, 0, 1) : new Direction(1, 0, 0));
+                Math.abs(place.z()) < 0.5 ? new UnitVector(0, 0, 1) : new UnitVector(1, 0, 0));
       }
       return rings.crossings(place, centre.times(-1), normal.unit()) % 2 == 1;
     }
@@ -64,14 +64,14 @@ public final class GeodesicShape {
   private final List<Region> regions = new ArrayList<>();
 
   /** One place of each connected part. */
-  private final List<Direction> samples = new ArrayList<>();
+  private final List<UnitVector> samples = new ArrayList<>();
 
   GeodesicShape(Geometry geometry, Geodesic earth) {
     this.earth = earth;
     List<CoordinateSequence> paths = new ArrayList<>();
     for (Geometry part : Geodesy.simpleParts(geometry)) {
       List<CoordinateSequence> own = Geodesy.paths(part);
-      samples.add(Direction.of(own.getFirst().getX(0), own.getFirst().getY(0)));
+      samples.add(UnitVector.of(own.getFirst().getX(0), own.getFirst().getY(0)));
       if (part instanceof Polygon) {
         outlines.add(new ArcTree(own));
         regions.add(Region.of(outlines.getLast()));
@@ -86,7 +86,7 @@ public final class GeodesicShape {
 
   /** Whether a place is at most so many metres away. */
   public boolean isWithin(double longitude, double latitude, double metres) {
-    Direction place = Direction.of(longitude, latitude);
+    UnitVector place = UnitVector.of(longitude, latitude);
     if (contains(place)) {
       return metres >= 0;
     }
@@ -134,7 +134,7 @@ public final class GeodesicShape {
     return nearest;
   }
 
-  boolean contains(Direction place) {
+  boolean contains(UnitVector place) {
     for (Region region : regions) {
       if (region.contains(place)) {
         return true;
@@ -147,8 +147,8 @@ public final class GeodesicShape {
     if (nearest.first == null) {
       return Double.POSITIVE_INFINITY;
     }
-    Direction from = nearest.first;
-    Direction to = nearest.second;
+    UnitVector from = nearest.first;
+    UnitVector to = nearest.second;
     return nearest.separation <= COINCIDENT
         ? 0
         : earth.Inverse(

@@ -8,7 +8,7 @@ import org.locationtech.jts.geom.Geometry;
 /**
  * What a planner needs to know about the geometries of many rows.
  *
- * @param shapes how many are {@link Form#ORDINARY} or {@link Form#GIANT}
+ * @param shapes how many are {@link SpatialForm#ORDINARY} or {@link SpatialForm#GIANT}
  * @param area the sum of their areas
  * @param span the greatest width or height of any of their boxes
  * @param bulge in degrees, the farthest that any of them strays from its planar self when its edges
@@ -43,7 +43,7 @@ public record GeometrySummary(
               false,
               false,
               1,
-              presence.form() == Form.GIANT ? 1 : 0,
+              presence.form() == SpatialForm.GIANT ? 1 : 0,
               geometry.getArea(),
               Math.nextUp(WideShape.spanOf(box)),
               Geodesy.bulge(geometry),

@@ -45,7 +45,7 @@ public final class IndexedEdges {
   /** Where an odd number of lines end: their boundary, by the "mod 2" rule. */
   final Set<ExactPoint> oddEnds = new TreeSet<>();
 
-  private final BoxTree tree;
+  private final PackedRTree tree;
   private int polygons;
 
   public IndexedEdges(Geometry shape) {
@@ -65,7 +65,7 @@ public final class IndexedEdges {
       }
     }
     box = Box.of(shape);
-    tree = BoxTree.over(edges.stream().map(Edge::box).toArray(Box[]::new));
+    tree = PackedRTree.over(edges.stream().map(Edge::box).toArray(Box[]::new));
   }
 
   private void addPath(Coordinate[] path, int polygon) {

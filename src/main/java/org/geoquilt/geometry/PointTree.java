@@ -27,12 +27,12 @@ public final class PointTree {
 
   private final double[] x;
   private final double[] y;
-  private final BoxTree tree;
+  private final PackedRTree tree;
 
   // The walk in progress. Each level of it keeps its edges further up the stack.
   private int[] stack = new int[256];
   private final IntArrayList candidates = new IntArrayList();
-  private Outline outline;
+  private PreparedFragment outline;
   private Where where;
   private IntArrayList found;
 
@@ -54,9 +54,9 @@ public final class PointTree {
           maxY = Math.max(maxY, y[point]);
         }
       }
-      BoxTree.setLeaf(leaves, leaf, minX, minY, maxX, maxY);
+      PackedRTree.setLeaf(leaves, leaf, minX, minY, maxX, maxY);
     }
-    tree = new BoxTree(leaves);
+    tree = new PackedRTree(leaves);
   }
 
   private int first(int level, int node) {
@@ -100,7 +100,7 @@ public final class PointTree {
   }
 
   /** Adds the points that lie in the wanted part of the shape, each once. */
-  public void findIn(Shape shape, Where wanted, IntArrayList points) {
+  public void findIn(PreparedShape shape, Where wanted, IntArrayList points) {
     where = wanted;
     found = points;
     shape.any(
@@ -175,7 +175,8 @@ public final class PointTree {
     int wantsInside = where == Where.BOUNDARY ? 0 : 1;
     for (int i = 0; i < candidates.size(); i++) {
       int point = candidates.getInt(i);
-      int crossings = Edges.roughCrossings(outline.xy, stack, from, to, x[point], y[point]);
+      int crossings =
+          EdgePredicates.roughCrossings(outline.xy, stack, from, to, x[point], y[point]);
       added[count] = point;
       if (crossings >= 0) {
         count += crossings & wantsInside;
@@ -201,9 +202,9 @@ public final class PointTree {
     int end = to;
     for (int i = from; i < to; i++) {
       int edge = stack[i];
-      inside ^= Edges.separates(xy, edge, cornerX, cornerY, window.minX(), window.minY());
+      inside ^= EdgePredicates.separates(xy, edge, cornerX, cornerY, window.minX(), window.minY());
       stack[end] = edge;
-      end += Edges.near(xy, edge, window) ? 1 : 0;
+      end += EdgePredicates.near(xy, edge, window) ? 1 : 0;
     }
     if (end > to) {
       descend(level, node, to, end, window.minX(), window.minY(), inside);
@@ -215,7 +216,7 @@ public final class PointTree {
   private void descend(
       int level, int node, int from, int to, double cornerX, double cornerY, boolean inside) {
     if (level > 0) {
-      int firstChild = node * BoxTree.FANOUT;
+      int firstChild = node * PackedRTree.FANOUT;
       walk(
           level - 1, firstChild, tree.childrenEnd(level, node), from, to, cornerX, cornerY, inside);
       return;
@@ -240,10 +241,10 @@ public final class PointTree {
 
     boolean inside = cornerInside;
     for (int i = from; i < to; i++) {
-      if (Edges.holds(xy, stack[i], pointX, pointY)) {
+      if (EdgePredicates.holds(xy, stack[i], pointX, pointY)) {
         return where != Where.INTERIOR;
       }
-      inside ^= Edges.separates(xy, stack[i], cornerX, cornerY, pointX, pointY);
+      inside ^= EdgePredicates.separates(xy, stack[i], cornerX, cornerY, pointX, pointY);
     }
     return inside && outline.isArea && where != Where.BOUNDARY;
   }

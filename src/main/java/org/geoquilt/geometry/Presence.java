@@ -5,13 +5,13 @@ import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.Point;
 
 /**
- * The keys at which a row is present, as its {@link Form} describes.
+ * The keys at which a row is present, as its {@link SpatialForm} describes.
  *
  * @param fragments in key order; only a giant has any
  * @param footprint for a giant, a few ranges that hold all its fragments; otherwise none
  */
 public record Presence(
-    Form form, long homeKey, Box box, List<Fragment> fragments, KeyRanges footprint) {
+    SpatialForm form, long homeKey, Box box, List<Fragment> fragments, KeyRanges footprint) {
 
   /** Above this, copying a shape whole to each worker that its box touches costs too much. */
   public static final int ORDINARY_VERTICES = 1024;
@@ -20,32 +20,33 @@ public record Presence(
 
   /** For a geometry that may be null. */
   public static Presence of(Geometry geometry, long rowId) {
-    return of(geometry, rowId, ORDINARY_VERTICES, Fragments.EDGES_PER_FRAGMENT);
+    return of(geometry, rowId, ORDINARY_VERTICES, Fragmenter.EDGES_PER_FRAGMENT);
   }
 
   /** With other limits. They change what a join costs, never what it finds. */
   public static Presence of(
       Geometry geometry, long rowId, int ordinaryVertices, int edgesPerFragment) {
     if (geometry == null || geometry.isEmpty()) {
-      return whole(Form.PLACELESS, Grid.placelessKey(rowId), Box.EMPTY);
+      return whole(SpatialForm.PLACELESS, Grid.placelessKey(rowId), Box.EMPTY);
     }
     Box box = Box.of(geometry);
     if (geometry instanceof Point) {
-      return whole(Form.POINT, Grid.key(box.minX(), box.minY(), rowId), box);
+      return whole(SpatialForm.POINT, Grid.key(box.minX(), box.minY(), rowId), box);
     }
-    Fragment chains = geometry.getNumPoints() > ordinaryVertices ? Chains.of(geometry) : null;
+    Fragment chains = geometry.getNumPoints() > ordinaryVertices ? EdgeChains.of(geometry) : null;
     if (chains == null) {
       double x = Math.clamp(box.minX() / 2 + box.maxX() / 2, box.minX(), box.maxX());
       double y = Math.clamp(box.minY() / 2 + box.maxY() / 2, box.minY(), box.maxY());
-      return whole(Form.ORDINARY, Grid.key(x, y, rowId), box);
+      return whole(SpatialForm.ORDINARY, Grid.key(x, y, rowId), box);
     }
-    List<Fragment> fragments = Fragments.cut(chains, edgesPerFragment);
+    List<Fragment> fragments = Fragmenter.cut(chains, edgesPerFragment);
     KeyRanges cells = KeyRanges.of(fragments.stream().map(Fragment::cell).toList());
     long home = Grid.key(chains.coordinates()[0], chains.coordinates()[1], rowId);
-    return new Presence(Form.GIANT, home, box, fragments, cells.coarsen(MOST_FOOTPRINT_RANGES));
+    return new Presence(
+        SpatialForm.GIANT, home, box, fragments, cells.coarsen(MOST_FOOTPRINT_RANGES));
   }
 
-  private static Presence whole(Form form, long homeKey, Box box) {
+  private static Presence whole(SpatialForm form, long homeKey, Box box) {
     return new Presence(form, homeKey, box, List.of(), KeyRanges.NONE);
   }
 

@@ -1,11 +1,13 @@
 package org.geoquilt.join;
 
 import java.util.function.Function;
-import org.geoquilt.data.BatchSource;
+import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.join.nearest.NearestJoinOperator;
+import org.geoquilt.join.remote.RemoteProbeHandler;
 import org.geoquilt.operator.TaskContext;
-import org.geoquilt.plan.BorderProbe;
 import org.geoquilt.plan.NearestSearch;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.RemoteProbe;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.SpatialJoin;
 
@@ -14,17 +16,17 @@ public final class SpatialOperators {
   private SpatialOperators() {}
 
   /**
-   * Opens a {@link Scan}, a {@link SpatialJoin}, a {@link NearestSearch} or a {@link BorderProbe}.
+   * Opens a {@link Scan}, a {@link SpatialJoin}, a {@link NearestSearch} or a {@link RemoteProbe}.
    *
    * @param opener opens any other plan in the same task
    */
   public static BatchSource open(
       Plan plan, TaskContext context, Function<Plan, BatchSource> opener) {
-    JoinTask task = new JoinTask(context, opener);
+    JoinContext task = new JoinContext(context, opener);
     return switch (plan) {
-      case Scan _, SpatialJoin _ -> new Pipeline(plan, task);
-      case NearestSearch search -> new Nearest(search, task);
-      case BorderProbe question -> new BorderAnswer(question, task);
+      case Scan _, SpatialJoin _ -> new JoinPipeline(plan, task);
+      case NearestSearch search -> new NearestJoinOperator(search, task);
+      case RemoteProbe question -> new RemoteProbeHandler(question, task);
       default -> throw new IllegalArgumentException("not a spatial operator: " + plan.getClass());
     };
   }

@@ -11,11 +11,11 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import org.geoquilt.catalog.Catalog;
-import org.geoquilt.catalog.Member;
 import org.geoquilt.catalog.Snapshot;
-import org.geoquilt.cluster.control.ControlClient;
-import org.geoquilt.data.SqlException;
+import org.geoquilt.cluster.controller.ControlClient;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.Member;
 
 /** The whole cluster's members and tiles. Only the controller reports them, so they count once. */
 public record ClusterMetrics(Catalog catalog, ControlClient control, BooleanSupplier leading) {

@@ -3,12 +3,12 @@ package org.geoquilt.monitoring;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
 import java.util.List;
-import org.geoquilt.cluster.query.QueryStatus;
-import org.geoquilt.data.SqlState;
-import org.geoquilt.session.Activity;
+import org.geoquilt.cluster.gateway.QueryStatus;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.session.state.StatementObserver;
 
 /** Counts what a gateway's clients get. */
-public final class GatewayMetrics implements Activity {
+public final class GatewayMetrics implements StatementObserver {
   /** Alarms watch these rise, which they cannot do from nothing. */
   private static final List<SqlState> WATCHED =
       List.of(

@@ -7,15 +7,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
-import org.geoquilt.catalog.Catalog;
-import org.geoquilt.catalog.Member;
-import org.geoquilt.catalog.ledger.Ensemble;
-import org.geoquilt.catalog.ledger.ZooKeeperLedger;
-import org.geoquilt.cluster.control.ControlSettings;
-import org.geoquilt.cluster.control.Controller;
+import org.geoquilt.cluster.controller.ControlSettings;
+import org.geoquilt.cluster.controller.Controller;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.Member;
+import org.geoquilt.metadata.zookeeper.Ensemble;
+import org.geoquilt.metadata.zookeeper.ZooKeeperStore;
 import org.geoquilt.monitoring.ClusterMetrics;
-import org.geoquilt.security.Verifier;
-import org.geoquilt.session.Services;
+import org.geoquilt.security.ScramVerifier;
+import org.geoquilt.session.state.GatewayServices;
 
 /** A gateway that also keeps a copy of the catalog, and stands for election as the controller. */
 public final class Coordinator {
@@ -51,31 +51,31 @@ public final class Coordinator {
   public static void start(Node node, Options options) {
     options
         .ensemble
-        .map(ensemble -> new Gate(node, ensemble, options.number))
-        .ifPresent(options.forceRecover ? Gate::force : Gate::pass);
+        .map(ensemble -> new QuorumRejoin(node, ensemble, options.number))
+        .ifPresent(options.forceRecover ? QuorumRejoin::force : QuorumRejoin::pass);
     String servers =
         options
             .ensemble
             .map(ensemble -> ensemble.serversFrom(options.number))
             .orElse(node.options().catalog());
     node.connect(
-        new ZooKeeperLedger(
+        new ZooKeeperStore(
             servers,
             options.ensemble.isPresent(),
-            ZooKeeperLedger.PATIENCE,
+            ZooKeeperStore.PATIENCE,
             node.options().certificates()),
         catalog -> {
           reportOldNodes(node, catalog);
           catalog.create();
           catalog.noteStart();
           options.firstPassword.ifPresent(
-              password -> catalog.users().found(() -> Verifier.of(password.get())));
+              password -> catalog.users().found(() -> ScramVerifier.of(password.get())));
           if (options.forceRecover) {
             catalog.acceptLoss();
           }
         });
     Membership membership = new Membership(node);
-    Services services = Gateway.serve(node, options.clients, options.console);
+    GatewayServices services = Gateway.serve(node, options.clients, options.console);
     Controller controller =
         node.own(
             Controller.start(
@@ -104,8 +104,8 @@ public final class Coordinator {
 
   /** It is shown as up only once its own copy has caught up, since then another may be stopped. */
   private static void awaitVote(Node node, String ownServer) {
-    try (ZooKeeperLedger own =
-        new ZooKeeperLedger(ownServer, Duration.ZERO, node.options().certificates())) {
+    try (ZooKeeperStore own =
+        new ZooKeeperStore(ownServer, Duration.ZERO, node.options().certificates())) {
       node.persevere(own::canCommit);
     }
   }

@@ -6,19 +6,19 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
-import org.geoquilt.catalog.Catalog;
-import org.geoquilt.catalog.Member;
-import org.geoquilt.cluster.control.ControlClient;
-import org.geoquilt.cluster.load.Loader;
-import org.geoquilt.cluster.query.CatalogDirectory;
-import org.geoquilt.cluster.query.QueryDriver;
-import org.geoquilt.cluster.rehearsal.Rehearsal;
+import org.geoquilt.cluster.controller.ControlClient;
+import org.geoquilt.cluster.gateway.QueryDriver;
+import org.geoquilt.cluster.health.CatalogDirectory;
+import org.geoquilt.cluster.warmup.JitWarmUp;
+import org.geoquilt.cluster.write.LoadFactory;
 import org.geoquilt.console.Console;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.Member;
 import org.geoquilt.monitoring.GatewayMetrics;
 import org.geoquilt.operator.memory.MemoryBudget;
-import org.geoquilt.pgwire.Server;
+import org.geoquilt.pgwire.PgServer;
 import org.geoquilt.security.Certificates;
-import org.geoquilt.session.Services;
+import org.geoquilt.session.state.GatewayServices;
 import org.geoquilt.sql.Planner;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,14 +44,15 @@ public final class Gateway {
   }
 
   /** Starts a gateway's services on a node that has connected. */
-  static Services serve(Node node, InetSocketAddress clients, Optional<InetSocketAddress> console) {
+  static GatewayServices serve(
+      Node node, InetSocketAddress clients, Optional<InetSocketAddress> console) {
     Thread.ofPlatform()
         .daemon()
         .name("warm-up")
         .start(
             () -> {
               Planner.warmUp();
-              Rehearsal.planTasks();
+              JitWarmUp.planTasks();
             });
     Catalog catalog = node.catalog();
     node.persevere(
@@ -68,10 +69,11 @@ public final class Gateway {
             MemoryBudget.ofNode(node.volume().resolve("spill")));
     driver.serveOn(node.server());
     ControlClient control = new ControlClient(catalog, node.client());
-    Loader loader = new Loader(catalog, node.client(), control, node.volume().resolve("scratch"));
+    LoadFactory loader =
+        new LoadFactory(catalog, node.client(), control, node.volume().resolve("scratch"));
     GatewayMetrics metrics = new GatewayMetrics(node.metrics());
     driver.reportTo(metrics::queryEnded);
-    Services services = new Services(catalog, driver, loader, control, metrics);
+    GatewayServices services = new GatewayServices(catalog, driver, loader, control, metrics);
     Optional<Certificates.Front> front = node.options().certificates().map(Certificates::front);
     serveClients(node, clients, front, services);
     console.ifPresent(address -> serveConsole(node, address, front, services));
@@ -79,9 +81,12 @@ public final class Gateway {
   }
 
   private static void serveClients(
-      Node node, InetSocketAddress clients, Optional<Certificates.Front> front, Services services) {
+      Node node,
+      InetSocketAddress clients,
+      Optional<Certificates.Front> front,
+      GatewayServices services) {
     try {
-      Server server = node.own(Server.start(clients, front, services));
+      PgServer server = node.own(PgServer.start(clients, front, services));
       node.finishesBy(server::finish);
       node.metrics().gauge("clients", "Connections that have logged in.", server::clients);
     } catch (IOException failure) {
@@ -91,7 +96,10 @@ public final class Gateway {
 
   /** A gateway is of use without its console, so a port that is taken does not stop it. */
   private static void serveConsole(
-      Node node, InetSocketAddress address, Optional<Certificates.Front> front, Services services) {
+      Node node,
+      InetSocketAddress address,
+      Optional<Certificates.Front> front,
+      GatewayServices services) {
     try {
       node.own(Console.start(address, node.options().advertised().getHost(), front, services));
     } catch (IOException failure) {

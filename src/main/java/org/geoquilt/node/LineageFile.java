@@ -17,7 +17,7 @@ import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.geoquilt.catalog.Lineage;
+import org.geoquilt.metadata.Lineage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -3,10 +3,10 @@ package org.geoquilt.node;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import org.geoquilt.catalog.Catalog;
-import org.geoquilt.catalog.Lineage;
-import org.geoquilt.catalog.Member;
-import org.geoquilt.catalog.Registration;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.Lineage;
+import org.geoquilt.metadata.Member;
+import org.geoquilt.metadata.Registration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

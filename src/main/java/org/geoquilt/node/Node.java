@@ -14,22 +14,22 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.geoquilt.catalog.Catalog;
-import org.geoquilt.catalog.Member;
-import org.geoquilt.catalog.ledger.Ledger;
-import org.geoquilt.catalog.ledger.ZooKeeperLedger;
-import org.geoquilt.cluster.rpc.PageServer;
-import org.geoquilt.cluster.rpc.Routes;
-import org.geoquilt.cluster.rpc.RpcClient;
-import org.geoquilt.cluster.rpc.RpcServer;
-import org.geoquilt.data.SqlException;
-import org.geoquilt.data.SqlState;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.Member;
+import org.geoquilt.metadata.zookeeper.MetadataStore;
+import org.geoquilt.metadata.zookeeper.ZooKeeperStore;
 import org.geoquilt.monitoring.Metrics;
 import org.geoquilt.monitoring.Monitor;
-import org.geoquilt.storage.DiskFile;
-import org.geoquilt.storage.LocalFile;
-import org.geoquilt.storage.Volume;
-import org.geoquilt.storage.WatchedDisk;
+import org.geoquilt.rpc.PageServer;
+import org.geoquilt.rpc.PeerRoutes;
+import org.geoquilt.rpc.RpcClient;
+import org.geoquilt.rpc.RpcServer;
+import org.geoquilt.storage.disk.DiskFile;
+import org.geoquilt.storage.disk.LocalFile;
+import org.geoquilt.storage.disk.Volume;
+import org.geoquilt.storage.disk.WatchedDisk;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -124,8 +124,8 @@ public final class Node implements AutoCloseable {
   }
 
   /** For a service that must reach its peers even if a link is dead. Workers relay. */
-  public Routes routes() {
-    return new Routes(client, catalog.members()::workersUp);
+  public PeerRoutes routes() {
+    return new PeerRoutes(client, catalog.members()::workersUp);
   }
 
   Metrics metrics() {
@@ -169,7 +169,7 @@ public final class Node implements AutoCloseable {
   /** Waits until the catalog can be reached. */
   void connect() {
     connect(
-        new ZooKeeperLedger(options.catalog(), ZooKeeperLedger.PATIENCE, options.certificates()),
+        new ZooKeeperStore(options.catalog(), ZooKeeperStore.PATIENCE, options.certificates()),
         _ -> {});
   }
 
@@ -178,8 +178,8 @@ public final class Node implements AutoCloseable {
    *
    * @param prepare run on the catalog first, and again after each failure to reach it
    */
-  void connect(Ledger ledger, Consumer<Catalog> prepare) {
-    catalog = own(new Catalog(ledger));
+  void connect(MetadataStore store, Consumer<Catalog> prepare) {
+    catalog = own(new Catalog(store));
     client =
         own(
             new RpcClient(

@@ -7,17 +7,17 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
-import org.geoquilt.catalog.Catalog;
-import org.geoquilt.catalog.Lineage;
 import org.geoquilt.catalog.Part;
-import org.geoquilt.catalog.Pin;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.geometry.Box;
-import org.geoquilt.storage.Schema;
-import org.geoquilt.storage.SegmentMigration;
-import org.geoquilt.storage.Store;
-import org.geoquilt.storage.Volume;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.Lineage;
+import org.geoquilt.metadata.SnapshotPin;
+import org.geoquilt.storage.SegmentSchema;
+import org.geoquilt.storage.disk.Volume;
+import org.geoquilt.storage.store.SegmentMigration;
+import org.geoquilt.storage.store.SegmentStore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,7 +33,7 @@ final class StoreRecovery {
   private StoreRecovery() {}
 
   /** Throws if the directory and the connected node's catalog do not belong together. */
-  static Store open(Node node) {
+  static SegmentStore open(Node node) {
     Membership.requireContinuity(node);
     LineageFile lineage = node.directory().lineage();
     Volume segments = node.volume().resolve("segments");
@@ -43,7 +43,7 @@ final class StoreRecovery {
       LOG.info("upgrading the segments of release 0.1 in {}", segments.path());
       new SegmentMigration(segments, cluster, expectations(latest)).run();
     }
-    Store store = node.own(Store.open(segments, cluster));
+    SegmentStore store = node.own(SegmentStore.open(segments, cluster));
     boolean remembers = !lineage.read().isEmpty();
     node.persevere(
         () -> {
@@ -62,7 +62,7 @@ final class StoreRecovery {
   }
 
   private static Snapshot current(Catalog catalog) {
-    try (Pin pin = catalog.pin()) {
+    try (SnapshotPin pin = catalog.pin()) {
       return pin.snapshot();
     }
   }
@@ -71,7 +71,8 @@ final class StoreRecovery {
     Map<Long, SegmentMigration.Expectation> parts = new HashMap<>();
     for (Table table : snapshot.tables()) {
       for (Part part : table.parts()) {
-        Schema schema = part.tombstones() ? Schema.TOMBSTONES : Schema.of(table.columns());
+        SegmentSchema schema =
+            part.tombstones() ? SegmentSchema.TOMBSTONES : SegmentSchema.of(table.columns());
         Box extent = part.tombstones() ? Box.EVERYWHERE : part.geometry().extent();
         parts.put(
             part.id(),
@@ -85,7 +86,7 @@ final class StoreRecovery {
    * The remembered lineage may have been deleted, and is seconds old at best, so the rows testify
    * too. A catalog that never knew them would have them deleted.
    */
-  private static void requireKnown(Node node, Store store, boolean remembers) {
+  private static void requireKnown(Node node, SegmentStore store, boolean remembers) {
     OptionalLong newestPart = store.newestPart();
     if (newestPart.isEmpty()) {
       checkState(

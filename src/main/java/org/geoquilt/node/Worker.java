@@ -1,20 +1,20 @@
 package org.geoquilt.node;
 
 import java.util.function.Consumer;
-import org.geoquilt.catalog.Member;
-import org.geoquilt.cluster.control.Controller;
-import org.geoquilt.cluster.control.Survey;
-import org.geoquilt.cluster.load.SegmentService;
-import org.geoquilt.cluster.query.CatalogDirectory;
-import org.geoquilt.cluster.query.TaskService;
-import org.geoquilt.cluster.rehearsal.Foresight;
-import org.geoquilt.cluster.rehearsal.Rehearsal;
+import org.geoquilt.cluster.controller.Controller;
+import org.geoquilt.cluster.controller.WeightSurvey;
+import org.geoquilt.cluster.health.CatalogDirectory;
+import org.geoquilt.cluster.replication.SegmentService;
+import org.geoquilt.cluster.warmup.IndexPrebuilder;
+import org.geoquilt.cluster.warmup.JitWarmUp;
+import org.geoquilt.cluster.worker.TaskService;
 import org.geoquilt.expression.Functions;
+import org.geoquilt.metadata.Member;
 import org.geoquilt.monitoring.Metrics;
 import org.geoquilt.operator.memory.MemoryBudget;
-import org.geoquilt.storage.DiskChecker;
-import org.geoquilt.storage.DiskHealth;
-import org.geoquilt.storage.Store;
+import org.geoquilt.storage.disk.DiskChecker;
+import org.geoquilt.storage.disk.DiskHealth;
+import org.geoquilt.storage.store.SegmentStore;
 
 /** A node that stores segments and runs tasks on them. */
 public final class Worker {
@@ -24,10 +24,10 @@ public final class Worker {
   public static void start(Node node) {
     Thread.ofPlatform().daemon().name("warm-up").start(Functions::warmUp);
     node.connect();
-    Store store = StoreRecovery.open(node);
+    SegmentStore store = StoreRecovery.open(node);
     Membership membership = new Membership(node);
 
-    Survey.serve(node.server(), store);
+    WeightSurvey.serve(node.server(), store);
     TaskService tasks =
         new TaskService(
             node.name(),
@@ -39,15 +39,15 @@ public final class Worker {
     tasks.serveOn(node.server());
     measure(node.metrics(), store, tasks);
     checkDisk(node, tasks);
-    Foresight foresight = new Foresight(node.name(), store, node.catalog()::latest);
+    IndexPrebuilder prebuilder = new IndexPrebuilder(node.name(), store, node.catalog()::latest);
     node.own(
         new SegmentService(
-            store, node.server(), node.routes(), tasks::isBusy, foresight::afterMerging));
+            store, node.server(), node.routes(), tasks::isBusy, prebuilder::afterMerging));
     SegmentService.relay(node.server(), node.client());
     Controller.relay(node.server(), node.client());
     node.finishesBy(node.server()::finish);
     membership.join(Member.Role.WORKER, store.incarnation());
-    node.own(new Rehearsal(tasks)).schedule(store, node.path("rehearsal"), foresight);
+    node.own(new JitWarmUp(tasks)).schedule(store, node.path("rehearsal"), prebuilder);
   }
 
   private static void checkDisk(Node node, TaskService tasks) {
@@ -64,7 +64,7 @@ public final class Worker {
             () -> node.sickness().isPresent() ? 1 : 0);
   }
 
-  private static void measure(Metrics metrics, Store store, TaskService tasks) {
+  private static void measure(Metrics metrics, SegmentStore store, TaskService tasks) {
     metrics.counter("task_cpu_seconds_total", "The work that tasks have done.", tasks::cpuSeconds);
     metrics.gauge("tasks_per_core", "Running or waiting.", tasks::queue);
     metrics.gauge("segment_bytes", "The size of the worker's segments.", store::bytes);

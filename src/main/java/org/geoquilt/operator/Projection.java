@@ -4,10 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import org.geoquilt.data.Batch;
-import org.geoquilt.data.Vector;
-import org.geoquilt.expression.Evaluator;
-import org.geoquilt.expression.Expr;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.expression.eval.Evaluator;
+import org.geoquilt.expression.ir.Expr;
 
 /** Evaluates several expressions over a batch. A plain column is passed on as it is. */
 public final class Projection implements UnaryOperator<Batch> {

@@ -2,23 +2,24 @@ package org.geoquilt.operator;
 
 import java.util.List;
 import java.util.function.DoubleSupplier;
-import org.geoquilt.data.BatchSource;
+import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.geometry.KeyRanges;
-import org.geoquilt.operator.memory.Workspace;
+import org.geoquilt.operator.exchange.ShuffleFiles;
+import org.geoquilt.operator.memory.OperatorContext;
 import org.geoquilt.plan.Plan;
-import org.geoquilt.storage.TableView;
+import org.geoquilt.storage.TableSegments;
 
 /**
  * What an operator may ask of the node that runs it. A <em>task</em> is a plan, a snapshot and some
  * key ranges. It keeps no state between runs, so any replica of those ranges can run it, or run it
  * again.
  */
-public interface TaskContext extends Workspace {
+public interface TaskContext extends OperatorContext {
   /** The keys for which this task answers. Every table of its plan is held here for all of them. */
   KeyRanges ranges();
 
   /** All that this node holds of a table at the task's snapshot, often more than the ranges. */
-  TableView table(long id);
+  TableSegments table(long id);
 
   /**
    * Runs a plan as tasks on the same snapshot, on whichever workers hold the ranges, and returns
@@ -37,7 +38,7 @@ public interface TaskContext extends Workspace {
   String node();
 
   /** The partitioned outputs that this node keeps for shuffles. */
-  Outboxes outboxes();
+  ShuffleFiles outboxes();
 
   /**
    * How {@link #delegate} would divide the ranges now, for a caller that sends each its own. One

@@ -5,8 +5,8 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ProtocolException;
-import org.geoquilt.data.SqlException;
-import org.geoquilt.data.SqlState;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 
 /**
  * The data of COPY FROM STDIN, whose rows may be cut across messages anywhere. The stream ends only
@@ -46,10 +46,10 @@ final class CopyInput extends InputStream {
   private void readHeader() throws IOException {
     int type = input.readUnsignedByte();
     if (type == 'd') {
-      remaining = Message.readLength(input, Integer.MAX_VALUE);
+      remaining = FrontendMessage.readLength(input, Integer.MAX_VALUE);
       return;
     }
-    Message message = Message.read(input, Startup.MAX_BYTES);
+    FrontendMessage message = FrontendMessage.read(input, StartupMessage.MAX_BYTES);
     switch (type) {
       case 'c' -> done = true;
       case 'f' ->

@@ -6,12 +6,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.geoquilt.data.SqlException;
-import org.geoquilt.data.SqlState;
-import org.geoquilt.pgwire.Outbox.Signal;
-import org.geoquilt.session.Allowance;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.pgwire.MessageWriter.Signal;
 import org.geoquilt.session.Command;
 import org.geoquilt.session.Session;
+import org.geoquilt.session.state.SessionMemory;
 
 /** The extended protocol: one connection's prepared statements and portals, by name. */
 final class ExtendedQueries {
@@ -20,17 +20,17 @@ final class ExtendedQueries {
 
   private final Session session;
   private final DataInputStream input;
-  private final Outbox outbox;
+  private final MessageWriter outbox;
   private final Map<String, PreparedCommand> statements = new HashMap<>();
   private final Map<String, Portal> portals = new HashMap<>();
 
-  ExtendedQueries(Session session, DataInputStream input, Outbox outbox) {
+  ExtendedQueries(Session session, DataInputStream input, MessageWriter outbox) {
     this.session = session;
     this.input = input;
     this.outbox = outbox;
   }
 
-  void parse(Message message) {
+  void parse(FrontendMessage message) {
     String name = message.string();
     requireFree(statements, name, "prepared statement", SqlState.DUPLICATE_PREPARED_STATEMENT);
     List<Command> commands = Command.parse(message.string());
@@ -46,12 +46,13 @@ final class ExtendedQueries {
     session
         .allowance()
         .keep(
-            statement, Math.max(message.size(), Allowance.sizeOf(commands.getFirst().statement())));
+            statement,
+            Math.max(message.size(), SessionMemory.sizeOf(commands.getFirst().statement())));
     statements.put(name, statement);
     outbox.send(Signal.PARSE_COMPLETE);
   }
 
-  void bind(Message message) {
+  void bind(FrontendMessage message) {
     String name = message.string();
     requireFree(portals, name, "portal", SqlState.DUPLICATE_CURSOR);
     Portal portal = statement(message.string()).bind(message);
@@ -60,19 +61,19 @@ final class ExtendedQueries {
     outbox.send(Signal.BIND_COMPLETE);
   }
 
-  void describe(Message message) {
+  void describe(FrontendMessage message) {
     boolean isStatement = message.character() == 'S';
     String name = message.string();
     if (isStatement) {
       statement(name).describe(outbox);
     } else if (!portals.containsKey(name)) {
-      outbox.describeRows(session.cursorColumns(name), Formats.TEXT);
+      outbox.describeRows(session.cursorColumns(name), FormatCodes.TEXT);
     } else if (!portal(name).describe(outbox)) {
       outbox.send(Signal.NO_DATA);
     }
   }
 
-  void execute(Message message) throws IOException {
+  void execute(FrontendMessage message) throws IOException {
     Portal portal = portal(message.string());
     int maxRows = message.integer();
     String tag = portal.execute(maxRows > 0 ? maxRows : Long.MAX_VALUE, input, outbox);
@@ -83,7 +84,7 @@ final class ExtendedQueries {
     }
   }
 
-  void close(Message message) {
+  void close(FrontendMessage message) {
     if (message.character() == 'S') {
       forget(statements, message.string());
     } else {

@@ -4,15 +4,15 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
-import org.geoquilt.data.Batch;
-import org.geoquilt.data.BatchSource;
-import org.geoquilt.data.Column;
-import org.geoquilt.expression.Expr;
-import org.geoquilt.pgwire.Outbox.Signal;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.pgwire.MessageWriter.Signal;
 import org.geoquilt.session.Command;
-import org.geoquilt.session.Cursor;
-import org.geoquilt.session.Result;
 import org.geoquilt.session.Session;
+import org.geoquilt.session.dml.Cursor;
+import org.geoquilt.session.state.StatementResult;
 
 /** A command with its parameters. It runs once, and its rows may be fetched in several steps. */
 final class Portal implements AutoCloseable {
@@ -20,8 +20,8 @@ final class Portal implements AutoCloseable {
   private final Command command;
   private final List<Expr.Constant> parameters;
   private final Consumer<List<Column>> check;
-  private Formats formats;
-  private Result result;
+  private FormatCodes formats;
+  private StatementResult result;
   private Cursor cursor;
 
   /** For the simple protocol, which leaves the format to the command. */
@@ -34,7 +34,7 @@ final class Portal implements AutoCloseable {
       Session session,
       Command command,
       List<Expr.Constant> parameters,
-      Formats formats,
+      FormatCodes formats,
       Consumer<List<Column>> check) {
     this.check = check;
     this.session = session;
@@ -44,8 +44,8 @@ final class Portal implements AutoCloseable {
   }
 
   /** Describes the rows, and says whether there are any. Nothing is computed or changed yet. */
-  boolean describe(Outbox outbox) {
-    if (command.returnsRows() && start() instanceof Result.Rows rows) {
+  boolean describe(MessageWriter outbox) {
+    if (command.returnsRows() && start() instanceof StatementResult.Rows rows) {
       outbox.describeRows(rows.columns(), formats);
       return true;
     }
@@ -57,23 +57,23 @@ final class Portal implements AutoCloseable {
    *
    * @return the tag that reports its completion, or null if the limit was reached
    */
-  String execute(long maxRows, DataInputStream input, Outbox outbox) throws IOException {
+  String execute(long maxRows, DataInputStream input, MessageWriter outbox) throws IOException {
     session.authorize(command);
     return switch (start()) {
-      case Result.Done done -> done.tag();
-      case Result.Rows rows -> sendRows(rows, maxRows, outbox);
-      case Result.CopyIn copy -> finish("COPY " + receive(copy, input, outbox));
-      case Result.CopyOut copy -> finish("COPY " + send(copy, outbox));
+      case StatementResult.Done done -> done.tag();
+      case StatementResult.Rows rows -> sendRows(rows, maxRows, outbox);
+      case StatementResult.CopyIn copy -> finish("COPY " + receive(copy, input, outbox));
+      case StatementResult.CopyOut copy -> finish("COPY " + send(copy, outbox));
     };
   }
 
-  private Result start() {
+  private StatementResult start() {
     if (result == null) {
       result = session.execute(command, parameters);
-      if (result instanceof Result.Rows rows) {
+      if (result instanceof StatementResult.Rows rows) {
         cursor = new Cursor(rows.source());
         check.accept(rows.columns());
-        Formats preferred = rows.binary() ? Formats.BINARY : Formats.TEXT;
+        FormatCodes preferred = rows.binary() ? FormatCodes.BINARY : FormatCodes.TEXT;
         formats = formats == null ? preferred : formats.requireFor(rows.columns().size());
       }
     }
@@ -81,11 +81,12 @@ final class Portal implements AutoCloseable {
   }
 
   private String finish(String tag) {
-    result = new Result.Done(tag);
+    result = new StatementResult.Done(tag);
     return tag;
   }
 
-  private String sendRows(Result.Rows rows, long maxRows, Outbox outbox) throws IOException {
+  private String sendRows(StatementResult.Rows rows, long maxRows, MessageWriter outbox)
+      throws IOException {
     long count = 0;
     BatchSource source = cursor.next(maxRows);
     for (Batch batch = source.next(); batch != null; batch = source.next()) {
@@ -96,15 +97,15 @@ final class Portal implements AutoCloseable {
     return count == maxRows ? null : rows.tag().apply(count);
   }
 
-  private static long receive(Result.CopyIn copy, DataInputStream input, Outbox outbox)
-      throws IOException {
+  private static long receive(
+      StatementResult.CopyIn copy, DataInputStream input, MessageWriter outbox) throws IOException {
     outbox.beginCopyIn(copy.columnCount());
     try (CopyInput data = new CopyInput(input)) {
       return copy.receiver().applyAsLong(data);
     }
   }
 
-  private long send(Result.CopyOut copy, Outbox outbox) throws IOException {
+  private long send(StatementResult.CopyOut copy, MessageWriter outbox) throws IOException {
     long count = 0;
     try (BatchSource source = copy.source()) {
       outbox.beginCopyOut(copy.writer());

@@ -5,17 +5,17 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import org.geoquilt.data.BinaryForm;
-import org.geoquilt.data.Column;
-import org.geoquilt.data.SqlException;
-import org.geoquilt.data.SqlState;
-import org.geoquilt.data.TextForm;
-import org.geoquilt.data.Type;
-import org.geoquilt.expression.Expr;
-import org.geoquilt.pgwire.Outbox.Signal;
+import org.geoquilt.data.format.BinaryFormat;
+import org.geoquilt.data.format.TextFormat;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.pgwire.MessageWriter.Signal;
 import org.geoquilt.session.Command;
 import org.geoquilt.session.Session;
-import org.geoquilt.sql.Description;
+import org.geoquilt.sql.StatementDescription;
 
 /**
  * What a Parse message leaves: a command and the parameter types that the client declared. It is
@@ -33,7 +33,7 @@ final class PreparedCommand {
   private final Command command;
   private final List<Integer> declaredOids;
 
-  private Description description;
+  private StatementDescription description;
 
   /** As first described or returned. A client may decode all later results by them. */
   private List<Type> resultTypes;
@@ -44,7 +44,7 @@ final class PreparedCommand {
     this.declaredOids = List.copyOf(declaredOids);
   }
 
-  void describe(Outbox outbox) {
+  void describe(MessageWriter outbox) {
     List<Type> types = description().parameters();
     List<Integer> oids = new ArrayList<>();
     for (int i = 0; i < types.size(); i++) {
@@ -53,15 +53,15 @@ final class PreparedCommand {
     outbox.describeParameters(oids);
     if (command.returnsRows()) {
       requireSameTypes(description().columns());
-      outbox.describeRows(description().columns(), Formats.TEXT);
+      outbox.describeRows(description().columns(), FormatCodes.TEXT);
     } else {
       outbox.send(Signal.NO_DATA);
     }
   }
 
   /** Reads the values and formats that make up the rest of a Bind message. */
-  Portal bind(Message message) {
-    Formats formats = Formats.read(message);
+  Portal bind(FrontendMessage message) {
+    FormatCodes formats = FormatCodes.read(message);
     int count = message.unsignedShort();
     formats.requireFor(count);
     if (count < declaredOids.size()) {
@@ -73,7 +73,8 @@ final class PreparedCommand {
     for (int i = 0; i < count; i++) {
       parameters.add(decode(i, message.value(), formats.isBinary(i)));
     }
-    return new Portal(session, command, parameters, Formats.read(message), this::requireSameTypes);
+    return new Portal(
+        session, command, parameters, FormatCodes.read(message), this::requireSameTypes);
   }
 
   private void requireSameTypes(List<Column> columns) {
@@ -95,12 +96,12 @@ final class PreparedCommand {
     }
     return new Expr.Constant(
         binary
-            ? BinaryForm.read(type, bytes, 0, bytes.length)
-            : TextForm.parse(type, bytes, 0, bytes.length),
+            ? BinaryFormat.read(type, bytes, 0, bytes.length)
+            : TextFormat.parse(type, bytes, 0, bytes.length),
         type);
   }
 
-  private Description description() {
+  private StatementDescription description() {
     if (description == null) {
       List<Type> declared = new ArrayList<>();
       for (int i = 0; i < declaredOids.size(); i++) {

@@ -3,7 +3,7 @@ package org.geoquilt.plan;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import org.geoquilt.data.Type;
+import org.geoquilt.data.type.Type;
 
 /** One row for each group: its keys, then its aggregates. With no keys, exactly one row. */
 public record Aggregate(Plan input, List<Integer> keys, List<AggregateCall> calls) implements Plan {

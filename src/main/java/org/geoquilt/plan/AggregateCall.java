@@ -2,7 +2,7 @@ package org.geoquilt.plan;
 
 import java.util.List;
 import java.util.stream.Collectors;
-import org.geoquilt.data.Type;
+import org.geoquilt.data.type.Type;
 
 /**
  * One aggregate, by PostgreSQL's name in lower case. {@link AggregateSignature} lists them.

@@ -3,9 +3,9 @@ package org.geoquilt.plan;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.geoquilt.data.SqlException;
-import org.geoquilt.data.SqlState;
-import org.geoquilt.data.Type;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 
 /**
  * The overload of an aggregate that PostgreSQL would choose. Arguments must be cast to exactly the
@@ -56,7 +56,15 @@ public record AggregateSignature(List<Type> parameters, Type result) {
   /** Whether its result is sure to be the same in whatever order the rows come. */
   public static boolean isBlindToOrder(String name) {
     return switch (name) {
-      case "count", Fold.WEIGHTED_COUNT, "sum", "avg", "min", "max", "bool_and", "bool_or" -> true;
+      case "count",
+          PreAggregate.WEIGHTED_COUNT,
+          "sum",
+          "avg",
+          "min",
+          "max",
+          "bool_and",
+          "bool_or" ->
+          true;
       default -> false;
     };
   }

@@ -2,8 +2,8 @@ package org.geoquilt.plan;
 
 import java.util.BitSet;
 import java.util.List;
-import org.geoquilt.expression.Expr;
 import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.ir.Expr;
 
 /**
  * The law for rewrites that move, copy or merge expressions. One that is not deterministic, such as

@@ -2,8 +2,8 @@ package org.geoquilt.plan;
 
 import java.util.List;
 import java.util.function.UnaryOperator;
-import org.geoquilt.data.Type;
-import org.geoquilt.expression.Expr;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.KeyRanges;
 
 /**
@@ -26,7 +26,7 @@ public record Exchange(String id, Plan source, List<Expr> keys) {
   public record Receipt(String worker, KeyRanges ranges) {}
 
   /** The plan nodes of an exchange, which the gateway makes while a query runs. */
-  public sealed interface Step extends Distributed {
+  public sealed interface Step extends DistributedPlan {
     @Override
     default String describe() {
       return "Exchange: " + getClass().getSimpleName();

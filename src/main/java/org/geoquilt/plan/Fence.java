@@ -2,7 +2,7 @@ package org.geoquilt.plan;
 
 import java.util.List;
 import java.util.function.UnaryOperator;
-import org.geoquilt.data.Type;
+import org.geoquilt.data.type.Type;
 
 /**
  * An optimisation fence, as OFFSET 0 and MATERIALIZED make one: no condition that may fail is asked

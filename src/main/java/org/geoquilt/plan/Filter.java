@@ -2,8 +2,8 @@ package org.geoquilt.plan;
 
 import java.util.List;
 import java.util.function.UnaryOperator;
-import org.geoquilt.data.Type;
-import org.geoquilt.expression.Expr;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.ir.Expr;
 
 /** The rows for which the condition is true. */
 public record Filter(Plan input, Expr condition) implements Plan {

@@ -3,7 +3,7 @@ package org.geoquilt.plan;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import org.geoquilt.data.Type;
+import org.geoquilt.data.type.Type;
 
 /**
  * Merges the rows of a {@link PartialAggregate} into those of the whole {@link Aggregate}.
@@ -12,7 +12,7 @@ import org.geoquilt.data.Type;
  */
 public record FinalAggregate(
     Plan input, int keyCount, List<AggregateCall> calls, List<Type> rowTypes)
-    implements Distributed {
+    implements DistributedPlan {
   @Override
   public List<Type> types() {
     return Stream.concat(

@@ -2,10 +2,10 @@ package org.geoquilt.plan;
 
 import java.util.List;
 import java.util.function.UnaryOperator;
-import org.geoquilt.data.Type;
+import org.geoquilt.data.type.Type;
 
 /** The rows of a plan that is run as tasks over all keys, in no particular order. */
-public record Gather(Plan task) implements Distributed {
+public record Gather(Plan task) implements DistributedPlan {
   @Override
   public List<Type> types() {
     return task.types();

@@ -3,7 +3,7 @@ package org.geoquilt.plan;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import org.geoquilt.data.Type;
+import org.geoquilt.data.type.Type;
 
 /**
  * Each row, once for each value that a set-returning function gives for it, followed by that value.

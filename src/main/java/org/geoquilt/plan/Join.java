@@ -3,8 +3,8 @@ package org.geoquilt.plan;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import org.geoquilt.data.Type;
-import org.geoquilt.expression.Expr;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.ir.Expr;
 
 /** A join on any condition, which reads the left columns followed by the right ones. */
 public record Join(JoinKind kind, Plan left, Plan right, Expr condition) implements Plan {

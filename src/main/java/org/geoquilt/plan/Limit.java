@@ -2,7 +2,7 @@ package org.geoquilt.plan;
 
 import java.util.List;
 import java.util.function.UnaryOperator;
-import org.geoquilt.data.Type;
+import org.geoquilt.data.type.Type;
 
 /** At most {@code count} rows, after skipping {@code offset}. */
 public record Limit(Plan input, long offset, long count) implements Plan {

@@ -3,8 +3,8 @@ package org.geoquilt.plan;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import org.geoquilt.data.Type;
-import org.geoquilt.expression.Expr;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.ir.Expr;
 
 /**
  * Each left row with the {@code count} nearest of the right rows that pass the condition. All the

@@ -3,8 +3,8 @@ package org.geoquilt.plan;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import org.geoquilt.data.Type;
-import org.geoquilt.expression.Expr;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.ir.Expr;
 
 /**
  * How a {@link NearestJoin} runs: each input row follows a link with a growing radius until enough
@@ -14,7 +14,7 @@ import org.geoquilt.expression.Expr;
  * position in its batch, and the radius), then the partner's.
  *
  * @param kind INNER or LEFT
- * @param link INNER, on the condition and on the distance being within the radius
+ * @param edge INNER, on the condition and on the distance being within the radius
  * @param keys the distance, then what breaks ties
  * @param order of the keys
  * @param partnerRows an estimate, from which the first radius is guessed
@@ -22,7 +22,7 @@ import org.geoquilt.expression.Expr;
 public record NearestSearch(
     Plan input,
     JoinKind kind,
-    Link link,
+    JoinEdge edge,
     Expr condition,
     List<Expr> keys,
     List<SortKey> order,
@@ -31,18 +31,18 @@ public record NearestSearch(
     implements Plan {
   public static final List<Type> ADDED_COLUMNS = List.of(Type.INTEGER, Type.DOUBLE);
 
-  public NearestSearch withLink(Link other) {
+  public NearestSearch withLink(JoinEdge other) {
     return new NearestSearch(input, kind, other, condition, keys, order, count, partnerRows);
   }
 
   @Override
   public List<Type> types() {
-    return Stream.concat(input.types().stream(), link.partner().types().stream()).toList();
+    return Stream.concat(input.types().stream(), edge.partner().types().stream()).toList();
   }
 
   @Override
   public List<Plan> inputs() {
-    return new SpatialJoin(input, link).inputs();
+    return new SpatialJoin(input, edge).inputs();
   }
 
   @Override
@@ -50,7 +50,7 @@ public record NearestSearch(
     return new NearestSearch(
         rewrite.apply(input),
         kind,
-        link.mapComputed(rewrite),
+        edge.mapComputed(rewrite),
         condition,
         keys,
         order,

@@ -2,7 +2,7 @@ package org.geoquilt.plan;
 
 import java.util.List;
 import java.util.function.UnaryOperator;
-import org.geoquilt.data.Type;
+import org.geoquilt.data.type.Type;
 
 /**
  * The keys of the groups among some rows, then each aggregate's state, which may take several
@@ -10,7 +10,7 @@ import org.geoquilt.data.Type;
  */
 public record PartialAggregate(
     Plan input, List<Integer> keys, List<AggregateCall> calls, List<Type> types)
-    implements Distributed {
+    implements DistributedPlan {
   @Override
   public List<Plan> inputs() {
     return List.of(input);

@@ -2,17 +2,17 @@ package org.geoquilt.plan;
 
 import java.util.List;
 import java.util.function.UnaryOperator;
-import org.geoquilt.data.Type;
+import org.geoquilt.data.type.Type;
 
 /** A relation, as the operator that computes it from other relations. */
 public sealed interface Plan
-    permits BorderProbe,
+    permits RemoteProbe,
         SpatialJoin,
         Aggregate,
-        Distributed,
+        DistributedPlan,
         Fence,
         Filter,
-        Fold,
+        PreAggregate,
         Generate,
         Join,
         Limit,

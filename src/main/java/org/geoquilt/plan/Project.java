@@ -2,8 +2,8 @@ package org.geoquilt.plan;
 
 import java.util.List;
 import java.util.function.UnaryOperator;
-import org.geoquilt.data.Type;
-import org.geoquilt.expression.Expr;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.ir.Expr;
 
 /** One output column for each expression. */
 public record Project(Plan input, List<Expr> expressions) implements Plan {

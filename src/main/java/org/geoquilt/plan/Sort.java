@@ -2,7 +2,7 @@ package org.geoquilt.plan;
 
 import java.util.List;
 import java.util.function.UnaryOperator;
-import org.geoquilt.data.Type;
+import org.geoquilt.data.type.Type;
 
 /** The rows in order. Only the first {@code limit} are wanted; Long.MAX_VALUE means all. */
 public record Sort(Plan input, List<SortKey> keys, long limit) implements Plan {

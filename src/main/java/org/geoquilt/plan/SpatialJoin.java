@@ -3,26 +3,26 @@ package org.geoquilt.plan;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import org.geoquilt.data.Type;
+import org.geoquilt.data.type.Type;
 
 /**
  * Follows a link from each input row, wherever that row is. The first of {@link #inputs} streams
  * through; the others are the computed partners, which every task needs whole.
  */
-public record SpatialJoin(Plan input, Link link) implements Plan {
+public record SpatialJoin(Plan input, JoinEdge edge) implements Plan {
   @Override
   public List<Type> types() {
-    return Stream.concat(input.types().stream(), link.addedTypes().stream()).toList();
+    return Stream.concat(input.types().stream(), edge.addedTypes().stream()).toList();
   }
 
   @Override
   public List<Plan> inputs() {
     Stream<Plan> computed =
-        link.partner()
+        edge.partner()
             .withNested()
             .flatMap(
                 partner ->
-                    partner instanceof Partner.Computed relation
+                    partner instanceof JoinSide.Computed relation
                         ? Stream.of(relation.rows())
                         : Stream.empty());
     return Stream.concat(Stream.of(input), computed).toList();
@@ -30,6 +30,6 @@ public record SpatialJoin(Plan input, Link link) implements Plan {
 
   @Override
   public Plan mapInputs(UnaryOperator<Plan> rewrite) {
-    return new SpatialJoin(rewrite.apply(input), link.mapComputed(rewrite));
+    return new SpatialJoin(rewrite.apply(input), edge.mapComputed(rewrite));
   }
 }

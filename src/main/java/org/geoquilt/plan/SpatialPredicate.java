@@ -1,6 +1,6 @@
 package org.geoquilt.plan;
 
-import org.geoquilt.expression.Expr;
+import org.geoquilt.expression.ir.Expr;
 
 /**
  * A condition on two geometries that can only hold when they are close.

@@ -2,7 +2,7 @@ package org.geoquilt.plan;
 
 import java.util.List;
 import java.util.function.UnaryOperator;
-import org.geoquilt.data.Type;
+import org.geoquilt.data.type.Type;
 
 /** All rows of all inputs, which have the same types: UNION ALL. */
 public record Union(List<Plan> inputs) implements Plan {

@@ -2,8 +2,8 @@ package org.geoquilt.plan;
 
 import java.util.List;
 import java.util.function.UnaryOperator;
-import org.geoquilt.data.Batch;
-import org.geoquilt.data.Type;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
 
 /** Rows that are part of the plan itself. */
 public record Values(List<Type> types, Batch rows) implements Plan {

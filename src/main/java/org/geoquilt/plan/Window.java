@@ -3,7 +3,7 @@ package org.geoquilt.plan;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import org.geoquilt.data.Type;
+import org.geoquilt.data.type.Type;
 
 /**
  * Each row, followed by one column for each call. The rows come out in no promised order.

@@ -6,8 +6,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import org.geoquilt.data.SqlException;
-import org.geoquilt.data.SqlState;
+import org.geoquilt.catalog.Role;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 
 /**
  * All the users of a cluster.
@@ -45,7 +46,7 @@ public record Accounts(String secret, List<User> users) {
 
   /** Whom a login under this name is checked against: a stand-in, if it may not succeed. */
   public User claimedBy(String name) {
-    User standIn = new User(name, Verifier.unmatchable(secret, name), false, List.of());
+    User standIn = new User(name, ScramVerifier.unmatchable(secret, name), false, List.of());
     return find(name).filter(User::mayLogIn).orElse(standIn);
   }
 
@@ -64,7 +65,7 @@ public record Accounts(String secret, List<User> users) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED, "there are " + MAX_USERS + " users already");
     }
-    User user = new User(name, Verifier.unmatchable(secret, name), false, List.of());
+    User user = new User(name, ScramVerifier.unmatchable(secret, name), false, List.of());
     return new Accounts(secret, Stream.concat(users.stream(), Stream.of(user)).toList());
   }
 
@@ -80,7 +81,7 @@ public record Accounts(String secret, List<User> users) {
   }
 
   /** With the first administrator as in a new cluster, whatever has become of that user. */
-  public Accounts readmit(Verifier verifier) {
+  public Accounts readmit(ScramVerifier verifier) {
     Accounts present = find(FIRST_ADMINISTRATOR).isPresent() ? this : create(FIRST_ADMINISTRATOR);
     return present.change(
         FIRST_ADMINISTRATOR,

@@ -65,7 +65,7 @@ public record Certificates(Path directory) {
       SSLContext context = SSLContext.getInstance(PROTOCOL);
       context.init(keys.getKeyManagers(), null, null);
       return new Front(
-          context, Verifier.encode(TlsServerEndpoint.getChannelBindingHash(first(file))));
+          context, ScramVerifier.encode(TlsServerEndpoint.getChannelBindingHash(first(file))));
     } catch (IOException | GeneralSecurityException failure) {
       throw unusable(failure);
     }

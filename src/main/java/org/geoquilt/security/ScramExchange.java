@@ -15,8 +15,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.geoquilt.data.SqlException;
-import org.geoquilt.data.SqlState;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 
 /** The server's side of one login by SCRAM-SHA-256 (RFC 5802 and 7677). */
 public final class ScramExchange {
@@ -24,7 +24,7 @@ public final class ScramExchange {
   private static final String BOUND = UNBOUND + "-PLUS";
   private static final Pattern LAST_MESSAGE = Pattern.compile("(.*),p=([\\p{Alnum}+/]{43}=)");
 
-  private final Verifier verifier;
+  private final ScramVerifier verifier;
   private final String channel;
   private String transcript;
   private String expected;
@@ -33,7 +33,7 @@ public final class ScramExchange {
    * The channel is the hash of this server's certificate in base 64, or empty without TLS. A proof
    * that is bound to it is of no use to somebody in the middle.
    */
-  public ScramExchange(Verifier verifier, String channel) {
+  public ScramExchange(ScramVerifier verifier, String channel) {
     this.verifier = verifier;
     this.channel = channel;
   }
@@ -51,11 +51,13 @@ public final class ScramExchange {
     }
     byte[] header = (parts[0] + ",,").getBytes(UTF_8);
     byte[] binding =
-        first.isChannelBindingRequired() ? Bytes.concat(header, Verifier.decode(channel)) : header;
+        first.isChannelBindingRequired()
+            ? Bytes.concat(header, ScramVerifier.decode(channel))
+            : header;
     ServerFirstMessage challenge =
         new ServerFirstMessage(
             first.getClientNonce(), Secrets.random(), verifier.salt(), verifier.iterations());
-    expected = "c=" + Verifier.encode(binding) + ",r=" + challenge.getNonce();
+    expected = "c=" + ScramVerifier.encode(binding) + ",r=" + challenge.getNonce();
     transcript = parts[2] + "," + challenge + "," + expected;
     return challenge.toString();
   }
@@ -94,14 +96,14 @@ public final class ScramExchange {
     }
     if (!ScramFunctions.verifyClientProof(
         SCRAM_SHA_256,
-        Verifier.decode(last.group(2)),
-        Verifier.decode(verifier.storedKey()),
+        ScramVerifier.decode(last.group(2)),
+        ScramVerifier.decode(verifier.storedKey()),
         transcript)) {
       return Optional.empty();
     }
     byte[] signature =
         ScramFunctions.serverSignature(
-            SCRAM_SHA_256, Verifier.decode(verifier.serverKey()), transcript);
+            SCRAM_SHA_256, ScramVerifier.decode(verifier.serverKey()), transcript);
     return Optional.of(new ServerFinalMessage(signature).toString());
   }
 

@@ -2,13 +2,14 @@ package org.geoquilt.security;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.geoquilt.catalog.Role;
 
 /**
  * A person or a program.
  *
  * @param roles those that were granted, without those that they include
  */
-public record User(String name, Verifier verifier, boolean mayLogIn, List<Role> roles) {
+public record User(String name, ScramVerifier verifier, boolean mayLogIn, List<Role> roles) {
   public User {
     roles = roles.stream().distinct().sorted().toList();
   }
@@ -17,7 +18,7 @@ public record User(String name, Verifier verifier, boolean mayLogIn, List<Role> 
     return roles.stream().anyMatch(own -> own.includes(role));
   }
 
-  public User withVerifier(Verifier other) {
+  public User withVerifier(ScramVerifier other) {
     return new User(name, other, mayLogIn, roles);
   }
 

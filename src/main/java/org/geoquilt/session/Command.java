@@ -1,8 +1,8 @@
 package org.geoquilt.session;
 
 import java.util.List;
-import org.geoquilt.sql.Statement;
-import org.geoquilt.sql.StatementParser;
+import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.sql.statement.StatementParser;
 
 /**
  * A statement to run.
@@ -26,7 +26,7 @@ public record Command(Statement statement, String text) {
         : statements.stream().map(statement -> new Command(statement, text)).toList();
   }
 
-  /** Whether its result is {@link Result.Rows}. */
+  /** Whether its result is {@code StatementResult.Rows}. */
   public boolean returnsRows() {
     return statement instanceof Statement.Query
         || statement instanceof Statement.SetCounter

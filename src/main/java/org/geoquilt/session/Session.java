@@ -3,18 +3,38 @@ package org.geoquilt.session;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import org.geoquilt.catalog.LoadRecord;
-import org.geoquilt.cluster.load.Load;
-import org.geoquilt.data.Column;
-import org.geoquilt.data.SqlException;
-import org.geoquilt.data.SqlState;
-import org.geoquilt.data.Type;
-import org.geoquilt.expression.Checkpoint;
-import org.geoquilt.expression.Expr;
-import org.geoquilt.security.Role;
-import org.geoquilt.sql.Description;
+import org.geoquilt.catalog.Role;
+import org.geoquilt.cluster.write.Load;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.metadata.LoadRecord;
+import org.geoquilt.runtime.Checkpoint;
+import org.geoquilt.session.ddl.SchemaChanges;
+import org.geoquilt.session.dml.Cursors;
+import org.geoquilt.session.dml.DuplicateKeys;
+import org.geoquilt.session.dml.ReadStatements;
+import org.geoquilt.session.dml.Returning;
+import org.geoquilt.session.dml.WriteStatements;
+import org.geoquilt.session.state.AccessControl;
+import org.geoquilt.session.state.Cancellation;
+import org.geoquilt.session.state.GatewayServices;
+import org.geoquilt.session.state.Notice;
+import org.geoquilt.session.state.RequiredRoles;
+import org.geoquilt.session.state.SessionMemory;
+import org.geoquilt.session.state.Setting;
+import org.geoquilt.session.state.Settings;
+import org.geoquilt.session.state.StatementContext;
+import org.geoquilt.session.state.StatementResult;
+import org.geoquilt.session.state.TemporaryTables;
+import org.geoquilt.session.state.Transaction;
+import org.geoquilt.session.state.TransactionStatus;
+import org.geoquilt.session.system.Procedures;
 import org.geoquilt.sql.Planner;
-import org.geoquilt.sql.Statement;
+import org.geoquilt.sql.StatementDescription;
+import org.geoquilt.sql.statement.Statement;
 
 /**
  * One client's dealings with the cluster. One thread drives it; any may {@link #cancel} it.
@@ -24,25 +44,29 @@ import org.geoquilt.sql.Statement;
  * arrived together.
  */
 public final class Session implements AutoCloseable {
-  private final Services services;
-  private final Access access;
+  private final GatewayServices services;
+  private final AccessControl access;
   private final Runnable stopListening;
-  private final Client client;
+  private final SessionListener client;
   private final Settings settings;
   private final Procedures procedures;
-  private final Interruption interruption = new Interruption();
-  private final Allowance allowance;
+  private final Cancellation interruption = new Cancellation();
+  private final SessionMemory allowance;
   private final Cursors cursors;
-  private final Temporaries temporaries = new Temporaries();
+  private final TemporaryTables temporaries = new TemporaryTables();
   private TransactionStatus status = TransactionStatus.IDLE;
   private Transaction transaction;
 
   /** The startup parameters are {@code database} and any settings. */
-  public Session(Services services, Access access, Map<String, String> startup, Client client) {
+  public Session(
+      GatewayServices services,
+      AccessControl access,
+      Map<String, String> startup,
+      SessionListener client) {
     this.services = services;
     this.client = client;
     this.access = access;
-    this.allowance = new Allowance(access.name());
+    this.allowance = new SessionMemory(access.name());
     this.cursors = new Cursors(allowance);
     this.settings = new Settings(startup, access.name(), access.holds(Role.ADMINISTRATOR));
     this.procedures = new Procedures(services, settings, interruption::check);
@@ -58,7 +82,7 @@ public final class Session implements AutoCloseable {
     }
   }
 
-  public Allowance allowance() {
+  public SessionMemory allowance() {
     return allowance;
   }
 
@@ -104,27 +128,29 @@ public final class Session implements AutoCloseable {
   }
 
   /** The parameters and rows of a command; declared types that are UNKNOWN are inferred. */
-  public Description describe(Command command, List<Type> declared) {
+  public StatementDescription describe(Command command, List<Type> declared) {
     return Checkpoint.during(interruption::check, () -> description(command, declared));
   }
 
-  private Description description(Command command, List<Type> declared) {
-    try (Scope scope = scope(command, List.of())) {
+  private StatementDescription description(Command command, List<Type> declared) {
+    try (StatementContext scope = scope(command, List.of())) {
       return switch (command.statement()) {
         case Statement.Insert insert ->
-            new Description(
+            new StatementDescription(
                 Planner.describe(insert, scope, declared).parameters(),
                 new Returning(insert, scope.table(insert.table())).columns());
         case Statement.Plannable query -> Planner.describe(query, scope, declared);
         case Statement.Explain explain ->
-            new Description(
+            new StatementDescription(
                 Planner.describe(explain.statement(), scope, declared).parameters(),
-                Reads.EXPLAIN_COLUMNS);
+                ReadStatements.EXPLAIN_COLUMNS);
         case Statement.AlterTable alter when alter.answer() != null ->
-            new Description(declared, alter.answer().columns());
-        case Statement.Show show -> new Description(declared, Reads.show(show, settings).columns());
-        case Statement.Fetch fetch -> new Description(declared, cursorColumns(fetch.cursor()));
-        case null, default -> new Description(declared, List.of());
+            new StatementDescription(declared, alter.answer().columns());
+        case Statement.Show show ->
+            new StatementDescription(declared, ReadStatements.show(show, settings).columns());
+        case Statement.Fetch fetch ->
+            new StatementDescription(declared, cursorColumns(fetch.cursor()));
+        case null, default -> new StatementDescription(declared, List.of());
       };
     }
   }
@@ -135,31 +161,32 @@ public final class Session implements AutoCloseable {
 
   /** Throws unless the user may run the command, or go on with it. */
   public void authorize(Command command) {
-    access.require(Rights.neededFor(command.statement(), access.name()));
+    access.require(RequiredRoles.neededFor(command.statement(), access.name()));
   }
 
-  public Result execute(Command command, List<Expr.Constant> parameters) {
+  public StatementResult execute(Command command, List<Expr.Constant> parameters) {
     interruption.check();
-    try (Scope scope = scope(command, parameters)) {
+    try (StatementContext scope = scope(command, parameters)) {
       return command.statement() == null
-          ? new Result.Done("")
+          ? new StatementResult.Done("")
           : Checkpoint.during(interruption::check, () -> run(command.statement(), scope));
     }
   }
 
-  private Result run(Statement statement, Scope scope) {
-    Writes writes = new Writes(scope, services.catalog().sequences(), this::checkpoint);
+  private StatementResult run(Statement statement, StatementContext scope) {
+    WriteStatements writes =
+        new WriteStatements(scope, services.catalog().sequences(), this::checkpoint);
     return switch (statement) {
-      case Statement.Query query -> Reads.query(query, scope);
-      case Statement.CopyTo copy -> Reads.copy(copy, scope);
-      case Statement.Explain explain -> Reads.explain(explain, scope, services.driver());
-      case Statement.Show show -> Reads.show(show, settings);
+      case Statement.Query query -> ReadStatements.query(query, scope);
+      case Statement.CopyTo copy -> ReadStatements.copy(copy, scope);
+      case Statement.Explain explain -> ReadStatements.explain(explain, scope, services.driver());
+      case Statement.Show show -> ReadStatements.show(show, settings);
       case Statement.Definition definition ->
           new SchemaChanges(scope, writes, services.catalog().sequences(), client).run(definition);
       case Statement.Update update -> writes.update(update);
       case Statement.SetCounter set -> {
         writes.setCounter(set).ifPresent(client::notice);
-        yield Reads.query(set.query(), scope);
+        yield ReadStatements.query(set.query(), scope);
       }
       case Statement.Truncate truncate -> writes.truncate(truncate);
       case Statement.Insert insert -> writes.insert(insert);
@@ -175,19 +202,20 @@ public final class Session implements AutoCloseable {
       case Statement.SetModes set -> done("SET", () -> set.modes().forEach(this::set));
       case Statement.Call call ->
           done("CALL", () -> procedures.call(call, scope, status != TransactionStatus.IDLE));
-      case Statement.OnUsers change -> new Result.Done(transaction.userChanges().add(change));
+      case Statement.OnUsers change ->
+          new StatementResult.Done(transaction.userChanges().add(change));
       case Statement.Deallocate one -> done("DEALLOCATE", () -> client.deallocate(one.name()));
       case Statement.DiscardAll _ -> done("DISCARD ALL", this::discardAll);
       case Statement.NoEffect idle -> done(idle.tag(), () -> idle.tables().forEach(scope::table));
     };
   }
 
-  private static Result done(String tag, Runnable effect) {
+  private static StatementResult done(String tag, Runnable effect) {
     effect.run();
-    return new Result.Done(tag);
+    return new StatementResult.Done(tag);
   }
 
-  private Scope scope(Command command, List<Expr.Constant> parameters) {
+  private StatementContext scope(Command command, List<Expr.Constant> parameters) {
     Statement statement = command.statement();
     boolean ends = statement instanceof Statement.Commit || statement instanceof Statement.Rollback;
     if (status == TransactionStatus.FAILED && statement != null && !ends) {
@@ -199,7 +227,7 @@ public final class Session implements AutoCloseable {
     if (transaction == null) {
       transaction = new Transaction(services, settings, access);
     }
-    return new Scope(
+    return new StatementContext(
         services, settings, interruption, transaction, temporaries, command.text(), parameters);
   }
 
@@ -227,7 +255,7 @@ public final class Session implements AutoCloseable {
     begin.modes().forEach(this::set);
   }
 
-  private Result endBlock(boolean commit) {
+  private StatementResult endBlock(boolean commit) {
     if (status == TransactionStatus.IDLE) {
       warn(SqlState.NO_ACTIVE_TRANSACTION, "there is no transaction in progress");
     }

@@ -4,11 +4,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.geoquilt.catalog.Rule;
 import org.geoquilt.catalog.Table;
-import org.geoquilt.data.SqlException;
-import org.geoquilt.sql.syntax.Lexer;
-import org.geoquilt.sql.syntax.Token;
+import org.geoquilt.catalog.TableRule;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.sql.parser.Lexer;
+import org.geoquilt.sql.parser.Token;
+import org.geoquilt.sql.statement.Statement;
 
 /** The word DEFAULT in the VALUES of an INSERT. It stands for NULL if the column has no default. */
 final class DefaultValues {
@@ -19,7 +20,7 @@ final class DefaultValues {
   /** The names are those of the columns that the query fills, in its order. */
   DefaultValues(Statement.Query query, Table table, List<String> names) {
     Map<String, String> presets = new HashMap<>();
-    table.rules(Rule.Default.class).forEach(rule -> presets.put(rule.column(), rule.value()));
+    table.rules(TableRule.Default.class).forEach(rule -> presets.put(rule.column(), rule.value()));
     int depth = 0;
     int position = 0;
     for (Token token : query.tokens()) {

@@ -2,11 +2,11 @@ package org.geoquilt.sql;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.geoquilt.data.SqlException;
-import org.geoquilt.data.SqlState;
-import org.geoquilt.data.Type;
-import org.geoquilt.expression.Expr;
-import org.geoquilt.sql.unnesting.Plans;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.sql.decorrelation.Plans;
 
 /**
  * The values of $1, $2... When a statement is described there are placeholders in their stead. One

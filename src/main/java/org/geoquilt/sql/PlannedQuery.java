@@ -1,7 +1,7 @@
 package org.geoquilt.sql;
 
 import java.util.List;
-import org.geoquilt.data.Column;
+import org.geoquilt.data.type.Column;
 import org.geoquilt.plan.Plan;
 
 /** A logical plan, and the names and types of its columns. */

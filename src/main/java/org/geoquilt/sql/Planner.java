@@ -3,22 +3,23 @@ package org.geoquilt.sql;
 import java.util.List;
 import java.util.function.Function;
 import org.geoquilt.catalog.Table;
-import org.geoquilt.data.Column;
-import org.geoquilt.data.Headroom;
-import org.geoquilt.data.SqlException;
-import org.geoquilt.data.SqlState;
-import org.geoquilt.data.Type;
-import org.geoquilt.expression.Expr;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Project;
-import org.geoquilt.sql.syntax.ColumnNames;
-import org.geoquilt.sql.syntax.Lexer;
-import org.geoquilt.sql.syntax.Nodes;
-import org.geoquilt.sql.syntax.QueryGrammar;
-import org.geoquilt.sql.syntax.TableName;
-import org.geoquilt.sql.syntax.Token;
-import org.geoquilt.sql.syntax.Tokens;
-import org.geoquilt.sql.unnesting.Plans;
+import org.geoquilt.runtime.HeapGuard;
+import org.geoquilt.sql.decorrelation.Plans;
+import org.geoquilt.sql.parser.ColumnNames;
+import org.geoquilt.sql.parser.Lexer;
+import org.geoquilt.sql.parser.NodeFactory;
+import org.geoquilt.sql.parser.QueryGrammar;
+import org.geoquilt.sql.parser.TableName;
+import org.geoquilt.sql.parser.Token;
+import org.geoquilt.sql.parser.Tokens;
+import org.geoquilt.sql.statement.Statement;
 
 /** Turns statements into logical plans. Any number of threads may use it. */
 public final class Planner {
@@ -29,7 +30,7 @@ public final class Planner {
   public static final String OID_COLUMN = "oid";
 
   /** What parsing or planning a statement takes, at most. */
-  static final long BYTES_PER_TOKEN = 600;
+  public static final long BYTES_PER_TOKEN = 600;
 
   private Planner() {}
 
@@ -42,7 +43,7 @@ public final class Planner {
    * @param parameters the values of $1, $2...; one of type UNKNOWN is read like a quoted literal
    */
   public static PlannedQuery plan(
-      Statement.Plannable statement, Environment environment, List<Expr.Constant> parameters) {
+      Statement.Plannable statement, NameEnvironment environment, List<Expr.Constant> parameters) {
     return run(statement, environment, new Parameters(parameters), true);
   }
 
@@ -51,24 +52,24 @@ public final class Planner {
    *
    * @param declared the types that the client gave; those missing or UNKNOWN are inferred
    */
-  public static Description describe(
-      Statement.Plannable statement, Environment environment, List<Type> declared) {
+  public static StatementDescription describe(
+      Statement.Plannable statement, NameEnvironment environment, List<Type> declared) {
     Parameters parameters = Parameters.placeholders(statement.query().parameterCount(), declared);
     PlannedQuery query = run(statement, environment, parameters, false);
     Plans.expressions(query.plan()).forEach(parameters::inferFrom);
-    return new Description(parameters.types(), query.columns());
+    return new StatementDescription(parameters.types(), query.columns());
   }
 
   /** The rows that a materialised view should hold. */
-  public static PlannedQuery planView(Table view, Environment environment) {
+  public static PlannedQuery planView(Table view, NameEnvironment environment) {
     StatementBindings bindings =
         new StatementBindings(environment, new Parameters(List.of()), true, ColumnNames.ROW_ID);
     return new PlannedQuery(bindings.queryOf(view).result(), view.columns());
   }
 
   /** The names of the tables and views that a query reads. */
-  public static List<String> tablesOf(Statement.Query query, Environment environment) {
-    Nodes nodes = new Nodes();
+  public static List<String> tablesOf(Statement.Query query, NameEnvironment environment) {
+    NodeFactory nodes = new NodeFactory();
     new QueryGrammar(new Tokens(query.tokens()), nodes).query();
     return nodes.tables().stream()
         .map(TableName::name)
@@ -78,14 +79,14 @@ public final class Planner {
   }
 
   /** An expression over a row with these columns, and nothing else. */
-  static Expr expression(String sql, List<Column> columns, Environment environment) {
+  static Expr expression(String sql, List<Column> columns, NameEnvironment environment) {
     StatementBindings bindings =
         new StatementBindings(environment, new Parameters(List.of()), false, ColumnNames.ROW_ID);
     List<Column> row =
         Plans.concat(columns, List.of(new Column(ColumnNames.PLACEHOLDER, Type.BOOLEAN)));
     Plan source = bindings.bind("row", row, List.of());
     Statement.Query query = new Statement.Query(Lexer.tokens("SELECT " + sql + " FROM \"row\""));
-    if (new Planning(environment, bindings).untyped(query) instanceof Project project
+    if (new StatementPlanner(environment, bindings).untyped(query) instanceof Project project
         && project.input().equals(source)) {
       return project.expressions().getFirst();
     }
@@ -94,21 +95,21 @@ public final class Planner {
 
   /** Loads and exercises the planner, so that the first client does not wait for that. */
   public static void warmUp() {
-    WarmUp.run();
+    PlannerWarmUp.run();
   }
 
   private static PlannedQuery run(
       Statement.Plannable statement,
-      Environment environment,
+      NameEnvironment environment,
       Parameters parameters,
       boolean withRows) {
     Function<String, PlannedQuery> withRowIdAs =
         rowId ->
-            new Planning(
+            new StatementPlanner(
                     environment, new StatementBindings(environment, parameters, withRows, rowId))
                 .plan(statement);
-    try (Headroom headroom = new Headroom()) {
-      headroom.expect(BYTES_PER_TOKEN * statement.query().tokens().size());
+    try (HeapGuard guard = new HeapGuard()) {
+      guard.expect(BYTES_PER_TOKEN * statement.query().tokens().size());
       return withRowIdAs.apply(ColumnNames.ROW_ID);
     } catch (SqlException error) {
       if (error.state() == SqlState.UNDEFINED_COLUMN && mayMeanRowId(statement.query().tokens())) {

@@ -5,17 +5,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import org.geoquilt.catalog.Rule;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
-import org.geoquilt.data.Batch;
-import org.geoquilt.data.Column;
-import org.geoquilt.data.SqlException;
-import org.geoquilt.data.SqlState;
-import org.geoquilt.data.Vector;
-import org.geoquilt.expression.Evaluator;
-import org.geoquilt.expression.Expr;
+import org.geoquilt.catalog.TableRule;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.eval.Evaluator;
+import org.geoquilt.expression.ir.Expr;
 
 /** A table's defaults, generated columns and checks, ready to be applied to its new rows. */
 public final class RowRules {
@@ -27,37 +27,37 @@ public final class RowRules {
   private record Violation(String constraint, Evaluator test) {}
 
   /** Fails if one of the table's expressions is not valid. */
-  public RowRules(Table table, Environment environment) {
+  public RowRules(Table table, NameEnvironment environment) {
     this.table = table;
     if (table.copiedColumns().isEmpty() && !table.columns().isEmpty()) {
       throw SqlException.unsupported("a table whose columns are all generated");
     }
-    for (Rule rule : table.rules()) {
+    for (TableRule rule : table.rules()) {
       switch (rule) {
-        case Rule.Default(String column, String value) ->
+        case TableRule.Default(String column, String value) ->
             presets.put(
                 position(column), value(column, Planner.expression(value, List.of(), environment)));
-        case Rule.Generated(String column, String value) ->
+        case TableRule.Generated(String column, String value) ->
             generated.put(position(column), value(column, formula(value, environment)));
-        case Rule.Check(String name, String condition) ->
+        case TableRule.Check(String name, String condition) ->
             violations.add(
                 new Violation(
                     name,
                     Evaluator.compile(
                         Functions.call(
                             "not", Planner.expression(condition, table.columns(), environment)))));
-        case Rule.Key _, Rule.Identity _, Rule.View _ -> {}
+        case TableRule.Key _, TableRule.Identity _, TableRule.View _ -> {}
       }
     }
   }
 
   /** Generated columns are computed side by side, so one would find no value in another. */
-  private Expr formula(String sql, Environment environment) {
+  private Expr formula(String sql, NameEnvironment environment) {
     Expr formula = Planner.expression(sql, table.columns(), new Timeless(environment));
     if (Functions.isVolatile(formula)) {
       throw notImmutable();
     }
-    if (table.rules(Rule.Generated.class).stream()
+    if (table.rules(TableRule.Generated.class).stream()
         .anyMatch(rule -> formula.inputs().get(position(rule.column())))) {
       throw SqlException.unsupported("a generated column that reads a generated column");
     }
@@ -65,7 +65,7 @@ public final class RowRules {
   }
 
   /** An alteration and a restore compute generated columns again, and must get the same values. */
-  private record Timeless(Environment session) implements Environment {
+  private record Timeless(NameEnvironment session) implements NameEnvironment {
     @Override
     public Snapshot snapshot() {
       return session.snapshot();

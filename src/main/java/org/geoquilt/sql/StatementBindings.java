@@ -9,30 +9,31 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
-import org.geoquilt.catalog.Rule;
 import org.geoquilt.catalog.Table;
-import org.geoquilt.data.Batch;
-import org.geoquilt.data.Column;
-import org.geoquilt.data.LongVector;
-import org.geoquilt.data.SqlException;
-import org.geoquilt.data.SqlState;
-import org.geoquilt.data.Type;
-import org.geoquilt.expression.Expr;
+import org.geoquilt.catalog.TableRule;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.Values;
-import org.geoquilt.sql.syntax.ColumnNames;
-import org.geoquilt.sql.syntax.Lexer;
-import org.geoquilt.sql.syntax.TableName;
-import org.geoquilt.sql.translation.Bindings;
-import org.geoquilt.sql.translation.ViewQuery;
-import org.geoquilt.sql.unnesting.Plans;
+import org.geoquilt.sql.decorrelation.Plans;
+import org.geoquilt.sql.parser.ColumnNames;
+import org.geoquilt.sql.parser.Lexer;
+import org.geoquilt.sql.parser.TableName;
+import org.geoquilt.sql.planner.Bindings;
+import org.geoquilt.sql.planner.ViewQuery;
+import org.geoquilt.sql.statement.Statement;
 
 /** Looks up the names of one statement. A table that it names twice has the same rows twice. */
 final class StatementBindings implements Bindings {
   private static final int MAX_VIEW_DEPTH = 16;
 
-  private final Environment environment;
+  private final NameEnvironment environment;
   private final Parameters parameters;
   private final boolean withRows;
   private final String rowId;
@@ -49,7 +50,7 @@ final class StatementBindings implements Bindings {
 
   /** Stored tables get a last column of this name for their row ids. */
   StatementBindings(
-      Environment environment, Parameters parameters, boolean withRows, String rowId) {
+      NameEnvironment environment, Parameters parameters, boolean withRows, String rowId) {
     this.environment = environment;
     this.parameters = parameters;
     this.withRows = withRows;
@@ -101,7 +102,7 @@ final class StatementBindings implements Bindings {
     Statement.Query query = new Statement.Query(Lexer.tokens(view.view().orElseThrow().query()));
     return new ViewQuery(
         view.name(),
-        new Planning(environment, inner).algebra(query).root(),
+        new StatementPlanner(environment, inner).algebra(query).root(),
         inner,
         typesOf(view.columns()));
   }
@@ -151,8 +152,8 @@ final class StatementBindings implements Bindings {
       views.put(name, queryOf(table));
       return new Relation(withRowId(table.columns(), ColumnNames.ROW_ID), null);
     }
-    table.rules(Rule.Key.class).stream()
-        .filter(Rule.Key::primary)
+    table.rules(TableRule.Key.class).stream()
+        .filter(TableRule.Key::primary)
         .forEach(key -> keys.put(name, key.columns()));
     List<Column> columns = withRowId(table.columns(), rowId);
     List<Integer> positions =

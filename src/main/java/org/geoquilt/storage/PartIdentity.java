@@ -11,13 +11,13 @@ import java.util.concurrent.ThreadLocalRandom;
  */
 public record PartIdentity(UUID cluster, long id, long nonce) {
   /** For the stores of rehearsals and benchmarks, which no catalog lists. */
-  static final UUID NO_CLUSTER = new UUID(0, 0);
+  public static final UUID NO_CLUSTER = new UUID(0, 0);
 
   public static PartIdentity draw(UUID cluster, long id) {
     return new PartIdentity(cluster, id, ThreadLocalRandom.current().nextLong());
   }
 
-  static PartIdentity outsideAnyCluster(long id) {
+  public static PartIdentity outsideAnyCluster(long id) {
     return new PartIdentity(NO_CLUSTER, id, 0);
   }
 }

@@ -3,15 +3,15 @@ package org.geoquilt.storage;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Set;
-import org.geoquilt.data.Vector;
-import org.geoquilt.geometry.Form;
+import org.geoquilt.data.vector.Vector;
 import org.geoquilt.geometry.Fragment;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.geometry.SpatialForm;
 
 /**
- * An immutable file that holds <em>every</em> row of one part that is present (see {@link Form})
- * anywhere in its coverage. Rows are numbered from 0 in the order of home key, then row id; the
- * home of a shape may lie outside the coverage. Safe for any number of threads.
+ * An immutable file that holds <em>every</em> row of one part that is present (see {@link
+ * SpatialForm}) anywhere in its coverage. Rows are numbered from 0 in the order of home key, then
+ * row id; the home of a shape may lie outside the coverage. Safe for any number of threads.
  *
  * <p>No method returns bytes that fail their checksum.
  */
@@ -35,12 +35,12 @@ public interface Segment {
 
   long homeKey(int row);
 
-  Form form(int row);
+  SpatialForm form(int row);
 
   /** The least and the greatest SRID in the tiled column: one value if they are all the same. */
   Set<Integer> srids();
 
-  /** Whether every row is a {@link Form#POINT} or {@link Form#PLACELESS}. */
+  /** Whether every row is a {@link SpatialForm#POINT} or {@link SpatialForm#PLACELESS}. */
   boolean onlyPoints();
 
   /**
@@ -77,7 +77,7 @@ public interface Segment {
   /** Four floats for each run of {@link #RUN_ROWS} rows: a box around theirs, rounded outwards. */
   float[] runBounds();
 
-  /** The little-endian EWKB of an {@link Form#ORDINARY} row. */
+  /** The little-endian EWKB of an {@link SpatialForm#ORDINARY} row. */
   MemorySegment wkb(int row);
 
   /**
@@ -91,9 +91,9 @@ public interface Segment {
    */
   long meanBytes(int column);
 
-  /** The fragments of a {@link Form#GIANT} whose cells meet the coverage, in key order. */
+  /** The fragments of a {@link SpatialForm#GIANT} whose cells meet the coverage, in key order. */
   List<Fragment> fragments(int row);
 
-  /** Ranges that hold all the fragments of a {@link Form#GIANT}, here and elsewhere. */
+  /** Ranges that hold all the fragments of a {@link SpatialForm#GIANT}, here and elsewhere. */
   KeyRanges footprint(int row);
 }

@@ -11,6 +11,7 @@ import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Cell;
 import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.tiling.sampling.Sample;
 
 /** The one tiling that all tables share: tiles in key order that cover every key exactly once. */
 public record Layout(List<Tile> tiles) {

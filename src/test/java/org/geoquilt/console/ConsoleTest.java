@@ -38,7 +38,7 @@ class ConsoleTest {
 
   @BeforeAll
   static void start() throws SQLException {
-    cluster = Sample.start();
+    cluster = SampleTables.start();
     token =
         json(new String(call(basic("geoquilt", TestCluster.PASSWORD), "login", "").body(), UTF_8))
             .asText();
@@ -60,8 +60,8 @@ class ConsoleTest {
   /** A GET if the body is null. */
   private static HttpResponse<byte[]> call(String authorization, String target, String body) {
     HttpRequest.Builder request =
-        HttpRequest.newBuilder(URI.create(Sample.url(cluster) + "api/" + target))
-            .header(Guard.OWN_HEADER, "1")
+        HttpRequest.newBuilder(URI.create(SampleTables.url(cluster) + "api/" + target))
+            .header(OriginGuard.OWN_HEADER, "1")
             .header("Authorization", authorization);
     if (body != null) {
       request.POST(BodyPublishers.ofString(body));
@@ -75,7 +75,7 @@ class ConsoleTest {
 
   private static JsonNode json(String text) {
     try {
-      return Request.JSON.readTree(text);
+      return HttpExchangeRequest.JSON.readTree(text);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -183,9 +183,9 @@ class ConsoleTest {
   @Test
   void aLongResultIsCutAndSaysSo() {
     List<JsonNode> events = run("SELECT id FROM trees");
-    assertThat(rows(events)).hasSize(Run.MAX_ROWS);
+    assertThat(rows(events)).hasSize(QueryRun.MAX_ROWS);
     assertThat(events.getLast().get("truncated").asBoolean()).isTrue();
-    assertThat(run("SELECT id FROM trees LIMIT " + Run.MAX_ROWS).getLast().get("truncated"))
+    assertThat(run("SELECT id FROM trees LIMIT " + QueryRun.MAX_ROWS).getLast().get("truncated"))
         .hasToString("false");
   }
 
@@ -193,7 +193,7 @@ class ConsoleTest {
   void aChangeIsWholeEvenIfItsResultIsCut() {
     run("CREATE TABLE copies (id bigint); INSERT INTO copies SELECT id FROM trees RETURNING id");
     assertThat(rows(run("SELECT count(*) FROM copies")).getFirst().get(0).asInt())
-        .isEqualTo(Sample.TREES);
+        .isEqualTo(SampleTables.TREES);
   }
 
   @Test
@@ -210,7 +210,7 @@ class ConsoleTest {
   @Test
   void cancellingStopsTheQuery() {
     String id = id();
-    String sql = Sample.ENDLESS + " -- cancelled";
+    String sql = SampleTables.ENDLESS + " -- cancelled";
     var answer =
         CompletableFuture.supplyAsync(() -> text("run?" + id, sql), Thread::startVirtualThread);
     awaitQuery(sql, "running");
@@ -221,7 +221,7 @@ class ConsoleTest {
 
   @Test
   void leavingStopsTheQuery() throws IOException {
-    String sql = Sample.ENDLESS + " -- left";
+    String sql = SampleTables.ENDLESS + " -- left";
     try (Socket _ = send("POST /api/run?" + id(), "Host: localhost, Geoquilt-Console: 1", sql)) {
       awaitQuery(sql, "running");
     }
@@ -231,7 +231,7 @@ class ConsoleTest {
   @Test
   void downloadsAreWhole() {
     assertThat(text("download?format=csv&" + id(), "SELECT * FROM trees").lines())
-        .hasSize(Sample.TREES + 1);
+        .hasSize(SampleTables.TREES + 1);
     String sql =
         "SELECT 'a,\"b' AS t, '' AS e, NULL AS n, true AS b, 1.50 AS x, ST_Point(0, 0, 3857) AS g";
     assertThat(text("download?format=csv&" + id(), sql))
@@ -269,7 +269,7 @@ class ConsoleTest {
             .mapToLong(f -> Long.parseLong(f.properties().get("at_least")))
             .sum();
     assertThat(world.name()).isEqualTo("density");
-    assertThat(atLeast).isBetween(Sample.TREES / 2L, (long) Sample.TREES);
+    assertThat(atLeast).isBetween(SampleTables.TREES / 2L, (long) SampleTables.TREES);
     DecodedTile near = tile("trees", 11, 1083, 690);
     assertThat(near.name()).isEqualTo("rows");
     assertThat(near.features()).hasSizeBetween(400, 800);
@@ -284,8 +284,8 @@ class ConsoleTest {
     assertThat(tile("wells", 0, 0, 0).features()).hasSize(1);
     assertThat(tile("plots", 0, 0, 0).features()).hasSize(100);
     assertThat(tile("notes", 0, 0, 0).features()).isEmpty();
-    assertThat(tile(Sample.HOSTILE, 0, 0, 0).features().getFirst().properties())
-        .containsEntry(Sample.HOSTILE, Sample.HOSTILE);
+    assertThat(tile(SampleTables.HOSTILE, 0, 0, 0).features().getFirst().properties())
+        .containsEntry(SampleTables.HOSTILE, SampleTables.HOSTILE);
   }
 
   @Test

@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import org.geoquilt.data.Quoting;
+import org.geoquilt.data.format.Quoting;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -31,7 +31,7 @@ class PageTest {
 
   @BeforeAll
   static void start() throws SQLException, IOException {
-    cluster = Sample.start();
+    cluster = SampleTables.start();
     browser = new Browser(downloads);
   }
 
@@ -45,7 +45,7 @@ class PageTest {
   /** The page opens on the first example, and runs it. */
   @BeforeEach
   void open() {
-    browser.open(Sample.url(cluster));
+    browser.open(SampleTables.url(cluster));
     logIn(TestCluster.PASSWORD);
     browser.awaitText("#rows", "total");
     awaitIdle();
@@ -142,7 +142,7 @@ class PageTest {
 
   @Test
   void cancelsAndExplainsErrors() {
-    run(Sample.ENDLESS);
+    run(SampleTables.ENDLESS);
     browser.awaitText("#status", "% · 0 rows");
     browser.click("#cancel");
     browser.awaitText("#status", "Cancelled");
@@ -159,13 +159,13 @@ class PageTest {
 
   @Test
   void hostileNamesAndValuesStayText() {
-    run("SELECT * FROM " + Quoting.nameIfNeeded(Sample.HOSTILE));
-    browser.awaitText("#rows tbody", Sample.HOSTILE);
-    awaitOnMap(Sample.HOSTILE);
-    run("SELECT '%s'::int".formatted(Sample.HOSTILE.replace("'", "''")));
-    browser.awaitText("#message", Sample.HOSTILE);
+    run("SELECT * FROM " + Quoting.nameIfNeeded(SampleTables.HOSTILE));
+    browser.awaitText("#rows tbody", SampleTables.HOSTILE);
+    awaitOnMap(SampleTables.HOSTILE);
+    run("SELECT '%s'::int".formatted(SampleTables.HOSTILE.replace("'", "''")));
+    browser.awaitText("#message", SampleTables.HOSTILE);
     browser.click("[aria-label^='Draw <img']");
-    awaitOnMap("table" + Sample.HOSTILE);
+    awaitOnMap("table" + SampleTables.HOSTILE);
     browser.click("[value=cluster]");
     browser.awaitText("#queries", "onerror");
     assertThat(browser.evaluate("document.images.length === 1 && !window.pwned").asBoolean())
@@ -188,9 +188,9 @@ class PageTest {
   void leavingStopsADownloadThatHasSentNothing() {
     browser.evaluate(
         "import('./api.js').then((api) => void api.download('left', arguments[0], 'csv').catch(() => {}))",
-        Sample.ENDLESS + " -- left");
+        SampleTables.ENDLESS + " -- left");
     awaitState("left", "running");
-    browser.open(Sample.url(cluster) + "?again");
+    browser.open(SampleTables.url(cluster) + "?again");
     awaitState("left", "cancelled");
   }
 

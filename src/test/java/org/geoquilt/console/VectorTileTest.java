@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import org.geoquilt.data.TextForm;
-import org.geoquilt.data.Type;
+import org.geoquilt.data.format.TextFormat;
+import org.geoquilt.data.type.Type;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -15,7 +15,7 @@ import org.locationtech.jts.geom.Geometry;
 class VectorTileTest {
   private static List<DecodedTile.Feature> draw(String wkt) throws IOException {
     VectorTile tile = new VectorTile("layer");
-    tile.add((Geometry) TextForm.parse(Type.GEOMETRY, wkt), Map.of());
+    tile.add((Geometry) TextFormat.parse(Type.GEOMETRY, wkt), Map.of());
     return DecodedTile.of(tile.toBytes()).features();
   }
 

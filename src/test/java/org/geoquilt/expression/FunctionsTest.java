@@ -2,27 +2,29 @@ package org.geoquilt.expression;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.geoquilt.data.Type.BOOLEAN;
-import static org.geoquilt.data.Type.DATE;
-import static org.geoquilt.data.Type.DOUBLE;
-import static org.geoquilt.data.Type.GEOGRAPHY;
-import static org.geoquilt.data.Type.GEOMETRY;
-import static org.geoquilt.data.Type.INTEGER;
-import static org.geoquilt.data.Type.NUMERIC;
-import static org.geoquilt.data.Type.REAL;
-import static org.geoquilt.data.Type.SMALLINT;
-import static org.geoquilt.data.Type.TEXT;
-import static org.geoquilt.data.Type.TIMESTAMPTZ;
-import static org.geoquilt.data.Type.UNKNOWN;
+import static org.geoquilt.data.type.Type.BOOLEAN;
+import static org.geoquilt.data.type.Type.DATE;
+import static org.geoquilt.data.type.Type.DOUBLE;
+import static org.geoquilt.data.type.Type.GEOGRAPHY;
+import static org.geoquilt.data.type.Type.GEOMETRY;
+import static org.geoquilt.data.type.Type.INTEGER;
+import static org.geoquilt.data.type.Type.NUMERIC;
+import static org.geoquilt.data.type.Type.REAL;
+import static org.geoquilt.data.type.Type.SMALLINT;
+import static org.geoquilt.data.type.Type.TEXT;
+import static org.geoquilt.data.type.Type.TIMESTAMPTZ;
+import static org.geoquilt.data.type.Type.UNKNOWN;
 import static org.geoquilt.expression.Functions.call;
 import static org.geoquilt.expression.Functions.number;
 
 import java.math.BigDecimal;
 import java.util.List;
-import org.geoquilt.data.Batch;
-import org.geoquilt.data.Shapes;
-import org.geoquilt.data.Type;
-import org.geoquilt.data.Vector;
+import org.geoquilt.data.type.Geometries;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.expression.eval.Evaluator;
+import org.geoquilt.expression.ir.Expr;
 import org.junit.jupiter.api.Test;
 
 /** The rules of typing. The peer tests compare each function's values with PostGIS's. */
@@ -72,7 +74,11 @@ class FunctionsTest {
     Expr square = Functions.cast(literal("POLYGON((0 0,2 0,2 2,0 2,0 0))"), GEOMETRY);
     Vector points =
         Vector.of(
-            GEOMETRY, Shapes.point(5, 5, 0), Shapes.point(1, 1, 0), Shapes.point(2, 1, 0), null);
+            GEOMETRY,
+            Geometries.point(5, 5, 0),
+            Geometries.point(1, 1, 0),
+            Geometries.point(2, 1, 0),
+            null);
     Batch batch = new Batch(4, List.of(points));
     assertThat(Evaluator.compile(call("st_contains", square, column(GEOMETRY))).select(batch))
         .containsExactly(1);

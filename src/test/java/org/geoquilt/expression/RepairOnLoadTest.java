@@ -2,8 +2,8 @@ package org.geoquilt.expression;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.geoquilt.data.TextForm;
-import org.geoquilt.data.Type;
+import org.geoquilt.data.format.TextFormat;
+import org.geoquilt.data.type.Type;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.locationtech.jts.geom.Geometry;
@@ -21,11 +21,11 @@ class RepairOnLoadTest {
             + "((2 0 9 3,1 1 8 2.5,2 2 7 2,2 0 9 3)))"
       })
   void measuresAreKeptAndInterpolated(String broken, String repaired) {
-    assertThat(TextForm.print(Type.GEOMETRY, new ShapeFunctions().makeValid(shape(broken))))
-        .isEqualTo(TextForm.print(Type.GEOMETRY, shape(repaired)));
+    assertThat(TextFormat.print(Type.GEOMETRY, new GeometryCalls().makeValid(shape(broken))))
+        .isEqualTo(TextFormat.print(Type.GEOMETRY, shape(repaired)));
   }
 
   private static Geometry shape(String text) {
-    return (Geometry) TextForm.parse(Type.GEOMETRY, text);
+    return (Geometry) TextFormat.parse(Type.GEOMETRY, text);
   }
 }

@@ -12,13 +12,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import org.geoquilt.data.Column;
-import org.geoquilt.data.Ewkb;
-import org.geoquilt.data.SqlException;
-import org.geoquilt.files.read.Hints;
-import org.geoquilt.files.read.InputFile;
-import org.geoquilt.files.read.Row;
-import org.geoquilt.files.read.RowVisitor;
+import org.geoquilt.client.read.InputFile;
+import org.geoquilt.client.read.InputOptions;
+import org.geoquilt.client.read.InputRow;
+import org.geoquilt.client.read.RowVisitor;
+import org.geoquilt.data.format.Ewkb;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.error.SqlException;
 import org.locationtech.jts.geom.Geometry;
 
 /** A file for {@code geoquilt load}, after the first bytes by which its format is known. */
@@ -45,7 +45,7 @@ final class FileTarget implements Target, RowVisitor {
   public List<byte[]> seeds() throws IOException {
     List<byte[]> seeds = new ArrayList<>();
     for (String sample : samples) {
-      byte[] whole = Target.resource("files/" + sample);
+      byte[] whole = Target.resource("client/" + sample);
       seeds.add(Arrays.copyOfRange(whole, magic.length, whole.length));
     }
     return seeds;
@@ -56,7 +56,7 @@ final class FileTarget implements Target, RowVisitor {
     rows = 0;
     Files.write(file, Bytes.concat(magic, input));
     try {
-      new InputFile(file, new Hints(null, null, null, null)).read(this);
+      new InputFile(file, new InputOptions(null, null, null, null)).read(this);
     } catch (IllegalArgumentException e) {
       if (!e.getMessage().startsWith(file + ": ")) {
         throw e;
@@ -72,7 +72,7 @@ final class FileTarget implements Target, RowVisitor {
   }
 
   @Override
-  public void row(Row row) {
+  public void row(InputRow row) {
     if (++rows > MAX_ROWS) {
       throw new IllegalArgumentException("that is enough");
     }

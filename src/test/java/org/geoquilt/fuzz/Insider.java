@@ -1,8 +1,8 @@
 package org.geoquilt.fuzz;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.geoquilt.fuzz.Exchange.body;
-import static org.geoquilt.fuzz.Exchange.message;
+import static org.geoquilt.fuzz.WireExchange.body;
+import static org.geoquilt.fuzz.WireExchange.message;
 
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
@@ -93,7 +93,7 @@ final class Insider implements AutoCloseable {
       return "";
     }
     byte[] error = answers.readNBytes(length);
-    Exchange.requireClean(error);
+    WireExchange.requireClean(error);
     return new String(error, UTF_8);
   }
 

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import org.geoquilt.data.Quoting;
+import org.geoquilt.data.format.Quoting;
 
 /**
  * Good queries with awkward constants. Mutated text seldom gets past the parser, so this is what

@@ -1,8 +1,8 @@
 package org.geoquilt.fuzz;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.geoquilt.fuzz.Exchange.body;
-import static org.geoquilt.fuzz.Exchange.message;
+import static org.geoquilt.fuzz.WireExchange.body;
+import static org.geoquilt.fuzz.WireExchange.message;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -39,7 +39,7 @@ final class LoginTarget implements Target {
       try {
         socket.getOutputStream().write(input);
         socket.shutdownOutput();
-        Exchange.requireClean(socket.getInputStream().readAllBytes());
+        WireExchange.requireClean(socket.getInputStream().readAllBytes());
       } catch (SocketException _) {
         // The gateway hung up before it had read everything.
       }

@@ -1,14 +1,14 @@
 package org.geoquilt.fuzz;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.geoquilt.fuzz.Exchange.body;
+import static org.geoquilt.fuzz.WireExchange.body;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
-import org.geoquilt.data.Ewkb;
-import org.geoquilt.data.Shapes;
+import org.geoquilt.data.format.Ewkb;
+import org.geoquilt.data.type.Geometries;
 
 /**
  * The messages of a client that has logged in. In an input each is a type, a length of one byte and
@@ -24,7 +24,7 @@ final class ProtocolTarget implements Target {
 
   @Override
   public List<byte[]> seeds() {
-    byte[] point = Ewkb.write(Shapes.point(1, 2, 4326));
+    byte[] point = Ewkb.write(Geometries.point(1, 2, 4326));
     return List.of(
         body(
             brief('P', "s", "SELECT $1, $2", TWO, 23, 16400),
@@ -68,7 +68,7 @@ final class ProtocolTarget implements Target {
     for (int at = 0; at + 2 <= input.length; ) {
       char type = TYPES.charAt(Byte.toUnsignedInt(input[at]) % TYPES.length());
       int end = Math.min(input.length, at + 2 + Byte.toUnsignedInt(input[at + 1]));
-      messages.write(Exchange.message(type, Arrays.copyOfRange(input, at + 2, end)));
+      messages.write(WireExchange.message(type, Arrays.copyOfRange(input, at + 2, end)));
       at = end;
     }
     client.send(messages.toByteArray());

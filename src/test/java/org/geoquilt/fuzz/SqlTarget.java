@@ -35,7 +35,7 @@ final class SqlTarget implements Target {
   public void run(byte[] input) throws IOException {
     String text = new String(input, UTF_8);
     if (!ENDING.matcher(text).find()) {
-      client.send(Exchange.message('Q', text));
+      client.send(WireExchange.message('Q', text));
     }
   }
 

@@ -5,8 +5,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
-import org.geoquilt.data.Type;
-import org.geoquilt.storage.SegmentTarget;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.storage.format.SegmentTarget;
 
 /** Something that must answer any bytes with a result or a clean error, soon and in little room. */
 public interface Target extends AutoCloseable {

@@ -6,14 +6,14 @@ import com.google.common.primitives.Bytes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.geoquilt.data.BinaryForm;
-import org.geoquilt.data.Column;
-import org.geoquilt.data.SqlException;
-import org.geoquilt.data.TextForm;
-import org.geoquilt.data.Type;
-import org.geoquilt.data.WktWriter;
+import org.geoquilt.data.format.BinaryFormat;
+import org.geoquilt.data.format.TextFormat;
+import org.geoquilt.data.format.WktWriter;
+import org.geoquilt.data.format.copy.StoredValueCheck;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
 import org.geoquilt.geometry.Presence;
-import org.geoquilt.session.copy.ColumnRules;
 import org.locationtech.jts.geom.Geometry;
 
 /**
@@ -59,8 +59,8 @@ record ValueTarget(List<Type> types, boolean binary) implements Target {
     for (Type type : types) {
       for (String sample : SAMPLES) {
         try {
-          Object value = TextForm.parse(type, sample);
-          byte[] form = binary ? BinaryForm.write(type, value) : sample.getBytes(UTF_8);
+          Object value = TextFormat.parse(type, sample);
+          byte[] form = binary ? BinaryFormat.write(type, value) : sample.getBytes(UTF_8);
           seeds.add(Bytes.concat(new byte[] {(byte) types.indexOf(type)}, form));
         } catch (SqlException _) {
           // The sample is of another type.
@@ -80,9 +80,9 @@ record ValueTarget(List<Type> types, boolean binary) implements Target {
     try {
       value =
           binary
-              ? BinaryForm.read(type, input, 1, input.length)
-              : TextForm.parse(type, input, 1, input.length);
-      ColumnRules.check(new Column("fuzzed", type), value);
+              ? BinaryFormat.read(type, input, 1, input.length)
+              : TextFormat.parse(type, input, 1, input.length);
+      StoredValueCheck.check(new Column("fuzzed", type), value);
     } catch (SqlException _) {
       return;
     }
@@ -91,9 +91,9 @@ record ValueTarget(List<Type> types, boolean binary) implements Target {
 
   /** What a load, a scan and a backup do with a value. */
   private static void use(Type type, Object value) {
-    byte[] stored = BinaryForm.write(type, value);
-    String text = TextForm.print(type, BinaryForm.read(type, stored, 0, stored.length));
-    byte[] restored = BinaryForm.write(type, TextForm.parse(type, text));
+    byte[] stored = BinaryFormat.write(type, value);
+    String text = TextFormat.print(type, BinaryFormat.read(type, stored, 0, stored.length));
+    byte[] restored = BinaryFormat.write(type, TextFormat.parse(type, text));
     if (!Arrays.equals(restored, stored) && !text.contains("NaN")) {
       throw new AssertionError("a backup would change the " + type + " " + text);
     }

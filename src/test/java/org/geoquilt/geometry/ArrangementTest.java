@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import org.geoquilt.data.Shapes;
+import org.geoquilt.data.type.Geometries;
 import org.junit.jupiter.api.Test;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
@@ -61,12 +61,13 @@ class ArrangementTest {
   }
 
   private static Geometry line(double x, double y, double toX, double toY) {
-    return Shapes.factory(0)
+    return Geometries.factory(0)
         .createLineString(new Coordinate[] {new Coordinate(x, y), new Coordinate(toX, toY)});
   }
 
   private Geometry inPieces(Geometry area) {
-    List<Geometry> pieces = new ArrayList<>(Shapes.parts(PolygonTriangulator.triangulate(area)));
+    List<Geometry> pieces =
+        new ArrayList<>(Geometries.parts(PolygonTriangulator.triangulate(area)));
     Geometry some = pieces.get(random.nextInt(pieces.size()));
     pieces.addAll(List.of(some.reverse(), some.getBoundary(), some.getInteriorPoint()));
     Collections.shuffle(pieces, random);

@@ -2,9 +2,9 @@ package org.geoquilt.geometry;
 
 import java.util.Arrays;
 import java.util.SplittableRandom;
-import org.geoquilt.data.Dimensions;
-import org.geoquilt.data.Ewkb;
-import org.geoquilt.data.Shapes;
+import org.geoquilt.data.format.Ewkb;
+import org.geoquilt.data.type.Dimensions;
+import org.geoquilt.data.type.Geometries;
 import org.locationtech.jts.geom.CoordinateSequence;
 import org.locationtech.jts.geom.Geometry;
 
@@ -23,7 +23,8 @@ public final class Disguise {
     }
     SplittableRandom random = new SplittableRandom(Arrays.hashCode(Ewkb.write(plain)));
     Dimensions dimensions = Dimensions.values()[Math.max(0, random.nextInt(-4, 4))];
-    return Shapes.rebuild(plain, plain.getSRID(), path -> of(path, dimensions, random.nextLong()));
+    return Geometries.rebuild(
+        plain, plain.getSRID(), path -> of(path, dimensions, random.nextLong()));
   }
 
   /** Within a path each place has one disguise, so that a ring stays closed bit for bit. */

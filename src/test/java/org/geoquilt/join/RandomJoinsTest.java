@@ -13,18 +13,19 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Snapshot;
-import org.geoquilt.data.Batch;
-import org.geoquilt.data.BatchSource;
-import org.geoquilt.data.SqlException;
-import org.geoquilt.data.SqlState;
-import org.geoquilt.data.Type;
-import org.geoquilt.expression.Evaluator;
-import org.geoquilt.expression.Expr;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.eval.Evaluator;
+import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.AwkwardShapes;
 import org.geoquilt.geometry.Disguise;
-import org.geoquilt.join.planning.JoinPlanner;
-import org.geoquilt.operator.Distribution;
+import org.geoquilt.optimizer.Optimizer;
+import org.geoquilt.optimizer.distribution.ExchangePlanner;
+import org.geoquilt.optimizer.distribution.Quilt;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinKind;
@@ -114,10 +115,10 @@ class RandomJoinsTest {
               .sorted()
               .toList();
       try {
-        Plan planned = JoinPlanner.plan(logical, snapshot);
+        Plan planned = Optimizer.plan(logical, snapshot);
         quilt.taskBytes = 1L << 30;
-        assertThat(print(quilt.run(Distribution.plan(planned)))).isEqualTo(expected);
-        compareStarved(quilt, Distribution.plan(planned), expected);
+        assertThat(print(quilt.run(ExchangePlanner.plan(planned)))).isEqualTo(expected);
+        compareStarved(quilt, ExchangePlanner.plan(planned), expected);
       } catch (AssertionError failure) {
         throw new AssertionError("seed " + seed + ": " + logical, failure);
       }

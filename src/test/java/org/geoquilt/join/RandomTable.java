@@ -7,29 +7,29 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Table;
-import org.geoquilt.data.Batch;
-import org.geoquilt.data.Column;
-import org.geoquilt.data.Type;
-import org.geoquilt.expression.Expr;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.AwkwardShapes;
 import org.geoquilt.geometry.Disguise;
 import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.Presence;
 import org.geoquilt.plan.Scan;
-import org.geoquilt.storage.Schema;
-import org.geoquilt.storage.TestSegments;
+import org.geoquilt.storage.SegmentSchema;
+import org.geoquilt.storage.write.TestSegments;
 import org.locationtech.jts.geom.Geometry;
 
 /** A table of (id, n, geom) in a few parts, some of whose shapes are giants and some deleted. */
-final class RandomTable {
+public final class RandomTable {
   static final List<Type> TYPES = List.of(Type.BIGINT, Type.INTEGER, Type.GEOMETRY);
   static final int N = 1;
   static final int GEOMETRY = 2;
 
-  final long id;
-  final List<TestSegments> parts = new ArrayList<>();
-  final List<TestSegments> tombstones = new ArrayList<>();
+  public final long id;
+  public final List<TestSegments> parts = new ArrayList<>();
+  public final List<TestSegments> tombstones = new ArrayList<>();
 
   /** Those that are not deleted. The segments have them in disguise. */
   final List<Object[]> rows = new ArrayList<>();
@@ -48,7 +48,7 @@ final class RandomTable {
   }
 
   /** A table of one kind of geometry, in two parts that each have fewer rows than the limit. */
-  RandomTable(long id, Random random, Supplier<Geometry> kind, int rowLimit) {
+  public RandomTable(long id, Random random, Supplier<Geometry> kind, int rowLimit) {
     this.id = id;
     addPart(random, kind, rowLimit);
     addPart(random, kind, rowLimit);
@@ -77,7 +77,7 @@ final class RandomTable {
     }
     parts.add(
         new TestSegments(
-            part, new Schema(TYPES, GEOMETRY), Batch.ofRows(TYPES, stored), rowIds, where));
+            part, new SegmentSchema(TYPES, GEOMETRY), Batch.ofRows(TYPES, stored), rowIds, where));
     records.add(new Part(part, false, rowIds.length, KeyRanges.ALL, summary));
     presences.addAll(where);
     int deleted = random.nextInt(3) == 0 ? rowIds.length / 4 : 0;
@@ -89,7 +89,7 @@ final class RandomTable {
     rows.addAll(added.subList(deleted, added.size()));
   }
 
-  LongStream homeKeys() {
+  public LongStream homeKeys() {
     return presences.stream().mapToLong(Presence::homeKey);
   }
 

@@ -7,7 +7,7 @@ import com.google.common.net.HostAndPort;
 import java.net.InetSocketAddress;
 import java.sql.DriverManager;
 import java.util.Optional;
-import org.geoquilt.catalog.Member;
+import org.geoquilt.metadata.Member;
 import org.geoquilt.session.Analyst;
 import org.junit.jupiter.api.Test;
 

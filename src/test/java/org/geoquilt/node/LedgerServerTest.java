@@ -14,11 +14,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
-import org.geoquilt.catalog.ledger.Ensemble;
-import org.geoquilt.catalog.ledger.LedgerDisk;
-import org.geoquilt.catalog.ledger.LedgerServer;
-import org.geoquilt.catalog.ledger.Position;
-import org.geoquilt.catalog.ledger.ZooKeeperLedger;
+import org.geoquilt.metadata.zookeeper.EmbeddedZooKeeper;
+import org.geoquilt.metadata.zookeeper.Ensemble;
+import org.geoquilt.metadata.zookeeper.LogPosition;
+import org.geoquilt.metadata.zookeeper.ZooKeeperDirectory;
+import org.geoquilt.metadata.zookeeper.ZooKeeperStore;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,17 +30,17 @@ class LedgerServerTest {
           IntStream.range(0, 3)
               .mapToObj(_ -> HostAndPort.fromParts("127.0.0.1", FreePorts.take(Ensemble.PORTS)))
               .toList());
-  private final Map<Integer, LedgerServer> servers = new ConcurrentHashMap<>();
+  private final Map<Integer, EmbeddedZooKeeper> servers = new ConcurrentHashMap<>();
   private final Set<Integer> failed = ConcurrentHashMap.newKeySet();
   @TempDir Path directory;
 
   @AfterEach
   void close() {
-    servers.values().forEach(LedgerServer::close);
+    servers.values().forEach(EmbeddedZooKeeper::close);
   }
 
-  private LedgerDisk disk(int number) {
-    return new LedgerDisk(directory.resolve(number + "/zookeeper"));
+  private ZooKeeperDirectory disk(int number) {
+    return new ZooKeeperDirectory(directory.resolve(number + "/zookeeper"));
   }
 
   private void start(int... numbers) {
@@ -48,7 +48,7 @@ class LedgerServerTest {
       int port = ensemble.address(number).getPort();
       servers.put(
           number,
-          new LedgerServer(
+          new EmbeddedZooKeeper(
               disk(number),
               ensemble,
               number,
@@ -63,8 +63,8 @@ class LedgerServerTest {
   }
 
   private void commitThrough(int number) {
-    try (ZooKeeperLedger ledger =
-        new ZooKeeperLedger(ensemble.server(number), ZooKeeperLedger.PATIENCE, Optional.empty())) {
+    try (ZooKeeperStore ledger =
+        new ZooKeeperStore(ensemble.server(number), ZooKeeperStore.PATIENCE, Optional.empty())) {
       await(ledger::canCommit);
     }
   }
@@ -74,7 +74,7 @@ class LedgerServerTest {
     Files.createDirectories(disk(number).directory().resolve("version-2").resolve(file + "/x"));
   }
 
-  private void blockNextLog(int number, Position last) throws IOException {
+  private void blockNextLog(int number, LogPosition last) throws IOException {
     block(number, "log." + Long.toHexString(last.transaction() + 1));
     block(number, "log." + Long.toHexString(((last.epoch() + 1) << 32) + 1));
   }
@@ -90,7 +90,7 @@ class LedgerServerTest {
   void whenItCannotLogAProposal() throws IOException {
     start(1, 2, 3);
     await(() -> disk(1).position().epoch() > 0);
-    blockNextLog(1, new Position(disk(1).position().epoch() - 1, 0));
+    blockNextLog(1, new LogPosition(disk(1).position().epoch() - 1, 0));
 
     assertOnlyTheFirstFails();
   }
@@ -102,7 +102,7 @@ class LedgerServerTest {
     stop(1);
     commitThrough(2);
     stop(2, 3);
-    Position last = disk(1).position();
+    LogPosition last = disk(1).position();
     start(1);
     blockNextLog(1, last);
     start(2, 3);
@@ -117,7 +117,7 @@ class LedgerServerTest {
       commitThrough(2);
     }
     stop(2, 3);
-    Position last = disk(2).position();
+    LogPosition last = disk(2).position();
     start(1);
     block(1, "snapshot." + Long.toHexString(last.transaction()));
     block(1, "snapshot." + Long.toHexString((last.epoch() + 1) << 32));

@@ -3,8 +3,8 @@ package org.geoquilt.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.geoquilt.node.TestCluster.await;
 
-import org.geoquilt.catalog.Member;
-import org.geoquilt.catalog.Members;
+import org.geoquilt.metadata.Member;
+import org.geoquilt.metadata.Members;
 import org.junit.jupiter.api.Test;
 
 class MembershipTest {

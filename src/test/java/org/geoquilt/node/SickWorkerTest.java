@@ -7,7 +7,7 @@ import java.io.File;
 import java.sql.SQLException;
 import java.util.List;
 import org.geoquilt.session.Analyst;
-import org.geoquilt.storage.FaultyDisk;
+import org.geoquilt.storage.disk.FaultyDisk;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;

@@ -21,12 +21,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
-import org.geoquilt.catalog.Catalog;
-import org.geoquilt.catalog.ledger.Ensemble;
-import org.geoquilt.catalog.ledger.ZooKeeperLedger;
-import org.geoquilt.cluster.control.ControlSettings;
+import org.geoquilt.cluster.controller.ControlSettings;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.zookeeper.Ensemble;
+import org.geoquilt.metadata.zookeeper.ZooKeeperStore;
 import org.geoquilt.security.Secrets;
-import org.geoquilt.storage.FaultyDisk;
+import org.geoquilt.storage.disk.FaultyDisk;
 
 /**
  * Real nodes on real sockets, each with its own directory, all in the test's process. Nodes are
@@ -83,7 +83,7 @@ public final class TestCluster implements AutoCloseable {
     start(names.toArray(String[]::new));
     catalog =
         new Catalog(
-            new ZooKeeperLedger(ensemble.servers(), ZooKeeperLedger.PATIENCE, Optional.empty()));
+            new ZooKeeperStore(ensemble.servers(), ZooKeeperStore.PATIENCE, Optional.empty()));
     await(() -> catalog.refreshLayout().workers().size() >= workers);
   }
 

@@ -2,8 +2,8 @@ package org.geoquilt.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.geoquilt.operator.Plans.call;
-import static org.geoquilt.operator.Plans.rising;
+import static org.geoquilt.operator.TestPlans.call;
+import static org.geoquilt.operator.TestPlans.rising;
 
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -11,9 +11,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.geoquilt.data.TextForm;
-import org.geoquilt.data.Type;
-import org.geoquilt.expression.Expr;
+import org.geoquilt.data.format.TextFormat;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.AggregateCall;
 import org.geoquilt.plan.Plan;
@@ -33,7 +33,7 @@ class AggregateResultsTest {
   private String result(Type type, String values, Function<Plan, AggregateCall> callOn) {
     String[] texts =
         Stream.of(values.split(";")).map(t -> t.equals("-") ? null : t).toArray(String[]::new);
-    Values given = Plans.values(type, texts);
+    Values given = TestPlans.values(type, texts);
     try (var cluster = new SimulatedCluster(directory, 1 << 30)) {
       List<Object[]> rows = cluster.run(given).stream().map(List::toArray).toList();
       Set<String> results = new HashSet<>();
@@ -42,7 +42,7 @@ class AggregateResultsTest {
             new Project(
                 source,
                 List.of(
-                    Plans.column(source, 0),
+                    TestPlans.column(source, 0),
                     new Expr.Constant(0.4, Type.DOUBLE),
                     new Expr.Constant("/", Type.TEXT)));
         AggregateCall call = callOn.apply(input);
@@ -51,7 +51,7 @@ class AggregateResultsTest {
         results.add(
             value instanceof Geometry shape
                 ? shape.toText()
-                : value == null ? "-" : TextForm.print(call.type(), value));
+                : value == null ? "-" : TextFormat.print(call.type(), value));
       }
       assertThat(results).hasSize(1);
       return results.iterator().next();
@@ -103,7 +103,7 @@ class AggregateResultsTest {
             result(
                 Type.INTEGER,
                 "5;3;5;1;3",
-                input -> Plans.with(call(input, "mode", 0), false, -1, rising(0))))
+                input -> TestPlans.with(call(input, "mode", 0), false, -1, rising(0))))
         .isEqualTo("3");
     assertThat(ordered("string_agg", Type.TEXT, "c;a;-;c", 2, false)).isEqualTo("a/c/c");
     assertThat(ordered("string_agg", Type.TEXT, "c;a;-;c", 2, true)).isEqualTo("a/c");
@@ -113,7 +113,7 @@ class AggregateResultsTest {
     return result(
         type,
         values,
-        input -> Plans.with(call(input, function, 0, second), distinct, -1, rising(0)));
+        input -> TestPlans.with(call(input, function, 0, second), distinct, -1, rising(0)));
   }
 
   @Test

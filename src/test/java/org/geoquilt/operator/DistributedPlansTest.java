@@ -2,10 +2,10 @@ package org.geoquilt.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.geoquilt.operator.Plans.across;
-import static org.geoquilt.operator.Plans.call;
-import static org.geoquilt.operator.Plans.rising;
-import static org.geoquilt.operator.Plans.with;
+import static org.geoquilt.operator.TestPlans.across;
+import static org.geoquilt.operator.TestPlans.call;
+import static org.geoquilt.operator.TestPlans.rising;
+import static org.geoquilt.operator.TestPlans.with;
 
 import com.google.common.collect.HashMultiset;
 import java.nio.file.Path;
@@ -13,12 +13,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import org.geoquilt.data.BatchSource;
-import org.geoquilt.data.SqlException;
-import org.geoquilt.data.SqlState;
-import org.geoquilt.data.Type;
-import org.geoquilt.expression.Expr;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.AggregateCall;
 import org.geoquilt.plan.Filter;
@@ -253,7 +253,8 @@ class DistributedPlansTest {
       Scan table = table(cluster, 500);
       Plan low =
           new Filter(
-              table, Functions.call("<", Plans.column(table, SMALL), Plans.column(table, ID)));
+              table,
+              Functions.call("<", TestPlans.column(table, SMALL), TestPlans.column(table, ID)));
       Plan semi = new Join(JoinKind.SEMI, table, low, across("=", table, SMALL, low, ID));
       assertSameRows(cluster, everyKindOfCall(new Union(List.of(table, low)), List.of(FLAG)));
       assertSameRows(cluster, everyKindOfCall(new Union(List.of(semi, low)), List.of(FLAG)));

@@ -11,9 +11,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.geoquilt.data.BatchSource;
-import org.geoquilt.data.Numerics;
-import org.geoquilt.expression.Expr;
+import org.geoquilt.data.type.Numerics;
+import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.AggregateCall;
 import org.geoquilt.plan.Filter;
@@ -32,7 +32,7 @@ record PlainTwin(Function<Scan, List<List<Object>>> tables) {
   List<List<Object>> run(Plan plan) {
     return switch (plan) {
       case Scan scan -> tables.apply(scan);
-      case Values values -> Plans.rows(BatchSource.of(List.of(values.rows())));
+      case Values values -> TestPlans.rows(BatchSource.of(List.of(values.rows())));
       case Union union -> union.inputs().stream().flatMap(input -> run(input).stream()).toList();
       case Limit limit ->
           run(limit.input()).stream().skip(limit.offset()).limit(limit.count()).toList();

@@ -11,18 +11,20 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
-import org.geoquilt.data.Batch;
-import org.geoquilt.data.BatchSource;
-import org.geoquilt.data.PhasedSource;
-import org.geoquilt.data.RecordCodec;
-import org.geoquilt.data.Type;
-import org.geoquilt.expression.Expr;
+import org.geoquilt.data.codec.RecordCodec;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.data.vector.ConcatenatedSource;
+import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.operator.exchange.ShuffleFiles;
 import org.geoquilt.operator.memory.MemoryBudget;
+import org.geoquilt.optimizer.distribution.ExchangePlanner;
 import org.geoquilt.plan.Gather;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Scan;
-import org.geoquilt.storage.TableView;
+import org.geoquilt.storage.TableSegments;
 
 /**
  * Workers in one thread, between which plans and rows travel encoded. A row's home key is its
@@ -35,7 +37,7 @@ final class SimulatedCluster implements AutoCloseable {
   private static final int WORKERS = 3;
 
   private final List<Batch> tables = new ArrayList<>();
-  private final Map<String, Outboxes> outboxes = new HashMap<>();
+  private final Map<String, ShuffleFiles> outboxes = new HashMap<>();
   private final List<MemoryBudget> budgets = new ArrayList<>();
   private final Random random = new Random(1);
   private final Path directory;
@@ -63,21 +65,22 @@ final class SimulatedCluster implements AutoCloseable {
   }
 
   BatchSource open(Plan plan) {
-    return new Task("gateway", KeyRanges.NONE).open(Distribution.plan(plan));
+    return new Task("gateway", KeyRanges.NONE).open(ExchangePlanner.plan(plan));
   }
 
   List<List<Object>> run(Plan plan) {
-    return Plans.rows(open(plan));
+    return TestPlans.rows(open(plan));
   }
 
   List<List<Object>> runPlainly(Plan plan) {
-    return new PlainTwin(scan -> Plans.rows(BatchSource.inSlices(tables.get((int) scan.table()))))
+    return new PlainTwin(
+            scan -> TestPlans.rows(BatchSource.inSlices(tables.get((int) scan.table()))))
         .run(plan);
   }
 
   @Override
   public void close() {
-    outboxes.values().forEach(Outboxes::close);
+    outboxes.values().forEach(ShuffleFiles::close);
     assertThat(budgets).allMatch(budget -> budget.reserved() == 0, "has given all memory back");
   }
 
@@ -93,7 +96,7 @@ final class SimulatedCluster implements AutoCloseable {
     }
 
     BatchSource open(Plan plan) {
-      return Operators.open(
+      return OperatorFactory.open(
           plan,
           this,
           (leaf, _, _) ->
@@ -122,14 +125,14 @@ final class SimulatedCluster implements AutoCloseable {
     public BatchSource delegate(KeyRanges wanted, Plan plan) {
       delegations++;
       List<KeyRanges> shares = divide(wanted);
-      return PhasedSource.each(
+      return ConcatenatedSource.each(
           shares, share -> run(share, plan, "worker-" + shares.indexOf(share)));
     }
 
     @Override
     public BatchSource delegate(KeyRanges wanted, Plan plan, String worker) {
       if (faulty && random.nextInt(50) == 0) {
-        Optional.ofNullable(outboxes.remove(worker)).ifPresent(Outboxes::close);
+        Optional.ofNullable(outboxes.remove(worker)).ifPresent(ShuffleFiles::close);
       }
       return faulty && random.nextInt(50) == 0 ? delegate(wanted, plan) : run(wanted, plan, worker);
     }
@@ -163,7 +166,7 @@ final class SimulatedCluster implements AutoCloseable {
     }
 
     @Override
-    public TableView table(long id) {
+    public TableSegments table(long id) {
       throw new UnsupportedOperationException("scans are simulated");
     }
 
@@ -173,8 +176,8 @@ final class SimulatedCluster implements AutoCloseable {
     }
 
     @Override
-    public Outboxes outboxes() {
-      return outboxes.computeIfAbsent(node, _ -> new Outboxes());
+    public ShuffleFiles outboxes() {
+      return outboxes.computeIfAbsent(node, _ -> new ShuffleFiles());
     }
 
     @Override

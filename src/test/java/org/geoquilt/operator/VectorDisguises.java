@@ -2,10 +2,10 @@ package org.geoquilt.operator;
 
 import java.util.Arrays;
 import java.util.Random;
-import org.geoquilt.data.DictionaryVector;
-import org.geoquilt.data.LazyVector;
-import org.geoquilt.data.Rows;
-import org.geoquilt.data.Vector;
+import org.geoquilt.data.vector.DictionaryVector;
+import org.geoquilt.data.vector.LazyVector;
+import org.geoquilt.data.vector.RowNumbers;
+import org.geoquilt.data.vector.Vector;
 
 /** The same values in a random kind of vector, as scans and joins would hand them on. */
 final class VectorDisguises {
@@ -16,7 +16,7 @@ final class VectorDisguises {
   VectorDisguises(Vector column, Random random) {
     this.column = column;
     this.random = random;
-    this.shared = new Unread(new DictionaryVector(column, Rows.range(0, column.size())));
+    this.shared = new Unread(new DictionaryVector(column, RowNumbers.range(0, column.size())));
   }
 
   Vector take(int[] rows) {
@@ -24,7 +24,7 @@ final class VectorDisguises {
     return switch (random.nextInt(6)) {
       case 0 -> column.take(rows);
       case 1 -> new Unread(column.take(rows));
-      case 2 -> new DictionaryVector(column.take(rows), Rows.range(0, rows.length));
+      case 2 -> new DictionaryVector(column.take(rows), RowNumbers.range(0, rows.length));
       case 3 -> new DictionaryVector(column, idsOrNull);
       default -> new DictionaryVector(shared, rows);
     };

@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
-import org.geoquilt.data.Type;
+import org.geoquilt.data.type.Type;
 import org.geoquilt.plan.AggregateCall;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.SortKey;
@@ -42,7 +42,7 @@ class WindowTest {
           cluster.store(
               Collections.nCopies(3, Type.BIGINT),
               rows.stream().map(row -> new Object[] {row.id, row.partition, row.key}).toList());
-      List<SortKey> order = List.of(byId ? Plans.rising(0) : new SortKey(2, true, true));
+      List<SortKey> order = List.of(byId ? TestPlans.rising(0) : new SortKey(2, true, true));
       Map<Object, Object> valueOfId = new HashMap<>();
       cluster
           .run(new Window(table, List.of(1), order, List.of(call)))

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.geoquilt.expression.SpatialSignature;
+import org.geoquilt.expression.function.SpatialSignature;
 import org.junit.jupiter.api.Test;
 
 /**

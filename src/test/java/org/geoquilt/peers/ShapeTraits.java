@@ -1,9 +1,9 @@
 package org.geoquilt.peers;
 
 import java.util.List;
-import org.geoquilt.data.Dimensions;
-import org.geoquilt.data.ShapeKind;
-import org.geoquilt.data.Shapes;
+import org.geoquilt.data.type.Dimensions;
+import org.geoquilt.data.type.Geometries;
+import org.geoquilt.data.type.GeometryType;
 import org.geoquilt.geometry.Geodesy;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
@@ -17,16 +17,16 @@ final class ShapeTraits {
 
   static Geometry withoutEmptyParts(Geometry shape) {
     return hasEmptyPart(shape)
-        ? ShapeKind.of(shape).collect(shape.getFactory(), Geodesy.simpleParts(shape))
+        ? GeometryType.of(shape).collect(shape.getFactory(), Geodesy.simpleParts(shape))
         : shape;
   }
 
   static boolean hasEmptyPart(Geometry shape) {
-    return !shape.isEmpty() && Shapes.parts(shape).stream().anyMatch(Geometry::isEmpty);
+    return !shape.isEmpty() && Geometries.parts(shape).stream().anyMatch(Geometry::isEmpty);
   }
 
   static boolean isCollection(Geometry shape) {
-    return ShapeKind.of(shape) == ShapeKind.GEOMETRYCOLLECTION;
+    return GeometryType.of(shape) == GeometryType.GEOMETRYCOLLECTION;
   }
 
   static boolean isOnePlace(Geometry shape) {
@@ -67,7 +67,7 @@ final class ShapeTraits {
 
   static Geometry withoutPointsOnLines(Geometry shape) {
     Geometry lines = linework(List.of(shape));
-    return ShapeKind.GEOMETRYCOLLECTION.collect(
+    return GeometryType.GEOMETRYCOLLECTION.collect(
         shape.getFactory(),
         Geodesy.simpleParts(Dimensions.XY.force(shape)).stream()
             .filter(part -> !(part instanceof Point && part.isWithinDistance(lines, 1e-9)))

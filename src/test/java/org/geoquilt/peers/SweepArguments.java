@@ -9,9 +9,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.geoquilt.data.Type;
-import org.geoquilt.expression.Expr;
-import org.geoquilt.expression.SpatialSignature;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.function.SpatialSignature;
+import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.peers.SweepCall.Literal;
 
 /**

@@ -5,13 +5,13 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.geoquilt.data.Batch;
-import org.geoquilt.data.SqlException;
-import org.geoquilt.data.TextForm;
-import org.geoquilt.data.Type;
-import org.geoquilt.expression.Evaluator;
-import org.geoquilt.expression.Expr;
+import org.geoquilt.data.format.TextFormat;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.error.SqlException;
 import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.eval.Evaluator;
+import org.geoquilt.expression.ir.Expr;
 import org.locationtech.jts.geom.Geometry;
 
 /**
@@ -53,7 +53,7 @@ record SweepCall(String name, List<Literal> arguments, String sql) {
         .map(
             value ->
                 value instanceof String text && text.startsWith("SRID=")
-                    ? TextForm.parse(Type.GEOMETRY, text)
+                    ? TextFormat.parse(Type.GEOMETRY, text)
                     : value)
         .flatMap(value -> value instanceof List<?> array ? array.stream() : Stream.of(value))
         .filter(Geometry.class::isInstance)
@@ -75,7 +75,7 @@ record SweepCall(String name, List<Literal> arguments, String sql) {
                     each.constant.value() instanceof Geometry shape
                         ? Literal.of(
                             each.constant.type(),
-                            TextForm.print(Type.GEOMETRY, change.apply(shape)))
+                            TextFormat.print(Type.GEOMETRY, change.apply(shape)))
                         : each)
             .toList());
   }
@@ -85,7 +85,7 @@ record SweepCall(String name, List<Literal> arguments, String sql) {
     return new SweepCall(
         function,
         shapes().stream()
-            .map(shape -> Literal.of(Type.GEOGRAPHY, TextForm.print(Type.GEOMETRY, shape)))
+            .map(shape -> Literal.of(Type.GEOGRAPHY, TextFormat.print(Type.GEOMETRY, shape)))
             .toList());
   }
 
@@ -114,7 +114,7 @@ record SweepCall(String name, List<Literal> arguments, String sql) {
     try {
       Expr call = Functions.call(name, arguments.stream().<Expr>map(Literal::constant).toList());
       Object value = Evaluator.compile(call).evaluate(new Batch(1, List.of())).get(0);
-      return new Answer(null, "", value == null ? "NULL" : TextForm.print(call.type(), value));
+      return new Answer(null, "", value == null ? "NULL" : TextFormat.print(call.type(), value));
     } catch (SqlException e) {
       boolean raw =
           e.getCause() != null

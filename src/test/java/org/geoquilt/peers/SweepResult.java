@@ -14,12 +14,12 @@ import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import org.geoquilt.data.Dimensions;
-import org.geoquilt.data.Ewkb;
-import org.geoquilt.data.ShapeKind;
-import org.geoquilt.data.Shapes;
-import org.geoquilt.data.SqlException;
-import org.geoquilt.data.WktWriter;
+import org.geoquilt.data.format.Ewkb;
+import org.geoquilt.data.format.WktWriter;
+import org.geoquilt.data.type.Dimensions;
+import org.geoquilt.data.type.Geometries;
+import org.geoquilt.data.type.GeometryType;
+import org.geoquilt.error.SqlException;
 import org.geoquilt.geometry.Geodesy;
 import org.locationtech.jts.algorithm.Orientation;
 import org.locationtech.jts.algorithm.distance.DiscreteHausdorffDistance;
@@ -173,7 +173,7 @@ record SweepResult(SweepCall call, Answer ours, Answer postgis) {
   }
 
   private static String heading(Geometry shape) {
-    return "SRID=%d;%s %s".formatted(shape.getSRID(), ShapeKind.of(shape), Dimensions.of(shape));
+    return "SRID=%d;%s %s".formatted(shape.getSRID(), GeometryType.of(shape), Dimensions.of(shape));
   }
 
   private static String text(Geometry shape) {
@@ -184,10 +184,10 @@ record SweepResult(SweepCall call, Answer ours, Answer postgis) {
   private static String canonical(Geometry shape) {
     List<String> parts = new ArrayList<>();
     if (shape instanceof GeometryCollection) {
-      Shapes.parts(shape).forEach(part -> parts.add(canonical(part)));
+      Geometries.parts(shape).forEach(part -> parts.add(canonical(part)));
       Collections.sort(parts);
     } else if (shape instanceof Polygon polygon && !shape.isEmpty()) {
-      Shapes.rings(polygon).forEach(ring -> parts.add(canonical(ring)));
+      Geometries.rings(polygon).forEach(ring -> parts.add(canonical(ring)));
       Collections.sort(parts.subList(1, parts.size()));
     } else {
       parts.add(vertices(List.of(shape.getCoordinates())));

@@ -90,7 +90,7 @@ class HostileConnectionsTest {
   @Test
   void aFloodOfStrangersPushesOutItself() throws IOException {
     Socket first = open(CLUSTER.port(1), "");
-    for (int count = 0; count < Server.MAX_STRANGERS + 100; count++) {
+    for (int count = 0; count < PgServer.MAX_STRANGERS + 100; count++) {
       open(CLUSTER.port(1), "");
       open(CLUSTER.consolePort(1), count % 2 == 0 ? "" : "GET / HTTP/1.1\r\nHo");
     }
@@ -140,7 +140,7 @@ class HostileConnectionsTest {
   void oneUserCannotTakeEveryConnection() throws SQLException {
     assertThatThrownBy(
             () -> {
-              for (int count = 0; count <= Sessions.MAX_SESSIONS_OF_A_USER; count++) {
+              for (int count = 0; count <= SessionRegistry.MAX_SESSIONS_OF_A_USER; count++) {
                 eve("");
               }
             })

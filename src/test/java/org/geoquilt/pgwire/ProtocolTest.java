@@ -21,7 +21,7 @@ import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.geoquilt.bench.client.ProbedSockets;
+import org.geoquilt.bench.mix.ProbedSockets;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.session.Analyst;
 import org.junit.jupiter.api.AfterAll;
@@ -216,7 +216,7 @@ class ProtocolTest {
     try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), CLUSTER.port(1))) {
       DataOutputStream output = new DataOutputStream(socket.getOutputStream());
       output.writeInt(16);
-      output.writeInt(Startup.VERSION);
+      output.writeInt(StartupMessage.VERSION);
       output.writeBytes("user\0u\0\0p");
       output.writeInt(Integer.MAX_VALUE);
       assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))

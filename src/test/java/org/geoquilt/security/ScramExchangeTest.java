@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.ScramMechanism;
 import com.ongres.scram.common.StringPreparation;
-import org.geoquilt.data.SqlException;
+import org.geoquilt.error.SqlException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -15,8 +15,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** What somebody in the middle could try. Real clients log in in every other test. */
 class ScramExchangeTest {
   private static final ScramMechanism SHA = ScramMechanism.SCRAM_SHA_256;
-  private static final Verifier VERIFIER = Verifier.of("pencil");
-  private static final String CHANNEL = Verifier.encode("ours".getBytes(UTF_8));
+  private static final ScramVerifier VERIFIER = ScramVerifier.of("pencil");
+  private static final String CHANNEL = ScramVerifier.encode("ours".getBytes(UTF_8));
   private static final String BOUND = "p=tls-server-end-point,,";
   private static final String BARE = "n=,r=abc";
 
@@ -25,7 +25,7 @@ class ScramExchangeTest {
     String challenge = exchange.challenge("SCRAM-SHA-256-PLUS", BOUND + BARE);
     String last =
         "c="
-            + Verifier.encode((BOUND + certificate).getBytes(UTF_8))
+            + ScramVerifier.encode((BOUND + certificate).getBytes(UTF_8))
             + ","
             + challenge.substring(0, challenge.indexOf(','));
     byte[] key =
@@ -35,12 +35,12 @@ class ScramExchangeTest {
                 SHA,
                 StringPreparation.NO_PREPARATION,
                 "pencil".toCharArray(),
-                Verifier.decode(VERIFIER.salt()),
+                ScramVerifier.decode(VERIFIER.salt()),
                 VERIFIER.iterations()));
     byte[] signature =
         ScramFunctions.clientSignature(
             SHA, ScramFunctions.storedKey(SHA, key), String.join(",", BARE, challenge, last));
-    return last + ",p=" + Verifier.encode(ScramFunctions.clientProof(key, signature));
+    return last + ",p=" + ScramVerifier.encode(ScramFunctions.clientProof(key, signature));
   }
 
   @Test

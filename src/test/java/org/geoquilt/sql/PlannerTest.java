@@ -12,24 +12,26 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
-import org.geoquilt.data.Column;
-import org.geoquilt.data.SqlException;
-import org.geoquilt.data.Type;
-import org.geoquilt.expression.Expr;
-import org.geoquilt.join.planning.JoinPlanner;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.optimizer.Optimizer;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.NearestJoin;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Values;
-import org.geoquilt.sql.syntax.Lexer;
-import org.geoquilt.sql.syntax.Token;
+import org.geoquilt.sql.parser.Lexer;
+import org.geoquilt.sql.parser.Token;
+import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.sql.statement.StatementParser;
 import org.geoquilt.tiling.Layout;
 import org.junit.jupiter.api.Test;
 
 class PlannerTest {
-  private static final Environment TABLES = new WarmUp(tablesOfTranscripts());
+  private static final NameEnvironment TABLES = new PlannerWarmUp(tablesOfTranscripts());
 
   @Test
   void makesSpatialExistsAJoinOnItsPredicate() {
@@ -131,7 +133,7 @@ class PlannerTest {
             .mapToObj(i -> ", t%d AS (SELECT k + k AS k FROM t%d)".formatted(i + 1, i))
             .collect(joining());
     Plan plan = plan("WITH t0 AS (TABLE a)" + steps + " SELECT 1 FROM t40 WHERE k > 0");
-    assertThatThrownBy(() -> JoinPlanner.plan(plan, TABLES.snapshot()))
+    assertThatThrownBy(() -> Optimizer.plan(plan, TABLES.snapshot()))
         .hasMessageContaining("too large");
   }
 

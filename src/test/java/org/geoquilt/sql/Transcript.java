@@ -14,8 +14,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.StringJoiner;
-import org.geoquilt.sql.syntax.Lexer;
-import org.geoquilt.sql.syntax.Tokens;
+import org.geoquilt.sql.parser.Lexer;
+import org.geoquilt.sql.parser.Tokens;
 
 /**
  * A file of statements, one to a line. Under each is a comment with what PostGIS answered: the

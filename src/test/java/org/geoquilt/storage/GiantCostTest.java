@@ -8,15 +8,17 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
-import org.geoquilt.data.Batch;
-import org.geoquilt.data.Dimensions;
-import org.geoquilt.data.Ewkb;
-import org.geoquilt.data.Shapes;
-import org.geoquilt.data.Type;
-import org.geoquilt.data.Vector;
+import org.geoquilt.data.format.Ewkb;
+import org.geoquilt.data.type.Dimensions;
+import org.geoquilt.data.type.Geometries;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.Vector;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Cell;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.storage.disk.Volume;
+import org.geoquilt.storage.write.PartSorter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.locationtech.jts.geom.Geometry;
@@ -31,8 +33,9 @@ class GiantCostTest {
   @Test
   void aGiantCostsAtMostTwoAndAHalfTimesItsSizeForEachReplica() {
     Geometry coast = coast();
-    try (Spool spool =
-        new Spool(1, new Schema(List.of(Type.GEOMETRY), 0), Volume.of(scratch), (_, _) -> {})) {
+    try (PartSorter spool =
+        new PartSorter(
+            1, new SegmentSchema(List.of(Type.GEOMETRY), 0), Volume.of(scratch), (_, _) -> {})) {
       spool.append(new Batch(1, List.of(Vector.of(Type.GEOMETRY, coast))));
       spool.finish();
       CountingOutputStream replica = new CountingOutputStream(OutputStream.nullOutputStream());
@@ -53,7 +56,7 @@ class GiantCostTest {
       ordinates[2 * vertex + 1] = radius * Math.sin(angle);
     }
     System.arraycopy(ordinates, 0, ordinates, 2 * VERTICES, 2);
-    return Shapes.factory(0).createPolygon(Dimensions.XY.vertices(ordinates));
+    return Geometries.factory(0).createPolygon(Dimensions.XY.vertices(ordinates));
   }
 
   /** Over 5,000 tiles across the shape, dealt out at random: the worst that placement could do. */

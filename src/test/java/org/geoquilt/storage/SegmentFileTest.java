@@ -7,13 +7,15 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.geoquilt.data.Batch;
-import org.geoquilt.data.DictionaryVector;
-import org.geoquilt.data.Rows;
-import org.geoquilt.data.Type;
-import org.geoquilt.data.Vector;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.DictionaryVector;
+import org.geoquilt.data.vector.RowNumbers;
+import org.geoquilt.data.vector.Vector;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.Presence;
+import org.geoquilt.storage.format.RandomRows;
+import org.geoquilt.storage.write.TestSegments;
 import org.junit.jupiter.api.Test;
 
 class SegmentFileTest {
@@ -39,7 +41,7 @@ class SegmentFileTest {
         values[row] = bits % 3 == 0 && random.nextInt(5) == 0 ? null : value;
       }
       Segment segment = placeless(Type.BIGINT, values);
-      Vector column = segment.read(0, Rows.range(0, values.length));
+      Vector column = segment.read(0, RowNumbers.range(0, values.length));
       for (int trial = 0; trial < 100; trial++) {
         checkFilters(segment, column, bound(random, column), bound(random, column), random);
       }
@@ -63,7 +65,7 @@ class SegmentFileTest {
     int[] kept = new int[to - from];
     int count = segment.selectBetween(0, low, high, from, to, kept);
     assertThat(Arrays.copyOf(kept, count)).isEqualTo(expected);
-    kept = Rows.range(from, to);
+    kept = RowNumbers.range(from, to);
     count = segment.keepBetween(0, low, high, kept, kept.length);
     assertThat(Arrays.copyOf(kept, count)).isEqualTo(expected);
   }
@@ -80,7 +82,7 @@ class SegmentFileTest {
     long[] ids = LongStream.range(0, values.length).toArray();
     Batch batch = new Batch(values.length, List.of(Vector.of(type, values)));
     List<Presence> presences = Arrays.stream(ids).mapToObj(id -> Presence.of(null, id)).toList();
-    return new TestSegments(1, new Schema(List.of(type), -1), batch, ids, presences)
+    return new TestSegments(1, new SegmentSchema(List.of(type), -1), batch, ids, presences)
         .covering(KeyRanges.ALL);
   }
 }

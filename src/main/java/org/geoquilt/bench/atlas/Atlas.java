@@ -80,7 +80,7 @@ public final class Atlas {
 
   /** The geometry of the row with this id, if there is one. */
   public Optional<Geometry> geometry(AtlasTable table, long id) {
-    return Optional.ofNullable(row(table, id)).map(Row::geometry);
+    return Optional.ofNullable(row(table, id)).map(AtlasRow::geometry);
   }
 
   /**
@@ -103,7 +103,7 @@ public final class Atlas {
       long count = Math.min(IDS_PER_WRITE * ids.step, ids.end - first);
       lines.setLength(0);
       for (long id = first; id < first + count; id += ids.step) {
-        Row row = row(table, id);
+        AtlasRow row = row(table, id);
         if (row != null) {
           lines.append(id).append(',').append(row.attributes).append(',');
           lines.append(HEX.formatHex(row.shape.ewkb())).append('\n');
@@ -115,7 +115,7 @@ public final class Atlas {
   }
 
   /** The row with this id, or null. */
-  public Row row(AtlasTable table, long id) {
+  public AtlasRow row(AtlasTable table, long id) {
     return switch (table) {
       case SIGHTINGS -> sighting(id);
       case PARCELS -> parcel(id);
@@ -124,35 +124,35 @@ public final class Atlas {
     };
   }
 
-  private Row sighting(long id) {
-    Dice dice = land.dice(Stream.SIGHTING, id);
-    Shape place = sightingPlace(dice);
-    return new Row(id, dice.zipf(SPECIES) + "," + day(dice) + "," + dice.zipf(200), place);
+  private AtlasRow sighting(long id) {
+    SplitMix64 dice = land.dice(Stream.SIGHTING, id);
+    AtlasShape place = sightingPlace(dice);
+    return new AtlasRow(id, dice.zipf(SPECIES) + "," + day(dice) + "," + dice.zipf(200), place);
   }
 
   /** 40% in cities (a tenth of those on a few exact spots), 25% by reserves, the rest anywhere. */
-  private Shape sightingPlace(Dice dice) {
+  private AtlasShape sightingPlace(SplitMix64 dice) {
     double kind = dice.unit();
     if (kind < 0.40) {
-      Dice place = kind < 0.04 ? land.dice(Stream.HOTSPOT, dice.zipf(1_000)) : dice;
+      SplitMix64 place = kind < 0.04 ? land.dice(Stream.HOTSPOT, dice.zipf(1_000)) : dice;
       int cell = land.cityCell((int) place.below(land.cityCells()));
       int row = cell / land.columns;
-      return new Shape.Point(
+      return new AtlasShape.Point(
           WEST + (cell % land.columns + place.unit()) * CELL, SOUTH + (row + place.unit()) * CELL);
     }
     if (kind < 0.65) {
       Disc reserve = reserveDisc(land.dice(Stream.RESERVE, dice.below(ids(AtlasTable.RESERVES))));
-      return new Shape.Point(
+      return new AtlasShape.Point(
           reserve.x() + reserve.radius() * dice.between(-1, 1),
           reserve.y() + reserve.radius() * dice.between(-1, 1));
     }
-    return new Shape.Point(WEST + land.width * dice.unit(), SOUTH + land.height * dice.unit());
+    return new AtlasShape.Point(WEST + land.width * dice.unit(), SOUTH + land.height * dice.unit());
   }
 
   /** A cell of the grid, or a lot of a city cell; null for the id of the city cell itself. */
-  private Row parcel(long id) {
+  private AtlasRow parcel(long id) {
     long lot = id - land.cells();
-    Shape shape;
+    AtlasShape shape;
     if (lot >= 0) {
       int cell = land.cityCell((int) (lot / (LOTS * LOTS)));
       long column = (long) (cell % land.columns) * LOTS + lot % LOTS;
@@ -163,59 +163,61 @@ public final class Atlas {
     } else {
       shape = jitteredSquare(Stream.CORNER, CELL, id % land.columns, id / land.columns);
     }
-    Dice dice = land.dice(Stream.PARCEL, id);
+    SplitMix64 dice = land.dice(Stream.PARCEL, id);
     String use = dice.oneOf(lot < 0 ? RURAL_USES : URBAN_USES);
-    return new Row(id, use + "," + Math.round(dice.logNormal(2e5, 1)), shape);
+    return new AtlasRow(id, use + "," + Math.round(dice.logNormal(2e5, 1)), shape);
   }
 
   /** Each vertex is moved by its own dice, so neighbours share their edges exactly. */
-  private Shape jitteredSquare(Stream stream, double side, long column, long row) {
+  private AtlasShape jitteredSquare(Stream stream, double side, long column, long row) {
     double[] ring = new double[PARCEL_STEPS.length];
     for (int i = 0; i < ring.length; i += 2) {
       long across = 2 * column + PARCEL_STEPS[i];
       long up = 2 * row + PARCEL_STEPS[i + 1];
-      Dice vertex = land.dice(stream, (across << 32) | up);
+      SplitMix64 vertex = land.dice(stream, (across << 32) | up);
       ring[i] = WEST + side / 2 * (across + vertex.between(-0.24, 0.24));
       ring[i + 1] = SOUTH + side / 2 * (up + vertex.between(-0.24, 0.24));
     }
-    return new Shape.Polygon(List.of(ring));
+    return new AtlasShape.Polygon(List.of(ring));
   }
 
   /** 80% of the burns fall in fire-prone zones, where they lie many deep. */
-  private Row burn(long id) {
-    Dice dice = land.dice(Stream.BURN, id);
+  private AtlasRow burn(long id) {
+    SplitMix64 dice = land.dice(Stream.BURN, id);
     double x = WEST + land.width * dice.unit();
     double y = SOUTH + land.height * dice.unit();
     if (dice.unit() < 0.8) {
-      Dice zone = land.dice(Stream.ZONE, dice.below(Math.max(1, Math.round(800 * land.scale))));
+      SplitMix64 zone =
+          land.dice(Stream.ZONE, dice.below(Math.max(1, Math.round(800 * land.scale))));
       x = WEST + land.width * zone.between(0.05, 0.95) + dice.between(-0.072, 0.072);
       y = SOUTH + land.height * zone.between(0.05, 0.95) + dice.between(-0.072, 0.072);
     }
     Disc disc = new Disc(x, y, Math.min(0.3, dice.logNormal(0.004, 0.9)));
-    return new Row(id, day(dice) + "," + (1 + dice.below(4)), Outlines.blob(disc, dice));
+    return new AtlasRow(id, day(dice) + "," + (1 + dice.below(4)), Outlines.blob(disc, dice));
   }
 
   /** The first reserves are giants: one coast and a few rivers, each across the whole map. */
-  private Row reserve(long id) {
+  private AtlasRow reserve(long id) {
     if (id == 0) {
-      return new Row(id, "Coast,coast", Outlines.coast(land));
+      return new AtlasRow(id, "Coast,coast", Outlines.coast(land));
     }
     if (id <= RIVERS) {
-      return new Row(id, "River " + id + ",river", Outlines.river(land, id));
+      return new AtlasRow(id, "River " + id + ",river", Outlines.river(land, id));
     }
-    Dice dice = land.dice(Stream.RESERVE, id);
+    SplitMix64 dice = land.dice(Stream.RESERVE, id);
     Disc disc = reserveDisc(dice);
-    return new Row(id, "Reserve " + id + "," + dice.oneOf(CATEGORIES), Outlines.blob(disc, dice));
+    return new AtlasRow(
+        id, "Reserve " + id + "," + dice.oneOf(CATEGORIES), Outlines.blob(disc, dice));
   }
 
-  private Disc reserveDisc(Dice dice) {
+  private Disc reserveDisc(SplitMix64 dice) {
     return new Disc(
         WEST + land.width * dice.unit(),
         SOUTH + land.height * dice.unit(),
         Math.min(0.6, dice.logNormal(0.006, 1.0)));
   }
 
-  private static LocalDate day(Dice dice) {
+  private static LocalDate day(SplitMix64 dice) {
     return EPOCH.plusDays(dice.below(DAYS));
   }
 }

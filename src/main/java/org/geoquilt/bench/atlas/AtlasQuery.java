@@ -23,7 +23,7 @@ public enum AtlasQuery {
 
   AtlasQuery(int share) {
     this.share = share;
-    this.template = Texts.read("queries/" + label() + ".sql").orElseThrow();
+    this.template = AtlasResources.read("queries/" + label() + ".sql").orElseThrow();
   }
 
   /** One query, by the shares of the mix. */
@@ -42,7 +42,7 @@ public enum AtlasQuery {
     return name().toLowerCase(Locale.ROOT);
   }
 
-  public String sql(Parameters parameters) {
+  public String sql(QueryParameters parameters) {
     return template
         .replace(":day", Integer.toString(parameters.day()))
         .replace(":species", Integer.toString(parameters.species()))
@@ -51,11 +51,11 @@ public enum AtlasQuery {
   }
 
   /**
-   * PostGIS's answer for {@link Parameters#CHECKED} and seed 1, before any late load, as {@code
-   * psql -At} prints it. It is known for scales 0.00025 and 0.0025.
+   * PostGIS's answer for {@link QueryParameters#CHECKED} and seed 1, before any late load, as
+   * {@code psql -At} prints it. It is known for scales 0.00025 and 0.0025.
    */
   public Optional<String> expected(double scale) {
     String folder = BigDecimal.valueOf(scale).stripTrailingZeros().toPlainString();
-    return Texts.read("expected/" + folder + "/" + label() + ".txt");
+    return AtlasResources.read("expected/" + folder + "/" + label() + ".txt");
   }
 }

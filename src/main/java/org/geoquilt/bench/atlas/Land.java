@@ -44,7 +44,7 @@ final class Land {
     height = rows * CELL;
     int wanted = Math.max(1, columns * rows / 1000);
     for (int rank = 1; urban.cardinality() < wanted; rank++) {
-      Dice dice = dice(Stream.CITY, rank);
+      SplitMix64 dice = dice(Stream.CITY, rank);
       int side = (int) Math.max(1, Math.sqrt(wanted / (5.0 * rank)));
       int corner = (int) dice.below(rows - side) * columns + (int) dice.below(columns - side);
       for (int row = 0; row < side; row++) {
@@ -54,8 +54,8 @@ final class Land {
     cityCells = urban.stream().toArray();
   }
 
-  Dice dice(Stream stream, long index) {
-    return new Dice(new Dice(seed * 64 + stream.ordinal()).next() + index);
+  SplitMix64 dice(Stream stream, long index) {
+    return new SplitMix64(new SplitMix64(seed * 64 + stream.ordinal()).next() + index);
   }
 
   long cells() {

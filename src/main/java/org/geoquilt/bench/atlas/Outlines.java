@@ -13,15 +13,15 @@ final class Outlines {
   private Outlines() {}
 
   /** A ragged outline with more vertices the larger it is; one in five has a hole. */
-  static Shape blob(Disc disc, Dice dice) {
+  static AtlasShape blob(Disc disc, SplitMix64 dice) {
     double[] shell = ring(disc, dice);
-    return new Shape.Polygon(
+    return new AtlasShape.Polygon(
         dice.unit() < 0.2
             ? List.of(shell, ring(new Disc(disc.x, disc.y, disc.radius / 5), dice))
             : List.of(shell));
   }
 
-  private static double[] ring(Disc disc, Dice dice) {
+  private static double[] ring(Disc disc, SplitMix64 dice) {
     int vertices = (int) Math.max(12, disc.radius * 20_000);
     long noise = dice.next();
     double[] ring = new double[2 * vertices];
@@ -35,7 +35,7 @@ final class Outlines {
   }
 
   /** Everything south of a fractal shore line. */
-  static Shape coast(Land land) {
+  static AtlasShape coast(Land land) {
     int vertices = (int) (1e6 * Math.sqrt(land.scale));
     long noise = land.dice(Land.Stream.GIANT, 0).next();
     double[] ring = new double[2 * vertices + 4];
@@ -46,13 +46,13 @@ final class Outlines {
     }
     double[] southernEdge = {WEST, SOUTH, WEST + land.width, SOUTH};
     System.arraycopy(southernEdge, 0, ring, 2 * vertices, southernEdge.length);
-    return new Shape.Polygon(List.of(ring));
+    return new AtlasShape.Polygon(List.of(ring));
   }
 
   /** A thin, meandering, diagonal band: its bounding box covers far more than it does. */
-  static Shape river(Land land, long id) {
+  static AtlasShape river(Land land, long id) {
     int bank = (int) (2e5 * Math.sqrt(land.scale));
-    Dice dice = land.dice(Land.Stream.GIANT, id);
+    SplitMix64 dice = land.dice(Land.Stream.GIANT, id);
     long noise = dice.next();
     double from = dice.between(0.1, 0.4);
     double to = dice.between(0.6, 0.9);
@@ -68,7 +68,7 @@ final class Outlines {
       ring[2 * back] = ring[2 * i];
       ring[2 * back + 1] = y + 0.004;
     }
-    return new Shape.Polygon(List.of(ring));
+    return new AtlasShape.Polygon(List.of(ring));
   }
 
   /** Noise in (-1, 1) with period 1 and detail down to 1 / finest. */
@@ -77,8 +77,8 @@ final class Outlines {
     double weight = 0.45;
     for (long knots = 4; knots <= finest; knots *= 2, weight *= 0.55) {
       long knot = (long) (at * knots);
-      double left = new Dice(noise + knots + knot % knots).between(-1, 1);
-      double right = new Dice(noise + knots + (knot + 1) % knots).between(-1, 1);
+      double left = new SplitMix64(noise + knots + knot % knots).between(-1, 1);
+      double right = new SplitMix64(noise + knots + (knot + 1) % knots).between(-1, 1);
       sum += weight * (left + (right - left) * (at * knots - knot));
     }
     return sum;

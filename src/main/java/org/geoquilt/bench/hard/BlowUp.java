@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import org.geoquilt.bench.client.Client;
+import org.geoquilt.bench.mix.BenchClient;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.index.strtree.STRtree;
 
@@ -30,16 +30,16 @@ public final class BlowUp {
    *
    * @param share its exchanged bytes over those of the first join's pairs
    */
-  record Chain(String third, long pairs, long rows, Cost cost, double share) {}
+  record Chain(String third, long pairs, long rows, QueryCost cost, double share) {}
 
-  private final Client client;
+  private final BenchClient client;
   private final SplittableRandom random = new SplittableRandom(1);
   private final int squares;
   private final double side;
   private final List<Geometry> first;
   private final List<Geometry> second;
 
-  BlowUp(Client client, int squares) {
+  BlowUp(BenchClient client, int squares) {
     this.client = client;
     this.squares = squares;
     side = EXTENT * Math.sqrt(PARTNERS / squares) / 2;
@@ -47,7 +47,7 @@ public final class BlowUp {
     second = scattered(squares, side, 0);
   }
 
-  public static void run(Client client, int squares, PrintStream out)
+  public static void run(BenchClient client, int squares, PrintStream out)
       throws SQLException, IOException {
     for (Chain chain : new BlowUp(client, squares).measure()) {
       out.printf(
@@ -98,7 +98,7 @@ public final class BlowUp {
         SELECT count(*), sum(a.id + c.id) FROM chain_first a
         JOIN chain_second b ON ST_Intersects(a.geom, b.geom)
         JOIN chain_%s c ON ST_Intersects(b.geom, c.geom)""";
-    Cost cost = Cost.of(client, sql.formatted(name), rows, sum);
+    QueryCost cost = QueryCost.of(client, sql.formatted(name), rows, sum);
     return new Chain(
         name, pairs, rows, cost, (double) cost.exchangedBytes() / BYTES_PER_PAIR / pairs);
   }

@@ -10,7 +10,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
-import org.geoquilt.bench.client.Client;
+import org.geoquilt.bench.mix.BenchClient;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryFactory;
@@ -20,10 +20,10 @@ import org.locationtech.jts.io.WKBWriter;
 final class Fixture implements AutoCloseable {
   static final GeometryFactory FACTORY = new GeometryFactory();
 
-  private final Client client;
+  private final BenchClient client;
   private final List<String> tables = new ArrayList<>();
 
-  Fixture(Client client) {
+  Fixture(BenchClient client) {
     this.client = client;
   }
 

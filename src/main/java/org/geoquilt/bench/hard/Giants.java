@@ -10,7 +10,7 @@ import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.geoquilt.bench.client.Client;
+import org.geoquilt.bench.mix.BenchClient;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.prep.PreparedGeometry;
@@ -49,20 +49,20 @@ public final class Giants {
     }
   }
 
-  private final Client client;
+  private final BenchClient client;
   private final SplittableRandom random = new SplittableRandom(1);
   private final int vertices;
   private final Geometry island;
   private final long size;
 
-  Giants(Client client, int vertices) {
+  Giants(BenchClient client, int vertices) {
     this.client = client;
     this.vertices = vertices;
     island = island(0);
     size = new WKBWriter().write(island).length;
   }
 
-  public static void run(Client client, int vertices, PrintStream out)
+  public static void run(BenchClient client, int vertices, PrintStream out)
       throws SQLException, IOException {
     Figures figures = new Giants(client, vertices).measure();
     out.printf("%d bytes across %d tiles; in multiples of that:%n", figures.size, figures.tiles);
@@ -113,7 +113,7 @@ public final class Giants {
     String sql =
         "SELECT count(*), sum(o.id) FROM giant_islands g JOIN %s o ON %s(g.geom, o.geom)"
             .formatted(table, function);
-    Cost cost = Cost.of(client, sql, ids.length, IntStream.of(ids).asLongStream().sum());
+    QueryCost cost = QueryCost.of(client, sql, ids.length, IntStream.of(ids).asLongStream().sum());
     return (double) cost.exchangedBytes() / size;
   }
 

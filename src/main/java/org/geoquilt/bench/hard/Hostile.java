@@ -15,8 +15,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.geoquilt.bench.client.Client;
-import org.geoquilt.bench.client.Server;
+import org.geoquilt.bench.mix.BenchClient;
+import org.geoquilt.bench.mix.BenchServer;
 
 /**
  * Queries that want more memory than a small node has, or that compute for very long on one row.
@@ -39,13 +39,13 @@ public final class Hostile implements AutoCloseable {
    */
   public record Outcome(List<String> attackers, List<String> bystander, Duration took) {}
 
-  private final Server server;
-  private final Client client;
+  private final BenchServer server;
+  private final BenchClient client;
   private final Map<String, String> queries = new LinkedHashMap<>();
   private final String expected;
 
   /** Loads the tables that the queries read. */
-  public Hostile(Server server) throws SQLException, IOException {
+  public Hostile(BenchServer server) throws SQLException, IOException {
     this.server = server;
     String file = Resources.toString(Resources.getResource(Hostile.class, "hostile.sql"), UTF_8);
     for (String entry : Splitter.on("-- ").omitEmptyStrings().split(file)) {
@@ -69,7 +69,8 @@ public final class Hostile implements AutoCloseable {
   }
 
   /** Runs the queries whose names match a pattern. */
-  public static void run(Server server, String names, int copies, Duration timeout, PrintStream out)
+  public static void run(
+      BenchServer server, String names, int copies, Duration timeout, PrintStream out)
       throws SQLException, IOException {
     try (Hostile hostile = new Hostile(server)) {
       for (String name :
@@ -110,7 +111,7 @@ public final class Hostile implements AutoCloseable {
   }
 
   private String outcomeOf(String sql, Duration timeout) {
-    try (Client attacker = server.connect(0)) {
+    try (BenchClient attacker = server.connect(0)) {
       attacker.execute("SET statement_timeout = " + timeout.toMillis());
       attacker.execute(sql);
       return ANSWERED;

@@ -11,7 +11,7 @@ import java.util.SplittableRandom;
 import java.util.StringJoiner;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.geoquilt.bench.client.Client;
+import org.geoquilt.bench.mix.BenchClient;
 import org.locationtech.jts.geom.Coordinate;
 
 /**
@@ -35,7 +35,7 @@ public final class Skew implements AutoCloseable {
       SELECT count(*), sum(s.id), sum(p.id)
       FROM skew_points s JOIN skew_parcels p ON ST_Intersects(p.geom, s.geom)""";
 
-  private final Client client;
+  private final BenchClient client;
   private final Fixture fixture;
   private final SplittableRandom random = new SplittableRandom(1);
   private final int points;
@@ -44,7 +44,7 @@ public final class Skew implements AutoCloseable {
   /** What {@link #JOIN} must give. */
   private final long[] answer = new long[3];
 
-  Skew(Client client, int points) throws SQLException, IOException {
+  Skew(BenchClient client, int points) throws SQLException, IOException {
     this.client = client;
     this.points = points;
     fixture = new Fixture(client);
@@ -60,7 +60,7 @@ public final class Skew implements AutoCloseable {
   }
 
   /** After each load, joins {@code runs} times to warm up, and as often again to measure. */
-  public static void run(Client client, int points, int runs, PrintStream out)
+  public static void run(BenchClient client, int points, int runs, PrintStream out)
       throws SQLException, IOException {
     out.println("busiest / mean CPU: of one join (median, 10%, 90%), and of all added up");
     try (Skew skew = new Skew(client, points)) {
@@ -86,7 +86,7 @@ public final class Skew implements AutoCloseable {
   /** The sum shows what the layout does; single runs add whatever else the machine was doing. */
   private String measure(int runs) throws SQLException {
     double[] before = workerCpu();
-    List<Cost> costs = new ArrayList<>();
+    List<QueryCost> costs = new ArrayList<>();
     for (int run = 0; run < runs; run++) {
       costs.add(join());
     }
@@ -95,7 +95,7 @@ public final class Skew implements AutoCloseable {
     DoubleSummaryStatistics spent =
         IntStream.range(0, workers).mapToDouble(at -> after[at] - before[at]).summaryStatistics();
     costs.sort(Comparator.comparingDouble(Skew::busiestShare));
-    Cost median = costs.get(runs / 2);
+    QueryCost median = costs.get(runs / 2);
     return "%.2f (%.2f, %.2f)  %.2f  %.0f ms of CPU, %d bytes exchanged"
         .formatted(
             workers * busiestShare(median),
@@ -114,7 +114,7 @@ public final class Skew implements AutoCloseable {
         .toArray();
   }
 
-  private static double busiestShare(Cost cost) {
+  private static double busiestShare(QueryCost cost) {
     return cost.busiestCpuMillis() / cost.cpuMillis();
   }
 
@@ -161,8 +161,8 @@ public final class Skew implements AutoCloseable {
     }
   }
 
-  Cost join() throws SQLException {
-    return Cost.of(client, JOIN, answer);
+  QueryCost join() throws SQLException {
+    return QueryCost.of(client, JOIN, answer);
   }
 
   @Override

@@ -7,8 +7,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
-import org.geoquilt.bench.client.Client;
-import org.geoquilt.bench.client.Server;
+import org.geoquilt.bench.mix.BenchClient;
+import org.geoquilt.bench.mix.BenchServer;
 
 /** How long the workers go on spending CPU on a long join after its client has stopped it. */
 public final class Stopping {
@@ -49,18 +49,18 @@ public final class Stopping {
                 ORDER BY a.geom <-> b.geom LIMIT 2) b"""),
           new LongJoin("all pairs", "chain_first a, chain_second b WHERE a.id * 0.5 > b.id"));
 
-  private final Server server;
-  private final Client watcher;
+  private final BenchServer server;
+  private final BenchClient watcher;
 
-  private Stopping(Server server, Client watcher) {
+  private Stopping(BenchServer server, BenchClient watcher) {
     this.server = server;
     this.watcher = watcher;
   }
 
   /** Joins the tables of {@link BlowUp}. */
-  public static void run(Server server, int squares, PrintStream out)
+  public static void run(BenchServer server, int squares, PrintStream out)
       throws SQLException, IOException, InterruptedException {
-    try (Client watcher = server.connect(0);
+    try (BenchClient watcher = server.connect(0);
         Fixture fixture = new Fixture(watcher)) {
       new BlowUp(watcher, squares).load(fixture);
       Stopping stopping = new Stopping(server, watcher);
@@ -76,7 +76,7 @@ public final class Stopping {
   }
 
   private long millisToStop(String sql, Way way) throws SQLException, InterruptedException {
-    try (Client client = server.connect(0)) {
+    try (BenchClient client = server.connect(0)) {
       if (way == Way.TIMEOUT) {
         client.execute("SET statement_timeout = " + HEAD_START.toMillis());
       }

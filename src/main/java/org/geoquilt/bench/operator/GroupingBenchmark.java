@@ -9,15 +9,15 @@ import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.geoquilt.data.Batch;
-import org.geoquilt.data.BatchSource;
-import org.geoquilt.data.DictionaryVector;
-import org.geoquilt.data.DoubleVector;
-import org.geoquilt.data.LongVector;
-import org.geoquilt.data.ObjectVector;
-import org.geoquilt.data.Type;
-import org.geoquilt.data.Vector;
-import org.geoquilt.operator.aggregate.Grouping;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.data.vector.DictionaryVector;
+import org.geoquilt.data.vector.DoubleVector;
+import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.data.vector.ObjectVector;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.operator.aggregate.GroupingSpec;
 import org.geoquilt.operator.aggregate.PartialAggregation;
 import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.plan.AggregateCall;
@@ -25,7 +25,7 @@ import org.geoquilt.plan.AggregateSignature;
 import org.geoquilt.plan.PartialAggregate;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Values;
-import org.geoquilt.storage.Volume;
+import org.geoquilt.storage.disk.Volume;
 
 /**
  * Times partial aggregation on the kinds of batch that a spatial join produces, beside a hash map
@@ -102,7 +102,7 @@ public final class GroupingBenchmark {
 
   private void report(String name, List<Integer> keys, AggregateCall... calls) {
     Plan input = new Values(TYPES, batches.getFirst());
-    List<Type> states = Grouping.of(input, keys, List.of(calls)).stateTypes();
+    List<Type> states = GroupingSpec.of(input, keys, List.of(calls)).stateTypes();
     PartialAggregate plan = new PartialAggregate(input, keys, List.of(calls), states);
     System.out.printf(
         "%-34s %6.2f %11.2f%n", name, best(() -> aggregate(plan)), best(() -> countBoxed(keys)));

@@ -9,8 +9,8 @@ import java.io.Writer;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.SplittableRandom;
-import org.geoquilt.bench.client.Client;
-import org.geoquilt.bench.client.Server;
+import org.geoquilt.bench.mix.BenchClient;
+import org.geoquilt.bench.mix.BenchServer;
 import org.postgresql.copy.CopyOut;
 
 /**
@@ -31,21 +31,21 @@ public final class LargeQueriesBenchmark {
     String answer() throws SQLException, InterruptedException;
   }
 
-  private final Client client;
+  private final BenchClient client;
   private final long rows;
   private final long groups;
   private final String table;
 
-  private LargeQueriesBenchmark(Client client, long rows) {
+  private LargeQueriesBenchmark(BenchClient client, long rows) {
     this.client = client;
     this.rows = rows;
     this.groups = rows / 5 * 2;
     this.table = "readings_" + rows;
   }
 
-  public static void run(Server server, long rows)
+  public static void run(BenchServer server, long rows)
       throws SQLException, IOException, InterruptedException {
-    try (Client client = server.connect(0)) {
+    try (BenchClient client = server.connect(0)) {
       LargeQueriesBenchmark benchmark = new LargeQueriesBenchmark(client, rows / 5 * 5);
       benchmark.load();
       benchmark.measureAll();

@@ -13,8 +13,8 @@ import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.Presence;
 import org.geoquilt.tiling.Layout;
-import org.geoquilt.tiling.Sample;
-import org.geoquilt.tiling.Sampler;
+import org.geoquilt.tiling.sampling.Sample;
+import org.geoquilt.tiling.sampling.Sampler;
 import org.locationtech.jts.geom.Geometry;
 
 /**

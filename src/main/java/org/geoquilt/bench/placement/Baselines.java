@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.geoquilt.tiling.Layout;
-import org.geoquilt.tiling.Placement;
 import org.geoquilt.tiling.Tile;
+import org.geoquilt.tiling.placement.Placement;
 
 /** Simpler placements of the same tiles. */
 final class Baselines {

@@ -16,9 +16,9 @@ import org.geoquilt.bench.atlas.AtlasTable;
 import org.geoquilt.bench.placement.AtlasSample.Extent;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.tiling.Layout;
-import org.geoquilt.tiling.Placement;
-import org.geoquilt.tiling.ReplicaChoice;
 import org.geoquilt.tiling.Tile;
+import org.geoquilt.tiling.placement.Placement;
+import org.geoquilt.tiling.routing.ReplicaSelector;
 
 /** Measures one layout. */
 final class Figures {
@@ -149,7 +149,7 @@ final class Figures {
   }
 
   private Collection<KeyRanges> shares(KeyRanges ranges, Set<String> usable) {
-    return ReplicaChoice.divide(layout, ranges, usable, Map.of()).shares().values();
+    return ReplicaSelector.divide(layout, ranges, usable, Map.of()).shares().values();
   }
 
   private double greatestWeight(Collection<KeyRanges> shares) {

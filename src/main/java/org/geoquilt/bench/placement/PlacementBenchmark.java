@@ -9,8 +9,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.geoquilt.bench.atlas.Atlas;
 import org.geoquilt.tiling.Layout;
-import org.geoquilt.tiling.Placement;
-import org.geoquilt.tiling.Sample;
+import org.geoquilt.tiling.placement.Placement;
+import org.geoquilt.tiling.sampling.Sample;
 
 /** Places a sample of Atlas on some workers, each on its own host, and prints a Markdown table. */
 public final class PlacementBenchmark {

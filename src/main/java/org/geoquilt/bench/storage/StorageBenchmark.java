@@ -8,16 +8,16 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.geoquilt.bench.atlas.Atlas;
 import org.geoquilt.bench.atlas.AtlasTable;
-import org.geoquilt.data.Batch;
-import org.geoquilt.data.Rows;
-import org.geoquilt.data.Type;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.geometry.KeyRanges;
-import org.geoquilt.storage.PartRef;
-import org.geoquilt.storage.Schema;
 import org.geoquilt.storage.Segment;
-import org.geoquilt.storage.Spool;
-import org.geoquilt.storage.Store;
-import org.geoquilt.storage.Volume;
+import org.geoquilt.storage.SegmentSchema;
+import org.geoquilt.storage.disk.Volume;
+import org.geoquilt.storage.store.PartRef;
+import org.geoquilt.storage.store.SegmentStore;
+import org.geoquilt.storage.write.PartSorter;
 import org.locationtech.jts.geom.Geometry;
 
 /**
@@ -25,8 +25,9 @@ import org.locationtech.jts.geom.Geometry;
  * arguments are an empty directory and the scale.
  */
 public final class StorageBenchmark {
-  private static final Schema SIGHTINGS =
-      new Schema(List.of(Type.BIGINT, Type.INTEGER, Type.DATE, Type.INTEGER, Type.GEOMETRY), 4);
+  private static final SegmentSchema SIGHTINGS =
+      new SegmentSchema(
+          List.of(Type.BIGINT, Type.INTEGER, Type.DATE, Type.INTEGER, Type.GEOMETRY), 4);
   private static final int SPECIES = 1;
   private static final int SEEN_ON = 2;
   private static final int DAYS = 9000;
@@ -42,20 +43,20 @@ public final class StorageBenchmark {
 
   public static void main(String[] arguments) {
     Path directory = Path.of(arguments[0]);
-    try (Store store = Store.open(directory)) {
+    try (SegmentStore store = SegmentStore.open(directory)) {
       List<PartRef> parts =
           List.of(load(new Atlas(Double.parseDouble(arguments[1]), 1), store, directory));
-      try (var lease = store.lease()) {
-        timeReading(store, parts, lease.view(parts).rows().getFirst().segment());
+      try (var refs = store.lease()) {
+        timeReading(store, parts, refs.view(parts).rows().getFirst().segment());
       }
       store.trim(1, KeyRanges.NONE, 0, () -> {});
     }
   }
 
-  private static PartRef load(Atlas atlas, Store store, Path directory) {
+  private static PartRef load(Atlas atlas, SegmentStore store, Path directory) {
     long rows = atlas.ids(AtlasTable.SIGHTINGS);
     long spooling = 0;
-    try (Spool spool = new Spool(1, SIGHTINGS, Volume.of(directory), (_, _) -> {})) {
+    try (PartSorter spool = new PartSorter(1, SIGHTINGS, Volume.of(directory), (_, _) -> {})) {
       for (long first = 0; first < rows; first += Batch.TARGET_ROWS) {
         Batch batch = sightings(atlas, first, Math.min(rows, first + Batch.TARGET_ROWS));
         spooling -= cpuNanos();
@@ -89,7 +90,7 @@ public final class StorageBenchmark {
     return Batch.ofRows(SIGHTINGS.types(), rows);
   }
 
-  private static void timeReading(Store store, List<PartRef> parts, Segment segment) {
+  private static void timeReading(SegmentStore store, List<PartRef> parts, Segment segment) {
     int[] kept = new int[Batch.TARGET_ROWS];
     double[] x = new double[kept.length];
     double[] y = new double[kept.length];
@@ -109,17 +110,21 @@ public final class StorageBenchmark {
     time(
         "list the rows (included below)",
         rows,
-        (from, to) -> Rows.range(from, to)[(to - from) / 2]);
+        (from, to) -> RowNumbers.range(from, to)[(to - from) / 2]);
     time(
         "keep half",
         rows,
-        (from, to) -> segment.keepBetween(SEEN_ON, 0, DAYS / 2, Rows.range(from, to), to - from));
-    time("read a column", rows, (from, to) -> segment.read(SEEN_ON, Rows.range(from, to)).size());
+        (from, to) ->
+            segment.keepBetween(SEEN_ON, 0, DAYS / 2, RowNumbers.range(from, to), to - from));
+    time(
+        "read a column",
+        rows,
+        (from, to) -> segment.read(SEEN_ON, RowNumbers.range(from, to)).size());
     time(
         "read points",
         rows,
         (from, to) -> {
-          segment.readPoints(Rows.range(from, to), x, y);
+          segment.readPoints(RowNumbers.range(from, to), x, y);
           return (long) x[0];
         });
     time(
@@ -134,8 +139,8 @@ public final class StorageBenchmark {
         "lease and view, once a batch",
         rows,
         (_, _) -> {
-          try (var lease = store.lease()) {
-            int pieces = lease.view(parts).rows().size();
+          try (var refs = store.lease()) {
+            int pieces = refs.view(parts).rows().size();
             return pieces;
           }
         });

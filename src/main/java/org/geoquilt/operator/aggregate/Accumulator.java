@@ -3,8 +3,8 @@ package org.geoquilt.operator.aggregate;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
-import org.geoquilt.data.Type;
-import org.geoquilt.data.Vector;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Vector;
 
 /** One aggregate function's running values, for groups that are numbered from 0. */
 public interface Accumulator {
@@ -17,7 +17,7 @@ public interface Accumulator {
   void add(int[] groups, List<Vector> arguments);
 
   /** The same as {@link #add}, for an accumulator that can gain from runs of one group. */
-  default void addRuns(Runs runs, List<Vector> arguments) {
+  default void addRuns(GroupRuns runs, List<Vector> arguments) {
     add(runs.groupOfRow(), arguments);
   }
 

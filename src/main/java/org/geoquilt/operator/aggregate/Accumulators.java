@@ -5,14 +5,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
-import org.geoquilt.data.Batch;
-import org.geoquilt.data.Ordering;
-import org.geoquilt.data.SqlException;
-import org.geoquilt.data.Type;
-import org.geoquilt.expression.Expr;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.type.ValueOrder;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.plan.AggregateCall;
-import org.geoquilt.plan.Fold;
+import org.geoquilt.plan.PreAggregate;
 import org.locationtech.jts.geom.Geometry;
 
 /** Chooses the accumulator for a call. */
@@ -20,20 +20,20 @@ public final class Accumulators {
   private Accumulators() {}
 
   /**
-   * An accumulator without groups, which takes what the call's {@link Feed} gives it.
+   * An accumulator without groups, which takes what the call's {@link AccumulatorInput} gives it.
    *
    * @param unordered whether the rows' order of arrival depends on how they were divided
    * @param checkpoint called often while a result takes long
    */
   public static Accumulator of(
       AggregateCall call, List<Type> rowTypes, boolean unordered, Runnable checkpoint) {
-    List<Type> types = Feed.columns(call).stream().map(rowTypes::get).toList();
+    List<Type> types = AccumulatorInput.columns(call).stream().map(rowTypes::get).toList();
     Function<Batch, Object> collected = CollectedResults.of(call);
     if (collected != null) {
-      return new Collected(call, types, unordered, collected, checkpoint);
+      return new CollectingAccumulator(call, types, unordered, collected, checkpoint);
     }
-    if (types.isEmpty() || call.function().equals(Fold.WEIGHTED_COUNT)) {
-      return new Count(!types.isEmpty());
+    if (types.isEmpty() || call.function().equals(PreAggregate.WEIGHTED_COUNT)) {
+      return new CountAccumulator(!types.isEmpty());
     }
     if (call.distinct() && call.arguments().size() > 1) {
       throw SqlException.unsupported("DISTINCT in " + call.function());
@@ -42,7 +42,7 @@ public final class Accumulators {
       return new MergedDistinctCount(types.getFirst());
     }
     Accumulator plain = plain(call.function(), types.getFirst(), call.type());
-    return call.distinct() ? new Distinct(types.getFirst(), plain) : plain;
+    return call.distinct() ? new DistinctAccumulator(types.getFirst(), plain) : plain;
   }
 
   private static boolean countsDistinctIntegers(AggregateCall call, Type argument) {
@@ -53,21 +53,22 @@ public final class Accumulators {
 
   private static Accumulator plain(String function, Type argument, Type result) {
     return switch (function) {
-      case "count" -> new Count(false);
+      case "count" -> new CountAccumulator(false);
       case "sum" -> sum(argument, result);
-      case "avg" -> Statistics.mean(argument);
-      case "var_samp", "variance" -> Statistics.spread(argument, true, false);
-      case "var_pop" -> Statistics.spread(argument, false, false);
-      case "stddev_samp", "stddev" -> Statistics.spread(argument, true, true);
-      case "stddev_pop" -> Statistics.spread(argument, false, true);
+      case "avg" -> VarianceAccumulators.mean(argument);
+      case "var_samp", "variance" -> VarianceAccumulators.spread(argument, true, false);
+      case "var_pop" -> VarianceAccumulators.spread(argument, false, false);
+      case "stddev_samp", "stddev" -> VarianceAccumulators.spread(argument, true, true);
+      case "stddev_pop" -> VarianceAccumulators.spread(argument, false, true);
       case "covar_pop", "covar_samp", "corr", "regr_slope", "regr_intercept", "regr_r2" ->
-          new Regression().accumulator(function);
+          new RegressionAccumulators().accumulator(function);
       case "min", "bool_and", "every" -> extreme(argument, false);
       case "max", "bool_or" -> extreme(argument, true);
       case "any_value" -> anyValue(argument);
 
       case "st_extent" ->
-          new ObjectFold(Type.BOX2D, Accumulators::extent, (a, b) -> ((Box) a).union((Box) b));
+          new ObjectAccumulator(
+              Type.BOX2D, Accumulators::extent, (a, b) -> ((Box) a).union((Box) b));
       default -> throw SqlException.unsupported("the aggregate " + function);
     };
   }
@@ -80,28 +81,28 @@ public final class Accumulators {
     };
   }
 
-  static ObjectFold objectSum(Type type) {
+  static ObjectAccumulator objectSum(Type type) {
     return type == Type.NUMERIC
-        ? new ObjectFold(type, (a, b) -> ((BigDecimal) a).add((BigDecimal) b))
-        : new ObjectFold(type, Accumulators::addIntervals);
+        ? new ObjectAccumulator(type, (a, b) -> ((BigDecimal) a).add((BigDecimal) b))
+        : new ObjectAccumulator(type, Accumulators::addIntervals);
   }
 
   private static Object addIntervals(Object a, Object b) {
-    return Scalars.call(
+    return ScalarCalls.call(
         "+", new Expr.Constant(a, Type.INTERVAL), new Expr.Constant(b, Type.INTERVAL));
   }
 
   private static Accumulator extreme(Type type, boolean greatest) {
     if (type.storage() != Type.Storage.OBJECT) {
-      return new Extreme(type, greatest);
+      return new MinMaxAccumulator(type, greatest);
     }
-    Comparator<Object> order = (a, b) -> Ordering.compare(type, a, b);
-    return new ObjectFold(
+    Comparator<Object> order = (a, b) -> ValueOrder.compare(type, a, b);
+    return new ObjectAccumulator(
         type, greatest ? BinaryOperator.maxBy(order) : BinaryOperator.minBy(order));
   }
 
-  private static ObjectFold anyValue(Type type) {
-    return new ObjectFold(type, (first, _) -> first);
+  private static ObjectAccumulator anyValue(Type type) {
+    return new ObjectAccumulator(type, (first, _) -> first);
   }
 
   private static Box extent(Object shape) {

@@ -4,17 +4,20 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.geoquilt.data.Batch;
-import org.geoquilt.data.Ordering;
-import org.geoquilt.data.SqlException;
-import org.geoquilt.data.SqlState;
-import org.geoquilt.data.TextForm;
-import org.geoquilt.data.Type;
-import org.geoquilt.data.Vector;
-import org.geoquilt.expression.Expr;
+import org.geoquilt.data.format.TextFormat;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.type.ValueOrder;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.AggregateCall;
 
-/** The results of the aggregates that are {@link Collected}, each from a group's ordered rows. */
+/**
+ * The results of the aggregates that are {@link CollectingAccumulator}, each from a group's ordered
+ * rows.
+ */
 final class CollectedResults {
   private CollectedResults() {}
 
@@ -34,7 +37,7 @@ final class CollectedResults {
   }
 
   private static Object ofShapes(String function, Batch rows) {
-    return Scalars.call(function, new Expr.Constant(values(rows), Type.GEOMETRY_ARRAY));
+    return ScalarCalls.call(function, new Expr.Constant(values(rows), Type.GEOMETRY_ARRAY));
   }
 
   private static List<Object> values(Batch rows) {
@@ -57,7 +60,7 @@ final class CollectedResults {
       throw new SqlException(
           SqlState.NUMERIC_OUT_OF_RANGE,
           "percentile value %s is not between 0 and 1"
-              .formatted(TextForm.print(Type.DOUBLE, fraction)));
+              .formatted(TextFormat.print(Type.DOUBLE, fraction)));
     }
     return valueAt.apply(rows.column(0), fraction);
   }
@@ -81,7 +84,7 @@ final class CollectedResults {
     int bestLength = 0;
     int start = 0;
     for (int row = 0; row < sorted.size(); row++) {
-      start = Ordering.equal(type, sorted.get(start), sorted.get(row)) ? start : row;
+      start = ValueOrder.equal(type, sorted.get(start), sorted.get(row)) ? start : row;
       if (row - start + 1 > bestLength) {
         best = start;
         bestLength = row - start + 1;

@@ -3,11 +3,11 @@ package org.geoquilt.operator.aggregate;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
-import org.geoquilt.data.DoubleVector;
-import org.geoquilt.data.SqlException;
-import org.geoquilt.data.SqlState;
-import org.geoquilt.data.Type;
-import org.geoquilt.data.Vector;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.DoubleVector;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 
 /**
  * The sum of floating-point numbers, or of products of two, kept exactly and rounded once.
@@ -19,7 +19,7 @@ import org.geoquilt.data.Vector;
 final class FloatSum implements Accumulator {
   private final Type result;
   private final int[] factors;
-  private final Carries carries = new Carries();
+  private final SumOverflows carries = new SumOverflows();
   private double[] high = {};
   private double[] low = {};
   private double[] notFinite = {};

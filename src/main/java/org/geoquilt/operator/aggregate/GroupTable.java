@@ -3,33 +3,33 @@ package org.geoquilt.operator.aggregate;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;
-import org.geoquilt.data.Batch;
-import org.geoquilt.data.BatchSource;
-import org.geoquilt.data.Vector;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.data.vector.Vector;
 import org.geoquilt.operator.key.RowCoder;
 
 /** The groups seen so far, in memory, with each call's running value. */
 final class GroupTable {
-  private final Grouping grouping;
+  private final GroupingSpec grouping;
   private final RowCoder keys;
   private final List<Accumulator> accumulators;
-  private final List<Feed> feeds;
+  private final List<AccumulatorInput> feeds;
   private int capacity;
 
-  GroupTable(Grouping grouping, boolean unordered, Runnable checkpoint) {
+  GroupTable(GroupingSpec grouping, boolean unordered, Runnable checkpoint) {
     this.grouping = grouping;
     keys = new RowCoder(grouping.keyTypes());
     accumulators = grouping.accumulators(unordered, checkpoint);
-    feeds = grouping.calls().stream().map(Feed::new).toList();
+    feeds = grouping.calls().stream().map(AccumulatorInput::new).toList();
     makeRoom();
   }
 
   void addRows(Batch rows, List<Integer> keyColumns) {
     Batch keyValues = rows.select(keyColumns);
-    int[] runStarts = Runs.startsIn(keyValues);
+    int[] runStarts = GroupRuns.startsIn(keyValues);
     int[] groups = keys.encode(runStarts == null ? keyValues : keyValues.take(runStarts));
     makeRoom();
-    Runs runs = runStarts == null ? null : new Runs(runStarts, groups, rows.size());
+    GroupRuns runs = runStarts == null ? null : new GroupRuns(runStarts, groups, rows.size());
     for (int i = 0; i < feeds.size(); i++) {
       if (runs == null) {
         feeds.get(i).add(rows, groups, accumulators.get(i));
@@ -43,7 +43,7 @@ final class GroupTable {
     int[] groups = keys.encode(grouping.keysOfStates(states));
     makeRoom();
     List<Vector> columns = states.columns();
-    Derived.mergeEach(
+    DerivedAccumulator.mergeEach(
         accumulators, groups, columns.subList(grouping.keyTypes().size(), columns.size()));
   }
 

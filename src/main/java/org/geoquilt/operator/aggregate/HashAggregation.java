@@ -2,13 +2,13 @@ package org.geoquilt.operator.aggregate;
 
 import java.util.List;
 import java.util.function.BiConsumer;
-import org.geoquilt.data.Batch;
-import org.geoquilt.data.BatchSource;
-import org.geoquilt.data.PhasedSource;
-import org.geoquilt.data.Type;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.data.vector.ConcatenatedSource;
 import org.geoquilt.operator.key.HashSpill;
-import org.geoquilt.operator.memory.Reservation;
-import org.geoquilt.operator.memory.Workspace;
+import org.geoquilt.operator.memory.MemoryReservation;
+import org.geoquilt.operator.memory.OperatorContext;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.FinalAggregate;
 
@@ -16,22 +16,22 @@ import org.geoquilt.plan.FinalAggregate;
  * Turns rows, or state rows, into results. When its table outgrows the budget it writes the states
  * to disk by the hash of their keys, and later merges one partition at a time in the same way.
  */
-public final class HashAggregation extends PhasedSource {
-  private final Grouping grouping;
+public final class HashAggregation extends ConcatenatedSource {
+  private final GroupingSpec grouping;
   private final BiConsumer<GroupTable, Batch> adder;
   private final boolean unordered;
   private final BatchSource input;
-  private final Workspace workspace;
-  private final Reservation memory;
+  private final OperatorContext workspace;
+  private final MemoryReservation memory;
   private final HashSpill spill;
   private boolean drained;
 
   private HashAggregation(
-      Grouping grouping,
+      GroupingSpec grouping,
       BiConsumer<GroupTable, Batch> adder,
       boolean unordered,
       BatchSource input,
-      Workspace workspace,
+      OperatorContext workspace,
       int level) {
     this.grouping = grouping;
     this.adder = adder;
@@ -42,15 +42,15 @@ public final class HashAggregation extends PhasedSource {
     this.spill = new HashSpill(grouping.keyTypes(), level, workspace.memory());
   }
 
-  public static BatchSource of(Aggregate plan, BatchSource rows, Workspace workspace) {
-    Grouping grouping = Grouping.of(plan.input(), plan.keys(), plan.calls());
+  public static BatchSource of(Aggregate plan, BatchSource rows, OperatorContext workspace) {
+    GroupingSpec grouping = GroupingSpec.of(plan.input(), plan.keys(), plan.calls());
     return new HashAggregation(
         grouping, (table, batch) -> table.addRows(batch, plan.keys()), false, rows, workspace, 0);
   }
 
-  public static BatchSource of(FinalAggregate plan, BatchSource states, Workspace workspace) {
+  public static BatchSource of(FinalAggregate plan, BatchSource states, OperatorContext workspace) {
     List<Type> keyTypes = plan.types().subList(0, plan.keyCount());
-    Grouping grouping = new Grouping(plan.rowTypes(), keyTypes, plan.calls());
+    GroupingSpec grouping = new GroupingSpec(plan.rowTypes(), keyTypes, plan.calls());
     return new HashAggregation(grouping, GroupTable::addStates, true, states, workspace, 0);
   }
 

@@ -3,16 +3,16 @@ package org.geoquilt.operator.aggregate;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.List;
-import org.geoquilt.data.LongVector;
-import org.geoquilt.data.SqlException;
-import org.geoquilt.data.SqlState;
-import org.geoquilt.data.Type;
-import org.geoquilt.data.Vector;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 
 /** The exact sum of integers, as a bigint or a numeric. */
-final class IntegerSum extends LongFold {
+final class IntegerSum extends LongAccumulator {
   private final Type result;
-  private final Carries carries = new Carries();
+  private final SumOverflows carries = new SumOverflows();
 
   IntegerSum(Type result) {
     super(0);
@@ -30,7 +30,7 @@ final class IntegerSum extends LongFold {
   }
 
   @Override
-  public void addRuns(Runs runs, List<Vector> arguments) {
+  public void addRuns(GroupRuns runs, List<Vector> arguments) {
     if (result == Type.NUMERIC) {
       add(runs.groupOfRow(), arguments);
       return;

@@ -5,14 +5,15 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongPredicate;
-import org.geoquilt.data.LongVector;
-import org.geoquilt.data.Type;
-import org.geoquilt.data.Vector;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.data.vector.Vector;
 
 /**
- * Counts each group's distinct integers, where the states of {@link Distinct} meet. Those have few
- * repeats and may be millions, so a lookup for each would miss the cache and find nothing. They are
- * appended instead, and repeats are dropped only when a group's array is full, or is read.
+ * Counts each group's distinct integers, where the states of {@link DistinctAccumulator} meet.
+ * Those have few repeats and may be millions, so a lookup for each would miss the cache and find
+ * nothing. They are appended instead, and repeats are dropped only when a group's array is full, or
+ * is read.
  */
 final class MergedDistinctCount implements Accumulator {
   /** A bitmap of so many bits for each value is no larger than a hash set, and much faster. */

@@ -2,11 +2,11 @@ package org.geoquilt.operator.aggregate;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import org.geoquilt.data.BinaryForm;
-import org.geoquilt.data.Composite;
-import org.geoquilt.data.LongVector;
-import org.geoquilt.data.Type;
-import org.geoquilt.data.Vector;
+import org.geoquilt.data.format.BinaryFormat;
+import org.geoquilt.data.type.RowValue;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.data.vector.Vector;
 
 /**
  * Many values of one type as one bytea, for a state that is a collection.
@@ -26,7 +26,7 @@ final class PackedValues {
 
   static byte[] pack(Type type, Vector flat) {
     ByteBuffer out =
-        flat instanceof LongVector longs && Feed.notNull(longs) == null
+        flat instanceof LongVector longs && AccumulatorInput.notNull(longs) == null
             ? packIntegers(longs.values())
             : packValues(type, flat);
     byte[] packed = new byte[out.position()];
@@ -102,12 +102,12 @@ final class PackedValues {
   }
 
   private static byte[] write(Type type, Object value) {
-    return type == Type.RECORD ? Composite.pack(value) : BinaryForm.write(type, value);
+    return type == Type.RECORD ? RowValue.pack(value) : BinaryFormat.write(type, value);
   }
 
   private static Object read(Type type, byte[] bytes, int from, int to) {
     return type == Type.RECORD
-        ? Composite.unpack(Arrays.copyOfRange(bytes, from, to))
-        : BinaryForm.read(type, bytes, from, to);
+        ? RowValue.unpack(Arrays.copyOfRange(bytes, from, to))
+        : BinaryFormat.read(type, bytes, from, to);
   }
 }

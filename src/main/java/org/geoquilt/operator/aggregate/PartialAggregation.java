@@ -1,15 +1,15 @@
 package org.geoquilt.operator.aggregate;
 
 import java.util.List;
-import org.geoquilt.data.Batch;
-import org.geoquilt.data.BatchSource;
-import org.geoquilt.data.PhasedSource;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.data.vector.ConcatenatedSource;
 import org.geoquilt.operator.memory.MemoryBudget;
-import org.geoquilt.operator.memory.Reservation;
+import org.geoquilt.operator.memory.MemoryReservation;
 import org.geoquilt.plan.PartialAggregate;
 
 /** Turns rows into state rows. It never spills: when its table is full it hands the groups on. */
-public final class PartialAggregation extends PhasedSource {
+public final class PartialAggregation extends ConcatenatedSource {
   /** A larger table misses the cache on most rows, and what it would save is merged later. */
   private static final int MAX_GROUPS = 1 << 18;
 
@@ -18,15 +18,15 @@ public final class PartialAggregation extends PhasedSource {
 
   private static final double WORTHWHILE_ROWS_PER_GROUP = 1.25;
 
-  private final Grouping grouping;
+  private final GroupingSpec grouping;
   private final List<Integer> keys;
   private final BatchSource input;
-  private final Reservation memory;
+  private final MemoryReservation memory;
   private int mostGroups = MAX_GROUPS;
   private boolean drained;
 
   public PartialAggregation(PartialAggregate plan, BatchSource input, MemoryBudget budget) {
-    this.grouping = Grouping.of(plan.input(), plan.keys(), plan.calls());
+    this.grouping = GroupingSpec.of(plan.input(), plan.keys(), plan.calls());
     this.keys = plan.keys();
     this.input = input;
     this.memory = budget.reserve("an aggregation");

@@ -2,10 +2,10 @@ package org.geoquilt.operator.key;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.geoquilt.data.DictionaryVector;
-import org.geoquilt.data.LazyVector;
-import org.geoquilt.data.Type;
-import org.geoquilt.data.Vector;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.DictionaryVector;
+import org.geoquilt.data.vector.LazyVector;
+import org.geoquilt.data.vector.Vector;
 
 /** Codes one column, in whatever kinds of vector it arrives. */
 public final class ColumnCoder {

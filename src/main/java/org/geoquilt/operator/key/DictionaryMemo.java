@@ -2,9 +2,9 @@ package org.geoquilt.operator.key;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.Function;
-import org.geoquilt.data.DictionaryVector;
-import org.geoquilt.data.Rows;
-import org.geoquilt.data.Vector;
+import org.geoquilt.data.vector.DictionaryVector;
+import org.geoquilt.data.vector.RowNumbers;
+import org.geoquilt.data.vector.Vector;
 
 /**
  * Remembers the code of each entry of the latest dictionary, so that a row costs one array read.
@@ -88,6 +88,6 @@ final class DictionaryMemo {
       }
       runOfRow[row] = runs.size() - 1;
     }
-    return Rows.take(entryCoder.apply(dictionary.take(runs.toIntArray())), runOfRow);
+    return RowNumbers.take(entryCoder.apply(dictionary.take(runs.toIntArray())), runOfRow);
   }
 }

@@ -1,9 +1,9 @@
 package org.geoquilt.operator.key;
 
 import java.util.List;
-import org.geoquilt.data.Batch;
-import org.geoquilt.data.BatchSource;
-import org.geoquilt.data.Type;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.operator.memory.SpillFile;
 
@@ -17,7 +17,7 @@ public final class HashSpill implements AutoCloseable {
   /** What is still too large after this many divisions is one key, and dividing cannot help. */
   private static final int MAX_LEVELS = 4;
 
-  private final Partitioning partitioning;
+  private final HashPartitioning partitioning;
   private final SpillFile file;
   private int nextPartition;
 
@@ -27,7 +27,7 @@ public final class HashSpill implements AutoCloseable {
    * @param level how many times the rows have been divided already
    */
   public HashSpill(List<Type> keyTypes, int level, MemoryBudget budget) {
-    partitioning = new Partitioning(keyTypes, PARTITIONS, level);
+    partitioning = new HashPartitioning(keyTypes, PARTITIONS, level);
     file = new SpillFile(budget);
   }
 

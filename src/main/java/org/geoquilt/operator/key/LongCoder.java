@@ -2,11 +2,11 @@ package org.geoquilt.operator.key;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
-import org.geoquilt.data.DoubleVector;
-import org.geoquilt.data.LongVector;
-import org.geoquilt.data.Ordering;
-import org.geoquilt.data.Type;
-import org.geoquilt.data.Vector;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.type.ValueOrder;
+import org.geoquilt.data.vector.DoubleVector;
+import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.data.vector.Vector;
 
 /** Codes integers, and floating-point numbers by their bits. Small integers are never hashed. */
 final class LongCoder extends ValueCoder {
@@ -67,7 +67,7 @@ final class LongCoder extends ValueCoder {
 
   private static LongVector bits(DoubleVector doubles) {
     long[] bits = new long[doubles.size()];
-    Arrays.setAll(bits, row -> Ordering.canonicalBits(doubles.values()[row]));
+    Arrays.setAll(bits, row -> ValueOrder.canonicalBits(doubles.values()[row]));
     return new LongVector(bits, doubles.nulls());
   }
 

@@ -4,11 +4,11 @@ import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.geoquilt.data.HeapSize;
-import org.geoquilt.data.ObjectVector;
-import org.geoquilt.data.Ordering;
-import org.geoquilt.data.Type;
-import org.geoquilt.data.Vector;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.type.ValueOrder;
+import org.geoquilt.data.vector.HeapSize;
+import org.geoquilt.data.vector.ObjectVector;
+import org.geoquilt.data.vector.Vector;
 
 /** Codes text, numerics, geometries and the other values that are objects. */
 final class ObjectCoder extends ValueCoder {
@@ -36,7 +36,7 @@ final class ObjectCoder extends ValueCoder {
   }
 
   private int code(Object value) {
-    Object key = value == null ? null : Ordering.key(type, value);
+    Object key = value == null ? null : ValueOrder.key(type, value);
     int code = codeOfKey.getInt(key);
     if (code == ABSENT && !frozen) {
       code = values.size();

@@ -1,7 +1,7 @@
 package org.geoquilt.operator.key;
 
 import java.util.Arrays;
-import org.geoquilt.data.Type;
+import org.geoquilt.data.type.Type;
 
 /** Codes pairs of codes. While both kinds are few, a grid answers without hashing. */
 final class PairCoder {

@@ -2,10 +2,10 @@ package org.geoquilt.operator.key;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.geoquilt.data.Batch;
-import org.geoquilt.data.Rows;
-import org.geoquilt.data.Type;
-import org.geoquilt.data.Vector;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.RowNumbers;
+import org.geoquilt.data.vector.Vector;
 
 /** Codes keys of any number of columns. With no columns there is one key, whose code is 0. */
 public final class RowCoder {
@@ -37,7 +37,7 @@ public final class RowCoder {
   /** The keys that have these consecutive codes. */
   public Batch decode(int from, int to) {
     List<Vector> keys = new ArrayList<>();
-    int[] codes = Rows.range(from, to);
+    int[] codes = RowNumbers.range(from, to);
     for (int i = pairs.size() - 1; i >= 0; i--) {
       keys.add(columns.get(i + 1).decode(pairs.get(i).seconds(codes)));
       codes = pairs.get(i).firsts(codes);

@@ -1,7 +1,7 @@
 package org.geoquilt.operator.key;
 
-import org.geoquilt.data.Type;
-import org.geoquilt.data.Vector;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Vector;
 
 /** Codes the values of flat vectors. */
 abstract sealed class ValueCoder permits LongCoder, ObjectCoder {

@@ -2,8 +2,8 @@ package org.geoquilt.operator.memory;
 
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
-import org.geoquilt.storage.ScratchFile;
-import org.geoquilt.storage.Volume;
+import org.geoquilt.storage.disk.ScratchFile;
+import org.geoquilt.storage.disk.Volume;
 
 /** The bytes that a node, or one query on it, may reserve. Any thread may use it. */
 public final class MemoryBudget {
@@ -41,8 +41,8 @@ public final class MemoryBudget {
   }
 
   /** An empty reservation. The purpose, such as "a hash join", appears in the error. */
-  public Reservation reserve(String purpose) {
-    return new Reservation(this, purpose);
+  public MemoryReservation reserve(String purpose) {
+    return new MemoryReservation(this, purpose);
   }
 
   public long limit() {

@@ -4,11 +4,11 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import org.geoquilt.data.Batch;
-import org.geoquilt.data.BatchSource;
-import org.geoquilt.data.RecordCodec;
-import org.geoquilt.expression.Checkpoint;
-import org.geoquilt.storage.ScratchFile;
+import org.geoquilt.data.codec.RecordCodec;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.runtime.Checkpoint;
+import org.geoquilt.storage.disk.ScratchFile;
 
 /** Numbered streams of batches in one {@link ScratchFile}, for any number of threads. */
 public final class SpillFile implements AutoCloseable {

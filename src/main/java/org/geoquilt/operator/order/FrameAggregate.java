@@ -1,10 +1,10 @@
 package org.geoquilt.operator.order;
 
 import java.util.List;
-import org.geoquilt.data.Type;
+import org.geoquilt.data.type.Type;
 import org.geoquilt.operator.aggregate.Accumulator;
+import org.geoquilt.operator.aggregate.AccumulatorInput;
 import org.geoquilt.operator.aggregate.Accumulators;
-import org.geoquilt.operator.aggregate.Feed;
 import org.geoquilt.plan.WindowCall;
 
 /**
@@ -16,7 +16,7 @@ final class FrameAggregate {
   private final WindowPartition partition;
   private final List<Type> rowTypes;
   private final Runnable checkpoint;
-  private final Feed feed;
+  private final AccumulatorInput feed;
   private Accumulator accumulator;
   private int start;
   private int end;
@@ -28,7 +28,7 @@ final class FrameAggregate {
     this.call = call;
     this.partition = partition;
     this.rowTypes = rowTypes;
-    this.feed = new Feed(call.function());
+    this.feed = new AccumulatorInput(call.function());
   }
 
   Object at(int row) {

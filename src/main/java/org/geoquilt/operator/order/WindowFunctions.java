@@ -3,10 +3,10 @@ package org.geoquilt.operator.order;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import org.geoquilt.data.SqlException;
-import org.geoquilt.data.SqlState;
-import org.geoquilt.data.Type;
-import org.geoquilt.expression.Clusters;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.function.spatial.Dbscan;
 import org.geoquilt.plan.WindowCall;
 import org.locationtech.jts.geom.Geometry;
 
@@ -58,13 +58,13 @@ final class WindowFunctions {
       return _ -> null;
     }
     int[] cluster =
-        Clusters.of(
+        Dbscan.of(
             IntStream.range(0, partition.size())
                 .mapToObj(row -> (Geometry) argument(0, row))
                 .toList(),
             distance,
             least);
-    return row -> cluster[row] == Clusters.NOISE ? null : (Object) (long) cluster[row];
+    return row -> cluster[row] == Dbscan.NOISE ? null : (Object) (long) cluster[row];
   }
 
   private Object shifted(int row, int direction) {

@@ -3,10 +3,10 @@ package org.geoquilt.operator.order;
 import com.google.common.math.LongMath;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
-import org.geoquilt.data.Batch;
-import org.geoquilt.data.LongVector;
-import org.geoquilt.data.SqlException;
-import org.geoquilt.operator.key.RowOrder;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.operator.key.RowComparator;
 import org.geoquilt.plan.SortKey;
 import org.geoquilt.plan.WindowCall;
 
@@ -19,7 +19,7 @@ final class WindowPartition {
   /** The first row of each set of peers, and then the number of rows. */
   private final IntArrayList setStarts = new IntArrayList();
 
-  WindowPartition(Batch rows, RowOrder peerOrder, List<SortKey> order) {
+  WindowPartition(Batch rows, RowComparator peerOrder, List<SortKey> order) {
     this.rows = rows;
     this.order = order;
     setOfRow = new int[rows.size()];

@@ -7,13 +7,13 @@ import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import org.geoquilt.bench.client.Client;
-import org.geoquilt.bench.client.Server;
+import org.geoquilt.bench.mix.BenchClient;
+import org.geoquilt.bench.mix.BenchServer;
 import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.tiling.Layout;
-import org.geoquilt.tiling.ReplicaChoice;
+import org.geoquilt.tiling.routing.ReplicaSelector;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -23,12 +23,12 @@ class HardCasesTest {
   private static final int WORKERS = 8;
 
   private final TestCluster cluster = new TestCluster(WORKERS);
-  private Client client;
+  private BenchClient client;
 
   @BeforeEach
   void connect() throws SQLException {
     client =
-        new Server(
+        new BenchServer(
                 List.of("127.0.0.1:" + cluster.port(1)),
                 "geoquilt",
                 "geoquilt",
@@ -66,7 +66,7 @@ class HardCasesTest {
       keys[row] = Grid.key(Double.parseDouble(point.get(0)), Double.parseDouble(point.get(1)), row);
     }
     Layout layout = cluster.catalog().refreshLayout();
-    return ReplicaChoice.divide(layout, KeyRanges.ALL, layout.workers(), Map.of())
+    return ReplicaSelector.divide(layout, KeyRanges.ALL, layout.workers(), Map.of())
         .shares()
         .values()
         .stream()

@@ -10,26 +10,26 @@ import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.geoquilt.catalog.Catalog;
 import org.geoquilt.catalog.Part;
-import org.geoquilt.catalog.Pin;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
-import org.geoquilt.cluster.load.Load;
-import org.geoquilt.cluster.load.Preparation;
-import org.geoquilt.cluster.load.SimulatedCourier;
-import org.geoquilt.data.Batch;
-import org.geoquilt.data.Column;
-import org.geoquilt.data.Shapes;
-import org.geoquilt.data.SqlException;
-import org.geoquilt.data.SqlState;
-import org.geoquilt.data.Type;
+import org.geoquilt.cluster.write.Load;
+import org.geoquilt.cluster.write.LoadPreparation;
+import org.geoquilt.cluster.write.SimulatedCourier;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Geometries;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.KeyRanges;
-import org.geoquilt.tiling.Sample;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.SnapshotPin;
+import org.geoquilt.tiling.sampling.Sample;
 import org.locationtech.jts.geom.Point;
 
 /** A gateway and its client, who queries the one table, appends to it, deletes and replaces. */
-final class Client implements Preparation {
+final class Client implements LoadPreparation {
   private static final List<Column> COLUMNS =
       List.of(new Column("value", Type.BIGINT), new Column("place", Type.GEOMETRY));
   private static final List<Type> TYPES = List.of(Type.BIGINT, Type.GEOMETRY);
@@ -61,7 +61,7 @@ final class Client implements Preparation {
     Set<Long> values = new TreeSet<>(random.longs(random.nextInt(1, 5)).boxed().toList());
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
       load = 0;
-      try (Pin pin = catalog.pin()) {
+      try (SnapshotPin pin = catalog.pin()) {
         attempt(pin.snapshot(), values);
         return true;
       } catch (SqlException e) {
@@ -77,7 +77,7 @@ final class Client implements Preparation {
   private void attempt(Snapshot snapshot, Set<Long> values) {
     String label = values.toString();
     int kind = world.random().nextInt(6);
-    List<Row> removed = kind < 3 ? List.of() : read(snapshot);
+    List<SimulatedRow> removed = kind < 3 ? List.of() : read(snapshot);
     long table = snapshot.table(TABLE).orElseThrow().id();
     try (Load writes = SimulatedCourier.begin(world, catalog, snapshot, this)) {
       if (kind == 3) {
@@ -89,7 +89,7 @@ final class Client implements Preparation {
       writes.append(table, batch(values.stream().map(value -> placed(value, value))));
       intent =
           new Referee.Intent(
-              label, values, removed.stream().map(Row::value).collect(Collectors.toSet()));
+              label, values, removed.stream().map(SimulatedRow::value).collect(Collectors.toSet()));
       referee.acknowledged(label, writes.commit(label));
     }
   }
@@ -102,7 +102,7 @@ final class Client implements Preparation {
   private static Object[] placed(long first, long value) {
     double[] ordinates = {-300, -1, 1, 300};
     Point place =
-        Shapes.point(ordinates[(int) (value >> 1 & 3)], ordinates[(int) (value >> 3 & 3)], 0);
+        Geometries.point(ordinates[(int) (value >> 1 & 3)], ordinates[(int) (value >> 3 & 3)], 0);
     return new Object[] {first, place};
   }
 
@@ -124,7 +124,7 @@ final class Client implements Preparation {
   boolean query() {
     long acknowledged = referee.acknowledged();
     long session = link.session();
-    try (Pin pin = catalog.pin()) {
+    try (SnapshotPin pin = catalog.pin()) {
       Referee.require(pin.snapshot().version() >= acknowledged, "a query missed an earlier load");
       world.time().sleep(world.random().nextLong(1500));
       if (link.session() == session) {
@@ -142,10 +142,10 @@ final class Client implements Preparation {
   }
 
   /** Believes any worker for the keys that it says it holds, replica or not. */
-  private List<Row> read(Snapshot snapshot) {
+  private List<SimulatedRow> read(Snapshot snapshot) {
     List<SimulatedWorker> workers = new ArrayList<>(world.workers());
     Collections.shuffle(workers, world.random());
-    List<Row> rows = new ArrayList<>();
+    List<SimulatedRow> rows = new ArrayList<>();
     KeyRanges unread = KeyRanges.ALL;
     for (SimulatedWorker worker : workers) {
       world.time().sleep(world.latency());
@@ -157,7 +157,7 @@ final class Client implements Preparation {
       throw new SqlException(SqlState.UNAVAILABLE, "no replica has " + unread);
     }
     referee.checkAnswer(snapshot, rows);
-    rows.sort(Comparator.comparingLong(Row::id));
+    rows.sort(Comparator.comparingLong(SimulatedRow::id));
     return rows;
   }
 

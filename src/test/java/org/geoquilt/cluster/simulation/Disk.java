@@ -9,15 +9,15 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.geometry.KeyRanges;
-import org.geoquilt.storage.Inventory;
-import org.geoquilt.storage.PartRef;
+import org.geoquilt.storage.store.Inventory;
+import org.geoquilt.storage.store.PartRef;
 
 /** What a worker's store holds: the operations of the real one, on sets of rows. Immutable. */
 public record Disk(Map<Long, Share> parts) {
   static final Disk EMPTY = new Disk(Map.of());
 
   /** All the segments of one part. */
-  public record Share(KeyRanges coverage, Set<Row> rows) {
+  public record Share(KeyRanges coverage, Set<SimulatedRow> rows) {
     static final Share NONE = new Share(KeyRanges.NONE, Set.of());
 
     public Share within(KeyRanges ranges) {
@@ -32,7 +32,7 @@ public record Disk(Map<Long, Share> parts) {
   }
 
   Disk adding(long part, Share added) {
-    Set<Row> rows = new HashSet<>(share(part).rows);
+    Set<SimulatedRow> rows = new HashSet<>(share(part).rows);
     rows.addAll(added.rows);
     return with(part, new Share(share(part).coverage.union(added.coverage), rows));
   }
@@ -55,7 +55,7 @@ public record Disk(Map<Long, Share> parts) {
   /** The rows of some parts at those keys where all are held, as a merge or a task sees them. */
   Share merged(List<Part> sources, KeyRanges ranges) {
     boolean onlyTombstones = sources.stream().allMatch(Part::tombstones);
-    Set<Row> rows = new HashSet<>();
+    Set<SimulatedRow> rows = new HashSet<>();
     Set<Long> deleted = new HashSet<>();
     for (Part part : sources) {
       if (part.tombstones() && !onlyTombstones) {

@@ -4,14 +4,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import org.geoquilt.catalog.ledger.Ledger;
-import org.geoquilt.catalog.ledger.MemoryEnsemble;
-import org.geoquilt.catalog.ledger.Step;
-import org.geoquilt.data.SqlException;
-import org.geoquilt.data.SqlState;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
+import org.geoquilt.metadata.zookeeper.MetadataStore;
+import org.geoquilt.metadata.zookeeper.StoreOperation;
 
 /** One node's connection to the catalog: slow, lossy, and sometimes cut. Others run in between. */
-final class Link implements Ledger {
+final class Link implements MetadataStore {
   private final World world;
   private final MemoryEnsemble.Client client;
   private long cutUntil;
@@ -74,7 +74,7 @@ final class Link implements Ledger {
   }
 
   @Override
-  public Outcome apply(List<Step> steps) {
+  public Outcome apply(List<StoreOperation> steps) {
     travel();
     Outcome outcome = client.apply(steps);
     world.referee().observe();

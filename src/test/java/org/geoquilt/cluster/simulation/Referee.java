@@ -10,14 +10,14 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import org.geoquilt.catalog.Catalog;
-import org.geoquilt.catalog.LoadRecord;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
-import org.geoquilt.cluster.load.Load;
-import org.geoquilt.data.SqlException;
-import org.geoquilt.data.SqlState;
+import org.geoquilt.cluster.write.Load;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.LoadRecord;
 import org.geoquilt.tiling.Tile;
 
 /**
@@ -167,7 +167,7 @@ final class Referee {
 
   private void checkReadable(Snapshot snapshot, Function<Tile, List<SimulatedWorker>> holders) {
     List<Part> parts = snapshot.parts();
-    List<Row> rows = new ArrayList<>();
+    List<SimulatedRow> rows = new ArrayList<>();
     for (Tile tile : snapshot.layout().tiles()) {
       Disk pooled = Disk.EMPTY;
       KeyRanges keys = KeyRanges.of(tile.cell());
@@ -186,11 +186,11 @@ final class Referee {
     checkAnswer(snapshot, rows);
   }
 
-  void checkAnswer(Snapshot snapshot, List<Row> rows) {
+  void checkAnswer(Snapshot snapshot, List<SimulatedRow> rows) {
     Set<Long> expected = valuesAt.floorEntry(snapshot.version()).getValue();
     require(
         rows.size() == expected.size()
-            && rows.stream().map(Row::value).collect(Collectors.toSet()).equals(expected),
+            && rows.stream().map(SimulatedRow::value).collect(Collectors.toSet()).equals(expected),
         "the rows differ from those that the committed loads left");
   }
 

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.geoquilt.cluster.control.SimulatedController;
+import org.geoquilt.cluster.controller.SimulatedController;
 
 /**
  * One seed. Two clients write and one queries, while two controllers compete to move tiles and the

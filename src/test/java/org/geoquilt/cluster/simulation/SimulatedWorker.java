@@ -4,15 +4,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
-import org.geoquilt.catalog.Catalog;
-import org.geoquilt.catalog.Member;
-import org.geoquilt.catalog.Registration;
-import org.geoquilt.catalog.ledger.MemoryEnsemble;
-import org.geoquilt.data.SqlException;
-import org.geoquilt.data.SqlState;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.KeyRanges;
-import org.geoquilt.storage.Inventory;
-import org.geoquilt.storage.PartRef;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.Member;
+import org.geoquilt.metadata.Registration;
+import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
+import org.geoquilt.storage.store.Inventory;
+import org.geoquilt.storage.store.PartRef;
 
 /** A worker whose calls take no time, and whose process and disk fail on command. */
 public final class SimulatedWorker {

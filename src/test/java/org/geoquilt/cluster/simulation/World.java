@@ -8,15 +8,15 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
-import org.geoquilt.catalog.Catalog;
-import org.geoquilt.catalog.Change;
-import org.geoquilt.catalog.Lease;
 import org.geoquilt.catalog.Snapshot;
-import org.geoquilt.catalog.ledger.MemoryEnsemble;
-import org.geoquilt.cluster.load.Replicas;
+import org.geoquilt.cluster.replication.Replicas;
 import org.geoquilt.geometry.Cell;
 import org.geoquilt.geometry.KeyRanges;
-import org.geoquilt.storage.Inventory;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.CatalogChange;
+import org.geoquilt.metadata.Lease;
+import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
+import org.geoquilt.storage.store.Inventory;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
 
@@ -75,7 +75,7 @@ public final class World implements Replicas {
   void begin(UnaryOperator<Snapshot> first) {
     try (Catalog catalog = new Catalog(ensemble.connect());
         Lease lease = catalog.openWrite()) {
-      catalog.update(lease, empty -> new Change(first.apply(empty)));
+      catalog.update(lease, empty -> new CatalogChange(first.apply(empty)));
     }
     referee.observe();
   }

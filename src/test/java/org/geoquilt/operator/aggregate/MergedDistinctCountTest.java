@@ -8,9 +8,9 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.geoquilt.data.LongVector;
-import org.geoquilt.data.Type;
-import org.geoquilt.data.Vector;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.data.vector.Vector;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -43,7 +43,8 @@ class MergedDistinctCountTest {
       if (task % 5 == 0) {
         merged.add(groups, List.of(new LongVector(values)));
       } else {
-        Accumulator partial = grown(new Distinct(Type.BIGINT, new Count(false)));
+        Accumulator partial =
+            grown(new DistinctAccumulator(Type.BIGINT, new CountAccumulator(false)));
         partial.add(groups, List.of(new LongVector(values)));
         merged.merge(EVERY_GROUP, partial.states(0, GROUPS));
       }

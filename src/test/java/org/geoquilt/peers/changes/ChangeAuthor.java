@@ -9,7 +9,7 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.geoquilt.peers.changes.Values.Field;
+import org.geoquilt.peers.changes.RandomValues.Field;
 
 /**
  * Writes one statement, which is often but not always valid. Nothing reads or writes a serial
@@ -17,7 +17,7 @@ import org.geoquilt.peers.changes.Values.Field;
  *
  * @param relations the tables and views that exist, each with all columns but a serial one
  */
-record ChangeAuthor(Values values, Map<String, List<Field>> relations) {
+record ChangeAuthor(RandomValues values, Map<String, List<Field>> relations) {
   static final String SERIAL = "sid";
   static final List<String> TABLES = List.of("t0", "t1", "t2", "t3");
 

@@ -11,9 +11,9 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import org.geoquilt.files.Desk;
-import org.geoquilt.files.backup.Backup;
-import org.geoquilt.files.backup.Restore;
+import org.geoquilt.client.Desk;
+import org.geoquilt.client.backup.Backup;
+import org.geoquilt.client.backup.Restore;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.peers.changes.Side.Outcome;
 import org.geoquilt.session.Analyst;
@@ -36,7 +36,7 @@ final class Script {
   private final Stage stage;
   private final Side ours;
   private final Side postgis;
-  private final Values values;
+  private final RandomValues values;
   private final Multiset<String> tally;
   private final List<String> log = new ArrayList<>();
 
@@ -46,7 +46,7 @@ final class Script {
     this.tally = tally;
     ours = stage.ours;
     postgis = stage.postgis;
-    values = new Values(new SplittableRandom(seed));
+    values = new RandomValues(new SplittableRandom(seed));
   }
 
   void run() throws IOException {

@@ -11,7 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.geoquilt.peers.changes.Values.Field;
+import org.geoquilt.peers.changes.RandomValues.Field;
 import org.geoquilt.session.Analyst;
 
 /** A connection to one of the two systems. */

@@ -1,0 +1,42 @@
+package org.geoquilt.catalog;
+
+import java.util.List;
+
+/** What a table's definition says beyond the names and types of its columns. */
+public sealed interface TableRule {
+  /** No two rows agree in all these columns, unless one of the values is NULL. */
+  record Key(String name, List<String> columns, boolean primary) implements TableRule {
+    public Key {
+      columns = List.copyOf(columns);
+    }
+  }
+
+  /** No row makes this SQL condition false. */
+  record Check(String name, String condition) implements TableRule {}
+
+  /** The SQL for a column's value where none is given. */
+  record Default(String column, String value) implements TableRule {}
+
+  /** The SQL that computes a column from the row's others. */
+  record Generated(String column, String value) implements TableRule {}
+
+  /** INSERT and UPDATE may give this serial column no value: it is GENERATED ALWAYS. */
+  record Identity(String column) implements TableRule {}
+
+  /**
+   * The rows are those of a query. A materialised view stores them, and any other has none.
+   *
+   * @param uses the stored names of the tables and views that the query reads
+   * @param readable false for a materialised view that has yet to be filled
+   */
+  record View(String query, List<String> uses, boolean materialised, boolean readable)
+      implements TableRule {
+    public View {
+      uses = List.copyOf(uses);
+    }
+
+    public View filled() {
+      return new View(query, uses, materialised, true);
+    }
+  }
+}

@@ -1,5 +1,0 @@
-/**
- * The replicated store under the catalog: ZooKeeper's client, its embedded server, and the gate
- * that keeps a server with an old or empty disk from voting.
- */
-package org.geoquilt.catalog.ledger;

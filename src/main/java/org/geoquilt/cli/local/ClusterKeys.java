@@ -1,0 +1,80 @@
+package org.geoquilt.cli.local;
+
+import static java.util.stream.Collectors.joining;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.geoquilt.security.Accounts;
+import org.geoquilt.security.CertificateAuthority;
+import org.geoquilt.security.Certificates;
+import org.geoquilt.security.Secrets;
+
+/** The secrets of a cluster on this machine, and the file that hands them to scripts. */
+public record ClusterKeys(Path directory) {
+  /** The administrator's. */
+  public Path passwordFile() {
+    return directory.resolve("password");
+  }
+
+  public Path environmentFile() {
+    return directory.resolve("env");
+  }
+
+  private CertificateAuthority authority() {
+    return new CertificateAuthority(directory.resolve("certificates"));
+  }
+
+  /** Present if the cluster uses TLS. */
+  public Optional<Certificates> certificates() {
+    return Optional.of(authority().of("localhost"))
+        .filter(_ -> Files.exists(authority().directory()));
+  }
+
+  /** From now on the cluster uses TLS. If it did, its certificate is renewed. */
+  void issueCertificates() throws IOException {
+    authority()
+        .issue(
+            List.of("localhost", ClusterTopology.LOOPBACK),
+            Duration.ofDays(CertificateAuthority.DEFAULT_DAYS));
+  }
+
+  /** What leads libpq to the gateways, as the administrator. */
+  public Map<String, String> variables(ClusterTopology shape) throws IOException {
+    Map<String, String> variables = new TreeMap<>(shape.variables());
+    variables.put("PGPASSWORD", Secrets.passwordIn(passwordFile()));
+    variables.put("PGSSLMODE", certificates().isPresent() ? "verify-full" : "prefer");
+    certificates().ifPresent(own -> variables.put("PGSSLROOTCERT", own.authority().toString()));
+    return variables;
+  }
+
+  /** Writes the variables for a shell to source. If there is no password yet, it makes one. */
+  public void export(ClusterTopology shape) throws IOException {
+    Secrets.save(
+        environmentFile(),
+        variables(shape).entrySet().stream()
+            .map(
+                variable ->
+                    "export " + variable.getKey() + "=" + quoted(variable.getValue()) + "\n")
+            .collect(joining()));
+  }
+
+  private static String quoted(String word) {
+    return word.matches("[\\w,./-]+") ? word : "'" + word.replace("'", "'\\''") + "'";
+  }
+
+  /** For people. */
+  public String describeConsole(ClusterTopology shape) {
+    return "%s://%s/  (as %s, with the password in %s)"
+        .formatted(
+            certificates().isPresent() ? "https" : "http",
+            shape.consoleAddress(),
+            Accounts.FIRST_ADMINISTRATOR,
+            passwordFile());
+  }
+}

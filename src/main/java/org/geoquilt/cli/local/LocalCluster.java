@@ -1,0 +1,262 @@
+package org.geoquilt.cli.local;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNullElse;
+
+import java.io.IOException;
+import java.io.PrintStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.cluster.warmup.JitWarmUp;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.Member;
+import org.geoquilt.metadata.zookeeper.ZooKeeperStore;
+import org.geoquilt.node.NodeStatus;
+import org.geoquilt.node.command.ClientPorts;
+import org.geoquilt.node.command.JvmSize;
+import org.geoquilt.node.command.Machine;
+import org.geoquilt.node.command.MemorySize;
+import org.geoquilt.node.command.NodeCommand;
+import org.geoquilt.security.Secrets;
+
+/** A cluster on this machine: one process per node, and everything under one directory. */
+public final class LocalCluster {
+  private static final int DEFAULT_WORKERS = 4;
+  private static final int DEFAULT_COORDINATORS = 3;
+  private static final Duration PLACEMENT_LIMIT = Duration.ofMinutes(2);
+
+  private final Path directory;
+  private final NodeProcesses processes;
+  private final PrintStream out;
+
+  /**
+   * What {@code up} is asked for. Whatever is null stays as it is, or gets its default.
+   *
+   * @param memory of each worker
+   * @param threads of each worker
+   */
+  public record Request(
+      Integer workers,
+      Integer coordinators,
+      Integer port,
+      Integer minTiles,
+      String only,
+      boolean forceRecover,
+      MemorySize memory,
+      Integer threads,
+      boolean tls) {}
+
+  LocalCluster(Path directory, PrintStream out) throws IOException {
+    this.directory = directory.toFile().getCanonicalFile().toPath();
+    this.out = out;
+    processes = new NodeProcesses(this.directory);
+  }
+
+  public NodeProcesses processes() {
+    return processes;
+  }
+
+  public ClusterKeys keys() {
+    return new ClusterKeys(directory);
+  }
+
+  /** Nothing if no cluster was ever started here. */
+  public Optional<ClusterTopology> shape() throws IOException {
+    return ClusterTopology.read(directory.resolve("cluster.properties"));
+  }
+
+  public ClusterTopology existingShape() throws IOException {
+    return shape().orElseThrow(() -> new IllegalStateException("no cluster in " + directory));
+  }
+
+  /** Starts whatever is not running, and returns when it can serve. */
+  public ClusterTopology up(Request request) throws IOException, InterruptedException {
+    Files.createDirectories(directory);
+    StartupWatch startup = new StartupWatch(processes, out, request.only != null);
+    ClusterTopology shape;
+    try (FileChannel file = FileChannel.open(directory.resolve("lock"), CREATE, WRITE);
+        FileLock _ = file.lock()) {
+      shape = reshape(request);
+      launch(shape, request, startup);
+    }
+    startup.awaitAllBut(0);
+    if (request.only == null) {
+      awaitPlacement(shape, request.minTiles);
+    }
+    return shape;
+  }
+
+  private ClusterTopology reshape(Request request) throws IOException {
+    ClusterTopology old = shape().orElse(null);
+    ClusterTopology base =
+        old != null
+            ? old
+            : ClusterTopology.create(
+                requireNonNullElse(request.port, ClientPorts.DEFAULT_PORT),
+                requireNonNullElse(request.coordinators, DEFAULT_COORDINATORS),
+                LocalCluster::isFree);
+    keep("--port", request.port, base.port());
+    keep("--coordinators", request.coordinators, base.ensemble().size());
+    int workers = requireNonNullElse(request.workers, old == null ? DEFAULT_WORKERS : 1);
+    if (workers < 1) {
+      throw new IllegalArgumentException("--workers must be at least 1");
+    }
+    Optional<String> objection = Machine.current().objection(base.ensemble().size(), workers);
+    if (objection.isPresent()) {
+      throw new IllegalStateException(objection.get());
+    }
+    ClusterTopology shape = base.grownTo(workers, LocalCluster::isFree);
+    if (request.only != null && !shape.nodes().contains(request.only)) {
+      throw new IllegalArgumentException("the cluster has no node called " + request.only);
+    }
+    if (request.tls) {
+      secure();
+    }
+    if (!shape.equals(old)) {
+      Secrets.save(directory.resolve("cluster.properties"), shape.toProperties());
+    }
+    keys().export(shape);
+    return shape;
+  }
+
+  private void secure() throws IOException {
+    if (processes.running().isEmpty()) {
+      keys().issueCertificates();
+    } else if (keys().certificates().isEmpty()) {
+      throw new IllegalStateException(
+          "stop the cluster first: all nodes must change to TLS together");
+    }
+  }
+
+  private void keep(String option, Integer wanted, int actual) {
+    if (wanted != null && wanted != actual) {
+      throw new IllegalArgumentException(
+          "the cluster in %s was created with %s %d, which cannot change"
+              .formatted(directory, option, actual));
+    }
+  }
+
+  private static boolean isFree(int port) {
+    try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /** A few at a time: a thousand JVMs that start at once would starve each other's sessions. */
+  private void launch(ClusterTopology shape, Request request, StartupWatch startup)
+      throws IOException, InterruptedException {
+    Machine machine = Machine.current();
+    List<String> gateway =
+        machine.coordinator(shape.ensemble().size(), shape.workerPorts().size()).gatewayOptions();
+    List<String> worker = workerOptions(machine, shape.workerPorts().size(), request);
+    if (request.forceRecover) {
+      processes.stop(Optional.ofNullable(processes.running().get(request.only)).stream().toList());
+    }
+    Map<String, ProcessHandle> running = processes.running();
+    for (String node : request.only == null ? shape.nodes() : List.of(request.only)) {
+      Optional<NodeStatus> status =
+          Optional.ofNullable(running.get(node))
+              .flatMap(process -> NodeStatus.read(directory.resolve(node), process.pid()));
+      if (status.filter(NodeStatus::isStopping).isPresent()) {
+        processes.stop(List.of(running.remove(node)), NodeCommand.LONGEST_USUAL_STOP);
+      }
+      if (!running.containsKey(node)) {
+        startup.awaitAllBut(shape.ensemble().size() + 2 * machine.processors());
+        boolean coordinator = shape.coordinators().contains(node);
+        List<String> arguments = arguments(shape, node, request);
+        if (coordinator || shape.workerPorts().size() < DenseWorkers.LEAST_WORKERS) {
+          startup.add(node, processes.start(node, coordinator ? gateway : worker, arguments));
+        } else {
+          new DenseWorkers(processes, startup, worker).start(node, arguments, request.only == null);
+        }
+      } else if (status.isPresent()) {
+        startup.add(node, running.get(node));
+      }
+    }
+  }
+
+  private static List<String> workerOptions(Machine machine, int workers, Request request) {
+    JvmSize size = machine.worker(workers).overridden(request.memory, request.threads);
+    List<String> options = new ArrayList<>(size.workerOptions());
+    if (!machine.canRehearse(workers)) {
+      options.add("-D" + JitWarmUp.SKIP_PROPERTY + "=true");
+    }
+    return options;
+  }
+
+  private List<String> arguments(ClusterTopology shape, String node, Request request)
+      throws IOException {
+    List<String> arguments = new ArrayList<>(shape.arguments(node));
+    if (shape.coordinators().contains(node)) {
+      arguments.addAll(List.of("--password-file", keys().passwordFile().toString()));
+    }
+    keys()
+        .certificates()
+        .ifPresent(own -> arguments.addAll(List.of("--certificates", own.directory().toString())));
+    if (request.forceRecover) {
+      arguments.add("--force-recover");
+    }
+    return arguments;
+  }
+
+  /** Once there is data, new workers get their share in the background, and nobody waits. */
+  private void awaitPlacement(ClusterTopology shape, Integer minTiles) throws InterruptedException {
+    try (Catalog catalog = connect(shape, ZooKeeperStore.PATIENCE)) {
+      catalog.requireMigrated();
+      if (minTiles != null) {
+        catalog.setMinTiles(minTiles);
+      }
+      long start = System.nanoTime();
+      while (!isPlaced(catalog)) {
+        if (System.nanoTime() - start > PLACEMENT_LIMIT.toNanos()) {
+          throw new IllegalStateException(
+              "the controller has not placed the tiles; see the coordinators' logs in "
+                  + directory);
+        }
+        Thread.sleep(50);
+      }
+    }
+  }
+
+  private static boolean isPlaced(Catalog catalog) {
+    Snapshot latest = catalog.latest();
+    List<String> wanted =
+        catalog.members().workers().stream()
+            .filter(worker -> worker.up() && !worker.draining())
+            .map(Member::name)
+            .toList();
+    return latest.tables().stream().anyMatch(table -> !table.parts().isEmpty())
+        || (latest.layout().rangesByWorker().keySet().containsAll(wanted)
+            && latest.layout().tiles().size() >= catalog.minTiles());
+  }
+
+  public Catalog connect(ClusterTopology shape, Duration patience) {
+    return new Catalog(
+        new ZooKeeperStore(shape.ensemble().servers(), patience, keys().certificates()));
+  }
+
+  /** Stops the workers and then the coordinators, and says how many ran. */
+  public int down() throws InterruptedException {
+    Map<String, ProcessHandle> running = processes.running();
+    processes.stop(
+        running.keySet().stream()
+            .filter(node -> node.startsWith("worker-"))
+            .map(running::get)
+            .toList());
+    processes.stop(running.values());
+    return running.size();
+  }
+}

@@ -1,0 +1,156 @@
+package org.geoquilt.client.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Streams;
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Function;
+import org.geoquilt.client.AtomicFile;
+
+/**
+ * What a backup holds. Its file is JSON, and its checksum is of Backup without white space.
+ *
+ * <pre>
+ * File       := {"format": 1, "sha256": hex, "backup": Backup}
+ * Backup     := {"snapshot": number, "taken": text, "definitions": [Definition*],
+ *                "tables": [Rows*], "labels": [text*]}
+ * Definition := {"kind": text, "name": text, "sql": text}
+ * Rows       := {"table": text, "file": text, "count": number, "sha256": hex}
+ * </pre>
+ *
+ * @param snapshot the catalog's version
+ * @param definitions in the order in which they must be run
+ * @param labels of the loads that the snapshot shows and that the cluster still remembered
+ */
+public record Manifest(
+    long snapshot,
+    String taken,
+    List<Definition> definitions,
+    List<Rows> tables,
+    List<String> labels) {
+  static final String FILE = "manifest.json";
+  private static final int FORMAT = 1;
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  /** A row of {@code system.definitions}. */
+  public record Definition(String kind, String name, String sql) {
+    /** Whether it is a view that could not be read when the backup was made, nor be made now. */
+    public boolean broken() {
+      return kind.equals("broken view");
+    }
+  }
+
+  /** One table's file: the text of COPY, compressed with Zstandard. */
+  public record Rows(String table, String file, long count, String sha256) {}
+
+  public long rows() {
+    return tables.stream().mapToLong(Rows::count).sum();
+  }
+
+  void writeTo(Path directory) throws IOException {
+    JsonNode content = toJson();
+    ObjectNode file = JSON.createObjectNode().put("format", FORMAT).put("sha256", digest(content));
+    try (AtomicFile draft = new AtomicFile(directory.resolve(FILE))) {
+      Files.writeString(draft.path(), file.set("backup", content).toPrettyString());
+      draft.publish();
+    }
+  }
+
+  private JsonNode toJson() {
+    ObjectNode backup = JSON.createObjectNode().put("snapshot", snapshot).put("taken", taken);
+    ArrayNode statements = backup.putArray("definitions");
+    for (Definition each : definitions) {
+      statements.addObject().put("kind", each.kind).put("name", each.name).put("sql", each.sql);
+    }
+    ArrayNode files = backup.putArray("tables");
+    for (Rows each : tables) {
+      files
+          .addObject()
+          .put("table", each.table)
+          .put("file", each.file)
+          .put("count", each.count)
+          .put("sha256", each.sha256);
+    }
+    labels.forEach(backup.putArray("labels")::add);
+    return backup;
+  }
+
+  private static Manifest of(JsonNode backup) {
+    return new Manifest(
+        backup.path("snapshot").asLong(),
+        text(backup, "taken"),
+        list(
+            backup.path("definitions"),
+            each -> new Definition(text(each, "kind"), text(each, "name"), text(each, "sql"))),
+        list(
+            backup.path("tables"),
+            each ->
+                new Rows(
+                    text(each, "table"),
+                    text(each, "file"),
+                    each.path("count").asLong(),
+                    text(each, "sha256"))),
+        list(backup.path("labels"), JsonNode::asText));
+  }
+
+  private static String text(JsonNode object, String key) {
+    return object.path(key).asText();
+  }
+
+  private static <T> List<T> list(JsonNode array, Function<JsonNode, T> element) {
+    return Streams.stream(array).map(element).toList();
+  }
+
+  /** The manifest in a directory, once every file that it names has passed its checksum. */
+  public static Manifest verified(Path directory) throws IOException {
+    Manifest manifest = read(directory.resolve(FILE));
+    for (Rows rows : manifest.tables) {
+      Path file = directory.resolve(rows.file);
+      if (!Files.isRegularFile(file) || !digest(file).equals(rows.sha256)) {
+        throw damaged(file);
+      }
+    }
+    return manifest;
+  }
+
+  private static Manifest read(Path path) throws IOException {
+    if (!Files.exists(path)) {
+      throw new IOException(path.getParent() + " is not a finished backup: it has no " + FILE);
+    }
+    try {
+      JsonNode file = JSON.readTree(path.toFile());
+      if (file.path("format").asInt(FORMAT) != FORMAT) {
+        throw new IOException(
+            "%s has format version %s, and this release reads only %d"
+                .formatted(path, file.get("format"), FORMAT));
+      } else if (!file.path("sha256").asText().equals(digest(file.path("backup")))) {
+        throw damaged(path);
+      }
+      return of(file.get("backup"));
+    } catch (JacksonException e) {
+      throw damaged(path);
+    }
+  }
+
+  static IOException damaged(Path file) {
+    return new IOException("the backup cannot be used: " + file + " is damaged or missing");
+  }
+
+  private static String digest(JsonNode content) {
+    return Hashing.sha256().hashString(content.toString(), UTF_8).toString();
+  }
+
+  private static String digest(Path file) throws IOException {
+    return MoreFiles.asByteSource(file).hash(Hashing.sha256()).toString();
+  }
+}

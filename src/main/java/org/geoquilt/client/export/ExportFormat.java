@@ -1,0 +1,59 @@
+package org.geoquilt.client.export;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.geoquilt.data.format.export.CsvOutput;
+import org.geoquilt.data.format.export.GeoJsonOutput;
+import org.geoquilt.data.format.export.RowWriter;
+import org.geoquilt.data.type.Column;
+
+/** The forms in which a result can be written. */
+public enum ExportFormat {
+  TABLE("txt"),
+  CSV("csv"),
+  GEOJSON("geojson", "json"),
+  GEOPARQUET("parquet", "geoparquet");
+
+  private final ImmutableList<String> extensions;
+
+  ExportFormat(String... extensions) {
+    this.extensions = ImmutableList.copyOf(extensions);
+  }
+
+  public static ExportFormat of(Path file) {
+    String extension = MoreFiles.getFileExtension(file).toLowerCase(Locale.ROOT);
+    return Arrays.stream(values())
+        .filter(format -> format.extensions.contains(extension))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "end " + file + " in .parquet, .geojson or .csv, or give --format"));
+  }
+
+  RowWriter open(List<Column> columns, OutputStream out) throws IOException {
+    if (this == GEOJSON || this == GEOPARQUET) {
+      Set<String> names = new HashSet<>();
+      for (Column column : columns) {
+        if (!names.add(column.name())) {
+          throw new IllegalArgumentException(
+              "two columns are called " + column.name() + "; rename one with AS");
+        }
+      }
+    }
+    return switch (this) {
+      case TABLE -> new TableOutput(columns, out);
+      case CSV -> new CsvOutput(columns, out);
+      case GEOJSON -> new GeoJsonOutput(columns, out);
+      case GEOPARQUET -> new ParquetOutput(columns, out);
+    };
+  }
+}

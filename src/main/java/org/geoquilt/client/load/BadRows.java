@@ -1,0 +1,58 @@
+package org.geoquilt.client.load;
+
+import de.siegmar.fastcsv.writer.CsvWriter;
+import de.siegmar.fastcsv.writer.LineDelimiter;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.geoquilt.client.AtomicFile;
+import org.geoquilt.client.read.InputRow;
+import org.geoquilt.error.SqlException;
+
+/** What becomes of bad rows: they go to a CSV file if there is one, and else end the load. */
+final class BadRows implements AutoCloseable {
+  private final AtomicFile draft;
+  private final CsvWriter csv;
+  private long count;
+
+  /** The file may be null. */
+  BadRows(Path file) throws IOException {
+    draft = file == null ? null : new AtomicFile(file);
+    csv =
+        file == null
+            ? null
+            : CsvWriter.builder()
+                .lineDelimiter(LineDelimiter.LF)
+                .build(draft.path())
+                .writeRecord("file", "place", "reason", "row");
+  }
+
+  void add(Path file, InputRow row, SqlException reason) {
+    if (csv == null) {
+      throw new SqlException(
+          reason.state(),
+          file + ", " + row.place() + ": " + reason.getMessage(),
+          "Nothing was loaded. --rejects FILE sets bad rows aside; --make-valid repairs polygons.",
+          null);
+    }
+    csv.writeRecord(file.toString(), row.place(), reason.getMessage(), row.original().get());
+    count++;
+  }
+
+  /** Completes the file, and says how many rows it has. */
+  long publish() throws IOException {
+    if (csv != null) {
+      csv.flush();
+      draft.publish();
+    }
+    return count;
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (csv != null) {
+      try (draft) {
+        csv.close();
+      }
+    }
+  }
+}

@@ -1,0 +1,273 @@
+package org.geoquilt.client.load;
+
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
+import org.geoquilt.client.ParallelClients;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+
+/**
+ * One machine's part in an atomic load from many writers. Each machine reserves room for its own
+ * rows. When all have, their writers fill the {@link StagingTables} tables, and the first machine
+ * publishes those. The machines meet only in the {@link LoadLabels}. Every step is a load under a
+ * label of its own, so a machine that starts again does just what is left.
+ */
+public final class BulkLoad {
+  private static final Duration GLANCE = Duration.ofMillis(500);
+
+  /** How long a machine waits for another that shows no sign of life. */
+  private static final Duration PATIENCE = Duration.ofMinutes(15);
+
+  /** Connects to the gateway of some number, or to the next one that answers. */
+  public interface Connections {
+    Connection open(int number) throws SQLException;
+  }
+
+  /** Who takes part: this is the {@code machine}-th, from 1, of all that use the label. */
+  public record Crew(String label, int machine, int machines) {
+    public Crew {
+      if (machine < 1 || machine > machines) {
+        throw new IllegalArgumentException("--machine must be from 1 to --machines");
+      }
+    }
+  }
+
+  private final Crew crew;
+  private final RowSource feed;
+  private final List<RowSource.Share> shares;
+  private final StagingTables staging;
+  private final GatewayFailover gateways;
+  private final LoadProgress tally;
+
+  /** The feed's tables must exist. */
+  public BulkLoad(Crew crew, RowSource feed, Connections connections, LoadProgress tally) {
+    this.crew = crew;
+    this.feed = feed;
+    this.tally = tally;
+    shares = feed.shares();
+    staging =
+        new StagingTables(
+            crew.label, shares.stream().map(RowSource.Share::table).distinct().toList());
+    gateways = new GatewayFailover(connections, tally);
+  }
+
+  /**
+   * Returns when the rows of all the machines are visible, or it cannot be told whether they are.
+   */
+  public FileLoad.Outcome run() throws IOException, SQLException, InterruptedException {
+    try {
+      LoadLabels before = ledger();
+      FileLoad.Outcome outcome =
+          before.published().isPresent()
+              ? new FileLoad.Repeated()
+              : new FileLoad.Loaded(load(before), 0, List.of());
+      requireOwnPublication();
+      return outcome;
+    } catch (SQLException e) {
+      return new FileLoad.InDoubt(
+          GatewayFailover.passingCause(e).orElseThrow(() -> e).getMessage());
+    }
+  }
+
+  /** Another load may have the label. Publishing again changes nothing, and fails if one has. */
+  private void requireOwnPublication() throws IOException, SQLException, InterruptedException {
+    gateways.attempt(
+        0,
+        connection -> {
+          staging.publish(connection);
+          return null;
+        });
+    if (!ledger().hasStored(this::slots)) {
+      throw new IllegalArgumentException(
+          "the label %s belongs to a load of other files, or with another number of writers or machines"
+              .formatted(crew.label));
+    }
+  }
+
+  /** The statement that throws away what a load that failed has stored. */
+  public String givingUp() {
+    return staging.dropping();
+  }
+
+  private long load(LoadLabels before) throws IOException, SQLException, InterruptedException {
+    try (TileReservation reserving =
+        new TileReservation(gateways, before.presentLabel(crew.machine))) {
+      long rows = reserve(reserving, before);
+      await("to be ready", LoadLabels::isReady);
+      long id = gateways.attempt(0, this::createStaging);
+      write(id, rows);
+      LoadLabels written = await("to write", (now, machine) -> now.hasAllShares(machine, id));
+      if (crew.machine == 1) {
+        // Its label still shows, but the parts may now merge.
+        reserving.begin();
+        publish(written, id);
+      }
+    }
+    long published = await("to publish", (_, machine) -> machine != 1).published().orElseThrow();
+    gateways.attempt(0, this::dropStaging);
+    return published;
+  }
+
+  /** Returns how many rows this machine has yet to send, or 0 if that is not known. */
+  private long reserve(TileReservation reserving, LoadLabels before)
+      throws IOException, SQLException, InterruptedException {
+    int workers = reserving.begin();
+    RowSource.Forecast forecast = new RowSource.Forecast(List.of(), 0);
+    // While other machines hold reservations, the rows that they have stored would count twice.
+    if (crew.machines == 1 || !before.isReady(crew.machine)) {
+      tally.begin("sampling");
+      List<LoadLabels.Slot> unsent = unsent(gateways.attempt(0, staging::id));
+      forecast = feed.forecast(unsent.stream().map(this::share).toList(), workers, tally::add);
+    }
+    tally.begin("placing tiles");
+    reserving.place(forecast.specimens());
+    // Publishing no rows shows, before any are sent, that the targets can take them.
+    StagingTables trial = new StagingTables(before.readyLabel(crew.machine), staging.targets());
+    gateways.attempt(0, connection -> tryOut(trial, connection));
+    return forecast.rows();
+  }
+
+  private static Void tryOut(StagingTables trial, Connection connection) throws SQLException {
+    trial.create(connection);
+    try {
+      trial.publish(connection);
+    } finally {
+      trial.drop(connection);
+    }
+    return null;
+  }
+
+  private long createStaging(Connection connection) throws SQLException {
+    staging.create(connection);
+    return staging.id(connection);
+  }
+
+  /** A machine that started again just as the rows were published has made them anew. */
+  private Void dropStaging(Connection connection) throws SQLException {
+    if (staging.id(connection) != 0) {
+      staging.drop(connection);
+    }
+    return null;
+  }
+
+  private List<LoadLabels.Slot> unsent(long id)
+      throws IOException, SQLException, InterruptedException {
+    List<LoadLabels.Slot> slots = slots(id);
+    LoadLabels labels = ledger();
+    labels.requireAgreement(id, slots);
+    return slots.stream()
+        .filter(slot -> labels.published().isEmpty() && !labels.has(slot))
+        .toList();
+  }
+
+  private List<LoadLabels.Slot> slots(long id) {
+    return IntStream.range(0, shares.size()).mapToObj(number -> slot(number, id)).toList();
+  }
+
+  private LoadLabels.Slot slot(int number, long id) {
+    RowSource.Share share = shares.get(number);
+    String digest = StagingTables.digest(share.table() + "\0" + share.content());
+    return new LoadLabels.Slot(crew.machine, crew.machines, number + 1, shares.size(), digest, id);
+  }
+
+  private RowSource.Share share(LoadLabels.Slot slot) {
+    return shares.get(slot.number() - 1);
+  }
+
+  private void write(long id, long rows) throws IOException, SQLException, InterruptedException {
+    List<LoadLabels.Slot> unsent = unsent(id);
+    tally.begin("writing", rows, unsent.size());
+    ParallelClients.run(
+        unsent.size(),
+        number -> {
+          LoadLabels.Slot slot = unsent.get(number);
+          gateways.attempt(crew.machine + number, connection -> send(slot, connection));
+          tally.shareStored();
+        });
+  }
+
+  private Void send(LoadLabels.Slot slot, Connection connection) throws IOException, SQLException {
+    if (LoadLabels.read(connection, crew.label, crew.machines).has(slot)) {
+      return null;
+    }
+    new Statements(connection).label(slot.label(crew.label));
+    RowSource.Share share = share(slot);
+    AtomicLong unconfirmed = new AtomicLong();
+    try {
+      share
+          .rows()
+          .copy(
+              connection,
+              staging.of(share.table()),
+              rows -> {
+                unconfirmed.addAndGet(rows);
+                tally.add(rows);
+              });
+      unconfirmed.set(0);
+      return null;
+    } finally {
+      tally.add(-unconfirmed.get());
+    }
+  }
+
+  /** The count also finds a share that was sent again after its label had been forgotten. */
+  private void publish(LoadLabels labels, long id)
+      throws IOException, SQLException, InterruptedException {
+    tally.begin("merging and publishing");
+    labels.requireAgreement(id, List.of());
+    gateways.attempt(
+        0,
+        connection -> {
+          if (LoadLabels.read(connection, crew.label, crew.machines).published().isEmpty()) {
+            requireRows(labels.storedRows(id), staging.rows(connection));
+            staging.publish(connection);
+          }
+          return null;
+        });
+  }
+
+  private static void requireRows(long sent, long staged) {
+    if (sent != staged) {
+      throw new SqlException(
+          SqlState.DATA_CORRUPTED,
+          "the writers sent %d rows, but %d are waiting to be published".formatted(sent, staged));
+    }
+  }
+
+  /** Waits until every machine has done something, or all is published. */
+  private LoadLabels await(String what, BiPredicate<LoadLabels, Integer> done)
+      throws IOException, SQLException, InterruptedException {
+    for (long lastSign = System.nanoTime(); ; Thread.sleep(GLANCE)) {
+      LoadLabels labels = ledger();
+      List<Integer> late =
+          IntStream.rangeClosed(1, crew.machines)
+              .boxed()
+              .filter(machine -> !done.test(labels, machine))
+              .toList();
+      if (late.isEmpty() || labels.published().isPresent()) {
+        return labels;
+      }
+      List<Integer> silent = late.stream().filter(each -> !labels.isAtWork(each)).toList();
+      String absent = silent.isEmpty() ? "" : "; no sign of " + silent;
+      tally.begin("waiting for machines " + late + " " + what + absent);
+      if (silent.isEmpty()) {
+        lastSign = System.nanoTime();
+      } else if (System.nanoTime() - lastSign > PATIENCE.toNanos()) {
+        throw new SQLException(
+            "no sign of machines " + silent + " for " + PATIENCE.toMinutes() + " minutes",
+            SqlState.TRANSACTION_RESOLUTION_UNKNOWN.code());
+      }
+    }
+  }
+
+  private LoadLabels ledger() throws IOException, SQLException, InterruptedException {
+    return gateways.attempt(
+        0, connection -> LoadLabels.read(connection, crew.label, crew.machines));
+  }
+}

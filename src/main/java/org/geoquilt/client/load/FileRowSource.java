@@ -1,0 +1,107 @@
+package org.geoquilt.client.load;
+
+import static java.util.stream.Collectors.joining;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import org.geoquilt.client.ParallelClients;
+import org.geoquilt.client.read.InputFile;
+import org.geoquilt.data.type.Column;
+
+/** One machine's files, dealt in turn to its writers. */
+public final class FileRowSource implements RowSource {
+  /** From all the machines together. They know a worker's share to about 1%. */
+  private static final int SAMPLED_FOR_EACH_WORKER = 8192;
+
+  /** Of the heap, for the samples of all the writers. */
+  private static final long SAMPLED_BYTES = Runtime.getRuntime().maxMemory() / 4;
+
+  private final FileLoad load;
+  private final List<Column> columns;
+  private final int machines;
+  private final List<Share> shares = new ArrayList<>();
+  private final AtomicLongArray rejected;
+
+  /** The load's table must have these columns. */
+  FileRowSource(FileLoad load, List<Column> columns, int writers, int machines) {
+    this.load = load;
+    this.columns = columns;
+    this.machines = machines;
+    rejected = new AtomicLongArray(Math.min(writers, load.files().size()));
+    for (int writer = 0; writer < rejected.length(); writer++) {
+      int number = writer;
+      Rows rows =
+          (connection, table, sent) -> copy(number, new TargetTable(connection, table), sent);
+      shares.add(new Share(load.table(), describe(files(writer)), rows));
+    }
+  }
+
+  @Override
+  public List<Share> shares() {
+    return shares;
+  }
+
+  /** How many rows were set aside by the shares that this process sent. */
+  public long rejected() {
+    return IntStream.range(0, rejected.length()).mapToLong(rejected::get).sum();
+  }
+
+  private List<InputFile> files(int writer) {
+    return IntStream.iterate(writer, at -> at < load.files().size(), at -> at + rejected.length())
+        .mapToObj(load.files()::get)
+        .toList();
+  }
+
+  private static String describe(List<InputFile> files) {
+    return files.stream()
+        .map(file -> file.path().getFileName() + "\0" + file.path().toFile().length())
+        .collect(joining("\0"));
+  }
+
+  /** The bad rows are on disk before the good ones are committed. */
+  private void copy(int writer, TargetTable target, LongConsumer sent)
+      throws IOException, SQLException {
+    Connection connection = target.connection();
+    connection.setAutoCommit(false);
+    Path rejects = load.rejects() == null ? null : Path.of(load.rejects() + "." + (writer + 1));
+    try (BadRows bad = new BadRows(rejects)) {
+      new RowSender(target, columns, bad, () -> sent.accept(1)).send(load, files(writer));
+      rejected.set(writer, bad.publish());
+    }
+    connection.commit();
+  }
+
+  /** Reads every row, since a file may well be in order of place. */
+  @Override
+  public Forecast forecast(List<Share> some, int workers, LongConsumer read)
+      throws SQLException, InterruptedException {
+    RowSample[] samples = new RowSample[some.size()];
+    ParallelClients.run(
+        some.size(),
+        number -> {
+          int wanted = Math.ceilDiv(workers * SAMPLED_FOR_EACH_WORKER, machines * some.size());
+          samples[number] = new RowSample(wanted, SAMPLED_BYTES / some.size(), read);
+          for (InputFile file : files(shares.indexOf(some.get(number)))) {
+            samples[number].read(file, new RowFitter(columns, load.srid(), load.makeValid()));
+          }
+        });
+    return new Forecast(
+        Arrays.stream(samples).map(this::specimen).toList(),
+        Arrays.stream(samples).mapToLong(RowSample::seen).sum());
+  }
+
+  private Specimen specimen(RowSample sample) {
+    Rows rows =
+        (connection, table, _) ->
+            RowSender.send(new TargetTable(connection, table), columns, sample.rows());
+    return new Specimen(load.table(), sample.factor(), rows);
+  }
+}

@@ -1,0 +1,126 @@
+package org.geoquilt.client.load;
+
+import com.google.common.primitives.Ints;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.geoquilt.client.read.InputRow;
+import org.geoquilt.data.format.TextFormat;
+import org.geoquilt.data.format.copy.StoredValueCheck;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Geometries;
+import org.geoquilt.data.type.TypeModifiers;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.GeometryCalls;
+import org.locationtech.jts.geom.Dimension;
+import org.locationtech.jts.geom.Envelope;
+import org.locationtech.jts.geom.Geometry;
+
+/** Turns the rows of one file into the values of a table's columns. */
+final class RowFitter {
+  /** Longitudes from 0 to 360 are in use, and real maps overshoot a pole by a rounding error. */
+  private static final Envelope LON_LAT = new Envelope(-360, 360, -90.001, 90.001);
+
+  private final GeometryCalls functions = new GeometryCalls();
+  private final List<Column> columns;
+  private final List<TypeModifiers> modifiers;
+  private final Map<String, Integer> positions = new HashMap<>();
+  private final ColumnNaming naming;
+  private final int tiled;
+  private final int srid;
+  private final boolean makeValid;
+
+  /** The column of each field of the latest heading. */
+  private int[] targets;
+
+  private List<Integer> filled;
+
+  /** Shapes go to {@code srid} if their column does not demand another. */
+  RowFitter(List<Column> columns, int srid, boolean makeValid) {
+    this.columns = columns;
+    this.makeValid = makeValid;
+    modifiers = columns.stream().map(TypeModifiers::of).toList();
+    tiled = Column.tiledAmong(columns);
+    this.srid =
+        tiled >= 0 && modifiers.get(tiled) instanceof TypeModifiers.Shape shape
+            ? shape.srid()
+            : srid;
+    for (int at = 0; at < columns.size(); at++) {
+      if (at != tiled) {
+        positions.put(columns.get(at).name(), at);
+      }
+    }
+    naming = new ColumnNaming(positions.keySet());
+  }
+
+  void heading(List<Column> fields, boolean located) {
+    if (located != (tiled >= 0)) {
+      throw new IllegalArgumentException(
+          located
+              ? "it has a geometry, and the table has no column for one"
+              : "no geometry found; name its columns with --wkt, or --longitude and --latitude");
+    }
+    targets = naming.of(fields).stream().mapToInt(this::position).toArray();
+    filled =
+        IntStream.range(0, columns.size())
+            .filter(at -> !columns.get(at).serial() || Ints.contains(targets, at))
+            .boxed()
+            .toList();
+  }
+
+  /** The columns that {@link #fit} fills: all but a serial one that the latest heading lacks. */
+  List<Column> filled() {
+    return filled.stream().map(columns::get).toList();
+  }
+
+  private int position(String name) {
+    if (!positions.containsKey(name)) {
+      throw new IllegalArgumentException("the table has no column \"" + name + "\"");
+    }
+    return positions.get(name);
+  }
+
+  /** The text of each column's value. Throws SqlException if the gateway would refuse the row. */
+  String[] fit(InputRow row) {
+    Geometry shape = row.shape().get();
+    String[] texts = new String[columns.size()];
+    for (int field = 0; field < targets.length; field++) {
+      texts[targets[field]] = row.values().get(field);
+    }
+    for (int at : filled) {
+      Column column = columns.get(at);
+      try {
+        Object value =
+            at == tiled
+                ? placed(shape)
+                : texts[at] == null ? null : TextFormat.parse(column.type(), texts[at]);
+        StoredValueCheck.check(column, modifiers.get(at).coerce(value));
+        if (at == tiled && value != null) {
+          texts[at] = TextFormat.print(column.type(), value);
+        }
+      } catch (SqlException e) {
+        throw new SqlException(
+            e.state(), "column " + column.name() + ": " + e.getMessage(), null, e);
+      }
+    }
+    return filled.stream().map(at -> texts[at]).toArray(String[]::new);
+  }
+
+  private Geometry placed(Geometry shape) {
+    if (shape == null) {
+      return null;
+    }
+    if (shape.getSRID() == Geometries.WGS_84
+        && srid != 0
+        && !shape.isEmpty()
+        && !LON_LAT.covers(shape.getEnvelopeInternal())) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "not longitude and latitude; if the file is in another system, give --from-srid");
+    }
+    Geometry moved = functions.transform(shape, srid);
+    return makeValid && moved.getDimension() == Dimension.A ? functions.makeValid(moved) : moved;
+  }
+}

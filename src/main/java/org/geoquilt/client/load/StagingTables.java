@@ -1,0 +1,73 @@
+package org.geoquilt.client.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.hash.Hashing;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.geoquilt.data.format.Quoting;
+
+/**
+ * The tables in which the rows of a {@link BulkLoad} wait, one for each of its targets.
+ *
+ * @param label of the load that hands the rows over; the tables' names follow from it
+ */
+record StagingTables(String label, List<String> targets) {
+  private static final int DIGEST_DIGITS = 12;
+
+  static String digest(String text) {
+    return Hashing.sha256().hashString(text, UTF_8).toString().substring(0, DIGEST_DIGITS);
+  }
+
+  String of(String target) {
+    return "incoming_" + digest(label + "\0" + target);
+  }
+
+  /** Creates those that are not there. */
+  void create(Connection connection) throws SQLException {
+    connection.setAutoCommit(false);
+    for (String target : targets) {
+      TargetTable staged = new TargetTable(connection, of(target));
+      if (staged.columns().isEmpty()) {
+        staged.create(new TargetTable(connection, target).columns());
+      }
+    }
+    connection.setAutoCommit(true);
+  }
+
+  /** Tells them from earlier tables of the same names; 0 if they are not there. */
+  long id(Connection connection) throws SQLException {
+    return new Statements(connection)
+        .number(
+            "SELECT coalesce(max(oid::int8), 0) FROM pg_class WHERE relname = "
+                + Quoting.literal(of(targets.getFirst())));
+  }
+
+  long rows(Connection connection) throws SQLException {
+    long rows = 0;
+    for (String target : targets) {
+      rows += new Statements(connection).number("SELECT count(*) FROM " + of(target));
+    }
+    return rows;
+  }
+
+  /** Gives all their rows to the targets and drops them, unless the label has been committed. */
+  void publish(Connection connection) throws SQLException {
+    Statements statements = new Statements(connection);
+    statements.label(label);
+    statements.execute(
+        targets.stream()
+            .map(target -> Quoting.literal(of(target)) + ", " + Quoting.literal(target))
+            .collect(joining(", ", "CALL system.append(", ")")));
+  }
+
+  String dropping() {
+    return "DROP TABLE IF EXISTS " + targets.stream().map(this::of).collect(joining(", "));
+  }
+
+  void drop(Connection connection) throws SQLException {
+    new Statements(connection).execute(dropping());
+  }
+}

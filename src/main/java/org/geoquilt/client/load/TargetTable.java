@@ -1,0 +1,99 @@
+package org.geoquilt.client.load;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.geoquilt.data.format.Quoting;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.PGCopyOutputStream;
+
+/** The table that is loaded. */
+record TargetTable(Connection connection, String name) {
+  private static final String COLUMNS =
+      """
+      SELECT a.attname, format_type(a.atttypid, a.atttypmod), a.attnotnull, a.attidentity <> ''
+      FROM pg_attribute a
+      JOIN pg_class c ON c.oid = a.attrelid
+      JOIN pg_namespace n ON n.oid = c.relnamespace
+      WHERE n.nspname = 'public' AND c.relname = ? AND a.attnum > 0 AND a.attgenerated = ''
+      ORDER BY a.attnum""";
+  private static final Pattern MODIFIERS = Pattern.compile("\\((.*)\\)");
+  private static final int BUFFER_BYTES = 1 << 16;
+
+  /** Those that take values; none if there is no such table. */
+  List<Column> columns() throws SQLException {
+    try (PreparedStatement query = connection.prepareStatement(COLUMNS)) {
+      query.setString(1, name);
+      List<Column> columns = new ArrayList<>();
+      try (ResultSet rows = query.executeQuery()) {
+        while (rows.next()) {
+          columns.add(
+              column(rows.getString(1), rows.getString(2), rows.getBoolean(3))
+                  .numbered(rows.getBoolean(4)));
+        }
+      }
+      return columns;
+    }
+  }
+
+  private static Column column(String name, String written, boolean notNull) {
+    String bare = MODIFIERS.matcher(written).replaceFirst("");
+    Type type =
+        Arrays.stream(Type.values())
+            .filter(each -> each.sqlName().equals(bare))
+            .findFirst()
+            .orElseThrow(() -> SqlException.unsupported("loading a column of type " + written));
+    Matcher modifiers = MODIFIERS.matcher(written);
+    return new Column(
+        name,
+        type,
+        modifiers.find() ? List.of(modifiers.group(1).split(",", -1)) : List.of(),
+        notNull);
+  }
+
+  void create(List<Column> columns) throws SQLException {
+    new Statements(connection)
+        .execute(
+            columns.stream()
+                .map(
+                    column ->
+                        Quoting.name(column.name())
+                            + " "
+                            + written(column)
+                            + (column.notNull() ? " NOT NULL" : ""))
+                .collect(
+                    Collectors.joining(", ", "CREATE TABLE " + Quoting.name(name) + " (", ")")));
+  }
+
+  static String written(Column column) {
+    List<String> modifiers = column.modifiers();
+    return column.type().sqlName()
+        + (modifiers.isEmpty() ? "" : "(" + String.join(", ", modifiers) + ")");
+  }
+
+  void truncate() throws SQLException {
+    new Statements(connection).execute("TRUNCATE " + Quoting.name(name));
+  }
+
+  /** Takes CSV, in which only NULL has no quotes. */
+  PGCopyOutputStream copy(List<Column> columns) throws SQLException {
+    String names =
+        columns.stream()
+            .map(column -> Quoting.name(column.name()))
+            .collect(Collectors.joining(", "));
+    return new PGCopyOutputStream(
+        connection.unwrap(PGConnection.class),
+        "COPY %s (%s) FROM STDIN (FORMAT csv)".formatted(Quoting.name(name), names),
+        BUFFER_BYTES);
+  }
+}

@@ -1,0 +1,64 @@
+package org.geoquilt.client.load;
+
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+
+/**
+ * A transaction that has the tiles placed for rows that are still to come, and is never committed.
+ * While it is open, other machines see its label running. Losing it costs only time.
+ */
+final class TileReservation implements AutoCloseable {
+  private final GatewayFailover gateways;
+  private final String label;
+  private Connection connection;
+
+  TileReservation(GatewayFailover gateways, String label) {
+    this.gateways = gateways;
+    this.label = label;
+  }
+
+  /** Starts afresh, with nothing reserved. Returns the number of workers. */
+  int begin() throws IOException, SQLException, InterruptedException {
+    return gateways.attempt(
+        0,
+        other -> {
+          reopen();
+          return (int) new Statements(other).number("SELECT count(*) FROM system.workers");
+        });
+  }
+
+  void place(List<RowSource.Specimen> specimens)
+      throws IOException, SQLException, InterruptedException {
+    gateways.attempt(
+        0,
+        _ -> {
+          Statements statements = reopen();
+          for (RowSource.Specimen specimen : specimens) {
+            specimen.rows().copy(connection, specimen.table(), _ -> {});
+            statements.execute("CALL system.expect(" + specimen.factor() + ")");
+          }
+          statements.execute("CALL system.reserve()");
+          return null;
+        });
+  }
+
+  private Statements reopen() throws SQLException {
+    close();
+    connection = gateways.connections().open(0);
+    Statements statements = new Statements(connection);
+    statements.execute("SET idle_in_transaction_session_timeout = 0");
+    statements.label(label);
+    connection.setAutoCommit(false);
+    statements.execute("CALL system.expect(1)");
+    return statements;
+  }
+
+  @Override
+  public void close() throws SQLException {
+    if (connection != null) {
+      connection.close();
+    }
+  }
+}

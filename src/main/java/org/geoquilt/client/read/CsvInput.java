@@ -1,0 +1,104 @@
+package org.geoquilt.client.read;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Strings;
+import com.google.common.base.Throwables;
+import com.google.common.collect.Lists;
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.CsvRecord;
+import de.siegmar.fastcsv.reader.CsvRecordHandler;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.CodingErrorAction;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
+import org.locationtech.jts.geom.Geometry;
+
+/** UTF-8 text under a header, separated by commas, tabs or semicolons. An empty field is NULL. */
+final class CsvInput {
+  private static final int MAX_HEADER_CHARACTERS = 1 << 20;
+  private static final int MAX_ROW_CHARACTERS = 1 << 28;
+  private static final char BYTE_ORDER_MARK = '\uFEFF';
+
+  /** GBIF and eBird never quote a field, and their quotation marks need not pair up. */
+  private static final List<String> UNQUOTED_HEADERS =
+      List.of("gbifID\t", "GLOBAL UNIQUE IDENTIFIER\t");
+
+  private static final char NO_QUOTE = '\uFFFF';
+
+  private CsvInput() {}
+
+  static void read(InputStream in, InputOptions hints, RowVisitor visitor) throws IOException {
+    try (CsvReader<CsvRecord> reader = open(in)) {
+      Iterator<CsvRecord> records = reader.iterator();
+      if (!records.hasNext()) {
+        throw new IllegalArgumentException("it is empty");
+      }
+      List<String> names = records.next().getFields();
+      ShapeColumns shape = ShapeColumns.find(names, hints);
+      shape.announce(names.stream().map(name -> new Column(name, Type.UNKNOWN)).toList(), visitor);
+      while (records.hasNext()) {
+        visitor.row(row(records.next(), names.size(), shape));
+      }
+    } catch (CsvParseException e) {
+      throw new IOException(Throwables.getRootCause(e).getMessage(), e);
+    }
+  }
+
+  private static CsvReader<CsvRecord> open(InputStream in) throws IOException {
+    // No value may hold a NUL, so bytes that are not UTF-8 make a bad row, which has a line number.
+    CharsetDecoder decoder =
+        UTF_8.newDecoder().onMalformedInput(CodingErrorAction.REPLACE).replaceWith("\0");
+    BufferedReader text = new BufferedReader(new InputStreamReader(in, decoder));
+    text.mark(MAX_HEADER_CHARACTERS);
+    String header = Objects.toString(text.readLine(), "");
+    text.reset();
+    if (header.indexOf(BYTE_ORDER_MARK) == 0) {
+      text.read();
+    }
+    char separator =
+        Collections.max(
+            List.of(',', '\t', ';'),
+            Comparator.comparingInt(each -> CharMatcher.is(each).countIn(header)));
+    return CsvReader.builder()
+        .fieldSeparator(separator)
+        .quoteCharacter(UNQUOTED_HEADERS.stream().anyMatch(header::contains) ? NO_QUOTE : '"')
+        .allowUnclosedQuote(false)
+        .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+        .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+        .maxBufferSize(MAX_ROW_CHARACTERS)
+        .build(
+            CsvRecordHandler.of(
+                limits ->
+                    limits.maxFieldSize(MAX_ROW_CHARACTERS).maxRecordSize(MAX_ROW_CHARACTERS)),
+            text);
+  }
+
+  private static InputRow row(CsvRecord record, int width, ShapeColumns shape) {
+    String place = "line " + record.getStartingLineNumber();
+    List<String> fields = record.getFields();
+    Supplier<String> original = () -> String.join("\t", fields);
+    if (fields.size() == width) {
+      return shape.row(place, Lists.transform(fields, Strings::emptyToNull), original);
+    }
+    Supplier<Geometry> failure =
+        () -> {
+          throw InputRow.bad(
+              "it has %d fields, and the header has %d".formatted(fields.size(), width));
+        };
+    return new InputRow(place, List.of(), failure, original);
+  }
+}

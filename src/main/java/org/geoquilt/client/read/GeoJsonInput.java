@@ -1,0 +1,112 @@
+package org.geoquilt.client.read;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Geometries;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.GeometryCalls;
+import org.locationtech.jts.geom.Geometry;
+
+/** A FeatureCollection, or features one after another. Only one feature is in memory at a time. */
+final class GeoJsonInput {
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  private final GeometryCalls functions = new GeometryCalls();
+  private final InputOptions hints;
+  private final RowVisitor visitor;
+  private long features;
+
+  GeoJsonInput(InputOptions hints, RowVisitor visitor) {
+    this.hints = hints;
+    this.visitor = visitor;
+  }
+
+  void read(InputStream in) throws IOException {
+    visitor.heading(List.of(), true);
+    try (JsonParser parser = JSON.createParser(in)) {
+      while (parser.nextToken() != null) {
+        outermost(parser);
+      }
+    } catch (JsonProcessingException e) {
+      String place = e.getLocation() == null ? "" : "line " + e.getLocation().getLineNr() + ": ";
+      throw new IOException(place + e.getOriginalMessage(), e);
+    }
+  }
+
+  private void outermost(JsonParser parser) throws IOException {
+    int line = parser.currentTokenLocation().getLineNr();
+    ObjectNode members = JSON.createObjectNode();
+    Integer assumed = null;
+    for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+      if (parser.nextToken() == JsonToken.START_ARRAY && name.equals("features")) {
+        assumed = srid(members);
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+          feature(parser.currentTokenLocation().getLineNr(), JSON.readTree(parser), assumed);
+        }
+      } else {
+        members.set(name, JSON.readTree(parser));
+      }
+    }
+    if (assumed == null) {
+      feature(line, members, srid(members));
+    } else if (assumed != srid(members)) {
+      throw new IllegalArgumentException(
+          "its \"crs\" comes after its features; add --from-srid " + srid(members));
+    }
+  }
+
+  private int srid(JsonNode members) {
+    return members.hasNonNull("crs")
+        ? hints.sridOf(members.at("/crs/properties/name").asText())
+        : hints.sridOrLonLat();
+  }
+
+  private void feature(int line, JsonNode feature, int srid) {
+    Map<String, JsonNode> properties = new LinkedHashMap<>();
+    if (feature.has("id")) {
+      properties.put("id", feature.get("id"));
+    }
+    feature
+        .path("properties")
+        .properties()
+        .forEach(each -> properties.put(each.getKey(), each.getValue()));
+    List<Column> fields = new ArrayList<>();
+    List<String> values = new ArrayList<>();
+    properties.forEach(
+        (name, value) -> {
+          fields.add(new Column(name, typeOf(value)));
+          values.add(value.isContainerNode() ? value.toString() : value.asText(null));
+        });
+    visitor.heading(fields, true);
+    String place = "line " + line + " (feature " + ++features + ")";
+    visitor.row(new InputRow(place, values, () -> shape(feature, srid), feature::toString));
+  }
+
+  /** A string may be a date, but is never taken for a number. */
+  private static Type typeOf(JsonNode value) {
+    if (value.isTextual()) {
+      return TypeInference.ofTime(value.textValue());
+    }
+    return value.isContainerNode() ? Type.JSON : Type.UNKNOWN;
+  }
+
+  private Geometry shape(JsonNode feature, int srid) {
+    if (!feature.path("type").asText().equals("Feature")) {
+      throw InputRow.bad("it is not a GeoJSON Feature");
+    }
+    return feature.hasNonNull("geometry")
+        ? Geometries.withSrid(functions.fromGeoJson(feature.get("geometry").toString()), srid)
+        : null;
+  }
+}

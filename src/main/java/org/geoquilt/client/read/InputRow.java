@@ -1,0 +1,23 @@
+package org.geoquilt.client.read;
+
+import java.util.List;
+import java.util.function.Supplier;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.locationtech.jts.geom.Geometry;
+
+/**
+ * One row of a file.
+ *
+ * @param place where a person finds it, such as "line 7"
+ * @param values one for each field of the latest heading; null is NULL
+ * @param shape gives the geometry with its SRID, or null; throws SqlException if the row is bad,
+ *     and then the values mean nothing
+ * @param original the row as nearly as text can show it
+ */
+public record InputRow(
+    String place, List<String> values, Supplier<Geometry> shape, Supplier<String> original) {
+  static SqlException bad(String reason) {
+    return new SqlException(SqlState.INVALID_TEXT_REPRESENTATION, reason);
+  }
+}

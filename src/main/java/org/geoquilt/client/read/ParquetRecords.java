@@ -1,0 +1,131 @@
+package org.geoquilt.client.read;
+
+import com.google.common.base.Throwables;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.function.Function;
+import org.apache.parquet.ParquetReadOptions;
+import org.apache.parquet.column.page.PageReadStore;
+import org.apache.parquet.conf.PlainParquetConfiguration;
+import org.apache.parquet.example.data.Group;
+import org.apache.parquet.example.data.simple.convert.GroupRecordConverter;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.Util;
+import org.apache.parquet.hadoop.ParquetFileReader;
+import org.apache.parquet.hadoop.metadata.BlockMetaData;
+import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
+import org.apache.parquet.io.ColumnIOFactory;
+import org.apache.parquet.io.LocalInputFile;
+import org.apache.parquet.io.RecordReader;
+import org.apache.parquet.io.SeekableInputStream;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.Type;
+
+/** The records of a Parquet file, one after another. Any damage is an IOException. */
+final class ParquetRecords implements Closeable {
+  private final LocalInputFile input;
+  private final ParquetFileReader file;
+  private final MessageType schema;
+  private RecordReader<Group> group;
+  private long leftInGroup;
+
+  ParquetRecords(Path path) throws IOException {
+    input = new LocalInputFile(path);
+    ParquetReadOptions options =
+        ParquetReadOptions.builder(new PlainParquetConfiguration())
+            .withCodecFactory(new ParquetCodecs())
+            .usePageChecksumVerification(true)
+            .build();
+    file = guarded(() -> ParquetFileReader.open(input, options));
+    schema = file.getFileMetaData().getSchema();
+  }
+
+  Optional<String> metadata(String key) {
+    return Optional.ofNullable(file.getFileMetaData().getKeyValueMetaData().get(key));
+  }
+
+  List<Type> fields() {
+    return schema.getFields();
+  }
+
+  boolean hasNext() throws IOException {
+    return leftInGroup > 0 || guarded(this::openNextGroup);
+  }
+
+  <T> T next(Function<Group, T> conversion) throws IOException {
+    leftInGroup--;
+    return guarded(() -> conversion.apply(group.read()));
+  }
+
+  private boolean openNextGroup() throws IOException {
+    if (group == null) {
+      requirePiecesToFit();
+    }
+    PageReadStore pages = file.readNextRowGroup();
+    if (pages != null) {
+      group =
+          new ColumnIOFactory(file.getFileMetaData().getCreatedBy())
+              .getColumnIO(schema)
+              .getRecordReader(pages, new GroupRecordConverter(schema));
+      leftInGroup = pages.getRowCount();
+    }
+    return pages != null;
+  }
+
+  /** The library makes room for a chunk or a page before it reads any of it. */
+  private void requirePiecesToFit() throws IOException {
+    long left = input.getLength();
+    try (SeekableInputStream in = input.newStream()) {
+      for (BlockMetaData rows : file.getRowGroups()) {
+        for (ColumnChunkMetaData chunk : rows.getColumns()) {
+          left -= requireWithin(chunk.getTotalSize(), left);
+          requirePagesToFit(chunk, in);
+        }
+      }
+    }
+  }
+
+  private void requirePagesToFit(ColumnChunkMetaData chunk, SeekableInputStream in)
+      throws IOException {
+    long length = input.getLength();
+    in.seek(chunk.getStartingPos());
+    for (long values = 0; values < chunk.getValueCount(); ) {
+      PageHeader page = Util.readPageHeader(in);
+      in.seek(in.getPos() + requireWithin(page.compressed_page_size, length));
+      values +=
+          switch (page.type) {
+            case DATA_PAGE -> page.data_page_header.num_values;
+            case DATA_PAGE_V2 -> page.data_page_header_v2.num_values;
+            case DICTIONARY_PAGE, INDEX_PAGE -> 0;
+          };
+    }
+  }
+
+  private static long requireWithin(long size, long room) throws IOException {
+    if (size < 0 || size > room) {
+      throw new IOException("a piece claims to be larger than the file");
+    }
+    return size;
+  }
+
+  /**
+   * The library believes the counts and the nesting that a file claims, and fails in any way when
+   * they are wrong. This process only reads the file, so even a refused allocation harms nothing.
+   */
+  private static <T> T guarded(Callable<T> read) throws IOException {
+    try {
+      return read.call();
+    } catch (Exception | OutOfMemoryError | StackOverflowError e) {
+      throw new IOException("it cannot be read: " + Throwables.getRootCause(e).getMessage(), e);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+}

@@ -1,0 +1,97 @@
+package org.geoquilt.client.read;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.geoquilt.data.format.TextFormat;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Geometries;
+import org.geoquilt.data.type.Type;
+import org.locationtech.jts.geom.Geometry;
+
+/**
+ * The columns of a table that make its geometry.
+ *
+ * @param positions none; or one of WKT or hexadecimal WKB; or a longitude and a latitude
+ * @param srid of the shapes that do not carry their own
+ */
+record ShapeColumns(List<Integer> positions, int srid) {
+  private static final List<String> SHAPES =
+      List.of("wkt", "geom", "geometry", "the_geom", "wkb_geometry");
+  private static final List<String> LONGITUDES =
+      List.of("decimallongitude", "longitude", "lon", "lng", "long", "x");
+  private static final List<String> LATITUDES = List.of("decimallatitude", "latitude", "lat", "y");
+
+  static ShapeColumns find(List<String> names, InputOptions hints) {
+    List<Integer> shape = first(names, SHAPES).stream().toList();
+    List<Integer> pair =
+        Stream.of(first(names, LONGITUDES), first(names, LATITUDES))
+            .flatMap(Optional::stream)
+            .toList();
+    List<Integer> named =
+        Stream.of(hints.wkt(), hints.longitude(), hints.latitude())
+            .filter(Objects::nonNull)
+            .map(name -> position(names, name))
+            .toList();
+    List<Integer> guessed = shape.isEmpty() && pair.size() == 2 ? pair : shape;
+    return new ShapeColumns(named.isEmpty() ? guessed : named, hints.sridOrLonLat());
+  }
+
+  private static int position(List<String> names, String name) {
+    return first(names, List.of(name))
+        .orElseThrow(
+            () -> new IllegalArgumentException("no column \"" + name + "\" among " + names));
+  }
+
+  private static Optional<Integer> first(List<String> names, List<String> wanted) {
+    return wanted.stream()
+        .flatMap(
+            name ->
+                IntStream.range(0, names.size())
+                    .filter(at -> names.get(at).strip().equalsIgnoreCase(name))
+                    .boxed())
+        .findFirst();
+  }
+
+  void announce(List<Column> columns, RowVisitor visitor) {
+    visitor.heading(others(columns), !positions.isEmpty());
+  }
+
+  InputRow row(String place, List<String> values, Supplier<String> original) {
+    return new InputRow(place, others(values), () -> shape(values), original);
+  }
+
+  private <T> List<T> others(List<T> all) {
+    List<T> others = new ArrayList<>(all.size());
+    for (int at = 0; at < all.size(); at++) {
+      if (!positions.contains(at)) {
+        others.add(all.get(at));
+      }
+    }
+    return others;
+  }
+
+  private Geometry shape(List<String> values) {
+    String first = positions.isEmpty() ? null : values.get(positions.getFirst());
+    String last = positions.isEmpty() ? null : values.get(positions.getLast());
+    if (first == null && last == null) {
+      return null;
+    }
+    if (first == null || last == null) {
+      throw InputRow.bad("only one of longitude and latitude is given");
+    }
+    if (positions.size() == 2) {
+      return Geometries.point(number(first), number(last), srid);
+    }
+    Geometry shape = (Geometry) TextFormat.parse(Type.GEOMETRY, first);
+    return shape.getSRID() == 0 ? Geometries.withSrid(shape, srid) : shape;
+  }
+
+  private static double number(String text) {
+    return (Double) TextFormat.parse(Type.DOUBLE, text);
+  }
+}

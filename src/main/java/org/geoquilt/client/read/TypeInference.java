@@ -1,0 +1,78 @@
+package org.geoquilt.client.read;
+
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.geoquilt.data.format.TextFormat;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
+
+/** Infers types from text. When in doubt it says text, which loses nothing. */
+public final class TypeInference {
+  /** With a leading zero or plus sign it is a code, such as a postcode or a telephone number. */
+  private static final Pattern INTEGER = Pattern.compile("-?(0|[1-9]\\d*)");
+
+  private static final Pattern DECIMAL =
+      Pattern.compile("-?((0|[1-9]\\d*)(\\.\\d*)?|\\.\\d+)([eE][-+]?\\d+)?");
+  private static final Pattern TIME =
+      Pattern.compile(
+          "\\d{4}-\\d\\d-\\d\\d(?<time>[T ]\\d\\d:\\d\\d(:\\d\\d(\\.\\d+)?)?(?<zone>Z|[-+]\\d\\d(:?\\d\\d)?)?)?");
+
+  private TypeInference() {}
+
+  /** UNKNOWN for NULL. */
+  public static Type of(String text) {
+    if (text == null) {
+      return Type.UNKNOWN;
+    }
+    if (text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false")) {
+      return Type.BOOLEAN;
+    }
+    if (INTEGER.matcher(text).matches()) {
+      return ifItParses(Type.BIGINT, text);
+    }
+    return DECIMAL.matcher(text).matches() ? ifItParses(Type.DOUBLE, text) : ofTime(text);
+  }
+
+  /** A date or a timestamp, or else text. */
+  static Type ofTime(String text) {
+    Matcher parts = TIME.matcher(text);
+    if (!parts.matches()) {
+      return Type.TEXT;
+    }
+    Type timestamp = parts.group("zone") == null ? Type.TIMESTAMP : Type.TIMESTAMPTZ;
+    return ifItParses(parts.group("time") == null ? Type.DATE : timestamp, text);
+  }
+
+  /** A type for the values of both. */
+  public static Type common(Type first, Type second) {
+    if (first == second || second == Type.UNKNOWN) {
+      return first;
+    }
+    if (first == Type.UNKNOWN) {
+      return second;
+    }
+    Set<Type> both = EnumSet.of(first, second);
+    if (first.isInteger() && second.isInteger()) {
+      return Type.BIGINT;
+    }
+    if (both.stream().allMatch(TypeInference::isNumber)) {
+      return both.contains(Type.NUMERIC) ? Type.NUMERIC : Type.DOUBLE;
+    }
+    return both.equals(EnumSet.of(Type.DATE, Type.TIMESTAMP)) ? Type.TIMESTAMP : Type.TEXT;
+  }
+
+  private static boolean isNumber(Type type) {
+    return type.isInteger() || type == Type.REAL || type == Type.DOUBLE || type == Type.NUMERIC;
+  }
+
+  private static Type ifItParses(Type type, String text) {
+    try {
+      TextFormat.parse(type, text);
+      return type;
+    } catch (SqlException _) {
+      return Type.TEXT;
+    }
+  }
+}

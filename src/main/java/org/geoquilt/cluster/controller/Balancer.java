@@ -1,0 +1,162 @@
+package org.geoquilt.cluster.controller;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
+import org.geoquilt.catalog.Part;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.tiling.Layout;
+import org.geoquilt.tiling.placement.LayoutDrift;
+import org.geoquilt.tiling.placement.Placement;
+import org.geoquilt.tiling.sampling.Sample;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides when the layout should change, and changes it. One thread only. */
+final class Balancer {
+  /**
+   * Between unasked looks at the weights, and for workers that start together to finish joining.
+   */
+  private static final Duration PAUSE = Duration.ofSeconds(1);
+
+  /** An unasked look is followed by a rest this many times as long, up to {@link #LONGEST_REST}. */
+  private static final int REST_RATIO = 20;
+
+  private static final Duration LONGEST_REST = Duration.ofSeconds(10);
+
+  /** In a move that nobody waits for, one worker in this many fetches at a time. */
+  private static final int WORKERS_PER_FETCHER = 4;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Balancer.class);
+
+  /** All that the wanted layout depends on. */
+  private record Situation(
+      List<Part> parts, EligibleWorkers roster, boolean loading, int minTiles) {}
+
+  private final Catalog catalog;
+  private final WorkerFanOut fleet;
+  private final TileMover mover;
+  private final TileWeights weights;
+  private final FailureDetector detector;
+  private final IntSupplier minTiles;
+  private final LongSupplier nanos;
+
+  private Situation settled;
+  private EligibleWorkers lastRoster;
+  private long nextLookAt;
+
+  Balancer(
+      Catalog catalog,
+      WorkerFanOut fleet,
+      TileMover mover,
+      TileWeights weights,
+      FailureDetector detector,
+      IntSupplier minTiles,
+      LongSupplier nanos) {
+    this.catalog = catalog;
+    this.fleet = fleet;
+    this.mover = mover;
+    this.weights = weights;
+    this.detector = detector;
+    this.minTiles = minTiles;
+    this.nanos = nanos;
+    nextLookAt = nanos.getAsLong();
+  }
+
+  /** Rebalances if the workers or the rows have changed enough. It is cheap when they have not. */
+  void watch() {
+    Snapshot snapshot = look();
+    EligibleWorkers roster = detector.patientRoster(snapshot.layout());
+    long started = nanos.getAsLong();
+    if (!roster.equals(lastRoster)) {
+      lastRoster = roster;
+      nextLookAt = started + (snapshot.parts().isEmpty() ? 0 : PAUSE.toNanos());
+    }
+    Situation situation =
+        new Situation(snapshot.parts(), roster, weights.anyAnnounced(), minTiles.getAsInt());
+    if (situation.equals(settled) || roster.hosts().isEmpty() || started - nextLookAt < 0) {
+      return;
+    }
+    if (snapshot.layout().workers().equals(roster.hosts().keySet())
+        && LayoutReservation.standing(catalog).isPresent()) {
+      return;
+    }
+    settled = correct(snapshot, weigh(snapshot), situation) ? situation : null;
+    long ended = nanos.getAsLong();
+    nextLookAt =
+        ended + Math.clamp(REST_RATIO * (ended - started), PAUSE.toNanos(), LONGEST_REST.toNanos());
+  }
+
+  private boolean correct(Snapshot snapshot, Sample rows, Situation situation) {
+    Layout layout = snapshot.layout();
+    EligibleWorkers roster = situation.roster;
+    CopyRate pace =
+        CopyRate.throttled(catalog, Math.max(2, roster.hosts().size() / WORKERS_PER_FETCHER));
+    return switch (LayoutDrift.of(layout, rows, roster.hosts(), minTiles.getAsInt())) {
+      case NONE -> true;
+      case WEIGHTS -> situation.loading || mover.move(layout.reweighed(rows), pace);
+      case PLACEMENT -> {
+        // Mere imbalance can wait until a worker that is down has come back, or been given up.
+        boolean waits = !roster.whole() && layout.workers().equals(roster.hosts().keySet());
+        yield waits || place(layout, rows, Sample.NONE, roster, pace);
+      }
+    };
+  }
+
+  /** Makes room for rows that loads are about to write, if they would upset the layout. */
+  void prepare(List<LoadAnnouncement> announcements) {
+    Snapshot snapshot = look();
+    EligibleWorkers roster = detector.patientRoster(snapshot.layout());
+    Sample stored = weigh(snapshot);
+    announcements.forEach(load -> weights.announce(load.load(), load.rows()));
+    if (!roster.hosts().isEmpty()) {
+      Sample incoming = Sample.merge(announcements.stream().map(LoadAnnouncement::rows).toList());
+      Sample all = Sample.merge(List.of(stored, incoming));
+      LayoutDrift drift =
+          LayoutDrift.of(snapshot.layout(), all, roster.hosts(), minTiles.getAsInt());
+      if (drift == LayoutDrift.PLACEMENT) {
+        place(snapshot.layout(), stored, incoming, roster, CopyRate.UNLIMITED);
+      }
+    }
+    settled = null;
+  }
+
+  /** Places the tiles on the workers that answer now, and says whether all of them got there. */
+  boolean rebalance() {
+    catalog.pin().close();
+    Snapshot snapshot = look();
+    EligibleWorkers roster = detector.presentRoster(snapshot.layout());
+    CopyRate pace = CopyRate.throttled(catalog, Math.max(2, roster.hosts().size() / 2));
+    return !roster.hosts().isEmpty()
+        && place(snapshot.layout(), weigh(snapshot), Sample.NONE, roster, pace);
+  }
+
+  private boolean place(
+      Layout current, Sample stored, Sample incoming, EligibleWorkers roster, CopyRate pace) {
+    Layout target = Placement.plan(current, stored, incoming, roster.hosts(), minTiles.getAsInt());
+    long started = nanos.getAsLong();
+    boolean done = target.equals(current) || mover.move(target, pace);
+    LOG.info(
+        "{} {} tiles of weight {} on {} workers in {} ms",
+        done ? "placed" : "partly placed",
+        target.tiles().size(),
+        Math.round(target.weight()),
+        roster.hosts().size(),
+        Duration.ofNanos(nanos.getAsLong() - started).toMillis());
+    return done;
+  }
+
+  /** The latest snapshot. A load that commits just then is counted twice, but none is missed. */
+  private Snapshot look() {
+    if (weights.anyAnnounced()) {
+      weights.keepOnly(catalog.openWrites());
+    }
+    return catalog.latest();
+  }
+
+  private Sample weigh(Snapshot snapshot) {
+    return weights.weigh(snapshot, fleet.census());
+  }
+}

@@ -1,0 +1,134 @@
+package org.geoquilt.cluster.controller;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import org.geoquilt.catalog.Part;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.cluster.replication.Replicas;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.CatalogChange;
+import org.geoquilt.metadata.Lease;
+import org.geoquilt.metadata.Member;
+import org.geoquilt.tiling.Layout;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/**
+ * Carries out {@link Compaction}s, one at a time. Each is a write like a load, under its own lease
+ * and with the same quorum, except that every worker makes its segment from what it already has.
+ */
+final class Compactor {
+  private static final Duration LEAST_REST = Duration.ofSeconds(2);
+
+  /** A compaction that found no quorum wasted a merge, so its table rests ten times as long. */
+  private static final int REST_RATIO = 10;
+
+  /** How often a merged part follows tiles that move under it. */
+  private static final int ROUNDS = 4;
+
+  private static final long NOTABLE_ROWS = 1_000_000;
+  private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
+
+  private record Seen(List<Part> parts, long since, long nextTryAt) {}
+
+  private final Catalog catalog;
+  private final WorkerFanOut fleet;
+  private final LongSupplier nanos;
+  private final Map<Long, Seen> tables = new HashMap<>();
+
+  Compactor(Catalog catalog, WorkerFanOut fleet, LongSupplier nanos) {
+    this.catalog = catalog;
+    this.fleet = fleet;
+    this.nanos = nanos;
+  }
+
+  /** Compacts each table once, if it needs it. */
+  void step() {
+    Snapshot snapshot = catalog.latest();
+    tables.keySet().removeIf(id -> snapshot.table(id).isEmpty());
+    int workers = Math.max(1, catalog.members().workers().size());
+    for (Table table : snapshot.tables()) {
+      long now = nanos.getAsLong();
+      Seen seen = tables.compute(table.id(), (_, before) -> seen(table, before, now));
+      Optional<Compaction> needed =
+          Compaction.choose(table, Duration.ofNanos(now - seen.since), workers);
+      if (needed.isPresent()
+          && now - seen.nextTryAt >= 0
+          && table.id() < LayoutReservation.standing(catalog).orElse(Long.MAX_VALUE)
+          && !catalog.isFrozen(table.id())
+          && !compact(needed.get())) {
+        long failedAt = nanos.getAsLong();
+        long rest = Math.max(LEAST_REST.toNanos(), REST_RATIO * (failedAt - now));
+        tables.put(table.id(), new Seen(seen.parts, seen.since, failedAt + rest));
+      }
+    }
+  }
+
+  private static Seen seen(Table table, Seen before, long now) {
+    return before != null && before.parts.equals(table.parts())
+        ? before
+        : new Seen(table.parts(), now, before == null ? now : before.nextTryAt);
+  }
+
+  private boolean compact(Compaction compaction) {
+    try (Lease write = catalog.openWrite()) {
+      Part merged = compaction.merged(write.id());
+      ReplicaReports reports = merge(compaction, merged, catalog.latest().layout());
+      for (int round = 0; round < ROUNDS; round++) {
+        Snapshot before = catalog.latest();
+        Map<String, List<Replicas.Copy>> copies =
+            RepairPlan.copies(before.layout(), List.of(merged), reports);
+        if (!copies.isEmpty()) {
+          fleet.copy(copies, CopyRate.UNLIMITED);
+          reports = fleet.census();
+        }
+        Snapshot after = commit(write, compaction, merged, reports);
+        if (after.parts().contains(merged)) {
+          LOG.atLevel(merged.rows() < NOTABLE_ROWS ? Level.DEBUG : Level.INFO)
+              .log("merged {} rows from {} parts", merged.rows(), compaction.sources().size());
+          return true;
+        } else if (after.layout().equals(before.layout())) {
+          break;
+        }
+      }
+      LOG.info(
+          "gave up merging {} parts of table {}", compaction.sources().size(), compaction.table());
+      return false;
+    }
+  }
+
+  /** Asks every worker that answers, so that each is in the result even with nothing to merge. */
+  private ReplicaReports merge(Compaction compaction, Part merged, Layout layout) {
+    Map<String, KeyRanges> assigned = layout.rangesByWorker();
+    Map<String, Replicas.Merge> merges = new TreeMap<>();
+    for (String worker : fleet.census().inventories().keySet()) {
+      KeyRanges ranges =
+          assigned.getOrDefault(worker, KeyRanges.NONE).intersection(merged.footprint());
+      merges.put(worker, new Replicas.Merge(compaction.sources(), merged.id(), ranges));
+    }
+    return fleet.merge(merges);
+  }
+
+  private Snapshot commit(Lease write, Compaction compaction, Part merged, ReplicaReports reports) {
+    CutoverPriority.respect(catalog);
+    return catalog.update(
+        write,
+        base -> {
+          List<Member> witnesses = reports.witnesses(catalog.members().workers());
+          return compaction
+              .applied(base, merged)
+              .filter(_ -> !catalog.isFrozen(compaction.table()))
+              .filter(_ -> Cutover.admits(base.layout(), merged, reports.of(witnesses)))
+              .map(next -> new CatalogChange(next, witnesses))
+              .orElseGet(() -> new CatalogChange(base));
+        });
+  }
+}

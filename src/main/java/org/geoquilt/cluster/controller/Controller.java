@@ -1,0 +1,251 @@
+package org.geoquilt.cluster.controller;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import org.geoquilt.cluster.replication.RemoteReplicas;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.Lease;
+import org.geoquilt.rpc.PeerRoutes;
+import org.geoquilt.rpc.Relay;
+import org.geoquilt.rpc.RpcClient;
+import org.geoquilt.rpc.RpcMethod;
+import org.geoquilt.rpc.RpcServer;
+import org.geoquilt.tiling.sampling.Sample;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A coordinator's bid to be the controller. While it is elected it runs a {@link Reconciler}, which
+ * also serves the gateways' requests, and beside that a {@link Repairer} and a {@link Compactor}.
+ */
+public final class Controller implements AutoCloseable {
+  /** How a request stands. */
+  enum Progress {
+    WORKING,
+    DONE,
+    /** Some tiles could not be moved safely. */
+    BLOCKED,
+    /** Not taken on, or cut short. Ask whoever is the controller now. */
+    DECLINED
+  }
+
+  record Answer(Progress progress) {}
+
+  /** Asks for one rebalance, however often it is sent. */
+  record Ticket(long number) {}
+
+  static final RpcMethod.Unary<LoadAnnouncement, Answer> PREPARE =
+      new RpcMethod.Unary<>("control/Prepare", LoadAnnouncement.class, Answer.class);
+  static final RpcMethod.Unary<Ticket, Answer> REBALANCE =
+      new RpcMethod.Unary<>("control/Rebalance", Ticket.class, Answer.class);
+
+  /** A rebalance that takes longer is answered with {@link Progress#WORKING}. */
+  static final Duration REBALANCE_WAIT = PeerRoutes.PATIENCE.dividedBy(2);
+
+  /** The same for a load. It can land on any layout, so it does not wait out a long move. */
+  static final Duration PREPARE_WAIT = Duration.ofMinutes(2);
+
+  private static final Duration TICK = Duration.ofMillis(250);
+  private static final Duration STOP_LIMIT = Duration.ofSeconds(5);
+  private static final int MOST_REQUESTS = 256;
+  private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
+
+  /** To prepare for a load or, with no announcement, to rebalance. */
+  private record Request(
+      Optional<LoadAnnouncement> announcement, CompletableFuture<Progress> outcome) {}
+
+  private interface Chore {
+    void run() throws InterruptedException;
+  }
+
+  private final String name;
+  private final Catalog catalog;
+  private final WorkerFanOut fleet;
+  private final FailureDetector detector;
+  private final BiFunction<String, WeightSurvey.Request, Sample> surveys;
+  private final ControlSettings settings;
+  private final BlockingQueue<Request> requests = new ArrayBlockingQueue<>(MOST_REQUESTS);
+  private final Cache<Ticket, CompletableFuture<Progress>> rebalances =
+      CacheBuilder.newBuilder().maximumSize(MOST_REQUESTS).build();
+  private final List<Thread> threads = new ArrayList<>();
+  private volatile boolean leading;
+  private volatile boolean closed;
+
+  private Controller(String name, Catalog catalog, PeerRoutes routes, ControlSettings settings) {
+    this.name = name;
+    this.catalog = catalog;
+    this.settings = settings;
+    fleet = new WorkerFanOut(catalog.members(), new RemoteReplicas(routes));
+    detector = new FailureDetector(catalog.members(), fleet, settings.patience(), System::nanoTime);
+    surveys =
+        (worker, request) ->
+            routes.call(worker, WeightSurvey.METHOD, request, WorkerFanOut.WORK_LIMIT);
+  }
+
+  /** Starts to stand for election as the member with this name, which serves on this server. */
+  public static Controller start(
+      String name, Catalog catalog, RpcServer server, PeerRoutes routes, ControlSettings settings) {
+    Controller controller = new Controller(name, catalog, routes, settings);
+    server.serve(PREPARE, load -> await(controller.submit(Optional.of(load)), PREPARE_WAIT));
+    server.serve(REBALANCE, controller::rebalance);
+    Compactor compactor = new Compactor(catalog, controller.fleet, System::nanoTime);
+    controller.repeat("controller", controller::campaign);
+    Repairer repairer =
+        new Repairer(catalog, controller.fleet, controller::inBackground, System::nanoTime);
+    controller.repeat("repairer", () -> controller.ifLeading(repairer::step));
+    controller.repeat("compactor", () -> controller.ifLeading(compactor::step));
+    return controller;
+  }
+
+  /** Has a worker pass on calls from and to the controller, for those who have no link. */
+  public static void relay(RpcServer server, RpcClient client) {
+    Relay.offer(server, client, WeightSurvey.METHOD);
+    Relay.offer(server, client, REBALANCE);
+  }
+
+  public boolean isLeading() {
+    return leading;
+  }
+
+  private void repeat(String threadName, Chore chore) {
+    Runnable loop =
+        () -> {
+          while (!closed) {
+            attempt(() -> Thread.sleep(TICK));
+            attempt(chore);
+          }
+        };
+    threads.add(Thread.ofPlatform().daemon().name(threadName).start(loop));
+  }
+
+  /** Whatever fails is looked at afresh on the next turn. */
+  private void attempt(Chore chore) {
+    try {
+      if (!closed) {
+        chore.run();
+      }
+    } catch (SqlException e) {
+      LOG.warn("the controller will try again: {}", e.getMessage());
+    } catch (InterruptedException | RuntimeException | OutOfMemoryError e) {
+      if (!closed) {
+        LOG.warn("the controller will try again", e);
+      }
+    }
+  }
+
+  private void inBackground(Runnable work) {
+    Thread.ofVirtual().start(() -> attempt(work::run));
+  }
+
+  private void ifLeading(Runnable step) {
+    if (leading) {
+      step.run();
+    }
+  }
+
+  private void campaign() {
+    detector.take();
+    if (catalog.controller().filter(other -> !other.equals(name)).isEmpty()) {
+      catalog.tryLead(name).ifPresent(this::lead);
+    }
+  }
+
+  private void lead(Lease lease) {
+    LOG.info("{} is the controller", name);
+    try (Lease term = lease) {
+      fleet.forgetSilence();
+      detector.take();
+      leading = true;
+      Reconciler reconciler =
+          new Reconciler(
+              catalog,
+              term,
+              fleet,
+              surveys,
+              detector,
+              settings.minTiles(),
+              this::inBackground,
+              System::nanoTime);
+      while (!closed && term.isHeld()) {
+        attempt(reconciler::step);
+        attempt(() -> serve(reconciler));
+      }
+    } finally {
+      leading = false;
+      waiting().forEach(request -> request.outcome.complete(Progress.DECLINED));
+    }
+  }
+
+  /** Waits a tick for requests. Those that have piled up share one change of the layout. */
+  private void serve(Reconciler reconciler) throws InterruptedException {
+    Request first = requests.poll(TICK.toNanos(), TimeUnit.NANOSECONDS);
+    if (first == null) {
+      return;
+    }
+    List<Request> batch = waiting();
+    batch.addFirst(first);
+    try {
+      List<LoadAnnouncement> loads =
+          batch.stream().flatMap(request -> request.announcement.stream()).toList();
+      if (!loads.isEmpty()) {
+        reconciler.prepare(loads);
+        batch.stream()
+            .filter(request -> request.announcement.isPresent())
+            .forEach(request -> request.outcome.complete(Progress.DONE));
+      }
+      if (loads.size() < batch.size()) {
+        Progress progress = reconciler.rebalance() ? Progress.DONE : Progress.BLOCKED;
+        batch.forEach(request -> request.outcome.complete(progress));
+      }
+    } finally {
+      batch.forEach(request -> request.outcome.complete(Progress.DECLINED));
+    }
+  }
+
+  private List<Request> waiting() {
+    List<Request> waiting = new ArrayList<>();
+    requests.drainTo(waiting);
+    return waiting;
+  }
+
+  private CompletableFuture<Progress> submit(Optional<LoadAnnouncement> announcement) {
+    Request request = new Request(announcement, new CompletableFuture<>());
+    // The term may end between the offer and the test, but then it declines what is waiting.
+    if (!requests.offer(request) || (!leading && requests.remove(request))) {
+      request.outcome.complete(Progress.DECLINED);
+    }
+    return request.outcome;
+  }
+
+  private Answer rebalance(Ticket ticket) {
+    return await(
+        rebalances.asMap().computeIfAbsent(ticket, _ -> submit(Optional.empty())), REBALANCE_WAIT);
+  }
+
+  private static Answer await(CompletableFuture<Progress> outcome, Duration limit) {
+    return new Answer(
+        outcome
+            .copy()
+            .completeOnTimeout(Progress.WORKING, limit.toNanos(), TimeUnit.NANOSECONDS)
+            .join());
+  }
+
+  /** Gives up the term, if it has it, leaving any move half done. */
+  @Override
+  public void close() {
+    closed = true;
+    threads.forEach(Thread::interrupt);
+    threads.forEach(thread -> Uninterruptibles.joinUninterruptibly(thread, STOP_LIMIT));
+  }
+}

@@ -1,0 +1,48 @@
+package org.geoquilt.cluster.controller;
+
+import com.google.common.collect.Comparators;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import org.geoquilt.metadata.Catalog;
+
+/**
+ * Keeps a stream of loads from starving a move. A move flips only if no load has committed since it
+ * last caught up. Once it has lost that race it claims the right of way, and loads wait a moment
+ * before they commit. This is only courtesy: safety rests on the catalog's versions.
+ */
+final class CutoverPriority {
+  /** For how many pauses a load waits at most, in case the controller has died with its claim. */
+  private static final String NOTE = "claimed-right-of-way";
+
+  private static final Duration PAUSE = Duration.ofMillis(20);
+
+  private static final Duration FIRST_CLAIM = Duration.ofSeconds(2);
+  private static final Duration FIRST_CLAIM_PER_WORKER = Duration.ofMillis(10);
+  private static final Duration LONGEST_CLAIM = Duration.ofSeconds(16);
+
+  private CutoverPriority() {}
+
+  /** Catching up takes longer in a large or busy cluster, so each lost race doubles the claim. */
+  static void claim(Catalog catalog, int racesLost) {
+    Duration first =
+        FIRST_CLAIM.plus(FIRST_CLAIM_PER_WORKER.multipliedBy(catalog.members().workers().size()));
+    Duration claim = Comparators.min(first.multipliedBy(1L << (racesLost - 1)), LONGEST_CLAIM);
+    catalog.putNote(NOTE, claim.dividedBy(PAUSE));
+  }
+
+  static void release(Catalog catalog) {
+    if (claimed(catalog) > 0) {
+      catalog.putNote(NOTE, 0);
+    }
+  }
+
+  static void respect(Catalog catalog) {
+    for (int pause = 0; pause < claimed(catalog); pause++) {
+      LockSupport.parkNanos(PAUSE.toNanos());
+    }
+  }
+
+  private static long claimed(Catalog catalog) {
+    return catalog.note(NOTE).orElse(0L);
+  }
+}

@@ -1,0 +1,83 @@
+package org.geoquilt.cluster.controller;
+
+import com.google.common.collect.Sets;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import org.geoquilt.metadata.Member;
+import org.geoquilt.metadata.Members;
+import org.geoquilt.tiling.Layout;
+
+/**
+ * Knows for how long each worker has been absent: down, sick, or up but out of reach by every
+ * route. Every coordinator keeps count, so that an election does not start the wait again. One
+ * thread only.
+ */
+final class FailureDetector {
+  /** More sick workers than one in so many are not given up. */
+  private static final int WORKERS_PER_SICK_ONE = 3;
+
+  private final Members members;
+  private final WorkerFanOut fleet;
+  private final Duration patience;
+  private final LongSupplier nanos;
+  private final Map<String, Long> absentSince = new HashMap<>();
+
+  FailureDetector(Members members, WorkerFanOut fleet, Duration patience, LongSupplier nanos) {
+    this.members = members;
+    this.fleet = fleet;
+    this.patience = patience;
+    this.nanos = nanos;
+  }
+
+  /** Notes who is absent now, and returns the workers, with the absent ones as down. */
+  List<Member> take() {
+    long now = nanos.getAsLong();
+    List<Member> workers =
+        members.workers().stream()
+            .map(worker -> fleet.isPresent(worker) ? worker : worker.asDown())
+            .toList();
+    for (Member worker : workers) {
+      if (worker.up()) {
+        absentSince.remove(worker.name());
+      } else {
+        absentSince.putIfAbsent(worker.name(), now);
+      }
+    }
+    return workers;
+  }
+
+  /** With the workers that have not been absent for long. */
+  EligibleWorkers patientRoster(Layout layout) {
+    List<Member> workers = take();
+    long now = nanos.getAsLong();
+    Set<String> awaited =
+        absentSince.keySet().stream()
+            .filter(worker -> now - absentSince.get(worker) < patience.toNanos())
+            .collect(Collectors.toSet());
+    return EligibleWorkers.of(workers, layout.workers(), Sets.union(awaited, spared(workers)));
+  }
+
+  /** Of the workers that answer now. */
+  EligibleWorkers presentRoster(Layout layout) {
+    members.doubt();
+    fleet.callRoll();
+    List<Member> workers = take();
+    return EligibleWorkers.of(workers, layout.workers(), spared(workers));
+  }
+
+  /** When many disks are full, moving their tiles would only fill the others. */
+  static Set<String> spared(List<Member> workers) {
+    Set<String> sick =
+        workers.stream()
+            .filter(worker -> worker.sickness().isPresent())
+            .map(Member::name)
+            .collect(Collectors.toSet());
+    long alive = workers.stream().filter(Member::isAlive).count();
+    return sick.size() > Math.max(1, alive / WORKERS_PER_SICK_ONE) ? sick : Set.of();
+  }
+}

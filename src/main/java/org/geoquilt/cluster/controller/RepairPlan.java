@@ -1,0 +1,87 @@
+package org.geoquilt.cluster.controller;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.geoquilt.catalog.Part;
+import org.geoquilt.cluster.replication.Replicas.Copy;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.metadata.Retention;
+import org.geoquilt.storage.store.Inventory;
+import org.geoquilt.tiling.Layout;
+
+/**
+ * Decides what workers must fetch to hold what a layout gives them. For the present layout that is
+ * a repair, and for a future one a move.
+ */
+final class RepairPlan {
+  private RepairPlan() {}
+
+  /** For all that may be pinned, the latest first. A query looks where its own layout says. */
+  static Map<String, List<Copy>> copies(Retention retention, ReplicaReports reports) {
+    Map<String, List<Copy>> copies = new TreeMap<>();
+    for (Retention.Era era : retention.eras()) {
+      copies(era.layout(), era.parts(), reports)
+          .forEach((worker, more) -> copies.merge(worker, more, RepairPlan::extended));
+    }
+    return copies;
+  }
+
+  /** A worker makes several copies at once, so a second copy of one part waits for a later look. */
+  private static List<Copy> extended(List<Copy> first, List<Copy> more) {
+    Set<Long> parts = first.stream().map(Copy::part).collect(Collectors.toSet());
+    return Stream.concat(first.stream(), more.stream().filter(copy -> !parts.contains(copy.part())))
+        .toList();
+  }
+
+  /** For each worker that has something to fetch and somewhere to fetch it from, its copies. */
+  static Map<String, List<Copy>> copies(Layout layout, List<Part> parts, ReplicaReports reports) {
+    Map<String, List<Copy>> copies = new TreeMap<>();
+    for (Map.Entry<String, KeyRanges> assigned : layout.rangesByWorker().entrySet()) {
+      String worker = assigned.getKey();
+      Inventory inventory = reports.inventories().get(worker);
+      if (inventory == null) {
+        continue;
+      }
+      for (Part part : parts) {
+        KeyRanges wanted =
+            inventory.lacking(part.id(), part.footprint()).intersection(assigned.getValue());
+        List<String> peers = wanted.isEmpty() ? List.of() : peers(worker, part, wanted, reports);
+        if (!peers.isEmpty()) {
+          copies
+              .computeIfAbsent(worker, _ -> new ArrayList<>())
+              .add(new Copy(part.id(), wanted, peers));
+        }
+      }
+    }
+    return copies;
+  }
+
+  /**
+   * Whoever has any of it, a replica or not. Those that have all of it come first, since one source
+   * makes one segment; otherwise each worker has its own order, which spreads the reading.
+   */
+  private static List<String> peers(
+      String worker, Part part, KeyRanges wanted, ReplicaReports reports) {
+    List<String> peers = new ArrayList<>();
+    reports
+        .inventories()
+        .forEach(
+            (peer, inventory) -> {
+              if (inventory.coverage().getOrDefault(part.id(), KeyRanges.NONE).intersects(wanted)) {
+                peers.add(peer);
+              }
+            });
+    peers.sort(
+        Comparator.comparing(
+                (String peer) ->
+                    !reports.inventories().get(peer).lacking(part.id(), wanted).isEmpty())
+            .thenComparingInt(peer -> peer.hashCode() ^ worker.hashCode()));
+    return peers;
+  }
+}

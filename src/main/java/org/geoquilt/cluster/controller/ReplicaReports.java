@@ -1,0 +1,64 @@
+package org.geoquilt.cluster.controller;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.geoquilt.catalog.Part;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.metadata.Member;
+import org.geoquilt.storage.store.Inventory;
+import org.geoquilt.tiling.Layout;
+import org.geoquilt.tiling.Tile;
+
+/**
+ * What the workers that answered say they hold. One that did not answer counts as holding nothing.
+ */
+public record ReplicaReports(Map<String, Inventory> inventories) {
+  public ReplicaReports {
+    inventories = Map.copyOf(inventories);
+  }
+
+  /**
+   * For each tile, in order, how many of its replicas answered and hold all of these parts there.
+   */
+  public int[] healthyReplicas(Layout layout, List<Part> parts) {
+    Map<String, KeyRanges> lacking = lacking(parts);
+    int[] healthy = new int[layout.tiles().size()];
+    for (int position = 0; position < healthy.length; position++) {
+      Tile tile = layout.tiles().get(position);
+      for (String worker : tile.replicas()) {
+        healthy[position] +=
+            lacking.getOrDefault(worker, KeyRanges.ALL).intersects(tile.cell()) ? 0 : 1;
+      }
+    }
+    return healthy;
+  }
+
+  /** For each worker that answered, the keys at which it lacks any of these parts. */
+  Map<String, KeyRanges> lacking(List<Part> parts) {
+    Map<String, KeyRanges> lacking = new HashMap<>();
+    inventories.forEach((worker, inventory) -> lacking.put(worker, lacking(inventory, parts)));
+    return lacking;
+  }
+
+  private static KeyRanges lacking(Inventory inventory, List<Part> parts) {
+    return parts.stream()
+        .map(part -> inventory.lacking(part.id(), part.footprint()))
+        .reduce(KeyRanges.NONE, KeyRanges::union);
+  }
+
+  /** Those of the members that have not restarted since they answered. */
+  List<Member> witnesses(List<Member> members) {
+    return members.stream()
+        .filter(member -> inventories.containsKey(member.name()))
+        .filter(member -> inventories.get(member.name()).incarnation() == member.incarnation())
+        .toList();
+  }
+
+  /** Only their answers. */
+  ReplicaReports of(List<Member> witnesses) {
+    Map<String, Inventory> kept = new HashMap<>();
+    witnesses.forEach(member -> kept.put(member.name(), inventories.get(member.name())));
+    return new ReplicaReports(kept);
+  }
+}

@@ -1,0 +1,80 @@
+package org.geoquilt.cluster.controller;
+
+import java.util.List;
+import java.util.Map;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.cluster.replication.Replicas;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.CatalogChange;
+import org.geoquilt.metadata.Lease;
+import org.geoquilt.metadata.Member;
+import org.geoquilt.tiling.Layout;
+
+/**
+ * Brings the cluster to a layout: copies, catches up, flips. The old copies go in a later clean-up.
+ */
+final class TileMover {
+  /** Rounds of catching up with loads that commit during the move. */
+  private static final int ROUNDS = 6;
+
+  private final Catalog catalog;
+  private final Lease term;
+  private final WorkerFanOut fleet;
+
+  TileMover(Catalog catalog, Lease term, WorkerFanOut fleet) {
+    this.catalog = catalog;
+    this.term = term;
+    this.fleet = fleet;
+  }
+
+  /**
+   * Moves every tile that can be moved safely, and says whether that was all of them.
+   *
+   * @param pace of the bulk; what is loaded meanwhile is fetched at full speed
+   */
+  boolean move(Layout target, CopyRate pace) {
+    // A new version puts every earlier discard, of any controller, behind the censuses that follow.
+    Snapshot start =
+        catalog.update(
+            term,
+            base ->
+                new CatalogChange(new Snapshot(base.version() + 1, base.tables(), base.layout())));
+    Snapshot flipped = start;
+    fill(target, start, pace);
+    boolean overtaken = true;
+    try {
+      for (int round = 0; round < ROUNDS && overtaken; round++) {
+        if (round > 0) {
+          CutoverPriority.claim(catalog, round);
+        }
+        Snapshot copied = catalog.latest();
+        ReplicaReports reports = fill(target, copied, CopyRate.UNLIMITED);
+        flipped = catalog.update(term, base -> flip(base, target, reports));
+        overtaken =
+            !flipped.layout().equals(target) && !copied.parts().containsAll(flipped.parts());
+      }
+    } finally {
+      CutoverPriority.release(catalog);
+    }
+    return flipped.layout().equals(target);
+  }
+
+  /**
+   * Has the workers fetch what a layout gives them of a snapshot, and returns what they then hold.
+   */
+  ReplicaReports fill(Layout layout, Snapshot snapshot, CopyRate pace) {
+    ReplicaReports reports = fleet.census(snapshot.version());
+    Map<String, List<Replicas.Copy>> copies = RepairPlan.copies(layout, snapshot.parts(), reports);
+    if (copies.isEmpty()) {
+      return reports;
+    }
+    fleet.copy(copies, pace);
+    return fleet.census(snapshot.version());
+  }
+
+  private CatalogChange flip(Snapshot base, Layout target, ReplicaReports reports) {
+    List<Member> witnesses = reports.witnesses(catalog.members().workers());
+    Layout safe = Cutover.towards(base.layout(), target, base.parts(), reports.of(witnesses));
+    return new CatalogChange(base.withLayout(safe), witnesses);
+  }
+}

@@ -1,0 +1,183 @@
+package org.geoquilt.cluster.controller;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.geoquilt.cluster.replication.Replicas;
+import org.geoquilt.metadata.Member;
+import org.geoquilt.metadata.Members;
+import org.geoquilt.storage.store.Inventory;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Asks many workers at once. A worker that fails, goes down or takes too long is left out of the
+ * result: what it was asked may still happen, and the next census will tell.
+ */
+class WorkerFanOut {
+  /** For a question that reads no rows, or few. */
+  static final Duration ANSWER_LIMIT = Duration.ofSeconds(5);
+
+  /** For work in proportion to a disk. */
+  static final Duration WORK_LIMIT = Duration.ofHours(1);
+
+  /** A worker that is up but did not answer gets this long in the next few censuses. */
+  private static final Duration DOUBTFUL_LIMIT = Duration.ofMillis(400);
+
+  private static final int DOUBTFUL_CENSUSES = 10;
+  private static final Duration GLANCE = Duration.ofMillis(200);
+  private static final Logger LOG = LoggerFactory.getLogger(WorkerFanOut.class);
+
+  private final Members members;
+  private final Replicas replicas;
+
+  /** Those that did not answer when last asked, with the doubtful censuses that are left. */
+  private final Map<String, Integer> silent = new ConcurrentHashMap<>();
+
+  WorkerFanOut(Members members, Replicas replicas) {
+    this.members = members;
+    this.replicas = replicas;
+  }
+
+  /** What the workers hold, for a decision that an old discard could not make unsafe. */
+  ReplicaReports census() {
+    return census(0);
+  }
+
+  /** No discard that was decided before this catalog version acts on what is reported. */
+  ReplicaReports census(long version) {
+    Map<Boolean, List<String>> up =
+        members.workers().stream()
+            .filter(Member::isAlive)
+            .map(Member::name)
+            .collect(Collectors.partitioningBy(worker -> silent.getOrDefault(worker, 0) > 0));
+    Function<String, Inventory> ask = worker -> replicas.inventory(worker, version);
+    Map<String, Inventory> answers = new TreeMap<>(each(up.get(true), DOUBTFUL_LIMIT, ask));
+    answers.putAll(each(up.get(false), ANSWER_LIMIT, ask));
+    up.get(true).forEach(worker -> silent.computeIfPresent(worker, (_, left) -> left - 1));
+    up.get(false).stream()
+        .filter(worker -> !answers.containsKey(worker))
+        .forEach(worker -> silent.put(worker, DOUBTFUL_CENSUSES));
+    silent.keySet().removeAll(answers.keySet());
+    return new ReplicaReports(answers);
+  }
+
+  /** Gives the workers that are up, but silent, two more chances to answer in the usual time. */
+  void callRoll() {
+    for (int chance = 0; chance < 2; chance++) {
+      silent.replaceAll((_, _) -> 0);
+      census();
+    }
+  }
+
+  /** For a new term: who was silent at the end of the last says more about this node than them. */
+  void forgetSilence() {
+    silent.clear();
+  }
+
+  /** Whether a worker runs, and answered when it was last asked. */
+  boolean isPresent(Member worker) {
+    return worker.isAlive() && !silent.containsKey(worker.name());
+  }
+
+  /** Only so many workers make their copies at once. A sick one would only keep its peers busy. */
+  void copy(Map<String, List<Replicas.Copy>> copies, CopyRate pace) {
+    Semaphore turns = new Semaphore(pace.workers());
+    each(
+        copies.keySet().stream()
+            .filter(worker -> members.named(worker).flatMap(Member::sickness).isEmpty())
+            .toList(),
+        WORK_LIMIT,
+        worker -> {
+          turns.acquireUninterruptibly();
+          try {
+            replicas.copy(worker, copies.get(worker), pace.bytesPerSecond());
+            return worker;
+          } finally {
+            turns.release();
+          }
+        });
+  }
+
+  ReplicaReports merge(Map<String, Replicas.Merge> merges) {
+    return new ReplicaReports(
+        each(merges.keySet(), WORK_LIMIT, worker -> replicas.merge(worker, merges.get(worker))));
+  }
+
+  void discard(String worker, Replicas.Discard order) {
+    each(
+        List.of(worker),
+        WORK_LIMIT,
+        _ -> {
+          replicas.discard(worker, order);
+          return worker;
+        });
+  }
+
+  /** The only use of threads and of real time here; the simulation has its own. */
+  <T> Map<String, T> each(Collection<String> workers, Duration limit, Function<String, T> call) {
+    long deadline = System.nanoTime() + limit.toNanos();
+    Map<String, Future<T>> calls = new TreeMap<>();
+    for (String worker : workers) {
+      FutureTask<T> task = new FutureTask<>(() -> call.apply(worker));
+      Thread.ofVirtual().start(task);
+      calls.put(worker, task);
+    }
+    try {
+      while (System.nanoTime() - deadline < 0 && !allDone(calls.values())) {
+        calls.forEach(this::abandonIfDown);
+      }
+    } finally {
+      calls.values().forEach(pending -> pending.cancel(true));
+    }
+    return results(calls);
+  }
+
+  private void abandonIfDown(String worker, Future<?> call) {
+    if (!members.named(worker).map(Member::isAlive).orElse(false)) {
+      call.cancel(true);
+    }
+  }
+
+  /** Waits a moment at most. */
+  private static boolean allDone(Collection<? extends Future<?>> calls) {
+    for (Future<?> call : calls) {
+      try {
+        call.get(GLANCE.toNanos(), TimeUnit.NANOSECONDS);
+      } catch (ExecutionException | CancellationException _) {
+        // It is done, and its outcome is read with the others.
+      } catch (TimeoutException _) {
+        return false;
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+        throw new CancellationException("the controller is stopping");
+      }
+    }
+    return true;
+  }
+
+  private static <T> Map<String, T> results(Map<String, Future<T>> calls) {
+    Map<String, T> results = new TreeMap<>();
+    calls.forEach(
+        (worker, call) -> {
+          switch (call.state()) {
+            case SUCCESS -> results.put(worker, call.resultNow());
+            case FAILED -> LOG.warn("{} failed: {}", worker, call.exceptionNow().toString());
+            case CANCELLED, RUNNING -> LOG.warn("{} did not answer", worker);
+          }
+        });
+    return results;
+  }
+}

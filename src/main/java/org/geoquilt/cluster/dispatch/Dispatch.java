@@ -1,0 +1,312 @@
+package org.geoquilt.cluster.dispatch;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.geoquilt.cluster.health.ClusterHealth;
+import org.geoquilt.data.codec.RecordCodec;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.tiling.routing.ReplicaSelector.Division;
+
+/**
+ * The rows of one plan over some keys, from exactly one complete attempt for each key.
+ *
+ * <p>Every key is either <em>answered</em>, by one accepted attempt, or in at least one running
+ * attempt, and never both. Accepting an attempt therefore stops every other that shares a key with
+ * it, and keys that are left in no attempt are sent out again. All decisions are made by the thread
+ * that reads the rows; only {@link #cancel} is for other threads.
+ */
+final class Dispatch implements BatchSource {
+  private static final long TICK_NANOS = Duration.ofMillis(50).toNanos();
+
+  /** How often all replicas of a key are tried again, after a pause, before the query fails. */
+  private static final int SECOND_CHANCES = 2;
+
+  private static final Duration PAUSE = Duration.ofMillis(250);
+
+  private static final long SPOOL_AHEAD_BYTES = 1L << 30;
+
+  private final QueryScope scope;
+  private final Dispatcher dispatcher;
+  private final TaskTemplate work;
+  private final KeyRouting routing;
+  private final Backpressure backpressure = new Backpressure(SPOOL_AHEAD_BYTES);
+  private final Set<TaskAttempt> running = ConcurrentHashMap.newKeySet();
+  private final BlockingQueue<TaskAttempt> ended = new LinkedBlockingQueue<>();
+  private final Queue<AttemptBuffer> accepted = new ArrayDeque<>();
+  private final Set<TaskAttempt> hedges = new HashSet<>();
+  private int completed;
+  private long slowestAcceptedNanos;
+  private long bulkNanos = HedgingPolicy.NOT_YET;
+  private int chancesLeft = SECOND_CHANCES;
+  private long lastTick = System.nanoTime();
+
+  /**
+   * The last error of a task, for when no replica is left. A 58000 names the tile that is really
+   * lost.
+   */
+  private SqlException taskFailure;
+
+  Dispatch(QueryScope scope, TaskTemplate work) {
+    this.scope = scope;
+    this.dispatcher = scope.dispatcher();
+    this.work = work;
+    this.routing = scope.newRouting(work.narrow());
+  }
+
+  /** Sends the keys to their replicas. */
+  void start(KeyRanges ranges) {
+    send(ranges);
+  }
+
+  /**
+   * Sends all the keys to one worker, and to their replicas only if it is suspect or fails. A
+   * shuffle does this once for each partition, and finds its outboxes again only if the keys are
+   * divided alike each time.
+   */
+  void start(KeyRanges ranges, String worker) {
+    routing.beSteady();
+    if (dispatcher.peers().outlook().usable().contains(worker)) {
+      launch(worker, ranges);
+    } else {
+      send(ranges);
+    }
+  }
+
+  @Override
+  public Batch next() {
+    while (true) {
+      scope.checkpoint();
+      TaskAttempt attempt = ended.poll();
+      if (attempt != null) {
+        settle(attempt);
+      } else if (!accepted.isEmpty()) {
+        byte[] encoded = accepted.element().take();
+        if (encoded != null) {
+          Batch batch = RecordCodec.of(Batch.class).decode(encoded);
+          scope.received(batch.size(), encoded.length);
+          return batch;
+        }
+        accepted.remove().close();
+      } else if (running.isEmpty()) {
+        return null;
+      } else {
+        awaitEnding();
+      }
+    }
+  }
+
+  private void awaitEnding() {
+    backpressure.readerWaits(true);
+    TaskAttempt attempt = scope.await(() -> ended.poll(TICK_NANOS, TimeUnit.NANOSECONDS));
+    backpressure.readerWaits(false);
+    if (attempt != null) {
+      settle(attempt);
+    }
+    long now = System.nanoTime();
+    if (now - lastTick >= TICK_NANOS) {
+      lastTick = now;
+      hedgeStragglers();
+    }
+  }
+
+  private void settle(TaskAttempt attempt) {
+    if (!running.remove(attempt)) {
+      return;
+    }
+    switch (attempt.outcome()) {
+      case TaskReply.Complete _ -> accept(attempt);
+      case TaskReply.Missing(KeyRanges ranges) -> {
+        routing.follow(scope.await(dispatcher.directory()::refreshLayout));
+        retry(attempt, ranges, "it lacks rows of this snapshot");
+      }
+      case TaskReply.Unable(String reason) -> retry(attempt, attempt.ranges, reason);
+      case TaskReply.Failed(SqlState state, String message, String hint) -> {
+        attempt.close();
+        SqlException error = new SqlException(state, message, hint, null);
+        if (!attempt.mayFareBetterElsewhere(state)) {
+          throw error;
+        }
+        taskFailure = error;
+        retry(attempt, attempt.ranges, message);
+      }
+    }
+  }
+
+  private void accept(TaskAttempt winner) {
+    accepted.add(winner.rows);
+    completed++;
+    slowestAcceptedNanos = Math.max(slowestAcceptedNanos, winner.elapsedNanos());
+    if (bulkNanos == HedgingPolicy.NOT_YET && HedgingPolicy.areTail(running.size(), completed)) {
+      bulkNanos = slowestAcceptedNanos;
+    }
+    if (hedges.isEmpty()) {
+      return;
+    }
+    KeyRanges dropped = KeyRanges.NONE;
+    for (TaskAttempt rival : List.copyOf(running)) {
+      if (rival.ranges.intersects(winner.ranges)) {
+        running.remove(rival);
+        rival.close();
+        dropped = dropped.union(rival.ranges);
+      }
+    }
+    resend(dropped.minus(winner.ranges));
+  }
+
+  private void retry(TaskAttempt attempt, KeyRanges failedKeys, String reason) {
+    attempt.close();
+    scope.noteRetry(attempt.worker, reason);
+    routing.exclude(attempt.worker, failedKeys, reason);
+    resend(attempt.ranges);
+  }
+
+  /** Sends those of the keys that no running attempt has. */
+  private void resend(KeyRanges ranges) {
+    KeyRanges orphans = ranges;
+    for (TaskAttempt attempt : running) {
+      orphans = orphans.minus(attempt.ranges);
+    }
+    int before = running.size();
+    send(orphans);
+    scope.meter().addRetries(running.size() - before);
+  }
+
+  private void send(KeyRanges ranges) {
+    KeyRanges left = launch(ranges, routing.divide(ranges, dispatcher.peers().outlook()));
+    while (!left.isEmpty()) {
+      routing.follow(scope.await(dispatcher.directory()::refreshLayout));
+      left = launch(left, routing.divide(left, dispatcher.peers().outlook()));
+      Division lastResort = routing.divideAmongAll(left);
+      left = launch(left, lastResort);
+      if (!left.isEmpty()) {
+        // Parts that were merged or removed since the snapshot did not move with their tiles.
+        left = launch(left, routing.divideAmongAll(left, scope.pinnedLayout()));
+      }
+      if (!left.isEmpty()) {
+        pauseOrGiveUp(lastResort);
+      }
+    }
+  }
+
+  private void pauseOrGiveUp(Division division) {
+    if (taskFailure != null) {
+      throw taskFailure;
+    }
+    if (chancesLeft-- == 0) {
+      throw routing.unavailable(division.stranded().getFirst(), scope.tableNames(work));
+    }
+    scope.await(
+        () -> {
+          Thread.sleep(PAUSE);
+          return null;
+        });
+    routing.forgive();
+  }
+
+  private void hedgeStragglers() {
+    ClusterHealth health = dispatcher.peers().outlook();
+    boolean healthyAreDone = running.stream().noneMatch(other -> health.isHealthy(other.worker));
+    HedgingPolicy stragglers = new HedgingPolicy(health, healthyAreDone, slowestAcceptedNanos);
+    int awaited = workersOf(running).size();
+    List<TaskAttempt> stuck =
+        running.stream()
+            .filter(each -> stragglers.isStuck(each.quietNanos(), awaited, completed))
+            .toList();
+    for (TaskAttempt attempt : List.copyOf(running)) {
+      dispatcher.peers().watch(attempt.worker);
+      if (stragglers.includes(attempt.worker, attempt.elapsedNanos())) {
+        hedge(attempt, health.betterThan(attempt.worker));
+      } else if (stuck.contains(attempt)) {
+        // Without all of them, or two that share a tile would each count on the other.
+        hedge(attempt, health.without(workersOf(stuck)));
+      }
+    }
+    stealTail(health);
+    tryOtherLastResorts(stragglers);
+  }
+
+  /** Where no replica is usable, one with a full disk may yet answer for one that hangs. */
+  private void tryOtherLastResorts(HedgingPolicy stragglers) {
+    List<TaskAttempt> overdue =
+        running.stream()
+            .filter(each -> stragglers.isOverdue(each.worker, each.quietNanos()))
+            .toList();
+    overdue.forEach(each -> hedge(each, routing.everyReplica().without(workersOf(overdue))));
+  }
+
+  /** Only once, since a hedge that is late too suggests that the keys are dear anywhere. */
+  private void stealTail(ClusterHealth health) {
+    List<TaskAttempt> late =
+        running.stream()
+            .filter(each -> HedgingPolicy.isLate(each.quietNanos(), bulkNanos))
+            .toList();
+    ClusterHealth prompt = health.without(workersOf(late));
+    late.stream().filter(each -> !hedges.contains(each)).forEach(each -> hedge(each, prompt));
+  }
+
+  private static Set<String> workersOf(Collection<TaskAttempt> attempts) {
+    return attempts.stream().map(each -> each.worker).collect(Collectors.toSet());
+  }
+
+  /**
+   * Gives the attempt's keys to better workers as well, if they can take all of them. The slow one
+   * has not failed, so it remains a replica to fall back on.
+   */
+  private void hedge(TaskAttempt attempt, ClusterHealth better) {
+    KeyRanges late = attempt.ranges;
+    for (TaskAttempt other : running) {
+      late = better.usable().contains(other.worker) ? late.minus(other.ranges) : late;
+    }
+    if (late.isEmpty()) {
+      return;
+    }
+    Division division = routing.divide(late, better);
+    if (division.stranded().isEmpty()) {
+      division.shares().forEach((worker, ranges) -> hedges.add(launch(worker, ranges)));
+      scope.meter().addRetries(division.shares().size());
+    }
+  }
+
+  /** Starts the division's shares, and returns the keys that are in none. */
+  private KeyRanges launch(KeyRanges ranges, Division division) {
+    division.shares().forEach(this::launch);
+    return KeyRouting.rest(ranges, division);
+  }
+
+  private TaskAttempt launch(String worker, KeyRanges ranges) {
+    TaskAttempt attempt = new TaskAttempt(scope, backpressure, worker, ranges);
+    attempt.start(scope.task(work, ranges), ended::add);
+    running.add(attempt);
+    scope.meter().addTask();
+    scope.throwIfCancelled();
+    return attempt;
+  }
+
+  /** Stops the running tasks. The scope must already be cancelled, or they would be retried. */
+  void cancel() {
+    running.forEach(TaskAttempt::cancel);
+  }
+
+  @Override
+  public void close() {
+    running.forEach(TaskAttempt::close);
+    running.clear();
+    accepted.forEach(AttemptBuffer::close);
+    accepted.clear();
+    scope.forget(this);
+  }
+}

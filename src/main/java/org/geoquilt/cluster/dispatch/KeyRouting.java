@@ -1,0 +1,102 @@
+package org.geoquilt.cluster.dispatch;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.geoquilt.cluster.health.ClusterHealth;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.tiling.Layout;
+import org.geoquilt.tiling.Tile;
+import org.geoquilt.tiling.routing.ReplicaSelector;
+import org.geoquilt.tiling.routing.ReplicaSelector.Division;
+import org.geoquilt.tiling.routing.ReplicaSelector.Terms;
+
+/** Where the keys of one dispatch may still go, given what has failed. Not thread-safe. */
+final class KeyRouting {
+  /** For each worker, the keys at which it has failed. */
+  private final Map<String, KeyRanges> failed = new HashMap<>();
+
+  private final Map<String, String> reasons = new HashMap<>();
+  private final double compactWeight;
+  private Layout layout;
+  private boolean steady;
+
+  KeyRouting(Layout layout, double compactWeight) {
+    this.compactWeight = compactWeight;
+    this.layout = layout;
+  }
+
+  void follow(Layout newer) {
+    layout = newer;
+  }
+
+  /** Divides the same keys alike from now on, however busy the workers are. */
+  void beSteady() {
+    steady = true;
+  }
+
+  void exclude(String worker, KeyRanges ranges, String reason) {
+    failed.merge(worker, ranges, KeyRanges::union);
+    reasons.put(worker, reason);
+  }
+
+  /** Gives every replica another chance. */
+  void forgive() {
+    failed.clear();
+  }
+
+  /** Among the usable workers. */
+  Division divide(KeyRanges ranges, ClusterHealth health) {
+    Terms terms = steady ? Terms.USUAL : new Terms(health.speeds(), compactWeight);
+    return ReplicaSelector.divide(layout, ranges, health.usable(), failed, terms);
+  }
+
+  /** The keys that are in no share of their division. */
+  static KeyRanges rest(KeyRanges ranges, Division division) {
+    return division.stranded().isEmpty()
+        ? KeyRanges.NONE
+        : division.shares().values().stream().reduce(ranges, KeyRanges::minus);
+  }
+
+  /** Among all replicas. One that is thought to be down may be back, or reachable from here. */
+  Division divideAmongAll(KeyRanges ranges) {
+    return divideAmongAll(ranges, layout);
+  }
+
+  /** The same, by another layout than the one that it follows. */
+  Division divideAmongAll(KeyRanges ranges, Layout other) {
+    Set<String> replicas =
+        other.touching(ranges).stream()
+            .flatMap(tile -> tile.replicas().stream())
+            .collect(Collectors.toSet());
+    return ReplicaSelector.divide(other, ranges, replicas, failed);
+  }
+
+  /** As if all workers were well. */
+  ClusterHealth everyReplica() {
+    return new ClusterHealth(ReplicaSelector.workersOf(layout), Map.of(), Set.of());
+  }
+
+  /** The error for a tile that no replica could answer for. */
+  SqlException unavailable(Tile tile, String tables) {
+    String message =
+        "tile %s of %s has no reachable, up-to-date replica".formatted(tile.cell(), tables);
+    if (tile.replicas().isEmpty()) {
+      return new SqlException(
+          SqlState.UNAVAILABLE, message, "Start a worker, then run the query again.", null);
+    }
+    String hint =
+        ("Restart or reconnect one of %s, then run the query again."
+                + " If their disks are gone for good, DROP or TRUNCATE the table.%s")
+            .formatted(
+                String.join(", ", tile.replicas()),
+                tile.replicas().stream()
+                    .filter(reasons::containsKey)
+                    .map(worker -> "\n" + worker + ": " + reasons.get(worker))
+                    .collect(Collectors.joining()));
+    return new SqlException(SqlState.UNAVAILABLE, message, hint, null);
+  }
+}

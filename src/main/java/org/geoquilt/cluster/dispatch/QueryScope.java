@@ -1,0 +1,283 @@
+package org.geoquilt.cluster.dispatch;
+
+import com.google.common.util.concurrent.RateLimiter;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.data.codec.RecordCodec;
+import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.join.SpatialOperators;
+import org.geoquilt.join.remote.BroadcastSubjoin;
+import org.geoquilt.operator.OperatorFactory;
+import org.geoquilt.operator.TaskContext;
+import org.geoquilt.operator.exchange.ShuffleFiles;
+import org.geoquilt.operator.memory.MemoryBudget;
+import org.geoquilt.optimizer.distribution.PartitionPruning;
+import org.geoquilt.plan.Gather;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.ReferencedTables;
+import org.geoquilt.tiling.Layout;
+import org.geoquilt.tiling.routing.ReplicaSelector;
+import org.geoquilt.tiling.routing.ReplicaSelector.Division;
+import org.geoquilt.tiling.routing.ReplicaSelector.Terms;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What a gateway's query and a worker's task have in common: both run a plan, and may send parts of
+ * it to workers. It belongs to the thread that runs the plan, but any thread may cancel it.
+ */
+public abstract class QueryScope implements TaskContext, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(QueryScope.class);
+  private static final RateLimiter RETRIES_LOGGED = RateLimiter.create(5);
+
+  /** Only a plan that delegates in a circle gets this deep. */
+  private static final int MAX_DEPTH = 32;
+
+  /** In points: some tens of milliseconds of work. */
+  private static final double NARROW_COMPACT_WEIGHT = 4e6;
+
+  /** A wait for the network or the clock. */
+  public interface Wait<T> {
+    T run() throws InterruptedException;
+  }
+
+  /**
+   * Which query this is a part of.
+   *
+   * @param started on this node's {@link System#nanoTime}
+   * @param depth that of the tasks sent from here
+   */
+  public record Origin(long query, long started, int depth) {}
+
+  private final Dispatcher dispatcher;
+  private final Origin origin;
+  private final MemoryBudget memory;
+  private final ResourceUsage.Meter meter = new ResourceUsage.Meter();
+  private final QueryProgress progress = new QueryProgress();
+  private final Set<Dispatch> dispatches = ConcurrentHashMap.newKeySet();
+  private final AtomicReference<SqlException> cancellation = new AtomicReference<>();
+
+  /** Who each share of the last {@link #divide} was for, so that it is not divided once more. */
+  private final Map<KeyRanges, String> lastDivision = new HashMap<>();
+
+  public QueryScope(Dispatcher dispatcher, Origin origin, MemoryBudget memory) {
+    this.dispatcher = dispatcher;
+    this.origin = origin;
+    this.memory = memory;
+  }
+
+  /** At least the tables that the plan reads, with the layout to try first. */
+  public abstract Snapshot snapshot();
+
+  /** The layout of the snapshot's own version. It may wait for the catalog. */
+  public abstract Layout pinnedLayout();
+
+  /** One of the snapshot's tables, as a {@link Task} carries it. */
+  public abstract byte[] encodedTable(long id);
+
+  /** See {@link Task#narrow}; for tasks that are sent from here for these ranges. */
+  public abstract boolean isNarrow(KeyRanges ranges);
+
+  /** Hears of each batch that a task of this scope contributed. */
+  public void received(int rows, int bytes) {}
+
+  public final BatchSource open(Plan plan) {
+    return OperatorFactory.open(plan, this, this::openExtension);
+  }
+
+  private BatchSource openExtension(
+      Plan plan, TaskContext context, Function<Plan, BatchSource> opener) {
+    return plan instanceof Gather(Plan task)
+        ? gather(task)
+        : SpatialOperators.open(plan, context, opener);
+  }
+
+  private BatchSource gather(Plan task) {
+    KeyRanges ranges = PartitionPruning.ranges(task, snapshot());
+    long tiles = layout().touching(ranges).size();
+    int workers = (int) Math.ceilDiv(workers() * tiles, layout().tiles().size());
+    return delegate(ranges, new BroadcastSubjoin(snapshot(), this, ranges, workers).addTo(task));
+  }
+
+  @Override
+  public final BatchSource delegate(KeyRanges ranges, Plan plan) {
+    String worker = lastDivision.get(ranges);
+    return worker != null
+        ? delegate(ranges, plan, worker)
+        : dispatch(ranges, plan, dispatch -> dispatch.start(ranges));
+  }
+
+  @Override
+  public final BatchSource delegate(KeyRanges ranges, Plan plan, String worker) {
+    return dispatch(ranges, plan, dispatch -> dispatch.start(ranges, worker));
+  }
+
+  private BatchSource dispatch(KeyRanges ranges, Plan plan, Consumer<Dispatch> start) {
+    if (origin.depth > MAX_DEPTH) {
+      throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "tasks are nested too deeply");
+    }
+    Map<Long, byte[]> tables = new HashMap<>();
+    ReferencedTables.of(plan).forEach(id -> tables.put(id, encodedTable(id)));
+    Dispatch dispatch =
+        new Dispatch(
+            this,
+            new TaskTemplate(RecordCodec.of(Plan.class).encode(plan), tables, isNarrow(ranges)));
+    dispatches.add(dispatch);
+    start.accept(dispatch);
+    return dispatch;
+  }
+
+  @Override
+  public final List<KeyRanges> divide(KeyRanges ranges) {
+    Division division = newRouting(isNarrow(ranges)).divide(ranges, dispatcher.peers().outlook());
+    lastDivision.clear();
+    division.shares().forEach((worker, share) -> lastDivision.put(share, worker));
+    return Stream.concat(
+            division.shares().keySet().stream().sorted(ownOrder()).map(division.shares()::get),
+            Stream.of(KeyRouting.rest(ranges, division)))
+        .filter(share -> !share.isEmpty())
+        .toList();
+  }
+
+  /** The same in every query, so that a node keeps to a few peers, and another on every node. */
+  private Comparator<String> ownOrder() {
+    return Comparator.comparingInt(
+        worker ->
+            HashCommon.murmurHash3(HashCommon.murmurHash3(node().hashCode()) + worker.hashCode()));
+  }
+
+  /** Not the usable ones, of which a gateway may know few at its first query. */
+  @Override
+  public final int workers() {
+    return ReplicaSelector.workersOf(layout()).size();
+  }
+
+  @Override
+  public final String node() {
+    return dispatcher.node();
+  }
+
+  @Override
+  public final MemoryBudget memory() {
+    return memory;
+  }
+
+  @Override
+  public final ShuffleFiles outboxes() {
+    return dispatcher.outboxes();
+  }
+
+  public final Dispatcher dispatcher() {
+    return dispatcher;
+  }
+
+  public final QueryProgress progress() {
+    return progress;
+  }
+
+  public final ResourceUsage.Meter meter() {
+    return meter;
+  }
+
+  public final Layout layout() {
+    return snapshot().layout();
+  }
+
+  /**
+   * A wide query is spread evenly. A narrow one is not worth spreading unless it is heavy, and nor
+   * are a task's questions to its peers: they are small, and all the other tasks are asking too.
+   */
+  final KeyRouting newRouting(boolean narrow) {
+    if (origin.depth > 0) {
+      return new KeyRouting(layout(), Double.POSITIVE_INFINITY);
+    }
+    return new KeyRouting(layout(), narrow ? NARROW_COMPACT_WEIGHT : Terms.USUAL.compactWeight());
+  }
+
+  final Task task(TaskTemplate work, KeyRanges ranges) {
+    long age = System.nanoTime() - origin.started;
+    return new Task(
+        origin.query,
+        age,
+        work.narrow(),
+        origin.depth,
+        snapshot().version(),
+        work.tables(),
+        work.plan(),
+        ranges);
+  }
+
+  /** For an error message. */
+  final String tableNames(TaskTemplate work) {
+    return snapshot().tables().stream()
+        .filter(table -> work.tables().containsKey(table.id()))
+        .map(Table::name)
+        .collect(Collectors.joining("\", \"", "\"", "\""));
+  }
+
+  /** Logs a few a second, since one dead worker fails a task of nearly every query. */
+  void noteRetry(String worker, String reason) {
+    if (RETRIES_LOGGED.tryAcquire()) {
+      LOG.info("query {} does without {}: {}", origin.query, worker, reason);
+    }
+  }
+
+  public long queryId() {
+    return origin.query;
+  }
+
+  /** Waits without a core, then throws if the query was cancelled meanwhile. */
+  public final <T> T await(Wait<T> wait) {
+    T result = idle(() -> cancelIfInterrupted(wait));
+    throwIfCancelled();
+    return result;
+  }
+
+  private <T> T cancelIfInterrupted(Wait<T> wait) {
+    try {
+      return wait.run();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      cancel(new SqlException(SqlState.QUERY_CANCELED, "the query was interrupted", null, e));
+      return null;
+    }
+  }
+
+  /** Stops all tasks sent from here, and makes the plan throw the reason. The first one counts. */
+  public final void cancel(SqlException reason) {
+    cancellation.compareAndSet(null, reason);
+    dispatches.forEach(Dispatch::cancel);
+  }
+
+  public final void throwIfCancelled() {
+    SqlException reason = cancellation.get();
+    if (reason != null) {
+      throw reason;
+    }
+  }
+
+  final void forget(Dispatch dispatch) {
+    dispatches.remove(dispatch);
+  }
+
+  /** Ends the dispatches that the plan left open, as it does when it fails. */
+  @Override
+  public void close() {
+    dispatches.forEach(Dispatch::close);
+  }
+}

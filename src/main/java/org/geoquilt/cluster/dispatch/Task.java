@@ -1,0 +1,29 @@
+package org.geoquilt.cluster.dispatch;
+
+import java.util.Map;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.rpc.RpcMethod;
+
+/**
+ * All that a worker needs to answer for some keys. The plan and the tables are encoded once,
+ * however many tasks carry them. The tables come with the task, not from the catalog, because a
+ * transaction reads parts that it has not yet committed.
+ *
+ * @param queryAgeNanos how long the query has been running
+ * @param narrow whether the query reads only a small share of the tiles
+ * @param depth 0 if a gateway sent it, and one more for each delegation
+ * @param snapshot the version that the tables are from
+ * @param tables each {@code Table} that the plan reads, by id
+ */
+public record Task(
+    long query,
+    long queryAgeNanos,
+    boolean narrow,
+    int depth,
+    long snapshot,
+    Map<Long, byte[]> tables,
+    byte[] plan,
+    KeyRanges ranges) {
+  public static final RpcMethod.ServerStreaming<Task, TaskReply> RUN =
+      new RpcMethod.ServerStreaming<>("query/RunTask", Task.class, TaskReply.class);
+}

@@ -1,0 +1,34 @@
+package org.geoquilt.cluster.dispatch;
+
+import java.util.List;
+import org.geoquilt.cluster.health.WorkerLoad;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.geometry.KeyRanges;
+
+/**
+ * One message from a task. A small task sends only one.
+ *
+ * @param batches each encoded, so that they can be spooled as they are
+ * @param usage what the task and its delegations have used since its last message
+ * @param progress how much of its rows the task has read, from 0 to 1
+ * @param ending in the last message; null in the others
+ */
+public record TaskReply(List<byte[]> batches, ResourceUsage usage, double progress, Ending ending) {
+  /** How the attempt ended, and how its worker is faring. */
+  public record Ending(Outcome outcome, WorkerLoad pressure) {}
+
+  /** Whether the rows count. */
+  public sealed interface Outcome {}
+
+  /** The rows sent are the whole answer for the task's ranges. */
+  public record Complete() implements Outcome {}
+
+  /** The worker lacks some table at these keys. It may still answer for the task's other keys. */
+  public record Missing(KeyRanges ranges) implements Outcome {}
+
+  /** The worker is unreachable, overloaded or has a bad disk. Another replica may do better. */
+  public record Unable(String reason) implements Outcome {}
+
+  /** The task raised an error. */
+  public record Failed(SqlState state, String message, String hint) implements Outcome {}
+}

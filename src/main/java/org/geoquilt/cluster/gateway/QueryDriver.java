@@ -1,0 +1,143 @@
+package org.geoquilt.cluster.gateway;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.geoquilt.cluster.dispatch.Dispatcher;
+import org.geoquilt.cluster.health.ClusterDirectory;
+import org.geoquilt.cluster.health.WorkerLoad;
+import org.geoquilt.cluster.health.WorkerStatus;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.operator.memory.MemoryBudget;
+import org.geoquilt.optimizer.Optimizer;
+import org.geoquilt.optimizer.distribution.ExchangePlanner;
+import org.geoquilt.optimizer.explain.PlanPrinter;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.rpc.EmptyMessage;
+import org.geoquilt.rpc.RpcClient;
+import org.geoquilt.rpc.RpcException;
+import org.geoquilt.rpc.RpcMethod;
+import org.geoquilt.rpc.RpcServer;
+
+/** A gateway's way to run queries. Thread-safe. */
+public final class QueryDriver {
+  /** A node that takes longer is left out of a system table. */
+  private static final Duration SURVEY_LIMIT = Duration.ofSeconds(2);
+
+  /** Ids count up from a random multiple of this, so that gateways need not agree on them. */
+  private static final long ID_BLOCK = 1_000_000_000;
+
+  private final Dispatcher dispatcher;
+  private final MemoryBudget memory;
+  private final QueryLog log = new QueryLog();
+  private volatile Consumer<QueryStatus> whenEnded = log::ended;
+  private final AtomicLong lastId =
+      new AtomicLong(ThreadLocalRandom.current().nextLong(1, 9_000_000) * ID_BLOCK);
+
+  /** A driver for the gateway of this name, whose queries share the budget. */
+  public QueryDriver(String name, RpcClient rpc, ClusterDirectory directory, MemoryBudget memory) {
+    this.dispatcher = new Dispatcher(name, rpc, directory, () -> WorkerLoad.NONE);
+    this.memory = memory;
+  }
+
+  /** Lets the other gateways list this one's queries. */
+  public void serveOn(RpcServer server) {
+    server.serve(QueryLog.READ, _ -> log.read());
+  }
+
+  /** Tells the observer, too, of each query that ends. */
+  public void reportTo(Consumer<QueryStatus> observer) {
+    whenEnded = whenEnded.andThen(observer);
+  }
+
+  /** Plans the joins, divides the work between the workers and this gateway, and runs it lazily. */
+  public Query start(QueryRequest request) {
+    long id = lastId.incrementAndGet();
+    GatewayScope scope = new GatewayScope(dispatcher, id, request.snapshot(), memory.forQuery());
+    Query query = new RunningQuery(id, request, plan(request), scope, whenEnded);
+    log.started(id, query);
+    return query;
+  }
+
+  private static Plan plan(QueryRequest request) {
+    return ExchangePlanner.plan(Optimizer.plan(request.plan(), request.snapshot()));
+  }
+
+  /** The lines of EXPLAIN: the join order, what runs where and what moves. */
+  public List<String> explain(QueryRequest request) {
+    return new PlanPrinter(request.snapshot()).lines(plan(request));
+  }
+
+  /** The lines of EXPLAIN ANALYZE: reads the query to its end, and closes it. */
+  public List<String> analyze(Query query) {
+    try (query) {
+      long rows = 0;
+      for (Batch batch = query.next(); batch != null; batch = query.next()) {
+        rows += batch.size();
+      }
+      List<String> lines = new ArrayList<>(query.explain());
+      lines.addAll(statistics(query.status(), rows));
+      return lines;
+    }
+  }
+
+  /** The running queries and the last 1,000 of all reachable gateways, oldest first. */
+  public List<QueryStatus> queries() {
+    Set<String> others = new HashSet<>(dispatcher.directory().liveGateways());
+    others.remove(dispatcher.node());
+    List<QueryLog.Page> pages = new ArrayList<>(survey(others, QueryLog.READ).values());
+    pages.add(log.read());
+    return QueryLog.merge(pages);
+  }
+
+  /** The CPU time that each reachable worker has spent on tasks since it started, by name. */
+  public Map<String, Double> workerCpuMillis() {
+    return survey(dispatcher.directory().liveWorkers(), WorkerStatus.ASK).entrySet().stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().cpuNanos() / 1e6));
+  }
+
+  /** Asks all the nodes at once, and returns the answers of those that gave one. */
+  private <A> Map<String, A> survey(Set<String> nodes, RpcMethod.Unary<EmptyMessage, A> method) {
+    Map<String, A> answers = new ConcurrentHashMap<>();
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (String node : nodes) {
+        threads.execute(
+            () -> {
+              try {
+                answers.put(
+                    node, dispatcher.rpc().call(node, method, new EmptyMessage(), SURVEY_LIMIT));
+              } catch (RpcException _) {
+                // A system table must be readable when nodes are down, which is when it is needed.
+              }
+            });
+      }
+    }
+    return answers;
+  }
+
+  /** What EXPLAIN ANALYZE adds. */
+  private static List<String> statistics(QueryStatus status, long rows) {
+    return List.of(
+        "Rows: " + rows,
+        String.format(
+            Locale.ROOT,
+            "Workers: %d, CPU %.1f ms, busiest %.1f ms",
+            status.workers(),
+            status.cpuMillis(),
+            status.busiestWorkerCpuMillis()),
+        "Exchanged: %d bytes, tasks: %d, retries: %d"
+            .formatted(status.exchangedBytes(), status.tasks(), status.retries()),
+        String.format(Locale.ROOT, "Execution Time: %.3f ms", status.elapsedMillis()));
+  }
+}

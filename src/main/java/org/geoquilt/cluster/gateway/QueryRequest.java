@@ -1,0 +1,14 @@
+package org.geoquilt.cluster.gateway;
+
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.plan.Plan;
+
+/**
+ * A query to run.
+ *
+ * @param plan the logical plan, as the SQL layer made it
+ * @param snapshot which the caller keeps pinned until it has closed the query
+ * @param sql the statement's text, for {@code system.queries}
+ */
+public record QueryRequest(
+    Plan plan, Snapshot snapshot, String user, String applicationName, String sql) {}

@@ -1,0 +1,182 @@
+package org.geoquilt.cluster.gateway;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.geoquilt.cluster.dispatch.ResourceUsage;
+import org.geoquilt.cluster.gateway.QueryStatus.State;
+import org.geoquilt.data.format.Quoting;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.optimizer.explain.PlanPrinter;
+import org.geoquilt.optimizer.rule.SridCensus;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.runtime.Checkpoint;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One query at its gateway, from its start until it has ended in one way or another. */
+final class RunningQuery implements Query {
+  private static final Logger LOG = LoggerFactory.getLogger(RunningQuery.class);
+  private static final double NANOS_PER_MILLI = 1e6;
+  private static final double NEARLY_DONE = 0.99;
+
+  /** A query that takes this long is logged, as is one that fails. */
+  private static final double SLOW_MILLIS = 10_000;
+
+  /** The log keeps many statements, and an INSERT may be of any length. */
+  private static final int MAX_SQL_CHARACTERS = 8192;
+
+  private final long id;
+  private final QueryRequest request;
+  private final Plan plan;
+  private final GatewayScope scope;
+  private final Consumer<QueryStatus> whenEnded;
+  private final long startedEpochMillis = System.currentTimeMillis();
+  private final long started = System.nanoTime();
+  private final AtomicLong resultRows = new AtomicLong();
+  private BatchSource rows;
+  private volatile QueryStatus finalStatus;
+
+  RunningQuery(
+      long id,
+      QueryRequest request,
+      Plan plan,
+      GatewayScope scope,
+      Consumer<QueryStatus> whenEnded) {
+    this.id = id;
+    this.request = request;
+    this.plan = plan;
+    this.scope = scope;
+    this.whenEnded = whenEnded;
+  }
+
+  @Override
+  public Batch next() {
+    if (finalStatus != null && finalStatus.state() == State.FINISHED) {
+      return null;
+    }
+    try {
+      return Checkpoint.during(scope::checkpoint, this::advance);
+    } catch (SqlException e) {
+      throw fail(e);
+    } catch (OutOfMemoryError e) {
+      throw fail(new SqlException(SqlState.OUT_OF_MEMORY, "out of memory on the gateway", null, e));
+    } catch (RuntimeException e) {
+      end(State.FAILED, new SqlException(SqlState.INTERNAL_ERROR, e.toString(), null, e));
+      throw e;
+    }
+  }
+
+  private Batch advance() {
+    scope.throwIfCancelled();
+    if (rows == null) {
+      rows = scope.open(new SridCensus(scope::open).applyTo(plan));
+    }
+    Batch batch = rows.next();
+    if (batch == null) {
+      close(State.FINISHED);
+    } else {
+      resultRows.addAndGet(batch.size());
+    }
+    return batch;
+  }
+
+  private SqlException fail(SqlException error) {
+    end(error.state() == SqlState.QUERY_CANCELED ? State.CANCELLED : State.FAILED, error);
+    return error;
+  }
+
+  private void close(State state) {
+    end(state, new SqlException(SqlState.QUERY_CANCELED, "the query was closed"));
+  }
+
+  /** Frees all. Reading on gives the error, so a failure is never taken for the end of the rows. */
+  private void end(State state, SqlException error) {
+    if (finalStatus != null) {
+      return;
+    }
+    scope.cancel(error);
+    finalStatus = statusAs(state);
+    whenEnded.accept(finalStatus);
+    log(finalStatus, error);
+    try (scope) {
+      if (rows != null) {
+        rows.close();
+      }
+    }
+  }
+
+  private void log(QueryStatus status, SqlException error) {
+    boolean failed = status.state() == State.FAILED;
+    if (failed || status.elapsedMillis() >= SLOW_MILLIS) {
+      LOG.info(
+          "query {} of {} {} after {} ms and {} retries: {}",
+          id,
+          request.user(),
+          failed
+              ? "failed with " + error.state().code() + " " + Quoting.forLog(error.getMessage())
+              : status.state().name().toLowerCase(Locale.ROOT),
+          Math.round(status.elapsedMillis()),
+          status.retries(),
+          Quoting.forLog(status.sql()));
+    }
+  }
+
+  @Override
+  public void cancel(SqlException reason) {
+    scope.cancel(reason);
+  }
+
+  @Override
+  public void close() {
+    if (finalStatus == null) {
+      close(State.CANCELLED);
+    }
+  }
+
+  @Override
+  public List<String> explain() {
+    return new PlanPrinter(request.snapshot()).lines(plan);
+  }
+
+  @Override
+  public QueryStatus status() {
+    QueryStatus ended = finalStatus;
+    return ended != null ? ended : statusAs(State.RUNNING);
+  }
+
+  @Override
+  public Map<String, Long> workerCpuNanos() {
+    return scope.meter().read().cpuNanos();
+  }
+
+  private QueryStatus statusAs(State state) {
+    long resultBytes = scope.bytesOf(resultRows.get());
+    ResourceUsage usage = scope.meter().read();
+    LongSummaryStatistics cpu =
+        usage.cpuNanos().values().stream().mapToLong(Long::longValue).summaryStatistics();
+    String sql = request.sql();
+    return new QueryStatus(
+        id,
+        request.user(),
+        request.applicationName(),
+        sql.substring(0, Math.min(sql.length(), MAX_SQL_CHARACTERS)),
+        state,
+        request.snapshot().version(),
+        startedEpochMillis,
+        (System.nanoTime() - started) / NANOS_PER_MILLI,
+        cpu.getSum() / NANOS_PER_MILLI,
+        (int) cpu.getCount(),
+        Math.max(0, cpu.getMax()) / NANOS_PER_MILLI,
+        usage.bytes() - resultBytes,
+        usage.tasks(),
+        state == State.FINISHED ? 1 : Math.min(NEARLY_DONE, scope.progress().fraction()),
+        usage.retries());
+  }
+}

@@ -1,0 +1,109 @@
+package org.geoquilt.cluster.health;
+
+import com.google.common.collect.Sets;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.rpc.EmptyMessage;
+import org.geoquilt.rpc.RpcClient;
+import org.geoquilt.rpc.RpcException;
+
+/**
+ * How the workers have lately treated this node. The catalog takes many seconds to notice a death,
+ * and never notices a worker that is slow, or cut off from this node alone. So a worker is asked
+ * for a sign of life when it has been quiet while somebody waits for it, or is being avoided. A
+ * busy cluster sends no such requests, and nor does an idle one. Its costs grow with the workers
+ * that this node deals with, not with the cluster. Thread-safe.
+ */
+public final class PeerMonitor {
+  private static final long OUTLOOK_NANOS = Duration.ofMillis(100).toNanos();
+
+  private record Dated(ClusterHealth health, long made) {}
+
+  private final RpcClient rpc;
+  private final ClusterDirectory directory;
+  private final Supplier<WorkerLoad> assumed;
+  private final Map<String, PeerState> peers = new ConcurrentHashMap<>();
+  private volatile Dated latest;
+
+  /** The last parameter gives the pressure to assume for a worker of which there is no news. */
+  public PeerMonitor(RpcClient rpc, ClusterDirectory directory, Supplier<WorkerLoad> assumed) {
+    this.assumed = assumed;
+    this.rpc = rpc;
+    this.directory = directory;
+  }
+
+  public void heardFrom(String worker, WorkerLoad pressure) {
+    outdateIf(peer(worker).endedTask(pressure, System.nanoTime()));
+  }
+
+  public void couldNotReach(String worker) {
+    outdateIf(peer(worker).failed(System.nanoTime()));
+  }
+
+  private void outdateIf(boolean changed) {
+    if (changed) {
+      latest = null;
+    }
+  }
+
+  /** Asks the worker for a sign of life, in the background, unless it has just given one. */
+  public void watch(String worker) {
+    PeerState peer = peer(worker);
+    if (peer.beginAsking(System.nanoTime())) {
+      Thread.startVirtualThread(() -> ask(worker, peer));
+    }
+  }
+
+  private void ask(String worker, PeerState peer) {
+    try {
+      WorkerStatus status =
+          rpc.call(worker, WorkerStatus.ASK, new EmptyMessage(), AdaptiveTimeout.MOST);
+      outdateIf(peer.answered(status.pressure(), System.nanoTime()));
+    } catch (RpcException | SqlException _) {
+      couldNotReach(worker);
+    } finally {
+      peer.endAsking();
+    }
+  }
+
+  public ClusterHealth outlook() {
+    Dated dated = latest;
+    long now = System.nanoTime();
+    if (dated == null || now - dated.made > OUTLOOK_NANOS) {
+      dated = new Dated(survey(directory.liveWorkers()), now);
+      latest = dated;
+    }
+    return dated.health;
+  }
+
+  private ClusterHealth survey(Set<String> live) {
+    long now = System.nanoTime();
+    long patience =
+        AdaptiveTimeout.nanos(peers.values().stream().flatMapToLong(peer -> peer.delay(now)));
+    Set<String> suspects = new HashSet<>();
+    Map<String, WorkerLoad> news = new HashMap<>();
+    peers.forEach(
+        (worker, peer) -> {
+          if (live.contains(worker) && peer.isSuspect(now, patience)) {
+            suspects.add(worker);
+          } else if (live.contains(worker)) {
+            peer.pressure(now).ifPresent(pressure -> news.put(worker, pressure));
+          }
+        });
+    Set<String> usable = suspects.isEmpty() ? live : Sets.difference(live, suspects);
+    ClusterHealth health = ClusterHealth.of(usable, news, assumed.get());
+    suspects.forEach(this::watch);
+    health.lagging().forEach(this::watch);
+    return health;
+  }
+
+  private PeerState peer(String worker) {
+    return peers.computeIfAbsent(worker, _ -> new PeerState(System.nanoTime()));
+  }
+}

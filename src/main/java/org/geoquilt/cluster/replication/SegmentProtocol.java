@@ -1,0 +1,91 @@
+package org.geoquilt.cluster.replication;
+
+import java.io.OutputStream;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.rpc.EmptyMessage;
+import org.geoquilt.rpc.RpcException;
+import org.geoquilt.rpc.RpcMethod;
+import org.geoquilt.storage.store.Inventory;
+import org.geoquilt.storage.store.PartRef;
+import org.geoquilt.storage.store.SegmentStore;
+
+/** The calls that {@link SegmentService} serves. */
+public final class SegmentProtocol {
+  /** Some bytes of a segment file. */
+  public record Chunk(long part, byte[] bytes) {}
+
+  public record Parts(List<PartRef> parts) {}
+
+  public record Held(long incarnation, KeyRanges keys) {}
+
+  record Share(long part, KeyRanges ranges) {}
+
+  record Fetch(List<Replicas.Copy> copies, long bytesPerSecond) {}
+
+  record AsOf(long version) {}
+
+  /** The first chunk is empty. The answer comes once the file is synced. */
+  public static final RpcMethod.ClientStreaming<Chunk, Inventory> RECEIVE =
+      new RpcMethod.ClientStreaming<>("segment/Receive", Chunk.class, Inventory.class);
+
+  /** No chunk comes if none of the share is there. */
+  static final RpcMethod.ServerStreaming<Share, Chunk> EXPORT =
+      new RpcMethod.ServerStreaming<>("segment/Export", Share.class, Chunk.class);
+
+  /** It ends without an answer. As a stream, it lets the worker notice that the caller has gone. */
+  static final RpcMethod.ServerStreaming<Fetch, EmptyMessage> COPY =
+      new RpcMethod.ServerStreaming<>("segment/Copy", Fetch.class, EmptyMessage.class);
+
+  public static final RpcMethod.Unary<Parts, Held> PROBE =
+      new RpcMethod.Unary<>("segment/Probe", Parts.class, Held.class);
+  static final RpcMethod.Unary<AsOf, Inventory> LIST =
+      new RpcMethod.Unary<>("segment/List", AsOf.class, Inventory.class);
+
+  static final RpcMethod.Unary<Replicas.Merge, Inventory> MERGE =
+      new RpcMethod.Unary<>("segment/Merge", Replicas.Merge.class, Inventory.class);
+  public static final RpcMethod.Unary<Replicas.Discard, EmptyMessage> DISCARD =
+      new RpcMethod.Unary<>("segment/Discard", Replicas.Discard.class, EmptyMessage.class);
+
+  private SegmentProtocol() {}
+
+  /** A stream that sends each write as a chunk. Segments are written a block at a time. */
+  public static OutputStream sending(long part, Consumer<Chunk> send) {
+    return new OutputStream() {
+      @Override
+      public void write(int value) {
+        send.accept(new Chunk(part, new byte[] {(byte) value}));
+      }
+
+      @Override
+      public void write(byte[] bytes, int offset, int length) {
+        send.accept(new Chunk(part, Arrays.copyOfRange(bytes, offset, offset + length)));
+      }
+    };
+  }
+
+  /** The file that these chunks make up; null ends them. */
+  static SegmentStore.Content receiving(Supplier<Chunk> chunks) {
+    return out -> {
+      for (Chunk chunk = chunks.get(); chunk != null; chunk = chunks.get()) {
+        out.write(chunk.bytes);
+      }
+    };
+  }
+
+  /** Any failure of a call, as an error with a code. */
+  public static SqlException explain(String worker, Throwable failure) {
+    return switch (failure) {
+      case SqlException known ->
+          new SqlException(known.state(), worker + ": " + known.getMessage(), known.hint(), known);
+      case RpcException lost ->
+          new SqlException(SqlState.UNAVAILABLE, lost.getMessage(), null, lost);
+      default -> new SqlException(SqlState.INTERNAL_ERROR, worker + ": " + failure, null, failure);
+    };
+  }
+}

@@ -1,0 +1,217 @@
+package org.geoquilt.cluster.replication;
+
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.RateLimiter;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.geoquilt.catalog.Part;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.rpc.EmptyMessage;
+import org.geoquilt.rpc.IncomingCall;
+import org.geoquilt.rpc.PeerRoutes;
+import org.geoquilt.rpc.Relay;
+import org.geoquilt.rpc.RpcClient;
+import org.geoquilt.rpc.RpcException;
+import org.geoquilt.rpc.RpcMethod;
+import org.geoquilt.rpc.RpcServer;
+import org.geoquilt.storage.store.Inventory;
+import org.geoquilt.storage.store.PartRef;
+import org.geoquilt.storage.store.SegmentStore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A worker's store, served to gateways, peers and the controller.
+ *
+ * <p>Work on files runs on platform threads, so that it never keeps a carrier from the calls of
+ * queries. Each kind of work has its own: a copy waits for a peer's export, so if they shared
+ * threads, two workers that copy from each other could wait forever. Nor does a repair queue behind
+ * a rewrite that nobody waits for. While the disk hangs, the calls of the controller and of peers
+ * fail, as if the worker were down.
+ */
+public final class SegmentService implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentService.class);
+  private static final int RECEIVING_THREADS = 16;
+  private static final int REWRITING_THREADS = 2;
+
+  private static final int LISTING_THREADS = 4;
+  private static final int THREADS_A_FETCH = 3;
+
+  /** For a move, a repair, and a merged part that follows its tiles. */
+  private static final int FETCHING_THREADS = 3 * THREADS_A_FETCH;
+
+  /** A throttled move keeps one waiting for long, and a repair must not queue behind that. */
+  private static final int EXPORTING_THREADS = 8 * THREADS_A_FETCH;
+
+  /** Blocks of 64 KiB: 16 MiB a second, or about 0.2% of a core. */
+  private static final double SCRUBBED_BLOCKS_PER_SECOND = 256;
+
+  private static final Duration PAUSE_BETWEEN_SCRUBS = Duration.ofSeconds(30);
+
+  /** What is done with a merged segment before the controller hears of it. It must not fail. */
+  public interface AfterMerging {
+    void run(List<Part> sources, Part merged, Runnable pause);
+  }
+
+  private final SegmentStore store;
+  private final AfterMerging afterMerging;
+  private final PeerRoutes peers;
+  private final BooleanSupplier coresAreBusy;
+  private final ThreadPoolExecutor receivers = threads("receive-", RECEIVING_THREADS);
+  private final ExecutorService exporters = threads("export-", EXPORTING_THREADS);
+  private final ExecutorService rewriters = threads("rewrite-", REWRITING_THREADS);
+  private final ExecutorService fetchers = threads("fetch-", FETCHING_THREADS);
+  private final ExecutorService listers = threads("list-", LISTING_THREADS);
+  private final Thread scrubber = Thread.ofPlatform().daemon().name("scrub").unstarted(this::scrub);
+
+  /** Starts to serve the store, and to scrub it in the background. */
+  public SegmentService(
+      SegmentStore store,
+      RpcServer server,
+      PeerRoutes peers,
+      BooleanSupplier coresAreBusy,
+      AfterMerging afterMerging) {
+    this.afterMerging = afterMerging;
+    this.store = store;
+    this.coresAreBusy = coresAreBusy;
+    this.peers = peers;
+    server.serve(SegmentProtocol.RECEIVE, this::receive);
+    server.serve(SegmentProtocol.EXPORT, (share, call) -> on(exporters, () -> export(share, call)));
+    server.serve(SegmentProtocol.PROBE, this::probe);
+    server.serve(SegmentProtocol.LIST, asOf -> on(listers, () -> store.inventory(asOf.version())));
+    server.serve(SegmentProtocol.COPY, this::copy);
+    server.serve(SegmentProtocol.MERGE, merge -> on(rewriters, () -> merge(merge)));
+    server.serve(SegmentProtocol.DISCARD, discard -> on(rewriters, () -> discard(discard)));
+    scrubber.start();
+  }
+
+  /** Passes on the calls of those who have no link to another worker. */
+  public static void relay(RpcServer server, RpcClient client) {
+    Stream.<RpcMethod<?, ?>>of(
+            SegmentProtocol.EXPORT,
+            SegmentProtocol.PROBE,
+            SegmentProtocol.LIST,
+            SegmentProtocol.COPY,
+            SegmentProtocol.MERGE,
+            SegmentProtocol.DISCARD)
+        .forEach(method -> Relay.offer(server, client, method));
+  }
+
+  /** Its queue has at most a few entries for each open call, and its threads end when idle. */
+  private static ThreadPoolExecutor threads(String name, int count) {
+    ThreadFactory factory = Thread.ofPlatform().name(name, 0).daemon().factory();
+    ThreadPoolExecutor pool =
+        new ThreadPoolExecutor(
+            count, count, 10, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), factory);
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
+  }
+
+  private <T> T on(ExecutorService threads, Supplier<T> work) {
+    return store.disk().unlessHung(() -> CompletableFuture.supplyAsync(work, threads));
+  }
+
+  /**
+   * This outwaits a disk that hangs, since a load goes on as soon as two other replicas have it.
+   */
+  private Inventory receive(IncomingCall<SegmentProtocol.Chunk, Inventory> call) {
+    FutureTask<Inventory> work = new FutureTask<>(() -> store(call));
+    receivers.execute(work);
+    call.onCancel(
+        () -> {
+          if (receivers.remove(work)) {
+            work.cancel(false);
+          }
+        });
+    try {
+      return Uninterruptibles.getUninterruptibly(work);
+    } catch (CancellationException e) {
+      throw new RpcException("the caller", "cancelled", e);
+    } catch (ExecutionException e) {
+      Throwables.throwIfUnchecked(e.getCause());
+      throw new IllegalStateException(e.getCause());
+    }
+  }
+
+  private Inventory store(IncomingCall<SegmentProtocol.Chunk, Inventory> call) {
+    long part = call.next().part();
+    store.add(part, SegmentProtocol.receiving(call::next));
+    return store.inventoryOf(part);
+  }
+
+  private EmptyMessage export(
+      SegmentProtocol.Share share,
+      IncomingCall<SegmentProtocol.Share, SegmentProtocol.Chunk> call) {
+    store.export(share.part(), share.ranges(), SegmentProtocol.sending(share.part(), call::send));
+    return new EmptyMessage();
+  }
+
+  private SegmentProtocol.Held probe(SegmentProtocol.Parts parts) {
+    return new SegmentProtocol.Held(store.incarnation(), store.held(parts.parts()));
+  }
+
+  private void copy(SegmentProtocol.Fetch order, IncomingCall<?, ?> call) {
+    SegmentFetch fetching = new SegmentFetch(store, peers, order);
+    call.onCancel(fetching::cancel);
+    store
+        .disk()
+        .unlessHung(
+            () ->
+                CompletableFuture.allOf(
+                    Stream.generate(() -> CompletableFuture.runAsync(fetching::work, fetchers))
+                        .limit(Math.min(THREADS_A_FETCH, order.copies().size()))
+                        .toArray(CompletableFuture<?>[]::new)));
+  }
+
+  private Inventory merge(Replicas.Merge merge) {
+    List<PartRef> parts = merge.parts().stream().map(Part::ref).toList();
+    BackgroundThrottle pause = new BackgroundThrottle(coresAreBusy);
+    store.merge(parts, merge.into(), merge.ranges(), pause);
+    afterMerging.run(merge.parts(), Part.merging(merge.parts(), merge.into()), pause);
+    return store.inventoryOf(merge.into());
+  }
+
+  /** Deletes before it trims, since trimming needs room. */
+  private EmptyMessage discard(Replicas.Discard discard) {
+    BackgroundThrottle pause = new BackgroundThrottle(coresAreBusy);
+    discard.deleted().forEach(part -> store.trim(part, KeyRanges.NONE, discard.version(), pause));
+    discard.trimmed().forEach(part -> store.trim(part, discard.kept(), discard.version(), pause));
+    return new EmptyMessage();
+  }
+
+  private void scrub() {
+    RateLimiter pace = RateLimiter.create(SCRUBBED_BLOCKS_PER_SECOND);
+    try {
+      while (true) {
+        Thread.sleep(PAUSE_BETWEEN_SCRUBS);
+        try {
+          store.scrub(pace::acquire);
+        } catch (OutOfMemoryError e) {
+          LOG.warn("the scrub will start again", e);
+        }
+      }
+    } catch (InterruptedException _) {
+      LOG.debug("the scrub has stopped");
+    }
+  }
+
+  @Override
+  public void close() {
+    scrubber.interrupt();
+    List.of(receivers, exporters, rewriters, fetchers, listers)
+        .forEach(ExecutorService::shutdownNow);
+  }
+}

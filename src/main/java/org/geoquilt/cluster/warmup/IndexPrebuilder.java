@@ -1,0 +1,148 @@
+package org.geoquilt.cluster.warmup;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.function.BiPredicate;
+import java.util.function.Supplier;
+import org.geoquilt.catalog.Part;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.join.index.JoinIndexPrebuild;
+import org.geoquilt.storage.Segment;
+import org.geoquilt.storage.TableSegments;
+import org.geoquilt.storage.store.SegmentRefs;
+import org.geoquilt.storage.store.SegmentStore;
+import org.geoquilt.tiling.Tile;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Builds one worker's indexes for the {@link LikelyJoins}: while it is idle, and for a merged part
+ * before that takes the place of parts whose indexes queries may be using.
+ */
+public final class IndexPrebuilder {
+  /** On one worker. Indexing fewer rows than this delays no query noticeably. */
+  private static final int LEAST_ROWS = 4096;
+
+  /** The catalog is read only after the segments have grown or shrunk by this part. */
+  private static final double NOTABLE_CHANGE = 0.1;
+
+  /** Segments arrive before their commit, so it is read again after 1, 2, 4... glances. */
+  private static final int LAST_LOOK = 64;
+
+  private static final Duration GLANCE = Duration.ofSeconds(1);
+  private static final Duration NOTABLE_TIME = Duration.ofMillis(500);
+  private static final Logger LOG = LoggerFactory.getLogger(IndexPrebuilder.class);
+
+  private final String worker;
+  private final SegmentStore store;
+  private final Supplier<Snapshot> latest;
+
+  public IndexPrebuilder(String worker, SegmentStore store, Supplier<Snapshot> latest) {
+    this.worker = worker;
+    this.store = store;
+    this.latest = latest;
+  }
+
+  /** Only where this worker is the preferred replica, since a load may be waiting. Never fails. */
+  public void afterMerging(List<Part> sources, Part merged, Runnable pause) {
+    try {
+      if (store.bytes() >= JitWarmUp.LEAST_STORED_BYTES && rowsHere(merged) >= LEAST_ROWS) {
+        Snapshot snapshot = latest.get();
+        build(
+            LikelyJoins.afterMerging(snapshot.tables(), sources, merged),
+            (probes, shapes) -> probes.equals(merged) || shapes.equals(merged),
+            preferred(snapshot),
+            pause);
+      }
+    } catch (RuntimeException e) {
+      LOG.info("left the indexes of part {} to the queries: {}", merged.id(), e.toString());
+    }
+  }
+
+  /** Goes on until it is interrupted. {@code work} is the CPU time that queries have had. */
+  void useIdleTime(Supplier<Duration> work) throws InterruptedException {
+    long bytes = 0;
+    int glances = 0;
+    while (true) {
+      Duration before = work.get();
+      Thread.sleep(GLANCE);
+      if (Math.abs(store.bytes() - bytes) > NOTABLE_CHANGE * bytes) {
+        bytes = store.bytes();
+        glances = 0;
+      }
+      boolean looks = Integer.bitCount(glances) == 1;
+      if (glances <= LAST_LOOK && (!looks || buildAll(() -> requireIdleness(work, before)))) {
+        glances++;
+      }
+    }
+  }
+
+  /** While segments are being written, the parts that are there may not last. */
+  private void requireIdleness(Supplier<Duration> work, Duration before) {
+    if (!work.get().equals(before) || store.isWriting() || Thread.currentThread().isInterrupted()) {
+      throw new CancellationException();
+    }
+  }
+
+  /** False if it was stopped. */
+  boolean buildAll(Runnable checkpoint) {
+    try {
+      checkpoint.run();
+      Snapshot snapshot = latest.get();
+      for (KeyRanges homes : List.of(preferred(snapshot), KeyRanges.ALL)) {
+        build(LikelyJoins.of(snapshot.tables()), (_, _) -> true, homes, checkpoint);
+      }
+    } catch (CancellationException _) {
+      return false;
+    } catch (RuntimeException e) {
+      LOG.info("left some indexes to the queries: {}", e.toString());
+    }
+    return true;
+  }
+
+  private KeyRanges preferred(Snapshot snapshot) {
+    return KeyRanges.of(
+        snapshot.layout().tiles().stream()
+            .filter(tile -> tile.replicas().indexOf(worker) == 0)
+            .map(Tile::cell)
+            .toList());
+  }
+
+  private void build(
+      LikelyJoins joins, BiPredicate<Part, Part> wanted, KeyRanges homes, Runnable checkpoint) {
+    long started = System.nanoTime();
+    try (SegmentRefs refs = store.lease()) {
+      for (Part part : joins.parts()) {
+        List<Segment> partners =
+            joins.shapes().stream()
+                .filter(shapes -> wanted.test(part, shapes))
+                .flatMap(shapes -> segments(refs, shapes).stream())
+                .toList();
+        segments(refs, part).stream()
+            .filter(probes -> probes.rows() >= LEAST_ROWS)
+            .forEach(probes -> JoinIndexPrebuild.build(probes, partners, homes, checkpoint));
+      }
+    }
+    Duration took = Duration.ofNanos(System.nanoTime() - started);
+    if (took.compareTo(NOTABLE_TIME) > 0) {
+      LOG.info(
+          "indexed ahead for {} ms; join indexes take {} KiB",
+          took.toMillis(),
+          JoinIndexPrebuild.bytes() >> 10);
+    }
+  }
+
+  private long rowsHere(Part part) {
+    try (SegmentRefs refs = store.lease()) {
+      return segments(refs, part).stream().mapToLong(Segment::rows).sum();
+    }
+  }
+
+  private static List<Segment> segments(SegmentRefs refs, Part part) {
+    return refs.view(List.of(part.ref())).rows().stream()
+        .map(TableSegments.Piece::segment)
+        .toList();
+  }
+}

@@ -1,0 +1,140 @@
+package org.geoquilt.cluster.warmup;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.cluster.worker.TaskService;
+import org.geoquilt.data.codec.RecordCodec;
+import org.geoquilt.optimizer.distribution.PartitionPruning;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.storage.store.SegmentStore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs joins of made-up tables, once, on a worker that has been given rows and has nothing to do.
+ * On one core, compiling takes longer than a join of ten million points, and the first analysts
+ * after a load or a restart would otherwise wait for it.
+ */
+public final class JitWarmUp implements AutoCloseable {
+  /** A system property that is true on a worker whose idle time belongs to many others. */
+  public static final String SKIP_PROPERTY = "geoquilt.skipRehearsal";
+
+  /** With less than this, even slow code answers quickly. */
+  static final long LEAST_STORED_BYTES = 8 << 20;
+
+  private static final long LEAST_HEAP_BYTES = 384 << 20;
+
+  /** Real tasks that have run for this long have had the same effect. */
+  private static final Duration PRACTICE_ENOUGH = Duration.ofSeconds(10);
+
+  private static final Duration PAUSE = Duration.ofSeconds(1);
+  private static final Duration STOP_LIMIT = Duration.ofSeconds(10);
+  private static final int MAPS = 2;
+  private static final int ROUNDS_A_MAP = 12;
+  private static final Logger LOG = LoggerFactory.getLogger(JitWarmUp.class);
+
+  /** Workers that share a JVM share its compiled code. */
+  private static final AtomicBoolean BEGUN = new AtomicBoolean();
+
+  private final TaskService tasks;
+  private final SplittableRandom random = new SplittableRandom(1);
+  private Duration realWork = Duration.ZERO;
+  private Thread thread;
+  private boolean closed;
+
+  public JitWarmUp(TaskService tasks) {
+    this.tasks = tasks;
+  }
+
+  /**
+   * Returns at once. The directory is its own, and is gone afterwards; then the worker's idle time
+   * goes to its foresight.
+   */
+  public void schedule(SegmentStore real, Path directory, IndexPrebuilder prebuilder) {
+    if (Runtime.getRuntime().maxMemory() >= LEAST_HEAP_BYTES
+        && !Boolean.getBoolean(SKIP_PROPERTY)) {
+      real.onceItHolds(LEAST_STORED_BYTES, () -> begin(directory, prebuilder));
+    }
+  }
+
+  private synchronized void begin(Path directory, IndexPrebuilder prebuilder) {
+    if (!closed && !BEGUN.getAndSet(true)) {
+      thread =
+          Thread.ofPlatform().daemon().name("rehearsal").start(() -> run(directory, prebuilder));
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    if (thread != null) {
+      thread.interrupt();
+      Uninterruptibles.joinUninterruptibly(thread, STOP_LIMIT);
+    }
+  }
+
+  /** A gateway's part: loads the code that plans joins and sends them, which takes a second. */
+  public static void planTasks() {
+    Snapshot map = WarmUpTables.described();
+    for (Plan task : new WarmUpQueries(map, new SplittableRandom(1)).tasks()) {
+      PartitionPruning.ranges(task, map);
+      RecordCodec.of(Plan.class).encode(task);
+    }
+    map.tables().forEach(RecordCodec.of(Table.class)::encode);
+  }
+
+  private void run(Path directory, IndexPrebuilder prebuilder) {
+    try {
+      try {
+        for (int map = 0; map < MAPS && awaitIdleness(); map++) {
+          delete(directory);
+          playOnNewMap(directory);
+        }
+      } finally {
+        delete(directory);
+      }
+      LOG.info("warmed up");
+      prebuilder.useIdleTime(tasks::cpu);
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      LOG.info("stopped warming up: {}", e.toString());
+    }
+  }
+
+  void playOnNewMap(Path directory) throws InterruptedException {
+    try (SegmentStore store = SegmentStore.open(directory)) {
+      Snapshot map = new WarmUpTables(store, directory, random).create();
+      for (int round = 0; round < ROUNDS_A_MAP; round++) {
+        for (Plan task : new WarmUpQueries(map, random).tasks()) {
+          if (!awaitIdleness()) {
+            return;
+          }
+          tasks.rehearse(store, map, task, WarmUpTables.someKeys(random));
+        }
+      }
+    }
+  }
+
+  /** Waits until no real task has run for a moment; false when it is time to stop. */
+  private boolean awaitIdleness() throws InterruptedException {
+    while (!tasks.cpu().equals(realWork) && realWork.compareTo(PRACTICE_ENOUGH) < 0) {
+      realWork = tasks.cpu();
+      Thread.sleep(PAUSE);
+    }
+    return realWork.compareTo(PRACTICE_ENOUGH) < 0 && !Thread.currentThread().isInterrupted();
+  }
+
+  private static void delete(Path directory) throws IOException {
+    if (Files.exists(directory)) {
+      MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+}

@@ -1,0 +1,40 @@
+package org.geoquilt.cluster.worker;
+
+import java.time.Duration;
+
+/** Compares the time for which tasks held a core with the CPU time that they got. Thread-safe. */
+final class CpuSpeed {
+  private static final double MEMORY_NANOS = (double) Duration.ofSeconds(2).toNanos();
+
+  /** Counted as work at full speed, so one hiccup means little and an idle worker is forgiven. */
+  private static final double BENEFIT_OF_DOUBT_NANOS = (double) Duration.ofMillis(50).toNanos();
+
+  private double recentWallNanos;
+  private double recentCpuNanos;
+  private long totalCpuNanos;
+  private long updated = System.nanoTime();
+
+  synchronized void record(long wallNanos, long cpuNanos, long now) {
+    fade(now);
+    recentWallNanos += (double) wallNanos;
+    recentCpuNanos += (double) cpuNanos;
+    totalCpuNanos += cpuNanos;
+  }
+
+  /** See {@code WorkerLoad.slowness}. */
+  synchronized double slowness(long now) {
+    fade(now);
+    return (recentWallNanos + BENEFIT_OF_DOUBT_NANOS) / (recentCpuNanos + BENEFIT_OF_DOUBT_NANOS);
+  }
+
+  synchronized long totalCpuNanos() {
+    return totalCpuNanos;
+  }
+
+  private void fade(long now) {
+    double kept = Math.exp(-Math.max(0, now - updated) / MEMORY_NANOS);
+    recentWallNanos *= kept;
+    recentCpuNanos *= kept;
+    updated = Math.max(updated, now);
+  }
+}

@@ -1,0 +1,106 @@
+package org.geoquilt.cluster.worker;
+
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.geoquilt.cluster.dispatch.TaskReply;
+import org.geoquilt.data.codec.RecordCodec;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.data.vector.RowNumbers;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.rpc.RpcException;
+import org.geoquilt.runtime.Checkpoint;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a task's plan, sends its rows, and says how it ended. */
+final class TaskRunner {
+  private static final Logger LOG = LoggerFactory.getLogger(TaskRunner.class);
+
+  /** Rows are sent once there are this many bytes of them, and otherwise with the ending. */
+  private static final int MESSAGE_BYTES = 256 << 10;
+
+  /** A larger batch is cut up, unless it is one row, since a caller receives from many at once. */
+  private static final int MAX_BATCH_BYTES = 2 << 20;
+
+  private final WorkerScope scope;
+  private final List<byte[]> unsent = new ArrayList<>();
+  private long unsentBytes;
+
+  TaskRunner(WorkerScope scope) {
+    this.scope = scope;
+  }
+
+  TaskReply.Outcome run(byte[] plan) {
+    try (scope) {
+      return Checkpoint.during(
+          scope::checkpoint, () -> compute(RecordCodec.of(Plan.class).decode(plan)));
+    } catch (RuntimeException | Error e) {
+      unsent.clear();
+      return outcomeOf(e);
+    }
+  }
+
+  /** The rows that go with the ending. */
+  List<byte[]> lastBatches() {
+    return unsent;
+  }
+
+  private TaskReply.Outcome compute(Plan plan) {
+    scope.throwIfCancelled();
+    try (BatchSource rows = scope.open(plan)) {
+      for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
+        if (batch.size() > 0) {
+          add(batch);
+        }
+        scope.checkpoint();
+      }
+      return new TaskReply.Complete();
+    }
+  }
+
+  private void add(Batch batch) {
+    byte[] encoded = RecordCodec.of(Batch.class).encode(batch);
+    if (encoded.length > MAX_BATCH_BYTES && batch.size() > 1) {
+      int rows = Math.ceilDiv(batch.size(), 2 * Math.ceilDiv(encoded.length, MAX_BATCH_BYTES));
+      for (int from = 0; from < batch.size(); from += rows) {
+        add(batch.take(RowNumbers.range(from, Math.min(batch.size(), from + rows))));
+      }
+      return;
+    }
+    unsent.add(encoded);
+    unsentBytes += encoded.length;
+    if (unsentBytes >= MESSAGE_BYTES) {
+      scope.send(unsent);
+      unsent.clear();
+      unsentBytes = 0;
+    }
+  }
+
+  /** Tells this worker's own troubles, which another replica may not have, from the query's. */
+  private TaskReply.Outcome outcomeOf(Throwable failure) {
+    return switch (failure) {
+      case WorkerScope.MissingException missing -> new TaskReply.Missing(missing.ranges);
+      case SqlException error ->
+          error.state() == SqlState.DATA_CORRUPTED || error.state() == SqlState.IO_ERROR
+              ? new TaskReply.Unable(error.getMessage())
+              : new TaskReply.Failed(error.state(), error.getMessage(), error.hint());
+      case RpcException _, UncheckedIOException _ -> new TaskReply.Unable(failure.toString());
+      case OutOfMemoryError _ ->
+          new TaskReply.Failed(
+              SqlState.OUT_OF_MEMORY,
+              "out of memory on " + scope.node(),
+              "Narrow the query, or give the worker more memory.");
+      default -> {
+        LOG.error("a task of query {} failed", scope.queryId(), failure);
+        yield new TaskReply.Failed(
+            SqlState.INTERNAL_ERROR,
+            "a task failed on " + scope.node() + ": " + failure,
+            "This is a bug. That worker's log has the details.");
+      }
+    };
+  }
+}

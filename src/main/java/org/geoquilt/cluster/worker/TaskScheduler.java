@@ -1,0 +1,280 @@
+package org.geoquilt.cluster.worker;
+
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.geoquilt.cluster.health.WorkerLoad;
+import org.geoquilt.storage.disk.DiskHealth;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Shares a worker's cores among its tasks, in the order of their {@link TaskPriority}.
+ *
+ * <p>At most one task runs for each core. It gives its core up at a checkpoint, when a task of
+ * better standing is ready, and for as long as it waits for the network; so tasks that wait for
+ * each other cannot deadlock. A task gets a thread only when it first runs. That is a platform
+ * thread, since a virtual one has no CPU clock.
+ */
+final class TaskScheduler {
+  /**
+   * Tasks that may compete for each core. Half-done tasks hold memory, so later ones wait outside.
+   */
+  static final int ADMITTED_PER_CORE = 64;
+
+  /** Tasks in any state; more are refused. */
+  private static final int MAX_TASKS = 4096;
+
+  private static final Logger LOG = LoggerFactory.getLogger(TaskScheduler.class);
+  private static final long CHECK_INTERVAL_NANOS = 1_000_000;
+  private static final int IDLE_THREAD_SECONDS = 10;
+  private static final ThreadMXBean CPU_CLOCK = ManagementFactory.getThreadMXBean();
+  private static final TaskPriority FIRST = new TaskPriority(Long.MIN_VALUE, false, Long.MAX_VALUE);
+
+  private final int cores;
+  private final CpuSpeed speedometer = new CpuSpeed();
+  private final Executor threads;
+
+  // Guarded by this. While a core is free, nothing is ready or outside.
+  private final ReadyQueue<Turn> ready = new ReadyQueue<>(turn -> turn.priority);
+  private final ReadyQueue<Turn> outside = new ReadyQueue<>(turn -> turn.priority);
+  private int running;
+  private int tasks;
+  private DiskHealth disk = DiskHealth.SOUND;
+
+  TaskScheduler(int cores) {
+    this(cores, Thread.ofPlatform().name("task-", 0).daemon().factory());
+  }
+
+  TaskScheduler(int cores, ThreadFactory factory) {
+    this.cores = cores;
+    threads =
+        new ThreadPoolExecutor(
+            0,
+            Integer.MAX_VALUE,
+            IDLE_THREAD_SECONDS,
+            TimeUnit.SECONDS,
+            new SynchronousQueue<>(),
+            factory);
+  }
+
+  /** One task's dealings with the scheduler. Any thread may {@link #hurry} it. */
+  final class Turn {
+    private final Semaphore core = new Semaphore(0);
+    private Runnable body;
+    private long cpuNanos;
+    private long cpuMark;
+    private long wallMark;
+
+    // Guarded by the scheduler.
+    private TaskPriority priority;
+
+    private Turn(TaskPriority priority) {
+      this.priority = priority;
+    }
+
+    /**
+     * Queues the task, unless the worker has too many.
+     *
+     * @param urgent whether it must not wait outside, as when another task waits for it
+     */
+    boolean submit(Runnable task, boolean urgent) {
+      body = task;
+      Turn next;
+      synchronized (TaskScheduler.this) {
+        if (tasks == MAX_TASKS) {
+          return false;
+        }
+        tasks++;
+        (urgent || hasRoom() ? ready : outside).add(this);
+        next = fillFreeCore();
+      }
+      wake(next);
+      return true;
+    }
+
+    /** Gives way, if a task of better standing is ready. */
+    void checkpoint() {
+      if (System.nanoTime() - wallMark < CHECK_INTERVAL_NANOS) {
+        return;
+      }
+      account();
+      Turn next;
+      synchronized (TaskScheduler.this) {
+        priority = priority.after(cpuNanos, wallMark);
+        if (ready.firstRank(wallMark) >= priority.rank(wallMark)) {
+          return;
+        }
+        running--;
+        next = requeue();
+      }
+      awaitCoreAfterWaking(next);
+    }
+
+    /** Runs something that waits, without a core, then waits for a core again. */
+    <T> T idle(Supplier<T> wait) {
+      account();
+      wake(leaveCore());
+      try {
+        return wait.get();
+      } finally {
+        awaitCoreAfterWaking(requeue());
+      }
+    }
+
+    private Turn requeue() {
+      synchronized (TaskScheduler.this) {
+        priority = priority.after(cpuNanos, wallMark);
+        ready.add(this);
+        return fillFreeCore();
+      }
+    }
+
+    private void awaitCoreAfterWaking(Turn next) {
+      wake(next);
+      core.acquireUninterruptibly();
+      wallMark = System.nanoTime();
+    }
+
+    /** Lets a cancelled task run next, so that it notices and frees what it holds. */
+    void hurry() {
+      synchronized (TaskScheduler.this) {
+        boolean queued = ready.remove(this) || outside.remove(this);
+        priority = FIRST;
+        if (queued) {
+          ready.add(this);
+        }
+      }
+    }
+
+    /** The CPU time of the task when it was last accounted for. */
+    long cpuNanos() {
+      return cpuNanos;
+    }
+
+    /** Reads the clocks, as checkpoints and waits do. For the task's own thread. */
+    void account() {
+      long now = System.nanoTime();
+      long cpuNow = CPU_CLOCK.getCurrentThreadCpuTime();
+      speedometer.record(now - wallMark, cpuNow - cpuMark, now);
+      cpuNanos += cpuNow - cpuMark;
+      cpuMark = cpuNow;
+      wallMark = now;
+    }
+
+    /** Runs the task to its end, and returns the one that has its core then, or null. */
+    private Turn run() {
+      Runnable task = body;
+      body = null;
+      wallMark = System.nanoTime();
+      cpuMark = CPU_CLOCK.getCurrentThreadCpuTime();
+      try {
+        task.run();
+      } catch (RuntimeException | Error e) {
+        LOG.error("a task ended without an answer", e);
+      }
+      account();
+      synchronized (TaskScheduler.this) {
+        tasks--;
+        return leaveCore();
+      }
+    }
+  }
+
+  Turn newTurn(long queryAgeNanos, boolean narrow) {
+    return new Turn(TaskPriority.onArrival(System.nanoTime(), queryAgeNanos, narrow));
+  }
+
+  /**
+   * While the disk is stalled, the tasks that have the cores may be waiting for it, or for each
+   * other. So all that are admitted run, and those that need no disk get through.
+   */
+  void follow(DiskHealth latest) {
+    List<Turn> started = new ArrayList<>();
+    synchronized (this) {
+      disk = latest;
+      for (Turn next = fillFreeCore(); next != null; next = fillFreeCore()) {
+        started.add(next);
+      }
+    }
+    started.forEach(this::wake);
+  }
+
+  synchronized boolean isStalled() {
+    return disk.stalled();
+  }
+
+  private int runningLimit() {
+    return disk.stalled() ? ADMITTED_PER_CORE * cores : cores;
+  }
+
+  WorkerLoad pressure() {
+    double slowness = speedometer.slowness(System.nanoTime());
+    synchronized (this) {
+      return new WorkerLoad(
+          (double) (running + ready.size() + outside.size()) / cores, slowness, disk.isDegraded());
+    }
+  }
+
+  synchronized boolean isFull() {
+    return running >= cores;
+  }
+
+  /** The CPU time of all tasks so far. */
+  long cpuNanos() {
+    return speedometer.totalCpuNanos();
+  }
+
+  private boolean hasRoom() {
+    return running + ready.size() < ADMITTED_PER_CORE * cores;
+  }
+
+  private synchronized Turn leaveCore() {
+    running--;
+    if (outside.size() > 0 && hasRoom()) {
+      ready.add(outside.poll(System.nanoTime()));
+    }
+    return fillFreeCore();
+  }
+
+  /** The task that now has a core, which the caller must wake, or null. */
+  private Turn fillFreeCore() {
+    Turn next = running < runningLimit() ? ready.poll(System.nanoTime()) : null;
+    running += next == null ? 0 : 1;
+    return next;
+  }
+
+  /** A thread that has finished one task starts the next, which saves waking another. */
+  private void runWhileNew(Turn first) {
+    Turn turn = first;
+    while (turn != null && turn.body != null) {
+      turn = turn.run();
+    }
+    wake(turn);
+  }
+
+  private void wake(Turn turn) {
+    if (turn != null && turn.body != null) {
+      begin(() -> runWhileNew(turn));
+    } else if (turn != null) {
+      turn.core.release();
+    }
+  }
+
+  /** When the system has no thread left, the task runs unmetered, or its core would be lost. */
+  private void begin(Runnable work) {
+    try {
+      threads.execute(work);
+    } catch (OutOfMemoryError _) {
+      Thread.startVirtualThread(work);
+    }
+  }
+}

@@ -1,0 +1,176 @@
+package org.geoquilt.cluster.worker;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.cluster.dispatch.Dispatcher;
+import org.geoquilt.cluster.dispatch.Task;
+import org.geoquilt.cluster.dispatch.TaskReply;
+import org.geoquilt.cluster.health.ClusterDirectory;
+import org.geoquilt.cluster.health.WorkerStatus;
+import org.geoquilt.data.codec.RecordCodec;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.operator.memory.MemoryBudget;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.rpc.IncomingCall;
+import org.geoquilt.rpc.OutgoingCall;
+import org.geoquilt.rpc.RpcClient;
+import org.geoquilt.rpc.RpcServer;
+import org.geoquilt.storage.disk.DiskHealth;
+import org.geoquilt.storage.store.SegmentStore;
+
+/** A worker's service that runs tasks on the segments in its store. */
+public final class TaskService {
+  /** One query's budget on this worker, and how many of its tasks are here. */
+  private record Tenant(MemoryBudget memory, int tasks) {}
+
+  /** The rows that a task reads, and the queue that it waits in and is accounted to. */
+  private record Stage(SegmentStore store, TaskScheduler scheduler) {}
+
+  /** In place of a query's id. */
+  private static final long REHEARSAL = -1;
+
+  private final Dispatcher dispatcher;
+  private final SegmentStore store;
+  private final MemoryBudget memory;
+  private final TaskScheduler scheduler;
+  private final Map<Long, Tenant> tenants = new ConcurrentHashMap<>();
+  private volatile Stage rehearsal;
+
+  /** A service for the worker of this name, which runs as many tasks at once as it has cores. */
+  public TaskService(
+      String name,
+      SegmentStore store,
+      RpcClient rpc,
+      ClusterDirectory directory,
+      MemoryBudget memory,
+      int cores) {
+    this.store = store;
+    this.memory = memory;
+    this.scheduler = new TaskScheduler(cores);
+    this.dispatcher = new Dispatcher(name, rpc, directory, scheduler::pressure);
+  }
+
+  /** Of all tasks since the worker started. */
+  public double cpuSeconds() {
+    return scheduler.cpuNanos() / 1e9;
+  }
+
+  /** The tasks that are running or waiting, for each core. */
+  public double queue() {
+    return scheduler.pressure().queue();
+  }
+
+  public void serveOn(RpcServer server) {
+    server.serveDetached(Task.RUN, this::queue);
+    server.serve(
+        WorkerStatus.ASK, _ -> new WorkerStatus(scheduler.pressure(), scheduler.cpuNanos()));
+  }
+
+  /** Tells those who send tasks, with every answer, whether they had better go elsewhere. */
+  public void follow(DiskHealth disk) {
+    scheduler.follow(disk);
+  }
+
+  /** Whether every core has a task. */
+  public boolean isBusy() {
+    return scheduler.isFull();
+  }
+
+  /** What the tasks of queries have used so far. */
+  public Duration cpu() {
+    return Duration.ofNanos(scheduler.cpuNanos());
+  }
+
+  /**
+   * Sends this worker a task over other rows than its own, by the way that all tasks come, and
+   * discards its output. It must need no other worker. For one thread.
+   */
+  public void rehearse(SegmentStore rows, Snapshot snapshot, Plan plan, KeyRanges ranges) {
+    if (rehearsal == null || !rehearsal.store.equals(rows)) {
+      rehearsal = new Stage(rows, new TaskScheduler(1));
+    }
+    Map<Long, byte[]> tables = new HashMap<>();
+    snapshot
+        .tables()
+        .forEach(each -> tables.put(each.id(), RecordCodec.of(Table.class).encode(each)));
+    byte[] encoded = RecordCodec.of(Plan.class).encode(plan);
+    Task task = new Task(REHEARSAL, 0, false, 0, snapshot.version(), tables, encoded, ranges);
+    try (OutgoingCall<Task, TaskReply> call =
+        dispatcher.rpc().open(dispatcher.node(), Task.RUN, task)) {
+      for (TaskReply reply = call.next(); reply != null; reply = call.next()) {
+        reply.batches().forEach(RecordCodec.of(Batch.class)::decode);
+        if (reply.ending() != null && !(reply.ending().outcome() instanceof TaskReply.Complete)) {
+          throw new IllegalStateException(reply.ending().outcome().toString());
+        }
+      }
+    }
+  }
+
+  private void queue(Task task, IncomingCall<Task, TaskReply> call) {
+    Stage stage = task.query() == REHEARSAL ? rehearsal : new Stage(store, scheduler);
+    TaskScheduler.Turn turn = stage.scheduler.newTurn(task.queryAgeNanos(), task.narrow());
+    WorkerScope scope =
+        new WorkerScope(
+            dispatcher, task, call::send, turn, stage.store.lease(), moveIn(task.query()));
+    if (!turn.submit(() -> run(task, turn, scope, call), task.depth() > 0 || task.narrow())) {
+      scope.close();
+      finish(task, scope, call, List.of(), new TaskReply.Unable("it has too many tasks"));
+      return;
+    }
+    call.onCancel(
+        () -> {
+          scope.cancel(new SqlException(SqlState.QUERY_CANCELED, "the task was cancelled"));
+          turn.hurry();
+        });
+  }
+
+  private void run(
+      Task task, TaskScheduler.Turn turn, WorkerScope scope, IncomingCall<Task, TaskReply> call) {
+    TaskRunner run = new TaskRunner(scope);
+    TaskReply.Outcome outcome = run.run(task.plan());
+    turn.account();
+    SqlState failure = outcome instanceof TaskReply.Failed failed ? failed.state() : null;
+    if (failure == SqlState.DISK_FULL) {
+      // They can be computed again, and those of this query would keep the room for minutes.
+      dispatcher.outboxes().close();
+    } else if (failure == SqlState.OUT_OF_MEMORY && scheduler.isStalled()) {
+      outcome = new TaskReply.Unable("tasks that wait for its disk hold its memory");
+    }
+    finish(task, scope, call, run.lastBatches(), outcome);
+  }
+
+  private void finish(
+      Task task,
+      WorkerScope scope,
+      IncomingCall<Task, TaskReply> call,
+      List<byte[]> batches,
+      TaskReply.Outcome outcome) {
+    moveOut(task.query());
+    TaskReply.Ending ending = new TaskReply.Ending(outcome, scheduler.pressure());
+    call.finish(new TaskReply(batches, scope.unreportedUsage(), 1, ending));
+  }
+
+  private MemoryBudget moveIn(long query) {
+    return tenants.compute(
+            query,
+            (_, tenant) ->
+                tenant == null
+                    ? new Tenant(memory.forQuery(), 1)
+                    : new Tenant(tenant.memory, tenant.tasks + 1))
+        .memory;
+  }
+
+  private void moveOut(long query) {
+    tenants.compute(
+        query,
+        (_, tenant) -> tenant.tasks == 1 ? null : new Tenant(tenant.memory, tenant.tasks - 1));
+  }
+}

@@ -1,0 +1,185 @@
+package org.geoquilt.cluster.worker;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
+import org.geoquilt.catalog.Part;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.cluster.dispatch.Dispatcher;
+import org.geoquilt.cluster.dispatch.QueryScope;
+import org.geoquilt.cluster.dispatch.ResourceUsage;
+import org.geoquilt.cluster.dispatch.Task;
+import org.geoquilt.cluster.dispatch.TaskReply;
+import org.geoquilt.cluster.health.ClusterDirectory;
+import org.geoquilt.data.codec.RecordCodec;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.operator.memory.MemoryBudget;
+import org.geoquilt.storage.TableSegments;
+import org.geoquilt.storage.store.PartRef;
+import org.geoquilt.storage.store.SegmentRefs;
+import org.geoquilt.tiling.Layout;
+
+/** One attempt at a task, on its worker. */
+final class WorkerScope extends QueryScope {
+  /** Ends a task that reads a table which the worker does not hold for all the task's keys. */
+  static final class MissingException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    final transient KeyRanges ranges;
+
+    MissingException(KeyRanges ranges) {
+      super("rows are missing", null, false, false);
+      this.ranges = ranges;
+    }
+  }
+
+  /** A long task says this often what it has used, so that running queries show their cost. */
+  private static final long REPORT_CPU_NANOS = Duration.ofMillis(250).toNanos();
+
+  private final Task task;
+  private final Consumer<TaskReply> caller;
+  private final TaskScheduler.Turn turn;
+  private final SegmentRefs refs;
+  private final Map<Long, Table> tables = new HashMap<>();
+  private final Map<Long, TableSegments> views = new HashMap<>();
+  private final List<DoubleSupplier> scans = new ArrayList<>();
+  private Snapshot snapshot;
+  private long reportedCpuNanos;
+
+  WorkerScope(
+      Dispatcher dispatcher,
+      Task task,
+      Consumer<TaskReply> caller,
+      TaskScheduler.Turn turn,
+      SegmentRefs refs,
+      MemoryBudget memory) {
+    super(
+        dispatcher,
+        new Origin(task.query(), System.nanoTime() - task.queryAgeNanos(), task.depth() + 1),
+        memory);
+    this.task = task;
+    this.caller = caller;
+    this.turn = turn;
+    this.refs = refs;
+  }
+
+  @Override
+  public KeyRanges ranges() {
+    return task.ranges();
+  }
+
+  /** No stored row is read but through here, so this is where missing is told from empty. */
+  @Override
+  public TableSegments table(long id) {
+    return views.computeIfAbsent(id, this::view);
+  }
+
+  private TableSegments view(long id) {
+    List<PartRef> parts = decodedTable(id).parts().stream().map(Part::ref).toList();
+    TableSegments view = refs.view(parts);
+    KeyRanges missing = task.ranges().minus(view.held());
+    if (!missing.isEmpty()) {
+      throw new MissingException(missing);
+    }
+    return view;
+  }
+
+  @Override
+  public void close() {
+    try (refs) {
+      super.close();
+    }
+  }
+
+  private Table decodedTable(long id) {
+    return tables.computeIfAbsent(id, _ -> RecordCodec.of(Table.class).decode(encodedTable(id)));
+  }
+
+  @Override
+  public void checkpoint() {
+    turn.checkpoint();
+    throwIfCancelled();
+    if (turn.cpuNanos() - reportedCpuNanos >= REPORT_CPU_NANOS) {
+      send(List.of());
+    }
+  }
+
+  /** Sends rows to the caller, once it has room for them. */
+  void send(List<byte[]> batches) {
+    TaskReply reply = new TaskReply(batches, unreportedUsage(), fractionDone(), null);
+    await(
+        () -> {
+          caller.accept(reply);
+          return null;
+        });
+  }
+
+  @Override
+  public void watchScan(DoubleSupplier fractionRead) {
+    scans.add(fractionRead);
+  }
+
+  /**
+   * A task that scans nothing itself, such as a shuffle's, is as far as those that it waits for.
+   */
+  private double fractionDone() {
+    return scans.stream()
+        .mapToDouble(DoubleSupplier::getAsDouble)
+        .average()
+        .orElseGet(progress()::fraction);
+  }
+
+  ResourceUsage unreportedUsage() {
+    meter().addCpu(node(), turn.cpuNanos() - reportedCpuNanos);
+    reportedCpuNanos = turn.cpuNanos();
+    return meter().drain();
+  }
+
+  @Override
+  public Snapshot snapshot() {
+    if (snapshot == null) {
+      List<Table> all = task.tables().keySet().stream().map(this::decodedTable).toList();
+      snapshot = new Snapshot(task.snapshot(), all, placedLayout());
+    }
+    return snapshot;
+  }
+
+  /**
+   * Without one, a giant's keys could not be divided, and all its workers would be asked at once.
+   */
+  private Layout placedLayout() {
+    ClusterDirectory directory = dispatcher().directory();
+    Layout known = directory.layout();
+    return known.equals(Layout.UNPLACED) ? await(directory::refreshLayout) : known;
+  }
+
+  @Override
+  public Layout pinnedLayout() {
+    return await(() -> dispatcher().directory().layoutAt(task.snapshot()));
+  }
+
+  @Override
+  public byte[] encodedTable(long id) {
+    byte[] table = task.tables().get(id);
+    if (table == null) {
+      throw new IllegalStateException("the task did not come with table " + id);
+    }
+    return table;
+  }
+
+  @Override
+  public boolean isNarrow(KeyRanges ranges) {
+    return task.narrow();
+  }
+
+  @Override
+  public <T> T idle(Supplier<T> wait) {
+    return turn.idle(wait);
+  }
+}

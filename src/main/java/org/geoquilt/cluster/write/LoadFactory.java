@@ -1,0 +1,83 @@
+package org.geoquilt.cluster.write;
+
+import static java.util.stream.Collectors.toSet;
+
+import java.util.List;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.CatalogChange;
+import org.geoquilt.metadata.Lease;
+import org.geoquilt.metadata.LoadRecord;
+import org.geoquilt.metadata.LoadRequest;
+import org.geoquilt.metadata.LoadSignature;
+import org.geoquilt.metadata.SnapshotPin;
+import org.geoquilt.rpc.RpcClient;
+import org.geoquilt.storage.disk.Volume;
+
+/** Starts a gateway's loads. */
+public final class LoadFactory {
+  private final Catalog catalog;
+  private final RpcClient client;
+  private final LoadPreparation preparation;
+  private final SortSpace room;
+
+  /** Loads that outgrow their share of the heap are spooled in the scratch directory. */
+  public LoadFactory(
+      Catalog catalog, RpcClient client, LoadPreparation preparation, Volume scratch) {
+    this.catalog = catalog;
+    this.client = client;
+    this.preparation = preparation;
+    room = new SortSpace(scratch);
+  }
+
+  /**
+   * Starts a load that reads this snapshot, which the caller keeps pinned until it is closed. The
+   * label, which may be null, is what {@code system.loads} shows while it runs.
+   */
+  public Load begin(Snapshot snapshot, String label) {
+    return new Load(catalog, snapshot, label, preparation, new RpcTransport(client), room);
+  }
+
+  /**
+   * Commits {@link TableAppend}s as one load, unless its label, which may be null, has been
+   * committed before. It fails with 42710 if that was by another load. It is how many writers make
+   * one atomic load.
+   *
+   * @param tables each source, followed by its target
+   */
+  public void append(List<String> tables, String label, String user) {
+    List<TableAppend> appends = TableAppend.pairs(tables);
+    LoadSignature signature = LoadSignature.of(user).plusTables(tables).plusStatement(tables);
+    try (SnapshotPin pin = catalog.pin();
+        Lease lease = catalog.openLoad(label)) {
+      Snapshot seen = pin.snapshot();
+      List<Table> sources =
+          appends.stream().flatMap(append -> seen.table(append.source()).stream()).toList();
+      LoadRequest request =
+          new LoadRequest(
+              label,
+              signature,
+              sources.stream().map(Table::id).collect(toSet()),
+              sources.stream().mapToLong(Table::rows).sum());
+      LoadRecord load =
+          catalog.commit(
+              lease, request, head -> new CatalogChange(TableAppend.applyAll(appends, seen, head)));
+      if (load.id() != lease.id()) {
+        requireRetry(load, request, sources);
+      }
+    }
+  }
+
+  /** The earlier one has dropped its sources, so rows in tables of their names are other rows. */
+  private static void requireRetry(LoadRecord earlier, LoadRequest request, List<Table> sources) {
+    if (earlier.signature().isPresent()) {
+      request.requireRetryOf(earlier);
+    }
+    for (Table source : sources) {
+      if (source.rows() > 0 && !earlier.tableIds().contains(source.id())) {
+        throw earlier.labelIsTaken("without the rows that are now in \"" + source.name() + "\"");
+      }
+    }
+  }
+}

@@ -1,0 +1,24 @@
+package org.geoquilt.cluster.write;
+
+import java.time.Duration;
+import java.util.List;
+import org.geoquilt.catalog.Part;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.tiling.sampling.Sample;
+
+/** What a load owes the controller. All calls return within a bounded time. */
+public interface LoadPreparation {
+  /** Lets tiles split and spread before these rows land; the load is named by its lease. */
+  void prepare(long load, Sample rows);
+
+  /** Called before a commit, so that a stream of small loads cannot starve a move. */
+  void giveWay();
+
+  /**
+   * Called after a commit, and never fails. A large load that ran beside others waits a while for
+   * its parts to be merged with theirs, so that the first queries need not.
+   *
+   * @param base the snapshot on which the load began
+   */
+  void awaitMerging(List<Part> added, Snapshot base, Duration loadTook);
+}

@@ -1,0 +1,130 @@
+package org.geoquilt.cluster.write;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import org.geoquilt.catalog.Part;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.geometry.Presence;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.storage.PartIdentity;
+import org.geoquilt.storage.SegmentSchema;
+import org.geoquilt.storage.write.PartSorter;
+import org.geoquilt.tiling.sampling.Sample;
+import org.geoquilt.tiling.sampling.Sampler;
+import org.locationtech.jts.geom.Geometry;
+
+/** A load's spools, which share one budget of heap, and the sample of the rows in them. */
+final class PartSorters implements AutoCloseable {
+  /** Which spool a row goes to. */
+  record Target(long table, boolean tombstones) {}
+
+  private final Catalog catalog;
+  private final long leaseId;
+  private final SortSpace room;
+  private final BiConsumer<Long, Part> onSealed;
+  private final Map<Target, PartSorter> open = new LinkedHashMap<>();
+  private final Map<Long, PartSorter> sealed = new HashMap<>();
+  private Sampler sampler;
+  private boolean leaseIdTaken;
+
+  /** {@code onSealed} is given each finished part, with its table's id. */
+  PartSorters(Catalog catalog, long leaseId, SortSpace room, BiConsumer<Long, Part> onSealed) {
+    this.catalog = catalog;
+    this.leaseId = leaseId;
+    this.room = room;
+    room.enter();
+    this.onSealed = onSealed;
+  }
+
+  void add(Target target, SegmentSchema schema, Batch rows) {
+    if (rows.size() == 0) {
+      return;
+    }
+    if (open.containsKey(target) && open.get(target).isFull(rows)) {
+      seal(target);
+    }
+    PartSorter spool =
+        open.computeIfAbsent(
+            target,
+            _ ->
+                new PartSorter(
+                    PartIdentity.draw(catalog.cluster(), newPartId()),
+                    schema,
+                    room.directory(),
+                    this::weigh));
+    if (target.tombstones) {
+      spool.appendTombstones(rows);
+    } else {
+      spool.append(rows);
+    }
+    if (open.values().stream().mapToLong(PartSorter::heapBytes).sum() > room.heapBytes()) {
+      Collections.max(open.values(), Comparator.comparingLong(PartSorter::heapBytes)).flush();
+    }
+  }
+
+  /** The first part takes the lease's own id, which saves most loads a write to the catalog. */
+  private long newPartId() {
+    long id = leaseIdTaken ? catalog.newId() : leaseId;
+    leaseIdTaken = true;
+    return id;
+  }
+
+  private void weigh(Geometry geometry, Presence presence) {
+    if (sampler == null) {
+      sampler = new Sampler(catalog.members().workers().size());
+    }
+    sampler.add(presence, geometry == null ? 0 : geometry.getNumPoints());
+  }
+
+  /** Of the rows that were added since the last call. */
+  Sample takeSample() {
+    Sample sample = sampler == null ? Sample.NONE : sampler.sample();
+    sampler = null;
+    return sample;
+  }
+
+  /** Turns every open spool into a part. */
+  void sealAll() {
+    List.copyOf(open.keySet()).forEach(this::seal);
+  }
+
+  private void seal(Target target) {
+    PartSorter spool = open.get(target);
+    KeyRanges footprint = spool.finish();
+    sealed.put(spool.part(), open.remove(target));
+    onSealed.accept(
+        target.table,
+        new Part(
+            spool.part(),
+            spool.nonce(),
+            target.tombstones,
+            spool.rows(),
+            footprint,
+            spool.summary()));
+  }
+
+  /** Throws away a table's rows that are not yet in a part. */
+  void abandon(long table) {
+    for (Target target : List.of(new Target(table, false), new Target(table, true))) {
+      Optional.ofNullable(open.remove(target)).ifPresent(PartSorter::close);
+    }
+  }
+
+  PartSorter of(Part part) {
+    return sealed.get(part.id());
+  }
+
+  @Override
+  public void close() {
+    room.leave();
+    open.values().forEach(PartSorter::close);
+    sealed.values().forEach(PartSorter::close);
+  }
+}

@@ -1,0 +1,276 @@
+package org.geoquilt.cluster.write;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.geoquilt.catalog.Part;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.Member;
+import org.geoquilt.storage.store.PartRef;
+import org.geoquilt.storage.write.PartSorter;
+import org.geoquilt.tiling.Layout;
+import org.geoquilt.tiling.Tile;
+
+/**
+ * Gets a load's parts onto the replicas of their tiles. Each round compares what the workers have
+ * synced with the layout as it now is, and sends the difference, so a restart, a lost message and a
+ * moved tile all need the same remedy. Every worker is probed as well, because a load is refused
+ * while any tile, touched or not, has no reachable replica that is up to date.
+ */
+final class QuorumWriter {
+  private static final Duration ROUND = Duration.ofMillis(100);
+
+  /** How long a tile may look out of reach; enough for a worker's restart or a small repair. */
+  private static final Duration PATIENCE = Duration.ofSeconds(8);
+
+  /** How long nothing at all may move; it ends the wait for a disk that hangs. */
+  private static final Duration STALL = Duration.ofSeconds(18);
+
+  /** The third replica gets this much, and half the time that the other two took. */
+  private static final Duration GRACE = Duration.ofMillis(500);
+
+  /** A spooled part, as the catalog will list it. */
+  record Cargo(Part part, PartSorter spool) {}
+
+  private final Catalog catalog;
+  private final Transport transport;
+  private final Map<String, ReplicaState> recipients = new TreeMap<>();
+  private Map<String, Member> members = Map.of();
+  private Layout layout;
+  private Map<String, KeyRanges> assigned;
+
+  QuorumWriter(Catalog catalog, Transport transport) {
+    this.catalog = catalog;
+    this.transport = transport;
+  }
+
+  /**
+   * Returns once a quorum has synced the cargo, or fails within about half a minute of the last
+   * progress.
+   *
+   * @param target gives the snapshot whose layout counts, and is asked again and again
+   * @param kept of a snapshot, the committed parts that the load will leave in it
+   */
+  void deliver(
+      List<Cargo> cargo, Supplier<Snapshot> target, Function<Snapshot, List<PartRef>> kept) {
+    recipients.values().forEach(ReplicaState::forgetProbe);
+    long started = transport.nanoTime();
+    Watch hopeless = new Watch();
+    Watch stalled = new Watch();
+    Watch saved = new Watch();
+    Watch sinceRead = new Watch();
+    Snapshot latest = target.get();
+    while (true) {
+      cargo.forEach(each -> each.spool.requireIntact());
+      look(latest.layout());
+      Optional<Tile> awaited = unsaved(cargo).or(() -> unreached(false));
+      Optional<Tile> lost = unsavable(cargo).or(() -> unreached(true));
+      if (hopeless.lasted(lost.isPresent()).compareTo(PATIENCE) > 0) {
+        throw refusal(lost.orElseThrow(), latest);
+      }
+      dispatch(cargo, kept.apply(latest), lost.isPresent());
+      Duration waited = saved.lasted(awaited.isEmpty());
+      Duration grace = GRACE.plusNanos((transport.nanoTime() - started - waited.toNanos()) / 2);
+      if (awaited.isEmpty() && (!anyShipping() || waited.compareTo(grace) > 0)) {
+        return;
+      }
+      boolean moved = absorbReports();
+      if (stalled.lasted(!moved).compareTo(STALL) > 0 && awaited.isPresent()) {
+        throw refusal(awaited.get(), latest);
+      }
+      if (sinceRead.lasted(true).compareTo(ROUND) >= 0) {
+        latest = target.get();
+        sinceRead.lasted(false);
+      }
+    }
+  }
+
+  /** The members on whose disks the cargo is saved under this layout; empty if it is not. */
+  Optional<List<Member>> witnesses(List<Cargo> cargo, Layout current) {
+    look(current);
+    if (unsaved(cargo).isPresent()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        members.values().stream()
+            .filter(
+                member -> cargo.stream().anyMatch(each -> !synced(member.name(), each).isEmpty()))
+            .toList());
+  }
+
+  /** Asks the workers to delete all that they were sent. */
+  void retract() {
+    recipients.forEach(
+        (worker, replica) -> {
+          if (!replica.offered().isEmpty()) {
+            transport.retract(worker, replica.offered());
+          }
+        });
+  }
+
+  private void look(Layout current) {
+    if (!current.equals(layout)) {
+      layout = current;
+      assigned = current.rangesByWorker();
+    }
+    members = new TreeMap<>();
+    catalog.members().workers().forEach(member -> members.put(member.name(), member));
+  }
+
+  private ReplicaState recipient(String worker) {
+    return recipients.computeIfAbsent(worker, _ -> new ReplicaState());
+  }
+
+  private KeyRanges synced(String worker, Cargo cargo) {
+    Member member = members.get(worker);
+    return member == null ? KeyRanges.NONE : recipient(worker).synced(member, cargo.part.id());
+  }
+
+  private Optional<Tile> unsaved(List<Cargo> cargo) {
+    return shortfall(cargo, this::synced);
+  }
+
+  /** A tile that would lack a quorum even if every worker that has not failed came through. */
+  private Optional<Tile> unsavable(List<Cargo> cargo) {
+    return shortfall(
+        cargo,
+        (worker, each) ->
+            recipient(worker).failure() == null ? KeyRanges.ALL : synced(worker, each));
+  }
+
+  private Optional<Tile> shortfall(List<Cargo> cargo, BiFunction<String, Cargo, KeyRanges> has) {
+    // The list of members may be older than the layout.
+    int needed = WriteQuorum.needed(Math.max(members.size(), assigned.size()));
+    return cargo.stream()
+        .flatMap(
+            each ->
+                WriteQuorum.shortfall(
+                    layout, each.part.footprint(), needed, worker -> has.apply(worker, each))
+                    .stream())
+        .findFirst();
+  }
+
+  /** A tile for which no replica has answered as up to date, or, if hopeful, is likely to. */
+  private Optional<Tile> unreached(boolean hopeful) {
+    return WriteQuorum.shortfall(
+        layout,
+        KeyRanges.ALL,
+        1,
+        worker ->
+            hopeful && recipient(worker).isUnheard() ? KeyRanges.ALL : recipient(worker).current());
+  }
+
+  private void dispatch(List<Cargo> cargo, List<PartRef> committed, boolean probeAgain) {
+    // Loads that began with the same workers would all wait for those few.
+    List<String> workers = new ArrayList<>(assigned.keySet());
+    Collections.shuffle(workers, new SplittableRandom(cargo.getFirst().part.id()));
+    workers.forEach(
+        worker -> {
+          KeyRanges keys = assigned.get(worker);
+          ReplicaState replica = recipient(worker);
+          if (replica.beginProbe(transport.nanoTime(), probeAgain)) {
+            transport.start(new ReplicaRequest.Probe(worker, committed));
+          }
+          for (Cargo each : cargo) {
+            KeyRanges lacking =
+                keys.intersection(each.part.footprint()).minus(synced(worker, each));
+            if (!lacking.isEmpty() && replica.beginShipment(each.part.id())) {
+              transport.start(new ReplicaRequest.Ship(worker, each.spool, lacking));
+            }
+          }
+        });
+  }
+
+  private boolean anyShipping() {
+    return members.values().stream()
+        .anyMatch(member -> member.up() && recipient(member.name()).isShipping());
+  }
+
+  /** Waits for a round at most, and says whether any segment got further. */
+  private boolean absorbReports() {
+    boolean shipped = false;
+    for (ReplicaRequest.Report report : transport.await(ROUND)) {
+      String worker = report.request().worker();
+      Member member = catalog.members().named(worker).orElseThrow();
+      recipient(worker).absorb(report, member, transport.nanoTime());
+      shipped |=
+          report instanceof ReplicaRequest.Done && report.request() instanceof ReplicaRequest.Ship;
+    }
+    return transport.hasProgressed() || shipped;
+  }
+
+  private SqlException refusal(Tile tile, Snapshot latest) {
+    List<SqlException> failures =
+        tile.replicas().stream()
+            .map(worker -> recipient(worker).failure())
+            .filter(Objects::nonNull)
+            .toList();
+    for (SqlException failure : failures) {
+      if (failure.state() == SqlState.DISK_FULL) {
+        return failure;
+      }
+    }
+    boolean reached = tile.replicas().stream().anyMatch(each -> isCurrent(each, tile));
+    return new SqlException(
+        SqlState.UNAVAILABLE,
+        "the load is refused: tile "
+            + tile.cell()
+            + (reached
+                ? " could not be stored on two replicas"
+                : " has no reachable replica that is up to date")
+            + (failures.isEmpty() ? "" : " (" + failures.getFirst().getMessage() + ")"),
+        "Nothing was loaded. " + remedy(tile) + (reached ? "" : lastResort(tile, latest)),
+        null);
+  }
+
+  private static String remedy(Tile tile) {
+    return tile.replicas().isEmpty()
+        ? "Start the workers, then load again."
+        : "Check " + String.join(", ", tile.replicas()) + ", then load again.";
+  }
+
+  /** Names the tables that keep the tile from being given to other workers. */
+  private static String lastResort(Tile tile, Snapshot latest) {
+    List<String> tables =
+        latest.tables().stream()
+            .filter(
+                table ->
+                    table.parts().stream()
+                        .anyMatch(part -> part.footprint().intersects(tile.cell())))
+            .map(table -> '"' + table.name() + '"')
+            .toList();
+    return tables.isEmpty()
+        ? ""
+        : " If their disks are gone for good, DROP or TRUNCATE %s, and commit that first."
+            .formatted(String.join(", ", tables));
+  }
+
+  private boolean isCurrent(String worker, Tile tile) {
+    return recipient(worker).current().contains(tile.cell());
+  }
+
+  /** Times how long a condition has held without a break. */
+  private final class Watch {
+    private boolean held;
+    private long since;
+
+    Duration lasted(boolean holds) {
+      since = held && holds ? since : transport.nanoTime();
+      held = holds;
+      return Duration.ofNanos(transport.nanoTime() - since);
+    }
+  }
+}

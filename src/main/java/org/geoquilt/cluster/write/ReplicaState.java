@@ -1,0 +1,133 @@
+package org.geoquilt.cluster.write;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.metadata.Member;
+
+/** What a load knows of one worker: what it has synced, what it is doing, and how it has failed. */
+final class ReplicaState {
+  /** Failed segments after which a worker that answers probes is given up, as with a full disk. */
+  private static final int MAX_FAILED_SHIPMENTS = 3;
+
+  /** So that one worker that takes nothing in cannot occupy all of a load's senders. */
+  private static final int MAX_SHIPMENTS = 4;
+
+  private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private final Map<Long, KeyRanges> synced = new HashMap<>();
+  private final Set<Long> shipping = new HashSet<>();
+  private final Set<Long> offered = new HashSet<>();
+  private long incarnation;
+  private boolean probing;
+  private boolean probed;
+  private long probedAt;
+  private KeyRanges current = KeyRanges.NONE;
+  private SqlException failure;
+  private int failedShipments;
+
+  /** What the member's present disk has synced of a part. */
+  KeyRanges synced(Member member, long part) {
+    return member.incarnation() == incarnation
+        ? synced.getOrDefault(part, KeyRanges.NONE)
+        : KeyRanges.NONE;
+  }
+
+  /** The keys at which it last said that it held every committed part. */
+  KeyRanges current() {
+    return current;
+  }
+
+  /** Why nothing can be expected of it now, or null. */
+  SqlException failure() {
+    return failure;
+  }
+
+  /** Whether its first answer to a probe is still to come. */
+  boolean isUnheard() {
+    return !probed && failure == null;
+  }
+
+  boolean isShipping() {
+    return !shipping.isEmpty();
+  }
+
+  /** The parts of which something may be on its disk. */
+  Set<Long> offered() {
+    return Set.copyOf(offered);
+  }
+
+  /** Whether to start a shipment of the part now. If so, it counts as started. */
+  boolean beginShipment(long part) {
+    boolean begins = failure == null && shipping.size() < MAX_SHIPMENTS && shipping.add(part);
+    if (begins) {
+      offered.add(part);
+    }
+    return begins;
+  }
+
+  /** Whether to start a probe now. If so, it counts as started. */
+  boolean beginProbe(long now, boolean again) {
+    boolean due = isUnheard() || ((again || failure != null) && now - probedAt >= RETRY_NANOS);
+    boolean begins = due && !probing;
+    probing |= begins;
+    return begins;
+  }
+
+  /** Makes it prove again that it can be reached. */
+  void forgetProbe() {
+    probed = false;
+    current = KeyRanges.NONE;
+  }
+
+  /** Takes in a report. The member is the worker as the catalog now has it. */
+  void absorb(ReplicaRequest.Report report, Member member, long now) {
+    switch (report.request()) {
+      case ReplicaRequest.Ship ship -> shipping.remove(ship.spool().part());
+      case ReplicaRequest.Probe _ -> {
+        probing = false;
+        probed = true;
+        probedAt = now;
+      }
+    }
+    switch (report) {
+      case ReplicaRequest.Failed failed -> fail(failed.request(), failed.error(), now);
+      case ReplicaRequest.Done done when done.incarnation() != member.incarnation() ->
+          fail(
+              done.request(),
+              new SqlException(SqlState.UNAVAILABLE, member.name() + " has just restarted"),
+              now);
+      case ReplicaRequest.Done done -> succeed(done);
+    }
+  }
+
+  private void fail(ReplicaRequest request, SqlException error, long now) {
+    failure = error;
+    probedAt = now;
+    if (request instanceof ReplicaRequest.Ship) {
+      failedShipments++;
+    } else {
+      current = KeyRanges.NONE;
+    }
+  }
+
+  private void succeed(ReplicaRequest.Done done) {
+    if (done.incarnation() != incarnation) {
+      incarnation = done.incarnation();
+      synced.clear();
+    }
+    switch (done.request()) {
+      case ReplicaRequest.Ship ship ->
+          synced.merge(ship.spool().part(), done.keys(), KeyRanges::union);
+      case ReplicaRequest.Probe _ -> {
+        current = done.keys();
+        failure = failedShipments < MAX_FAILED_SHIPMENTS ? null : failure;
+      }
+    }
+  }
+}

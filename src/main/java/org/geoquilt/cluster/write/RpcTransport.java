@@ -1,0 +1,142 @@
+package org.geoquilt.cluster.write;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.geoquilt.cluster.replication.Replicas;
+import org.geoquilt.cluster.replication.SegmentProtocol;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.rpc.RpcClient;
+import org.geoquilt.rpc.RpcException;
+import org.geoquilt.storage.store.Inventory;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a load's errands as calls. Segments are merged straight into the socket. */
+final class RpcTransport implements Transport {
+  private static final Logger LOG = LoggerFactory.getLogger(RpcTransport.class);
+
+  /** Each takes about 2 MiB. A few workers that hang must not hold up the others. */
+  private static final int MAX_SHIPMENTS_AT_ONCE = 16;
+
+  private static final Duration PROBE_LIMIT = Duration.ofSeconds(5);
+  private static final Duration RETRACT_LIMIT = Duration.ofMinutes(1);
+
+  private final RpcClient client;
+  private final AtomicBoolean sent = new AtomicBoolean();
+
+  /** The shipments that are putting their rows in order, and have nothing to send yet. */
+  private final Set<ReplicaRequest.Ship> sorting = ConcurrentHashMap.newKeySet();
+
+  /** At most one for each errand that was started. */
+  private final BlockingQueue<ReplicaRequest.Report> reports = new LinkedBlockingQueue<>();
+
+  /** Platform threads, since merging would keep a virtual thread's carrier from queries. */
+  private final ExecutorService shippers =
+      Executors.newFixedThreadPool(
+          MAX_SHIPMENTS_AT_ONCE, Thread.ofPlatform().name("ship-", 0).daemon().factory());
+
+  RpcTransport(RpcClient client) {
+    this.client = client;
+  }
+
+  @Override
+  public void start(ReplicaRequest request) {
+    switch (request) {
+      case ReplicaRequest.Ship ship -> shippers.execute(() -> report(ship, () -> ship(ship)));
+      case ReplicaRequest.Probe probe ->
+          Thread.startVirtualThread(() -> report(probe, () -> probe(probe)));
+    }
+  }
+
+  private void report(ReplicaRequest request, Supplier<ReplicaRequest.Done> work) {
+    try {
+      reports.add(work.get());
+    } catch (RuntimeException | Error e) {
+      reports.add(new ReplicaRequest.Failed(request, SegmentProtocol.explain(request.worker(), e)));
+    }
+  }
+
+  private ReplicaRequest.Done ship(ReplicaRequest.Ship ship) {
+    long part = ship.spool().part();
+    try (var call = client.open(ship.worker(), SegmentProtocol.RECEIVE)) {
+      // This waits for the connection, so that no rows are merged for a worker that is down.
+      call.send(new SegmentProtocol.Chunk(part, new byte[0]));
+      Consumer<SegmentProtocol.Chunk> send =
+          chunk -> {
+            sorting.remove(ship);
+            call.send(chunk);
+            sent.set(true);
+          };
+      sorting.add(ship);
+      ship.spool().writeSegment(ship.ranges(), SegmentProtocol.sending(part, send));
+      Inventory stored = call.finish();
+      if (!stored.lacking(part, ship.ranges()).isEmpty()) {
+        throw new SqlException(SqlState.IO_ERROR, "a segment was lost as soon as it was stored");
+      }
+      return new ReplicaRequest.Done(ship, stored.incarnation(), ship.ranges());
+    } finally {
+      sorting.remove(ship);
+    }
+  }
+
+  private ReplicaRequest.Done probe(ReplicaRequest.Probe probe) {
+    SegmentProtocol.Parts parts = new SegmentProtocol.Parts(probe.parts());
+    var held = client.call(probe.worker(), SegmentProtocol.PROBE, parts, PROBE_LIMIT);
+    return new ReplicaRequest.Done(probe, held.incarnation(), held.keys());
+  }
+
+  @Override
+  public List<ReplicaRequest.Report> await(Duration limit) {
+    List<ReplicaRequest.Report> arrived = new ArrayList<>();
+    try {
+      ReplicaRequest.Report first = reports.poll(limit.toNanos(), TimeUnit.NANOSECONDS);
+      Optional.ofNullable(first).ifPresent(arrived::add);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new SqlException(SqlState.QUERY_CANCELED, "the load was cancelled", null, e);
+    }
+    reports.drainTo(arrived);
+    return arrived;
+  }
+
+  @Override
+  public boolean hasProgressed() {
+    return sent.getAndSet(false) || !sorting.isEmpty();
+  }
+
+  @Override
+  public long nanoTime() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public void retract(String worker, Set<Long> parts) {
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            client.call(
+                worker, SegmentProtocol.DISCARD, Replicas.Discard.ofAborted(parts), RETRACT_LIMIT);
+          } catch (RpcException | SqlException e) {
+            LOG.debug("leaving parts {} on {} to clean-up", parts, worker, e);
+          }
+        });
+  }
+
+  @Override
+  public void close() {
+    shippers.shutdownNow();
+  }
+}

@@ -1,0 +1,184 @@
+package org.geoquilt.cluster.write;
+
+import static java.util.stream.Collectors.toSet;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.geoquilt.catalog.Part;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.metadata.LoadRecord;
+import org.geoquilt.metadata.LoadRequest;
+import org.geoquilt.metadata.LoadSignature;
+
+/**
+ * What a load does to one table, apart from when it is done.
+ *
+ * @param table as the load's snapshot had it, or as the load created it
+ * @param defined that table, with the name, columns and rules that the load gives it
+ * @param added its new parts, tombstones included, since it was last truncated
+ */
+record TableEdit(Table table, Table defined, Kind kind, List<Part> added) {
+  enum Kind {
+    CREATE,
+    KEEP,
+    TRUNCATE,
+    DROP,
+    /** Dropped in favour of a copy, which would lack whatever others have written since. */
+    REPLACE
+  }
+
+  TableEdit {
+    added = List.copyOf(added);
+  }
+
+  TableEdit(Table table, Kind kind, List<Part> added) {
+    this(table, table, kind, added);
+  }
+
+  boolean removes() {
+    return kind == Kind.DROP || kind == Kind.REPLACE;
+  }
+
+  /** How a load of these edits asks to be remembered. */
+  static LoadRequest request(Collection<TableEdit> edits, String label, LoadSignature signature) {
+    List<TableEdit> adding = edits.stream().filter(edit -> edit.addedRows() > 0).toList();
+    return new LoadRequest(
+        label,
+        signature,
+        adding.stream().map(edit -> edit.table.id()).collect(toSet()),
+        adding.stream().mapToLong(TableEdit::addedRows).sum());
+  }
+
+  /** Fails with 42710 unless these edits of a snapshot can be a retry of the earlier load. */
+  static void requireRetry(
+      Collection<TableEdit> edits, LoadRequest request, LoadRecord earlier, Snapshot base) {
+    request.requireRetryOf(earlier);
+    if (edits.stream().anyMatch(edit -> edit.refills(earlier, base))) {
+      throw earlier.labelIsTaken("for a table that has been dropped since");
+    }
+  }
+
+  private long addedRows() {
+    return added.stream().filter(part -> !part.tombstones()).mapToLong(Part::rows).sum();
+  }
+
+  /**
+   * Whether this fills a table anew after the earlier load's was dropped, so that it is no retry.
+   * If the table in its place has rows, they may be that load's: ALTER TABLE copies them.
+   */
+  private boolean refills(LoadRecord earlier, Snapshot base) {
+    return addedRows() > 0
+        && base.version() >= earlier.version()
+        && !defined.name().startsWith(Table.TEMPORARY)
+        && base.table(defined.name())
+            .filter(found -> found.rows() > 0 || earlier.tableIds().contains(found.id()))
+            .isEmpty();
+  }
+
+  TableEdit redefined(Table other) {
+    return new TableEdit(table, table.definedAs(other), kind, added);
+  }
+
+  TableEdit adding(Part part) {
+    return new TableEdit(
+        table, defined, kind, Stream.concat(added.stream(), Stream.of(part)).toList());
+  }
+
+  TableEdit truncated() {
+    return new TableEdit(
+        table, defined, kind == Kind.CREATE ? Kind.CREATE : Kind.TRUNCATE, List.of());
+  }
+
+  /**
+   * This truncation, of the parts that now hold its rows. Nothing if a deletion has come between,
+   * or if those rows may share a part with newer ones.
+   */
+  Optional<TableEdit> following(Table current) {
+    if (current.deletions() != table.deletions() || appendedTo(current).isEmpty()) {
+      return Optional.empty();
+    }
+    boolean sameRows = current.rows() == table.rows();
+    return Optional.of(
+        sameRows ? new TableEdit(table.withParts(current.parts()), defined, kind, added) : this);
+  }
+
+  /** Whether a compaction, and no other load, stands in the way of a truncation. */
+  boolean isMixedIn(Table current) {
+    return current.deletions() == table.deletions() && appendedTo(current).isEmpty();
+  }
+
+  /** The snapshot after the edits, or an error if another load has got in their way. */
+  static Snapshot applyAll(Collection<TableEdit> edits, Snapshot snapshot) {
+    for (TableEdit edit : edits) {
+      snapshot = edit.applyTo(snapshot);
+    }
+    // Names are checked last, since one edit may take the name that another frees.
+    Set<String> names = new HashSet<>();
+    for (Table table : snapshot.tables()) {
+      if (!names.add(table.name())) {
+        throw new SqlException(
+            SqlState.DUPLICATE_TABLE, "relation \"" + table.name() + "\" already exists");
+      }
+    }
+    return snapshot;
+  }
+
+  private Snapshot applyTo(Snapshot snapshot) {
+    if (kind == Kind.CREATE) {
+      return snapshot.withTable(defined.withParts(added));
+    }
+    Table current = snapshot.table(table.id()).orElseThrow(() -> conflict("dropped"));
+    if (!current.isDefinedAs(table)) {
+      throw conflict("altered");
+    }
+    if (kind == Kind.REPLACE && !current.hasRowsOf(table)) {
+      throw conflict("wrote to");
+    }
+    if (removes()) {
+      return snapshot.withoutTable(table.id());
+    }
+    // Tombstones name row ids, which compaction keeps; only another deletion can spoil them.
+    boolean deletes = kind == Kind.TRUNCATE || added.stream().anyMatch(Part::tombstones);
+    if (deletes && current.deletions() != table.deletions()) {
+      throw conflict("deleted from");
+    }
+    List<Part> parts =
+        new ArrayList<>(
+            kind == Kind.KEEP
+                ? current.parts()
+                : appendedTo(current).orElseThrow(() -> conflict("appended to")));
+    parts.addAll(added);
+    return snapshot.withTable(
+        current.definedAs(defined).withParts(parts).counting(deletes ? 1 : 0, 0));
+  }
+
+  /**
+   * The parts that others appended since this load's snapshot, which its truncation spares. Nothing
+   * if a compaction may have mixed them with the older ones.
+   */
+  private Optional<List<Part>> appendedTo(Table current) {
+    if (current.rows() == table.rows()) {
+      return Optional.of(List.of());
+    }
+    Set<Part> old = Set.copyOf(table.parts());
+    List<Part> appended = current.parts().stream().filter(part -> !old.contains(part)).toList();
+    boolean apart = current.parts().size() - appended.size() == old.size();
+    return apart ? Optional.of(appended) : Optional.empty();
+  }
+
+  private SqlException conflict(String what) {
+    return new SqlException(
+        SqlState.SERIALIZATION_FAILURE,
+        "could not serialize access: another transaction " + what + " \"" + table.name() + "\"",
+        "Nothing was changed. Run the transaction again.",
+        null);
+  }
+}

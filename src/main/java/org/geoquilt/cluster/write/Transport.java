@@ -1,0 +1,28 @@
+package org.geoquilt.cluster.write;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * One load's network and clock. Errands run in the background; one thread starts and awaits them.
+ */
+interface Transport extends AutoCloseable {
+  /** Never waits or fails; exactly one report follows. */
+  void start(ReplicaRequest request);
+
+  /** The reports that have come, after waiting at most so long for the first. */
+  List<ReplicaRequest.Report> await(Duration limit);
+
+  /** Whether any segment is being sorted, or has had bytes accepted since the last call. */
+  boolean hasProgressed();
+
+  long nanoTime();
+
+  /** Asks a worker to delete parts that will never commit. It neither waits nor insists. */
+  void retract(String worker, Set<Long> parts);
+
+  /** Abandons the errands that are still running. */
+  @Override
+  void close();
+}

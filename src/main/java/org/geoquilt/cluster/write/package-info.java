@@ -1,0 +1,9 @@
+/**
+ * How rows reach the workers' disks: a gateway's {@link Load}, and the worker's service that
+ * receives, copies, merges and deletes segments.
+ *
+ * <p>A load becomes visible by one compare-and-set in the catalog, and only once two current
+ * replicas of every tile that it touches have synced it. Until then no snapshot names its parts, so
+ * whatever it left on a disk is unseen.
+ */
+package org.geoquilt.cluster.write;

@@ -1,0 +1,135 @@
+package org.geoquilt.console;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.session.Command;
+import org.geoquilt.session.Session;
+import org.geoquilt.session.SessionListener;
+import org.geoquilt.session.state.AccessControl;
+import org.geoquilt.session.state.GatewayServices;
+import org.geoquilt.session.state.Notice;
+import org.geoquilt.session.state.StatementObserver;
+import org.geoquilt.session.state.StatementResult;
+import org.geoquilt.session.state.TransactionStatus;
+import org.geoquilt.sql.statement.Statement;
+
+/**
+ * The session of one request. What it has not committed when it is closed is undone. One thread
+ * drives it; any may cancel it.
+ */
+final class ConsoleSession implements SessionListener, AutoCloseable {
+  private static final Map<String, String> STARTUP =
+      Map.of("database", "geoquilt", "application_name", "console");
+
+  private final Session session;
+  private final StatementObserver activity;
+  private final Runnable whenClosed;
+  private final List<String> notices = new ArrayList<>();
+
+  ConsoleSession(GatewayServices services, AccessControl access, Runnable whenClosed) {
+    this.activity = services.activity();
+    this.session = new Session(services, access, STARTUP, this);
+    this.whenClosed = whenClosed;
+    session.beginWork();
+  }
+
+  /**
+   * The result is {@link StatementResult.Done}, or {@link StatementResult.Rows} that the caller
+   * closes.
+   */
+  StatementResult execute(Command command) {
+    if (command.statement() instanceof Statement.CopyFrom
+        || command.statement() instanceof Statement.CopyTo) {
+      throw SqlException.unsupported("COPY in the console");
+    }
+    session.beginWork();
+    return session.execute(command, List.of());
+  }
+
+  /** The rows of one query, which can change nothing. The caller closes them. */
+  StatementResult.Rows query(String sql) {
+    if (!isOneQuery(sql)) {
+      throw SqlException.unsupported("downloading anything but a single query");
+    }
+    return (StatementResult.Rows) execute(Command.parse(sql).getFirst());
+  }
+
+  private static boolean isOneQuery(String sql) {
+    List<Command> commands = Command.parse(sql);
+    return commands.size() == 1 && commands.getFirst().statement() instanceof Statement.Query;
+  }
+
+  /** All the rows of one statement that the console itself has written. */
+  List<Object[]> read(String sql) {
+    List<Object[]> all = new ArrayList<>();
+    StatementResult.Rows rows = (StatementResult.Rows) execute(Command.parse(sql).getFirst());
+    try (BatchSource _ = rows.source()) {
+      for (Batch batch = next(rows); batch != null; batch = next(rows)) {
+        List<Vector> columns = batch.flat().columns();
+        IntStream.range(0, batch.size())
+            .forEach(row -> all.add(columns.stream().map(column -> column.get(row)).toArray()));
+      }
+    }
+    return all;
+  }
+
+  /** The lines of EXPLAIN for one query, and none for any other text. Nothing is run. */
+  List<String> plan(String sql) {
+    if (!isOneQuery(sql)) {
+      return List.of();
+    }
+    return read("EXPLAIN " + sql).stream().map(row -> (String) row[0]).toList();
+  }
+
+  /** The next batch, or null after the last. */
+  Batch next(StatementResult.Rows rows) {
+    session.checkpoint();
+    return rows.source().next();
+  }
+
+  /** Commits, and returns all that the statements remarked. */
+  List<String> finish() {
+    if (session.status() != TransactionStatus.IDLE) {
+      notices.add("the transaction was rolled back, since COMMIT must be in the same run as BEGIN");
+    }
+    session.endImplicitTransaction();
+    return List.copyOf(notices);
+  }
+
+  void cancel() {
+    session.cancel();
+  }
+
+  @Override
+  public void notice(Notice notice) {
+    notices.add(notice.message());
+  }
+
+  @Override
+  public void deallocate(String name) {
+    // The console prepares no statements.
+  }
+
+  @Override
+  public void transactionEnded() {
+    // Each result is closed before the next statement runs.
+  }
+
+  @Override
+  public void close() {
+    try (session) {
+      whenClosed.run();
+      session.endWork();
+    }
+  }
+
+  StatementObserver activity() {
+    return activity;
+  }
+}

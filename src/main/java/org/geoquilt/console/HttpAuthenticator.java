@@ -1,0 +1,109 @@
+package org.geoquilt.console;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.Objects;
+import java.util.concurrent.Semaphore;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.security.Secrets;
+import org.geoquilt.security.User;
+import org.geoquilt.session.state.AccessControl;
+
+/**
+ * Tells who sent a request. It carries a name and a password, or a token that was given for them.
+ * Neither is a cookie, so a browser never adds them to a request that another site has made.
+ *
+ * <p>A token is signed and not stored. It ends with time, with this gateway, or with the password.
+ */
+final class HttpAuthenticator {
+  private static final Duration TOKEN_LIFE = Duration.ofHours(12);
+  private static final Duration TURN_LIMIT = Duration.ofSeconds(10);
+  private static final Pattern TOKEN = Pattern.compile("Bearer (\\d{1,18})\\.([\\w-]+)\\.[\\w-]+");
+  private static final String BASIC = "Basic ";
+
+  private final Catalog catalog;
+  private final String key = Secrets.random();
+
+  /** Passwords are checked one at a time, so that guessing cannot take the processors. */
+  private final Semaphore turn = new Semaphore(1, true);
+
+  HttpAuthenticator(Catalog catalog) {
+    this.catalog = catalog;
+  }
+
+  /** The sender, by the request's Authorization header, which may be null. */
+  User identify(String authorization) {
+    String given = Objects.toString(authorization, "");
+    try {
+      return given.startsWith(BASIC)
+          ? byPassword(decode(Base64.getDecoder(), given.substring(BASIC.length())))
+          : byToken(given);
+    } catch (IllegalArgumentException _) {
+      throw unknown();
+    }
+  }
+
+  private User byPassword(String credentials) {
+    String[] parts = credentials.split(":", 2);
+    User user = AccessControl.claimedBy(catalog, parts[0]);
+    if (!Uninterruptibles.tryAcquireUninterruptibly(turn, TURN_LIMIT)) {
+      throw new SqlException(SqlState.TOO_MANY_CONNECTIONS, "too many are logging in; try again");
+    }
+    try {
+      if (parts.length < 2 || !user.verifier().matches(parts[1])) {
+        throw AccessControl.refusal(parts[0]);
+      }
+      return user;
+    } finally {
+      turn.release();
+    }
+  }
+
+  private User byToken(String given) {
+    Matcher parts = TOKEN.matcher(given);
+    if (!parts.matches()) {
+      throw unknown();
+    }
+    long ends = Long.parseLong(parts.group(1));
+    User user = catalog.users().known().claimedBy(decode(Base64.getUrlDecoder(), parts.group(2)));
+    if (!MessageDigest.isEqual(given.getBytes(UTF_8), token(user, ends).getBytes(UTF_8))
+        || ends < Instant.now().getEpochSecond()) {
+      throw unknown();
+    }
+    return user;
+  }
+
+  /** What the page sends as Authorization from now on. A token cannot be traded for a later one. */
+  String logIn(String authorization) {
+    if (authorization == null || !authorization.startsWith(BASIC)) {
+      throw unknown();
+    }
+    return token(identify(authorization), Instant.now().plus(TOKEN_LIFE).getEpochSecond());
+  }
+
+  private String token(User user, long ends) {
+    Base64.Encoder encoder = Base64.getUrlEncoder().withoutPadding();
+    String claim = ends + "." + encoder.encodeToString(user.name().getBytes(UTF_8));
+    return "Bearer "
+        + claim
+        + "."
+        + encoder.encodeToString(Secrets.sign(key, claim + "." + user.verifier().storedKey()));
+  }
+
+  private static String decode(Base64.Decoder decoder, String text) {
+    return new String(decoder.decode(text), UTF_8);
+  }
+
+  private static SqlException unknown() {
+    return new SqlException(SqlState.INVALID_AUTHORIZATION, "log in first");
+  }
+}

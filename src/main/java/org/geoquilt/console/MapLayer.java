@@ -1,0 +1,72 @@
+package org.geoquilt.console;
+
+import java.util.List;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.data.format.Quoting;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Geometries;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.GeometrySummary;
+
+/**
+ * A table as the console shows it.
+ *
+ * @param place null if the table cannot be drawn
+ */
+record MapLayer(String name, long rows, List<RunEvent.Heading> columns, Place place) {
+  /**
+   * The column that a table is drawn by.
+   *
+   * @param extent in longitude and latitude
+   * @param points whether it holds nothing else
+   * @param areas whether it holds any polygon
+   */
+  record Place(RunEvent.Heading column, int srid, double[] extent, boolean points, boolean areas) {
+    Box box() {
+      return new Box(extent[0], extent[1], extent[2], extent[3]);
+    }
+
+    /** The column in SQL, as a geometry. */
+    String sql() {
+      return Quoting.nameIfNeeded(column.name())
+          + (column.type().equals("geometry") ? "" : "::geometry");
+    }
+  }
+
+  static MapLayer of(Table table) {
+    List<RunEvent.Heading> columns = table.columns().stream().map(JsonRows::heading).toList();
+    int tiled = Column.tiledAmong(table.columns());
+    Place place = tiled < 0 ? null : place(columns.get(tiled), table.geometry());
+    return new MapLayer(table.name(), table.rows(), columns, place);
+  }
+
+  private static Place place(RunEvent.Heading column, GeometrySummary summary) {
+    if (summary.srids().size() != 1) {
+      return null;
+    }
+    int srid = summary.srids().iterator().next();
+    try {
+      Box box =
+          new Reprojection()
+              .box(summary.extent(), srid, Geometries.WGS_84)
+              .intersection(MapTile.WORLD);
+      double[] extent = {box.minX(), box.minY(), box.maxX(), box.maxY()};
+      return box.isEmpty()
+          ? null
+          : new Place(column, srid, extent, summary.shapes() == 0, summary.area() > 0);
+    } catch (SqlException _) {
+      // Its reference system is unknown. It can be queried all the same.
+      return null;
+    }
+  }
+
+  /** The names of the first few columns that are not spatial. */
+  List<String> attributes(int limit) {
+    return columns.stream()
+        .filter(column -> !column.kind().equals("shape"))
+        .map(RunEvent.Heading::name)
+        .limit(limit)
+        .toList();
+  }
+}

@@ -1,0 +1,39 @@
+package org.geoquilt.console;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import java.util.Map;
+import org.geoquilt.error.SqlException;
+
+/** What the page is told about a run, as one line of JSON each. The last is Done or Failure. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
+sealed interface RunEvent {
+  /** The kind is {@code number}, {@code shape} or {@code text}. */
+  record Heading(String name, String type, String kind) {}
+
+  /** A result begins, and takes the place of any before it. */
+  record Start(List<Heading> columns, List<String> plan) implements RunEvent {}
+
+  record Rows(List<List<Object>> rows) implements RunEvent {}
+
+  /** What the current query has used so far, and how far it has come, from 0 to 1. */
+  record Work(Map<String, Long> cpuNanos, long exchangedBytes, int retries, double progress)
+      implements RunEvent {}
+
+  /** Nothing new; it shows whether the page still listens. */
+  record Pulse() implements RunEvent {}
+
+  /**
+   * All is committed.
+   *
+   * @param tag the last statement's
+   * @param truncated whether the last result has more rows than were sent
+   */
+  record Done(String tag, boolean truncated, List<String> notices) implements RunEvent {}
+
+  record Failure(String code, String message, String hint) implements RunEvent {
+    static Failure of(SqlException error) {
+      return new Failure(error.state().code(), error.getMessage(), error.hint());
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package org.geoquilt.data.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.IdentityHashMap;
+import org.geoquilt.data.format.Ewkb;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.runtime.HeapGuard;
+import org.locationtech.jts.geom.Geometry;
+
+/** One message being written. {@link ByteSource} reads it back. */
+public final class ByteSink {
+  private static final int MAX_BYTES = 1 << 30;
+  private static final int MAX_VARIABLE_LONG_BYTES = 10;
+
+  private final Object2IntOpenHashMap<String> names = new Object2IntOpenHashMap<>();
+  private final IdentityHashMap<Geometry, Integer> geometries = new IdentityHashMap<>();
+  private ByteBuffer buffer = ByteBuffer.allocate(256).order(ByteOrder.LITTLE_ENDIAN);
+
+  /** The buffer, with room for so many more bytes. */
+  ByteBuffer reserve(long bytes) {
+    if (bytes > buffer.remaining()) {
+      long needed = buffer.position() + bytes;
+      if (needed > MAX_BYTES) {
+        throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "a message would exceed 1 GiB");
+      }
+      int capacity = Math.clamp(2L * buffer.capacity(), (int) needed, MAX_BYTES);
+      HeapGuard.require(capacity);
+      buffer = ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN).put(buffer.flip());
+    }
+    return buffer;
+  }
+
+  /** Seven bits a byte, least significant first. */
+  void writeUnsigned(long value) {
+    ByteBuffer target = reserve(MAX_VARIABLE_LONG_BYTES);
+    long rest = value;
+    for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
+      target.put((byte) (rest | 0x80));
+    }
+    target.put((byte) rest);
+  }
+
+  void writeSigned(long value) {
+    writeUnsigned((value << 1) ^ (value >> 63));
+  }
+
+  void writeBoolean(boolean value) {
+    writeUnsigned(value ? 1 : 0);
+  }
+
+  void writeDouble(double value) {
+    reserve(Double.BYTES).putDouble(value);
+  }
+
+  void writeBytes(byte[] bytes) {
+    writeUnsigned(bytes.length);
+    reserve(bytes.length).put(bytes);
+  }
+
+  void writeText(String text) {
+    writeBytes(text.getBytes(UTF_8));
+  }
+
+  /** Text that is likely to recur, such as a worker's name: spelled out once per message. */
+  void writeName(String name) {
+    int earlier = names.putIfAbsent(name, names.size() + 1);
+    writeUnsigned(earlier);
+    if (earlier == 0) {
+      writeText(name);
+    }
+  }
+
+  /** A join repeats one shape in many rows, so each object is spelled out once per message. */
+  void writeGeometry(Geometry geometry) {
+    Integer earlier = geometries.putIfAbsent(geometry, geometries.size() + 1);
+    writeUnsigned(earlier == null ? 0 : earlier);
+    if (earlier == null) {
+      writeBytes(Ewkb.write(geometry));
+    }
+  }
+
+  public byte[] toBytes() {
+    return Arrays.copyOf(buffer.array(), buffer.position());
+  }
+}

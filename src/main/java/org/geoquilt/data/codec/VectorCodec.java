@@ -1,0 +1,106 @@
+package org.geoquilt.data.codec;
+
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.geoquilt.data.vector.DictionaryVector;
+import org.geoquilt.data.vector.DoubleVector;
+import org.geoquilt.data.vector.LazyVector;
+import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.data.vector.ObjectVector;
+import org.geoquilt.data.vector.Vector;
+
+/**
+ * The binary form of a vector. Lazy vectors are read, integers take only the bytes that their range
+ * needs, and a dictionary travels with only the entries that its rows use.
+ *
+ * <pre>
+ * vector := LONGS integers nulls | DOUBLES doubles nulls | OBJECTS values | DICTIONARY values ids
+ * nulls  := false | true booleans
+ * </pre>
+ */
+final class VectorCodec {
+  private static final int LONGS = 0;
+  private static final int DOUBLES = 1;
+  private static final int OBJECTS = 2;
+  private static final int DICTIONARY = 3;
+
+  private VectorCodec() {}
+
+  static void write(Vector vector, ByteSink sink) {
+    switch (vector) {
+      case LazyVector lazy -> write(lazy.loaded(), sink);
+      case DictionaryVector dictionary -> writeDictionary(dictionary, sink);
+      case LongVector longs -> {
+        sink.writeUnsigned(LONGS);
+        ArrayCodec.writeLongs(longs.values(), sink);
+        writeNulls(longs.nulls(), sink);
+      }
+      case DoubleVector doubles -> {
+        sink.writeUnsigned(DOUBLES);
+        ArrayCodec.writeDoubles(doubles.values(), sink);
+        writeNulls(doubles.nulls(), sink);
+      }
+      case ObjectVector objects -> {
+        sink.writeUnsigned(OBJECTS);
+        ValueCodec.writeAll(objects.values(), sink);
+      }
+    }
+  }
+
+  private static void writeDictionary(DictionaryVector vector, ByteSink sink) {
+    if (vector.dictionary() instanceof LongVector || vector.dictionary() instanceof DoubleVector) {
+      write(vector.flat(), sink);
+      return;
+    }
+    DictionaryVector used = withoutUnusedEntries(vector);
+    if (used.dictionary() instanceof ObjectVector entries) {
+      sink.writeUnsigned(DICTIONARY);
+      ValueCodec.writeAll(entries.values(), sink);
+      ArrayCodec.writeInts(used.ids(), sink);
+    } else {
+      write(used.flat(), sink);
+    }
+  }
+
+  private static DictionaryVector withoutUnusedEntries(DictionaryVector vector) {
+    Int2IntOpenHashMap renumbered = new Int2IntOpenHashMap();
+    renumbered.defaultReturnValue(-1);
+    IntArrayList used = new IntArrayList();
+    int[] ids = vector.ids().clone();
+    for (int row = 0; row < ids.length; row++) {
+      int id = ids[row];
+      if (id >= 0) {
+        int known = renumbered.putIfAbsent(id, used.size());
+        ids[row] = known < 0 ? used.size() : known;
+        if (known < 0) {
+          used.add(id);
+        }
+      }
+    }
+    return new DictionaryVector(vector.dictionary().take(used.toIntArray()).flat(), ids);
+  }
+
+  private static void writeNulls(boolean[] nulls, ByteSink sink) {
+    sink.writeBoolean(nulls != null);
+    if (nulls != null) {
+      ArrayCodec.writeBooleans(nulls, sink);
+    }
+  }
+
+  static Vector read(ByteSource source) {
+    int tag = source.readIndex();
+    return switch (tag) {
+      case LONGS -> new LongVector(ArrayCodec.readLongs(source), readNulls(source));
+      case DOUBLES -> new DoubleVector(ArrayCodec.readDoubles(source), readNulls(source));
+      case OBJECTS -> new ObjectVector(ValueCodec.readAll(source));
+      case DICTIONARY ->
+          new DictionaryVector(
+              new ObjectVector(ValueCodec.readAll(source)), ArrayCodec.readInts(source));
+      default -> throw new IllegalArgumentException("a vector with tag " + tag);
+    };
+  }
+
+  private static boolean[] readNulls(ByteSource source) {
+    return source.readBoolean() ? ArrayCodec.readBooleans(source) : null;
+  }
+}

@@ -1,0 +1,208 @@
+package org.geoquilt.data.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.UUID;
+import org.geoquilt.data.type.Geometries;
+import org.geoquilt.data.type.Interval;
+import org.geoquilt.data.type.Numerics;
+import org.geoquilt.data.type.Times;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.locationtech.jts.geom.Geometry;
+
+/** Values in the binary format of PostgreSQL's protocol and COPY. No value here is NULL. */
+public final class BinaryFormat {
+  /** PostgreSQL counts from 2000-01-01. */
+  private static final long EPOCH_DAYS = 10_957;
+
+  private static final String JSONB_VERSION = "\1";
+  private static final short NEGATIVE = 0x4000;
+  private static final BigInteger GROUP = BigInteger.valueOf(10_000);
+
+  private BinaryFormat() {}
+
+  /** Reads the bytes from {@code from} up to, and without, {@code to}: all of them. */
+  public static Object read(Type type, byte[] bytes, int from, int to) {
+    ByteBuffer in = ByteBuffer.wrap(bytes, from, to - from);
+    try {
+      Object value = read(type, in);
+      if (in.hasRemaining()) {
+        throw malformed(type);
+      }
+      return value;
+    } catch (BufferUnderflowException e) {
+      throw malformed(type);
+    }
+  }
+
+  private static Object read(Type type, ByteBuffer in) {
+    return switch (type) {
+      case BOOLEAN -> (Object) (in.get() == 0 ? 0L : 1L);
+      case SMALLINT -> (long) in.getShort();
+      case INTEGER -> (long) in.getInt();
+      case OID -> Integer.toUnsignedLong(in.getInt());
+      case BIGINT -> in.getLong();
+      case TIME -> Math.floorMod(in.getLong(), Times.MICROS_PER_DAY + 1);
+      case UUID -> new UUID(in.getLong(), in.getLong()).toString();
+      case RECORD -> throw SqlException.unsupported("a record as input");
+      case REAL -> (double) in.getFloat();
+      case DOUBLE -> in.getDouble();
+      case NUMERIC -> readNumeric(in);
+      case DATE -> Times.checkedDate(in.getInt() + EPOCH_DAYS);
+      case TIMESTAMP, TIMESTAMPTZ -> Times.timestamp(EPOCH_DAYS, in.getLong());
+      case INTERVAL -> readInterval(in);
+      case BYTEA -> take(in, in.remaining());
+      case GEOMETRY -> Ewkb.read(in);
+      case GEOGRAPHY -> Geometries.toGeography(Ewkb.read(in));
+      case TEXT, VARCHAR, BPCHAR, NAME, CHAR, JSON, JSONB, UNKNOWN, BOX2D -> {
+        take(in, type == Type.JSONB ? JSONB_VERSION.length() : 0);
+        byte[] text = take(in, in.remaining());
+        yield TextFormat.parse(type, text, 0, text.length);
+      }
+      default -> readArray(type, in);
+    };
+  }
+
+  public static byte[] write(Type type, Object value) {
+    return switch (type) {
+      case BOOLEAN -> bigEndian((Long) value, 1);
+      case SMALLINT -> bigEndian((Long) value, Short.BYTES);
+      case INTEGER, OID -> bigEndian((Long) value, Integer.BYTES);
+      case UUID -> HexFormat.of().parseHex(((String) value).replace("-", ""));
+      case JSONB -> (JSONB_VERSION + value).getBytes(UTF_8);
+      case RECORD -> throw SqlException.unsupported("a record in the binary format");
+      case BIGINT, TIME -> bigEndian((Long) value, Long.BYTES);
+      case REAL -> bigEndian(Float.floatToIntBits(((Double) value).floatValue()), Float.BYTES);
+      case DOUBLE -> bigEndian(Double.doubleToLongBits((Double) value), Double.BYTES);
+      case NUMERIC -> writeNumeric((BigDecimal) value);
+      case DATE -> bigEndian((Long) value - EPOCH_DAYS, Integer.BYTES);
+      case TIMESTAMP, TIMESTAMPTZ ->
+          bigEndian((Long) value - EPOCH_DAYS * Times.MICROS_PER_DAY, Long.BYTES);
+      case INTERVAL -> writeInterval((Interval) value);
+      case BYTEA -> (byte[]) value;
+      case GEOMETRY, GEOGRAPHY -> Ewkb.write((Geometry) value);
+      case TEXT, VARCHAR, BPCHAR, NAME, CHAR, JSON, UNKNOWN, BOX2D ->
+          TextFormat.print(type, value).getBytes(UTF_8);
+      default -> writeArray(type.element(), (List<?>) value);
+    };
+  }
+
+  private static byte[] bigEndian(long value, int width) {
+    byte[] bytes = new byte[width];
+    for (int i = 0; i < width; i++) {
+      bytes[i] = (byte) (value >> (Byte.SIZE * (width - 1 - i)));
+    }
+    return bytes;
+  }
+
+  private static byte[] take(ByteBuffer in, int length) {
+    if (length < 0 || length > in.remaining()) {
+      throw new BufferUnderflowException();
+    }
+    byte[] bytes = new byte[length];
+    in.get(bytes);
+    return bytes;
+  }
+
+  private static Interval readInterval(ByteBuffer in) {
+    long micros = in.getLong();
+    int days = in.getInt();
+    return new Interval(in.getInt(), days, micros);
+  }
+
+  private static byte[] writeInterval(Interval interval) {
+    ByteBuffer out = ByteBuffer.allocate(Long.BYTES + 2 * Integer.BYTES);
+    return out.putLong(interval.micros()).putInt(interval.days()).putInt(interval.months()).array();
+  }
+
+  /** The count of groups, the first one's weight, the sign, the scale, then the groups. */
+  private static BigDecimal readNumeric(ByteBuffer in) {
+    int groups = in.getChar();
+    int weight = in.getShort();
+    short sign = in.getShort();
+    int scale = in.getChar();
+    if (sign != 0 && sign != NEGATIVE) {
+      throw Numerics.notFinite();
+    }
+    BigInteger digits = BigInteger.ZERO;
+    for (int group = 0; group < groups; group++) {
+      digits = digits.multiply(GROUP).add(BigInteger.valueOf(in.getChar()));
+    }
+    BigDecimal value = new BigDecimal(digits, (groups - 1 - weight) * Numerics.GROUP_DIGITS);
+    return Numerics.checked(
+        (sign == 0 ? value : value.negate()).setScale(scale, RoundingMode.DOWN));
+  }
+
+  private static byte[] writeNumeric(BigDecimal value) {
+    int padded = Math.ceilDiv(value.stripTrailingZeros().scale(), Numerics.GROUP_DIGITS);
+    BigInteger digits =
+        value.abs().scaleByPowerOfTen(padded * Numerics.GROUP_DIGITS).toBigInteger();
+    int weight = Numerics.weight(value);
+    int groups = value.signum() == 0 ? 0 : weight + padded + 1;
+    ByteBuffer out = ByteBuffer.allocate((4 + groups) * Short.BYTES);
+    out.putShort((short) groups).putShort((short) weight);
+    out.putShort(value.signum() < 0 ? NEGATIVE : 0).putShort((short) value.scale());
+    for (int group = groups - 1; group >= 0; group--) {
+      BigInteger[] split = digits.divideAndRemainder(GROUP);
+      out.putShort((4 + group) * Short.BYTES, split[1].shortValue());
+      digits = split[0];
+    }
+    return out.array();
+  }
+
+  /**
+   * Dimensions, whether there are NULLs, the element type, length and lower bound, the elements.
+   */
+  private static List<Object> readArray(Type type, ByteBuffer in) {
+    int dimensions = in.getInt();
+    take(in, 2 * Integer.BYTES);
+    List<Object> values = new ArrayList<>();
+    if (dimensions == 0) {
+      return values;
+    }
+    int length = in.getInt();
+    if (dimensions != 1 || in.getInt() != 1) {
+      throw SqlException.unsupported(
+          "an array of several dimensions, or that does not start at 1,");
+    }
+    for (int i = 0; i < length; i++) {
+      int size = in.getInt();
+      values.add(size == -1 ? null : read(type.element(), take(in, size), 0, size));
+    }
+    return values;
+  }
+
+  private static byte[] writeArray(Type element, List<?> values) {
+    List<byte[]> items = new ArrayList<>();
+    int size = (values.isEmpty() ? 3 : 5 + values.size()) * Integer.BYTES;
+    for (Object value : values) {
+      items.add(value == null ? null : write(element, value));
+      size += value == null ? 0 : items.getLast().length;
+    }
+    ByteBuffer out = ByteBuffer.allocate(size);
+    out.putInt(values.isEmpty() ? 0 : 1).putInt(items.contains(null) ? 1 : 0).putInt(element.oid());
+    if (!values.isEmpty()) {
+      out.putInt(values.size()).putInt(1);
+    }
+    for (byte[] item : items) {
+      out.putInt(item == null ? -1 : item.length).put(item == null ? new byte[0] : item);
+    }
+    return out.array();
+  }
+
+  private static SqlException malformed(Type type) {
+    return new SqlException(
+        SqlState.INVALID_BINARY_REPRESENTATION,
+        "incorrect binary data format for type " + type.sqlName());
+  }
+}

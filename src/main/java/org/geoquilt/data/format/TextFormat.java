@@ -1,0 +1,219 @@
+package org.geoquilt.data.format;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayOutputStream;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.geoquilt.data.type.Geometries;
+import org.geoquilt.data.type.Interval;
+import org.geoquilt.data.type.Json;
+import org.geoquilt.data.type.RowValue;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.geometry.Box;
+import org.locationtech.jts.geom.Geometry;
+
+/** Values as text, as PostgreSQL and PostGIS read and print them. No value here is NULL. */
+public final class TextFormat {
+  private static final HexFormat UPPER_HEX = HexFormat.of().withUpperCase();
+  private static final int QUOTED_BYTES = 100;
+  private static final int NAME_BYTES = 63;
+  private static final Pattern BOX_WITH_Z =
+      Pattern.compile("(?i)\\s*BOX3D\\(\\s*(?:[^\\s,]+\\s+){2}[^\\s,]");
+  private static final Pattern BOX =
+      Pattern.compile(
+          "(?i)\\s*BOX(?:3D)?\\(\\s*([^\\s,]+)\\s+([^\\s,]+)\\s*,\\s*([^\\s,]+)\\s+([^\\s)]+)\\s*\\)\\s*");
+
+  private TextFormat() {}
+
+  public static Object parse(Type type, String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    return parse(type, bytes, 0, bytes.length);
+  }
+
+  /** Parses UTF-8 from {@code from} up to, and without, {@code to}. */
+  public static Object parse(Type type, byte[] text, int from, int to) {
+    return switch (type) {
+      case BOOLEAN, SMALLINT, INTEGER, BIGINT, OID, DATE, TIME, TIMESTAMP, TIMESTAMPTZ ->
+          (Object) parseLong(type, text, from, to);
+      case REAL, DOUBLE -> (Object) parseDouble(type, text, from, to);
+      case NUMERIC -> NumberText.parseNumeric(text, from, to);
+      case TEXT, VARCHAR, BPCHAR, UNKNOWN -> decode(text, from, to);
+      case NAME -> parseName(text, from, to);
+      case CHAR -> parseChar(decode(text, from, to));
+      case JSON -> Json.checked(decode(text, from, to));
+      case JSONB -> Json.normalised(decode(text, from, to));
+      case UUID -> parseUuid(text, from, to);
+      case RECORD -> throw SqlException.unsupported("a record as input");
+      case INTERVAL -> IntervalText.parse(text, from, to);
+      case BYTEA -> parseBytes(text, from, to);
+      case GEOMETRY -> WktReader.read(text, from, to);
+      case GEOGRAPHY -> Geometries.toGeography(WktReader.read(text, from, to));
+      case BOX2D -> parseBox(text, from, to);
+      default -> ArrayText.parse(type.element(), decode(text, from, to));
+    };
+  }
+
+  /** Parses a type that is held in a long, without boxing. */
+  public static long parseLong(Type type, byte[] text, int from, int to) {
+    return switch (type) {
+      case BOOLEAN -> parseBoolean(text, from, to);
+      case DATE, TIMESTAMP, TIMESTAMPTZ -> TimeText.parse(type, text, from, to);
+      case TIME -> TimeText.parseTime(text, from, to);
+      default -> NumberText.parseInteger(type, text, from, to);
+    };
+  }
+
+  /** Parses a type that is held in a double, without boxing. */
+  public static double parseDouble(Type type, byte[] text, int from, int to) {
+    return NumberText.parseFloating(type, text, from, to);
+  }
+
+  public static String print(Type type, Object value) {
+    return switch (type) {
+      case BOOLEAN -> (Long) value != 0 ? "t" : "f";
+      case SMALLINT,
+          INTEGER,
+          BIGINT,
+          OID,
+          TEXT,
+          VARCHAR,
+          BPCHAR,
+          NAME,
+          CHAR,
+          JSON,
+          JSONB,
+          UUID,
+          UNKNOWN ->
+          value.toString();
+      case TIME -> TimeText.printTime((Long) value);
+      case RECORD -> RowValue.of(value).print();
+      case DATE, TIMESTAMP, TIMESTAMPTZ -> TimeText.print(type, (Long) value);
+      case REAL, DOUBLE -> NumberText.printFloating(type, (Double) value);
+      case NUMERIC -> ((BigDecimal) value).toPlainString();
+      case INTERVAL -> IntervalText.print((Interval) value);
+      case BYTEA -> "\\x" + HexFormat.of().formatHex((byte[]) value);
+      case GEOMETRY, GEOGRAPHY -> UPPER_HEX.formatHex(Ewkb.write((Geometry) value));
+      case BOX2D -> printBox((Box) value);
+      default -> ArrayText.print(type.element(), (List<?>) value);
+    };
+  }
+
+  /** Strict UTF-8, without the NUL that PostgreSQL's strings cannot hold. */
+  private static String decode(byte[] text, int from, int to) {
+    String decoded = new String(text, from, to - from, UTF_8);
+    boolean replaced = decoded.indexOf('\uFFFD') >= 0;
+    if (decoded.indexOf(0) >= 0
+        || (replaced
+            && !Arrays.equals(decoded.getBytes(UTF_8), Arrays.copyOfRange(text, from, to)))) {
+      throw new SqlException(
+          SqlState.INVALID_ENCODING, "invalid byte sequence for encoding \"UTF8\"");
+    }
+    return decoded;
+  }
+
+  /** As many whole characters as fit. */
+  private static String parseName(byte[] text, int from, int to) {
+    int end = Math.min(to, from + NAME_BYTES);
+    while (end > from && end < to && (text[end] & 0xC0) == 0x80) {
+      end--;
+    }
+    return decode(text, from, end);
+  }
+
+  /** One byte: the first, or the one that an octal escape names. */
+  private static String parseChar(String text) {
+    int code =
+        text.matches("\\\\[0-7]{3}")
+            ? Integer.parseInt(text.substring(1), 8)
+            : text.chars().findFirst().orElse(0);
+    if (code > Byte.MAX_VALUE) {
+      throw SqlException.unsupported("a \"char\" beyond ASCII");
+    }
+    return code == 0 ? "" : Character.toString(code);
+  }
+
+  private static long parseBoolean(byte[] text, int from, int to) {
+    return switch (new String(text, from, to - from, UTF_8).strip().toLowerCase(Locale.ROOT)) {
+      case "t", "tr", "tru", "true", "y", "ye", "yes", "on", "1" -> 1;
+      case "f", "fa", "fal", "fals", "false", "n", "no", "of", "off", "0" -> 0;
+      default -> throw invalid(Type.BOOLEAN, text, from, to);
+    };
+  }
+
+  private static byte[] parseBytes(byte[] text, int from, int to) {
+    if (to - from >= 2 && text[from] == '\\' && text[from + 1] == 'x') {
+      return Hex.decode(text, from + 2, to);
+    }
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    for (int at = from; at < to; at++) {
+      if (text[at] != '\\') {
+        out.write(text[at]);
+      } else if (at + 1 < to && text[at + 1] == '\\') {
+        out.write(text[++at]);
+      } else {
+        String octal = new String(text, at + 1, Math.min(3, to - at - 1), ISO_8859_1);
+        if (!octal.matches("[0-3][0-7][0-7]")) {
+          throw invalid(Type.BYTEA, text, from, to);
+        }
+        out.write(Integer.parseInt(octal, 8));
+        at += 3;
+      }
+    }
+    return out.toByteArray();
+  }
+
+  private static String parseUuid(byte[] text, int from, int to) {
+    String digits = decode(text, from, to).toLowerCase(Locale.ROOT).replaceAll("^\\{(.*)}$", "$1");
+    if (!digits.matches("([0-9a-f]{4}-?){7}[0-9a-f]{4}")) {
+      throw invalid(Type.UUID, text, from, to);
+    }
+    return digits.replace("-", "").replaceFirst("(.{8})(.{4})(.{4})(.{4})", "$1-$2-$3-$4-");
+  }
+
+  private static Box parseBox(byte[] text, int from, int to) {
+    Matcher corners = BOX.matcher(decode(text, from, to));
+    if (!corners.matches()) {
+      throw BOX_WITH_Z.matcher(decode(text, from, to)).lookingAt()
+          ? SqlException.unsupported("a box3d with Z")
+          : invalid(Type.BOX2D, text, from, to);
+    }
+    double[] at = new double[4];
+    Arrays.setAll(at, i -> (Double) parse(Type.DOUBLE, corners.group(i + 1)));
+    return new Box(at[0], at[1], at[0], at[1]).union(new Box(at[2], at[3], at[2], at[3]));
+  }
+
+  private static String printBox(Box box) {
+    return "BOX(%s %s,%s %s)"
+        .formatted(
+            Stream.of(box.minX(), box.minY(), box.maxX(), box.maxY())
+                .map(value -> WktWriter.ordinate(value, WktWriter.DEFAULT_DECIMALS))
+                .toArray());
+  }
+
+  static SqlException invalid(Type type, byte[] text, int from, int to) {
+    SqlState state =
+        switch (type) {
+          case DATE, TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> SqlState.INVALID_DATETIME_FORMAT;
+          default -> SqlState.INVALID_TEXT_REPRESENTATION;
+        };
+    String name = type == Type.TIMESTAMP ? "timestamp" : type.sqlName();
+    return new SqlException(
+        state, "invalid input syntax for type " + name + ": " + quoted(text, from, to));
+  }
+
+  /** The start of some input, for an error message. */
+  static String quoted(byte[] text, int from, int to) {
+    String start = new String(text, from, Math.min(to - from, QUOTED_BYTES), UTF_8);
+    return '"' + start.replace('\0', ' ') + (to - from > QUOTED_BYTES ? "...\"" : "\"");
+  }
+}

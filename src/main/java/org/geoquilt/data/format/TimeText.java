@@ -1,0 +1,228 @@
+package org.geoquilt.data.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.Month;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoField;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.geoquilt.data.type.Times;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+
+/** The text forms of dates and timestamps. Output is ISO, and the time zone is UTC. */
+final class TimeText {
+  private static final Pattern TIMESTAMP =
+      Pattern.compile(
+          """
+          (?: (?<year>\\d{4,7}) [-/.] (?<month>\\d\\d?) [-/.] (?<day>\\d\\d?)
+            | (?<packed>\\d{8})
+            | (?<usMonth>\\d\\d?|[a-z]{3,9}) [-/\\s] (?<usDay>\\d\\d?) [-/,\\s]\\s* (?<usYear>\\d{4})
+            | (?<namedDay>\\d\\d?) [-\\s] (?<namedMonth>[a-z]{3,9}) [-\\s] (?<namedYear>\\d{4}) )
+          (?: (?:\\s+|T) (?<hour>\\d\\d?) : (?<minute>\\d\\d?) (?: : (?<second>\\d\\d?) (?<fraction>\\.\\d+)? )?
+              (?: \\s* (?<half>[ap]m)\\b )? )?
+          (?<earlyEra>\\s+bc)?
+          \\s* (?: (?<offset>[+-]\\d\\d?(?::?\\d\\d){0,2}) | (?!bc$|ad$)(?<zone>[a-z][a-z_/]*) )?
+          (?:\\s*(?<era>bc|ad))?
+          """,
+          Pattern.COMMENTS | Pattern.CASE_INSENSITIVE);
+  private static final Pattern SPECIAL =
+      Pattern.compile("(?i)[+-]?infinity|now|today|tomorrow|yesterday");
+  private static final int DATE_LENGTH = "2000-01-01".length();
+  private static final int TIMESTAMP_LENGTH = "2000-01-01 00:00:00".length();
+
+  private TimeText() {}
+
+  static long parse(Type type, byte[] text, int from, int to) {
+    try {
+      int length = to - from;
+      if (length == DATE_LENGTH || length == TIMESTAMP_LENGTH) {
+        long plain = parsePlain(text, from, length == TIMESTAMP_LENGTH);
+        if (plain != Long.MIN_VALUE) {
+          return type == Type.DATE ? Math.floorDiv(plain, Times.MICROS_PER_DAY) : plain;
+        }
+      }
+      return parseAny(type, text, from, to);
+    } catch (DateTimeException e) {
+      throw outOfRange(text, from, to);
+    }
+  }
+
+  /** A time of day, by itself or as part of a timestamp. */
+  static long parseTime(byte[] text, int from, int to) {
+    String whole = new String(text, from, to - from, UTF_8).strip();
+    Matcher fields = TIMESTAMP.matcher(whole.matches("\\d\\d?:.*") ? "2000-01-01 " + whole : whole);
+    if (!fields.matches() || fields.group("hour") == null) {
+      throw TextFormat.invalid(Type.TIME, text, from, to);
+    }
+    try {
+      return time(fields);
+    } catch (DateTimeException e) {
+      throw outOfRange(text, from, to);
+    }
+  }
+
+  private static SqlException outOfRange(byte[] text, int from, int to) {
+    return new SqlException(
+        SqlState.DATETIME_OVERFLOW,
+        "date/time field value out of range: " + TextFormat.quoted(text, from, to));
+  }
+
+  static String printTime(long micros) {
+    StringBuilder out = new StringBuilder();
+    appendTime(out, micros);
+    return out.toString();
+  }
+
+  /** The layout that nearly all data has, or else {@code Long.MIN_VALUE}. */
+  private static long parsePlain(byte[] text, int at, boolean hasTime) {
+    int year = digits(text, at, 4);
+    int month = text[at + 4] == '-' ? digits(text, at + 5, 2) : -1;
+    int day = text[at + 7] == '-' ? digits(text, at + 8, 2) : -1;
+    int hour = !hasTime ? 0 : text[at + 10] == ' ' ? digits(text, at + 11, 2) : -1;
+    int minute = !hasTime ? 0 : text[at + 13] == ':' ? digits(text, at + 14, 2) : -1;
+    int second = !hasTime ? 0 : text[at + 16] == ':' ? digits(text, at + 17, 2) : -1;
+    if (year < 1 || (month | day | hour | minute | second) < 0 || hour > 23 || second > 59) {
+      return Long.MIN_VALUE;
+    }
+    return Times.timestamp(
+        LocalDate.of(year, month, day).toEpochDay(), time(hour, minute, second, 0));
+  }
+
+  private static int digits(byte[] text, int from, int count) {
+    int value = 0;
+    for (int at = from; at < from + count; at++) {
+      if (!Ascii.isDigit(text[at])) {
+        return -1;
+      }
+      value = value * 10 + text[at] - '0';
+    }
+    return value;
+  }
+
+  private static long parseAny(Type type, byte[] text, int from, int to) {
+    String whole = new String(text, from, to - from, UTF_8).strip();
+    if (whole.equalsIgnoreCase("epoch")) {
+      return 0;
+    }
+    if (SPECIAL.matcher(whole).matches()) {
+      throw SqlException.unsupported("the special date \"" + whole + "\"");
+    }
+    Matcher fields = TIMESTAMP.matcher(whole);
+    if (!fields.matches()) {
+      throw TextFormat.invalid(type, text, from, to);
+    }
+    long days = date(fields).toEpochDay();
+    long time = time(fields);
+    ZoneId zone = zone(fields);
+    if (type == Type.DATE) {
+      return Times.checkedDate(days);
+    }
+    long timestamp = Times.timestamp(days, time);
+    return type == Type.TIMESTAMPTZ ? Times.instant(timestamp, zone) : timestamp;
+  }
+
+  private static LocalDate date(Matcher fields) {
+    String packed = fields.group("packed");
+    String[] parts =
+        packed != null
+            ? new String[] {packed.substring(0, 4), packed.substring(4, 6), packed.substring(6)}
+            : new String[] {
+              first(fields, "year", "usYear", "namedYear"),
+              first(fields, "month", "usMonth", "namedMonth"),
+              first(fields, "day", "usDay", "namedDay")
+            };
+    int year = Integer.parseInt(parts[0]);
+    if (year == 0) {
+      throw new DateTimeException("there is no year 0");
+    }
+    boolean early = fields.group("earlyEra") != null || "bc".equalsIgnoreCase(fields.group("era"));
+    return LocalDate.of(early ? 1 - year : year, month(parts[1]), Integer.parseInt(parts[2]));
+  }
+
+  private static int month(String text) {
+    for (Month month : Month.values()) {
+      if (month.name().startsWith(text.toUpperCase(Locale.ROOT))) {
+        return month.getValue();
+      }
+    }
+    return Ascii.isDigit(text.charAt(0)) ? Integer.parseInt(text) : 0;
+  }
+
+  private static long time(Matcher fields) {
+    int hour = Integer.parseInt(first(fields, "hour"));
+    if (fields.group("half") != null) {
+      ChronoField.CLOCK_HOUR_OF_AMPM.checkValidValue(Math.max(hour, 1));
+      hour = hour % 12 + (fields.group("half").equalsIgnoreCase("pm") ? 12 : 0);
+    }
+    double fraction = Double.parseDouble(first(fields, "fraction"));
+    return time(
+        hour,
+        Integer.parseInt(first(fields, "minute")),
+        Integer.parseInt(first(fields, "second")),
+        (long) Math.rint(fraction * Times.MICROS_PER_SECOND));
+  }
+
+  private static long time(int hour, int minute, int second, long micros) {
+    long time = ((hour * 60L + minute) * 60 + second) * Times.MICROS_PER_SECOND + micros;
+    if (minute > 59 || second > 60 || time > Times.MICROS_PER_DAY) {
+      throw new DateTimeException("no such time of day");
+    }
+    return time;
+  }
+
+  private static ZoneId zone(Matcher fields) {
+    String offset = fields.group("offset");
+    if (offset != null) {
+      return ZoneOffset.of(offset.replaceFirst("^([+-])(\\d:)", "$10$2"));
+    }
+    return fields.group("zone") == null ? ZoneOffset.UTC : Times.zone(fields.group("zone"));
+  }
+
+  /** The first of the groups that matched, or "0". */
+  private static String first(Matcher fields, String... groups) {
+    return Stream.of(groups).map(fields::group).filter(Objects::nonNull).findFirst().orElse("0");
+  }
+
+  static String print(Type type, long value) {
+    boolean isDate = type == Type.DATE;
+    LocalDate date =
+        LocalDate.ofEpochDay(isDate ? value : Math.floorDiv(value, Times.MICROS_PER_DAY));
+    StringBuilder out = new StringBuilder();
+    pad(out, date.getYear() > 0 ? date.getYear() : 1 - date.getYear(), 4);
+    pad(out.append('-'), date.getMonthValue(), 2);
+    pad(out.append('-'), date.getDayOfMonth(), 2);
+    if (!isDate) {
+      appendTime(out.append(' '), Math.floorMod(value, Times.MICROS_PER_DAY));
+    }
+    out.append(type == Type.TIMESTAMPTZ ? "+00" : "");
+    return out.append(date.getYear() > 0 ? "" : " BC").toString();
+  }
+
+  /** Hours, minutes and seconds of the magnitude, with as much of a fraction as there is. */
+  static void appendTime(StringBuilder out, long micros) {
+    pad(out, Math.abs(micros / Times.MICROS_PER_HOUR), 2);
+    pad(out.append(':'), Math.abs(micros / Times.MICROS_PER_MINUTE % 60), 2);
+    pad(out.append(':'), Math.abs(micros / Times.MICROS_PER_SECOND % 60), 2);
+    long fraction = Math.abs(micros % Times.MICROS_PER_SECOND);
+    if (fraction != 0) {
+      pad(out.append('.'), fraction, 6);
+      while (out.charAt(out.length() - 1) == '0') {
+        out.setLength(out.length() - 1);
+      }
+    }
+  }
+
+  private static void pad(StringBuilder out, long value, int width) {
+    String digits = Long.toString(value);
+    out.repeat('0', Math.max(0, width - digits.length())).append(digits);
+  }
+}

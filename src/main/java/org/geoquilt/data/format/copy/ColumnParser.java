@@ -1,0 +1,74 @@
+package org.geoquilt.data.format.copy;
+
+import java.util.Arrays;
+import org.geoquilt.data.format.TextFormat;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.type.TypeModifiers;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.DoubleVector;
+import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.data.vector.ObjectVector;
+import org.geoquilt.data.vector.Vector;
+
+/** Collects one column of a batch from its fields. Numbers and dates are never boxed. */
+final class ColumnParser {
+  private final Column column;
+  private final Type type;
+  private final TypeModifiers modifiers;
+  private final boolean unboxed;
+  private final long[] longs;
+  private final double[] doubles;
+  private final Object[] objects;
+  private boolean[] nulls;
+
+  ColumnParser(Column column) {
+    this.column = column;
+    this.type = column.type();
+    this.modifiers = TypeModifiers.of(column);
+    this.unboxed = type.storage() != Type.Storage.OBJECT && column.modifiers().isEmpty();
+    this.longs =
+        unboxed && type.storage() == Type.Storage.LONG ? new long[Batch.TARGET_ROWS] : null;
+    this.doubles = unboxed && longs == null ? new double[Batch.TARGET_ROWS] : null;
+    this.objects = unboxed ? null : new Object[Batch.TARGET_ROWS];
+  }
+
+  Column column() {
+    return column;
+  }
+
+  void parse(int row, byte[] bytes, int from, int to) {
+    if (longs != null) {
+      longs[row] = TextFormat.parseLong(type, bytes, from, to);
+    } else if (doubles != null) {
+      doubles[row] = TextFormat.parseDouble(type, bytes, from, to);
+    } else {
+      objects[row] = modifiers.coerce(TextFormat.parse(type, bytes, from, to));
+      StoredValueCheck.check(column, objects[row]);
+    }
+  }
+
+  void setNull(int row) {
+    StoredValueCheck.check(column, null);
+    if (unboxed) {
+      nulls = nulls == null ? new boolean[Batch.TARGET_ROWS] : nulls;
+      nulls[row] = true;
+    }
+  }
+
+  /** Hands over the rows so far, and starts again at row 0. */
+  Vector take(int rows) {
+    if (!unboxed) {
+      Object[] values = Arrays.copyOf(objects, rows);
+      Arrays.fill(objects, 0, rows, null);
+      return type.storage() == Type.Storage.OBJECT
+          ? new ObjectVector(values)
+          : Vector.of(type, values);
+    }
+    boolean[] taken = nulls == null ? null : Arrays.copyOf(nulls, rows);
+    nulls = null;
+    return longs != null
+        ? new LongVector(Arrays.copyOf(longs, rows), taken)
+        : new DoubleVector(Arrays.copyOf(doubles, rows), taken);
+  }
+}

@@ -1,0 +1,31 @@
+package org.geoquilt.data.format.copy;
+
+import java.nio.charset.Charset;
+import java.util.List;
+
+/**
+ * How COPY writes or reads rows, with the defaults of its format filled in.
+ *
+ * @param nullText what stands for NULL
+ * @param forceQuote columns that are always quoted; "*" means all
+ * @param forceNotNull columns in which the unquoted null text is a value
+ * @param forceNull columns in which the quoted null text is NULL too
+ */
+public record CopyOptions(
+    Format format,
+    boolean header,
+    char delimiter,
+    String nullText,
+    char quote,
+    char escape,
+    List<String> forceQuote,
+    List<String> forceNotNull,
+    List<String> forceNull,
+    Charset encoding) {
+  /** The three formats of PostgreSQL. */
+  public enum Format {
+    TEXT,
+    CSV,
+    BINARY
+  }
+}

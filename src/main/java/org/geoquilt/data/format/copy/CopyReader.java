@@ -1,0 +1,211 @@
+package org.geoquilt.data.format.copy;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import com.google.common.io.CharSource;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.Reader;
+import java.io.UncheckedIOException;
+import java.nio.charset.CharacterCodingException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+
+/** Reads the data of one COPY FROM as batches of valid rows. */
+public final class CopyReader {
+  /** A batch ends early once its text is this long, so that large shapes cannot fill the heap. */
+  private static final int BATCH_BYTES = 1 << 22;
+
+  /** Parsed, a line of geometry takes a few times its length. */
+  private static final int MAX_LINE_BYTES =
+      (int) Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 4);
+
+  private static final int QUOTED_BYTES = 100;
+
+  private final String table;
+  private final List<String> named;
+  private final CopyOptions options;
+  private final CopyFormat format;
+  private final List<Column> tableColumns;
+  private final List<Integer> positions;
+  private final ColumnParser[] parsers;
+  private final boolean[] forceNull;
+  private final boolean[] forceNotNull;
+  private final CopyFields fields;
+  private long sumOfHashes;
+
+  /** Checks the statement against the table, before the client is asked for any data. */
+  public CopyReader(
+      String table, List<Column> tableColumns, List<String> named, CopyOptions options) {
+    this.table = table;
+    this.named = List.copyOf(named);
+    this.options = options;
+    this.format = CopyFormat.of(options);
+    this.tableColumns = List.copyOf(tableColumns);
+    this.positions = Column.positions(tableColumns, named.isEmpty() ? List.of("*") : named);
+    if (Set.copyOf(positions).size() < positions.size()) {
+      throw new SqlException(SqlState.DUPLICATE_COLUMN, "a column is specified more than once");
+    }
+    List<Column> columns = positions.stream().map(tableColumns::get).toList();
+    this.parsers = columns.stream().map(ColumnParser::new).toArray(ColumnParser[]::new);
+    this.forceNull = CopyFormat.mark(columns, options.forceNull());
+    this.forceNotNull = CopyFormat.mark(columns, options.forceNotNull());
+    this.fields = new CopyFields(format);
+  }
+
+  /** How many fields each line has. */
+  public int columnCount() {
+    return parsers.length;
+  }
+
+  /** Batches with all the table's columns. Those that the statement leaves out are NULL. */
+  public BatchSource read(InputStream input) {
+    LineReader lines = new LineReader(inUtf8(input), format, MAX_LINE_BYTES);
+    return () -> {
+      try {
+        return readBatch(lines);
+      } catch (CharacterCodingException _) {
+        throw new SqlException(
+            SqlState.INVALID_ENCODING, "the data has a byte that its encoding lacks");
+      } catch (IOException failure) {
+        throw new UncheckedIOException(failure);
+      } catch (SqlException error) {
+        throw error.context() == null ? error.within(where(lines)) : error;
+      }
+    };
+  }
+
+  /** The sum of the hashes of the lines that have been read. */
+  public long sumOfHashes() {
+    return sumOfHashes;
+  }
+
+  /** It goes into what is stored with a load's label, so it must never change. */
+  public static long hashOfLine(byte[] bytes, int from, int to) {
+    return Hashing.farmHashFingerprint64().hashBytes(bytes, from, to - from).asLong();
+  }
+
+  /** All that decides, besides the lines, which values come of them. */
+  public List<String> settings() {
+    List<String> words =
+        new ArrayList<>(
+            List.of(
+                table,
+                options.format().name(),
+                options.nullText(),
+                "" + options.delimiter() + options.quote() + options.escape(),
+                String.join(",", options.forceNull()),
+                String.join(",", options.forceNotNull())));
+    words.addAll(named);
+    return words;
+  }
+
+  private InputStream inUtf8(InputStream input) {
+    if (options.encoding().equals(UTF_8)) {
+      return input;
+    }
+    CharSource text =
+        new CharSource() {
+          @Override
+          public Reader openStream() {
+            return new InputStreamReader(input, options.encoding().newDecoder());
+          }
+        };
+    try {
+      return text.asByteSource(UTF_8).openStream();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private Batch readBatch(LineReader lines) throws IOException {
+    if (lines.number() == 0 && options.header() && !skipHeader(lines)) {
+      return null;
+    }
+    int rows = 0;
+    for (long bytes = 0; rows < Batch.TARGET_ROWS && bytes < BATCH_BYTES && lines.advance(); ) {
+      bytes += lines.end() - lines.start();
+      sumOfHashes += hashOfLine(lines.bytes(), lines.start(), lines.end());
+      readRow(lines, rows++);
+    }
+    return rows == 0 ? null : assemble(rows);
+  }
+
+  /** Its fields are read, so that an end-of-data mark among them is not overlooked. */
+  private boolean skipHeader(LineReader lines) throws IOException {
+    if (!lines.advance()) {
+      return false;
+    }
+    fields.reset(lines);
+    while (fields.hasNext()) {
+      fields.advance();
+    }
+    return true;
+  }
+
+  private void readRow(LineReader line, int row) {
+    fields.reset(line);
+    for (int field = 0; field < parsers.length; field++) {
+      ColumnParser parser = parsers[field];
+      if (!fields.hasNext()) {
+        throw new SqlException(
+            SqlState.BAD_COPY_FORMAT, "missing data for column \"" + parser.column().name() + "\"");
+      }
+      fields.advance();
+      try {
+        if (fields.isNullMarker() && (fields.quoted() ? forceNull[field] : !forceNotNull[field])) {
+          parser.setNull(row);
+        } else {
+          parser.parse(row, line.bytes(), fields.start(), fields.end());
+        }
+      } catch (SqlException error) {
+        throw error.within(where(line) + ", column " + parser.column().name() + quoteField(line));
+      }
+    }
+    if (fields.hasNext()) {
+      throw new SqlException(SqlState.BAD_COPY_FORMAT, "extra data after last expected column");
+    }
+  }
+
+  private Batch assemble(int rows) {
+    Vector[] vectors = new Vector[tableColumns.size()];
+    for (int field = 0; field < parsers.length; field++) {
+      vectors[positions.get(field)] = parsers[field].take(rows);
+    }
+    for (int column = 0; column < vectors.length; column++) {
+      if (vectors[column] == null) {
+        vectors[column] = Vector.of(tableColumns.get(column).type(), new Object[rows]);
+      }
+    }
+    return new Batch(rows, Arrays.asList(vectors));
+  }
+
+  /** The table's columns that the statement leaves out. */
+  public List<Integer> omitted() {
+    return IntStream.range(0, tableColumns.size())
+        .filter(column -> !positions.contains(column))
+        .boxed()
+        .toList();
+  }
+
+  private String where(LineReader lines) {
+    return "COPY " + table + ", line " + lines.number();
+  }
+
+  private String quoteField(LineReader line) {
+    int length = fields.end() - fields.start();
+    String text = new String(line.bytes(), fields.start(), Math.min(length, QUOTED_BYTES), UTF_8);
+    return ": \"" + text + (length > QUOTED_BYTES ? "...\"" : "\"");
+  }
+}

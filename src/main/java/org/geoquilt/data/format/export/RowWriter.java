@@ -1,0 +1,24 @@
+package org.geoquilt.data.format.export;
+
+import java.io.IOException;
+import java.util.List;
+import org.geoquilt.data.format.TextFormat;
+import org.geoquilt.data.format.WktWriter;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.GeometryCalls;
+import org.locationtech.jts.geom.Geometry;
+
+/** Writes rows to a stream, which it does not close. Only {@link #finish} completes the output. */
+public interface RowWriter {
+  /** Values are held as {@link Type} says, and null is NULL. */
+  void row(List<Object> values) throws IOException;
+
+  void finish() throws IOException;
+
+  /** As COPY prints it, but a shape as WKT, which people and GDAL read. */
+  static String text(Type type, Object value) {
+    return value instanceof Geometry shape
+        ? WktWriter.iso(shape, GeometryCalls.ALL_DECIMALS)
+        : TextFormat.print(type, value);
+  }
+}

@@ -1,0 +1,97 @@
+package org.geoquilt.data.type;
+
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.Locale;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+
+/** Converts between the numbers that hold dates and timestamps and Java's calendar. */
+public final class Times {
+  public static final long MICROS_PER_SECOND = 1_000_000;
+  public static final long MICROS_PER_MINUTE = 60 * MICROS_PER_SECOND;
+  public static final long MICROS_PER_HOUR = 60 * MICROS_PER_MINUTE;
+  public static final long MICROS_PER_DAY = 24 * MICROS_PER_HOUR;
+
+  /** The timestamp from which PostgreSQL counts. */
+  static final long START_OF_2000 = LocalDate.of(2000, 1, 1).toEpochDay() * MICROS_PER_DAY;
+
+  /** What a month counts for wherever an interval must have one length. */
+  public static final int DAYS_PER_MONTH = 30;
+
+  private static final long FIRST_DAY = LocalDate.of(-4713, 11, 24).toEpochDay();
+  private static final long LAST_DAY = LocalDate.of(5_874_897, 12, 31).toEpochDay();
+
+  private Times() {}
+
+  public static long checkedDate(long days) {
+    if (days < FIRST_DAY || days > LAST_DAY) {
+      throw outOfRange("date");
+    }
+    return days;
+  }
+
+  /** The timestamp that lies so many microseconds after the start of a day. */
+  public static long timestamp(long days, long micros) {
+    try {
+      long timestamp = Math.addExact(Math.multiplyExact(days, MICROS_PER_DAY), micros);
+      if (timestamp < FIRST_DAY * MICROS_PER_DAY) {
+        throw outOfRange("timestamp");
+      }
+      return timestamp;
+    } catch (ArithmeticException e) {
+      throw outOfRange("timestamp");
+    }
+  }
+
+  public static long timestamp(LocalDateTime time) {
+    return timestamp(time.toLocalDate().toEpochDay(), time.toLocalTime().toNanoOfDay() / 1000);
+  }
+
+  public static LocalDateTime calendar(long timestamp) {
+    return LocalDateTime.ofEpochSecond(
+        Math.floorDiv(timestamp, MICROS_PER_SECOND),
+        (int) Math.floorMod(timestamp, MICROS_PER_SECOND) * 1000,
+        ZoneOffset.UTC);
+  }
+
+  /** The instant of a wall-clock time. As in PostgreSQL, an ambiguous one is standard time. */
+  public static long instant(long timestamp, ZoneId zone) {
+    return timestamp(
+        calendar(timestamp)
+            .atZone(zone)
+            .withLaterOffsetAtOverlap()
+            .withZoneSameInstant(ZoneOffset.UTC)
+            .toLocalDateTime());
+  }
+
+  /** A zone by its name in the time zone database, or by a common abbreviation, in any case. */
+  public static ZoneId zone(String name) {
+    return switch (name.toUpperCase(Locale.ROOT)) {
+      case "Z", "UTC", "GMT" -> ZoneOffset.UTC;
+      case "CET", "BST" -> ZoneOffset.ofHours(1);
+      case "CEST", "EET" -> ZoneOffset.ofHours(2);
+      case "EDT" -> ZoneOffset.ofHours(-4);
+      case "EST", "CDT" -> ZoneOffset.ofHours(-5);
+      case "CST", "MDT" -> ZoneOffset.ofHours(-6);
+      case "MST", "PDT" -> ZoneOffset.ofHours(-7);
+      case "PST" -> ZoneOffset.ofHours(-8);
+      default ->
+          ZoneId.getAvailableZoneIds().stream()
+              .filter(id -> id.contains("/") && id.equalsIgnoreCase(name))
+              .findAny()
+              .map(ZoneId::of)
+              .orElseThrow(
+                  () ->
+                      new SqlException(
+                          SqlState.INVALID_PARAMETER_VALUE,
+                          "time zone \"" + name + "\" not recognized"));
+    };
+  }
+
+  public static SqlException outOfRange(String what) {
+    return new SqlException(SqlState.DATETIME_OVERFLOW, what + " out of range");
+  }
+}

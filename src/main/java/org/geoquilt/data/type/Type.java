@@ -1,0 +1,201 @@
+package org.geoquilt.data.type;
+
+import java.util.Arrays;
+import java.util.Optional;
+import org.geoquilt.error.SqlException;
+
+/** A PostgreSQL type. Each constant says how one of its values is held in Java. */
+public enum Type {
+  /** A Long: 0 or 1. */
+  BOOLEAN("boolean", Storage.LONG),
+  SMALLINT("smallint", Storage.LONG),
+  INTEGER("integer", Storage.LONG),
+  BIGINT("bigint", Storage.LONG),
+  /** A Double that is exactly a float. */
+  REAL("real", Storage.DOUBLE),
+  DOUBLE("double precision", Storage.DOUBLE),
+  /** A BigDecimal, whose scale is the scale to display. */
+  NUMERIC("numeric", Storage.OBJECT),
+  /** A String. */
+  TEXT("text", Storage.OBJECT),
+  VARCHAR("character varying", Storage.OBJECT),
+  /** A String with its padding, which a cast to another kind of string removes. */
+  BPCHAR("character", Storage.OBJECT),
+  /** Days since 1970-01-01. */
+  DATE("date", Storage.LONG),
+  /** Microseconds since 1970-01-01 00:00. */
+  TIMESTAMP("timestamp without time zone", Storage.LONG),
+  /** Microseconds since 1970-01-01 00:00 UTC. */
+  TIMESTAMPTZ("timestamp with time zone", Storage.LONG),
+  /** Microseconds since midnight. */
+  TIME("time without time zone", Storage.LONG),
+  /** An {@link Interval}. */
+  INTERVAL("interval", Storage.OBJECT),
+  /** A byte array. */
+  BYTEA("bytea", Storage.OBJECT),
+  /** A JTS Geometry that carries its SRID. */
+  GEOMETRY("geometry", Storage.OBJECT),
+  GEOGRAPHY("geography", Storage.OBJECT),
+  /** A {@code Box} that is not empty. */
+  BOX2D("box2d", Storage.OBJECT),
+  /** A String. */
+  JSON("json", Storage.OBJECT),
+  /** A String in the form that {@link Json#normalised} gives. */
+  JSONB("jsonb", Storage.OBJECT),
+  /** A String in lower case, with hyphens. */
+  UUID("uuid", Storage.OBJECT),
+  /** A List, as {@link RowValue} describes. No table stores one. */
+  RECORD("record", Storage.OBJECT),
+  /** An unsigned 32-bit number. This and the next two serve PostgreSQL's catalog views. */
+  OID("oid", Storage.LONG),
+  /** A String. */
+  NAME("name", Storage.OBJECT),
+  /** A String of at most one character. */
+  CHAR("\"char\"", Storage.OBJECT),
+  /** A List of boxed elements, which may be null. Arrays have one dimension and start at 1. */
+  SMALLINT_ARRAY(SMALLINT),
+  INTEGER_ARRAY(INTEGER),
+  BIGINT_ARRAY(BIGINT),
+  DOUBLE_ARRAY(DOUBLE),
+  NUMERIC_ARRAY(NUMERIC),
+  TEXT_ARRAY(TEXT),
+  OID_ARRAY(OID),
+  GEOMETRY_ARRAY(GEOMETRY),
+  BOOLEAN_ARRAY(BOOLEAN),
+  REAL_ARRAY(REAL),
+  DATE_ARRAY(DATE),
+  TIME_ARRAY(TIME),
+  TIMESTAMP_ARRAY(TIMESTAMP),
+  TIMESTAMPTZ_ARRAY(TIMESTAMPTZ),
+  INTERVAL_ARRAY(INTERVAL),
+  JSON_ARRAY(JSON),
+  JSONB_ARRAY(JSONB),
+  UUID_ARRAY(UUID),
+  RECORD_ARRAY(RECORD),
+  GEOGRAPHY_ARRAY(GEOGRAPHY),
+  VARCHAR_ARRAY(VARCHAR),
+  BPCHAR_ARRAY(BPCHAR),
+
+  /** A String or NULL literal whose type its context has yet to decide. */
+  UNKNOWN("unknown", Storage.OBJECT);
+
+  /** Which kind of {@code Vector} holds the values when they are flat. */
+  public enum Storage {
+    LONG,
+    DOUBLE,
+    OBJECT
+  }
+
+  private final String sqlName;
+  private final Storage storage;
+  private final Type element;
+
+  Type(String sqlName, Storage storage) {
+    this.sqlName = sqlName;
+    this.storage = storage;
+    this.element = null;
+  }
+
+  Type(Type element) {
+    this.sqlName = element.sqlName + "[]";
+    this.storage = Storage.OBJECT;
+    this.element = element;
+  }
+
+  public String sqlName() {
+    return sqlName;
+  }
+
+  public Storage storage() {
+    return storage;
+  }
+
+  /** The type of an array's elements; null if this is no array. */
+  public Type element() {
+    return element;
+  }
+
+  /** The type of an array of this. The catalog's kinds of string share that of text. */
+  public Type array() {
+    for (Type type : values()) {
+      if (type.element == (this == NAME || this == CHAR ? TEXT : this)) {
+        return type;
+      }
+    }
+    throw SqlException.unsupported("an array of " + sqlName);
+  }
+
+  public static Optional<Type> withOid(int oid) {
+    return Arrays.stream(values()).filter(type -> type.oid() == oid).findAny();
+  }
+
+  /**
+   * The number by which PostgreSQL's protocol knows the type. PostGIS's were ours to choose. The
+   * catalog and segments store it, so it never changes.
+   */
+  public int oid() {
+    return switch (this) {
+      case BOOLEAN -> 16;
+      case BYTEA -> 17;
+      case CHAR -> 18;
+      case NAME -> 19;
+      case BIGINT -> 20;
+      case SMALLINT -> 21;
+      case INTEGER -> 23;
+      case TEXT -> 25;
+      case OID -> 26;
+      case JSON -> 114;
+      case REAL -> 700;
+      case DOUBLE -> 701;
+      case UNKNOWN -> 705;
+      case SMALLINT_ARRAY -> 1005;
+      case INTEGER_ARRAY -> 1007;
+      case TEXT_ARRAY -> 1009;
+      case BPCHAR_ARRAY -> 1014;
+      case VARCHAR_ARRAY -> 1015;
+      case BIGINT_ARRAY -> 1016;
+      case DOUBLE_ARRAY -> 1022;
+      case OID_ARRAY -> 1028;
+      case VARCHAR -> 1043;
+      case DATE -> 1082;
+      case TIMESTAMP -> 1114;
+      case TIMESTAMPTZ -> 1184;
+      case INTERVAL -> 1186;
+      case NUMERIC_ARRAY -> 1231;
+      case NUMERIC -> 1700;
+      case GEOMETRY -> 16400;
+      case GEOMETRY_ARRAY -> 16401;
+      case GEOGRAPHY -> 16402;
+      case BOX2D -> 16403;
+      case BPCHAR -> 1042;
+      case TIME -> 1083;
+      case RECORD -> 2249;
+      case UUID -> 2950;
+      case JSONB -> 3802;
+      case BOOLEAN_ARRAY -> 1000;
+      case REAL_ARRAY -> 1021;
+      case DATE_ARRAY -> 1182;
+      case TIME_ARRAY -> 1183;
+      case TIMESTAMP_ARRAY -> 1115;
+      case TIMESTAMPTZ_ARRAY -> 1185;
+      case INTERVAL_ARRAY -> 1187;
+      case JSON_ARRAY -> 199;
+      case JSONB_ARRAY -> 3807;
+      case UUID_ARRAY -> 2951;
+      case RECORD_ARRAY -> 2287;
+      case GEOGRAPHY_ARRAY -> 16404;
+    };
+  }
+
+  public boolean isInteger() {
+    return this == SMALLINT || this == INTEGER || this == BIGINT;
+  }
+
+  public boolean isString() {
+    return this == TEXT || this == VARCHAR || this == BPCHAR || this == NAME || this == CHAR;
+  }
+
+  public boolean isSpatial() {
+    return this == GEOMETRY || this == GEOGRAPHY;
+  }
+}

@@ -1,0 +1,90 @@
+package org.geoquilt.data.type;
+
+import com.google.common.base.CharMatcher;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.geoquilt.data.format.BinaryFormat;
+
+/**
+ * Order, equality and hashing of values that are not NULL, as in PostgreSQL: NaN equals itself and
+ * exceeds everything, -0 equals 0, a number's scale and a char's padding do not count, and text is
+ * in the "C" collation. Geometries are equal when their bytes are. Hashes are the same in every
+ * process.
+ */
+public final class ValueOrder {
+  private static final CharMatcher PADDING = CharMatcher.is(' ');
+
+  private ValueOrder() {}
+
+  public static int compare(Type type, Object left, Object right) {
+    return switch (left) {
+      case Long number -> Long.compare(number, (Long) right);
+      case Double number -> compareDoubles(number, (Double) right);
+      case String json when type == Type.JSONB -> JsonOrder.compare(json, (String) right);
+      case String text -> compareText(significant(type, text), significant(type, (String) right));
+      case BigDecimal number -> number.compareTo((BigDecimal) right);
+      case Interval interval -> interval.spanMicros().compareTo(((Interval) right).spanMicros());
+      case List<?> _ when type == Type.RECORD -> RowValue.of(left).compareWith(RowValue.of(right));
+      case List<?> elements -> compareArrays(type.element(), elements, (List<?>) right);
+      default ->
+          Arrays.compareUnsigned(BinaryFormat.write(type, left), BinaryFormat.write(type, right));
+    };
+  }
+
+  public static boolean equal(Type type, Object left, Object right) {
+    return left instanceof String
+        ? key(type, left).equals(key(type, right))
+        : compare(type, left, right) == 0;
+  }
+
+  public static int hash(Type type, Object value) {
+    return key(type, value).hashCode();
+  }
+
+  /** An object whose {@code equals} and {@code hashCode} are SQL's for this value. */
+  public static Object key(Type type, Object value) {
+    return switch (value) {
+      case String text -> type == Type.JSONB ? JsonOrder.key(text) : significant(type, text);
+      case Long _ -> value;
+      case Double number -> canonicalBits(number);
+      case BigDecimal number -> number.stripTrailingZeros();
+      case Interval interval -> interval.spanMicros();
+      case List<?> _ when type == Type.RECORD -> RowValue.of(value).key();
+      case List<?> elements ->
+          elements.stream().map(each -> each == null ? null : key(type.element(), each)).toList();
+      default -> ByteBuffer.wrap(BinaryFormat.write(type, value));
+    };
+  }
+
+  private static String significant(Type type, String text) {
+    return type == Type.BPCHAR ? PADDING.trimTrailingFrom(text) : text;
+  }
+
+  public static int compareDoubles(double left, double right) {
+    return left == right ? 0 : Double.compare(left, right);
+  }
+
+  /** Bits that are the same exactly for equal values. */
+  public static long canonicalBits(double value) {
+    return Double.doubleToLongBits(value + 0.0);
+  }
+
+  /** By code point, which is the order of UTF-8 bytes but not that of Java's UTF-16. */
+  public static int compareText(String left, String right) {
+    int shared = Math.min(left.length(), right.length());
+    for (int at = 0; at < shared; at++) {
+      if (left.charAt(at) != right.charAt(at)) {
+        return Integer.compare(left.codePointAt(at), right.codePointAt(at));
+      }
+    }
+    return Integer.compare(left.length(), right.length());
+  }
+
+  private static int compareArrays(Type element, List<?> left, List<?> right) {
+    Comparator<Object> order = Comparator.nullsLast((a, b) -> compare(element, a, b));
+    return Arrays.compare(left.toArray(), right.toArray(), order);
+  }
+}

@@ -1,0 +1,50 @@
+package org.geoquilt.data.vector;
+
+/**
+ * Stored values that are not read until somebody looks at them. Taking rows reads nothing, so only
+ * the rows that survive every filter and join are ever decoded. For one thread at a time, and valid
+ * only while the task that made it runs.
+ */
+public abstract non-sealed class LazyVector implements Vector {
+  private Vector loaded;
+
+  /** Reads the values, as any kind of vector but a lazy one. */
+  protected abstract Vector load();
+
+  /** Whether these are points that are stored as coordinates. */
+  public boolean isPoints() {
+    return false;
+  }
+
+  /** The x (0) or y (1) of such points; null if some row is not at one. */
+  public DoubleVector ordinates(int axis) {
+    return null;
+  }
+
+  public final boolean isLoaded() {
+    return loaded != null;
+  }
+
+  /** The values, read at most once. They may be a dictionary, unlike {@link #flat}. */
+  public final Vector loaded() {
+    if (loaded == null) {
+      loaded = load();
+    }
+    return loaded;
+  }
+
+  @Override
+  public final boolean isNull(int row) {
+    return loaded().isNull(row);
+  }
+
+  @Override
+  public final Object get(int row) {
+    return loaded().get(row);
+  }
+
+  @Override
+  public final Vector flat() {
+    return loaded().flat();
+  }
+}

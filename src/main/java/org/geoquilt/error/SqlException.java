@@ -1,0 +1,54 @@
+package org.geoquilt.error;
+
+/** An error to show to the client. */
+public final class SqlException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  private final SqlState state;
+  private final String hint;
+  private String context;
+
+  public SqlException(SqlState state, String message) {
+    this(state, message, null, null);
+  }
+
+  public SqlException(SqlState state, String message, String hint, Throwable cause) {
+    super(message, cause);
+    this.state = state;
+    this.hint = hint;
+  }
+
+  public static SqlException unsupported(String what) {
+    return new SqlException(SqlState.FEATURE_NOT_SUPPORTED, what + " is not supported");
+  }
+
+  /** The hint says what to do instead. */
+  public static SqlException unsupported(String what, String hint) {
+    return new SqlException(SqlState.FEATURE_NOT_SUPPORTED, what + " is not supported", hint, null);
+  }
+
+  public static SqlException noSuchTable(String name) {
+    return new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist");
+  }
+
+  public SqlState state() {
+    return state;
+  }
+
+  /** What the user can do about it, or null. */
+  public String hint() {
+    return hint;
+  }
+
+  /** Where it happened, such as the line and column of a COPY, or null. */
+  public String context() {
+    return context;
+  }
+
+  /** The same error, with a note of where it happened. */
+  public SqlException within(String where) {
+    SqlException located = new SqlException(state, getMessage(), hint, this);
+    located.context = where;
+    return located;
+  }
+}

@@ -1,0 +1,147 @@
+package org.geoquilt.expression;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.geoquilt.data.type.RowValue;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.type.TypeModifiers;
+import org.geoquilt.data.type.ValueOrder;
+import org.geoquilt.expression.eval.AdaptiveBatchSize;
+import org.geoquilt.expression.eval.ColumnValue;
+import org.geoquilt.expression.eval.Conditional;
+import org.geoquilt.expression.eval.Connective;
+import org.geoquilt.expression.eval.ConstantValue;
+import org.geoquilt.expression.eval.DictionaryEvaluator;
+import org.geoquilt.expression.eval.Evaluator;
+import org.geoquilt.expression.eval.InList;
+import org.geoquilt.expression.eval.Let;
+import org.geoquilt.expression.eval.NullCheck;
+import org.geoquilt.expression.eval.PacedCondition;
+import org.geoquilt.expression.eval.RangeCheck;
+import org.geoquilt.expression.function.Arguments;
+import org.geoquilt.expression.function.BoxedCall;
+import org.geoquilt.expression.function.FunctionRegistry;
+import org.geoquilt.expression.ir.Expr;
+
+/** Turns an expression into a tree of evaluators. */
+public final class ExpressionCompiler {
+  private static final Set<String> QUICK =
+      Set.of(
+          "and", "not", "is_null", "is_not_null", "+", "-", "*", "=", "<>", "<", "<=", ">", ">=");
+
+  /** Whether a subtree may be evaluated per dictionary entry: not inside one that already is. */
+  private final boolean perEntry;
+
+  private ExpressionCompiler(boolean perEntry) {
+    this.perEntry = perEntry;
+  }
+
+  public static Evaluator compile(Expr expr) {
+    Evaluator evaluator = new ExpressionCompiler(true).any(expr);
+    boolean paced = expr.type() == Type.BOOLEAN && AdaptiveBatchSize.isNeededFor(expr);
+    return paced ? new PacedCondition(evaluator) : evaluator;
+  }
+
+  private Evaluator any(Expr expr) {
+    return switch (expr) {
+      case Expr.Input input -> new ColumnValue(input.index());
+      case Expr.Constant constant -> new ConstantValue(constant);
+      case Expr.Call call when isRelabelling(call) -> any(call.arguments().getFirst());
+      case Expr.Call call -> {
+        BitSet inputs = call.inputs();
+        if (!perEntry || inputs.cardinality() != 1 || isQuick(call) || Functions.isVolatile(call)) {
+          yield call(call);
+        }
+        Evaluator ofEntry = new ExpressionCompiler(false).any(call.renumber(_ -> 0));
+        yield new DictionaryEvaluator(new ColumnValue(inputs.nextSetBit(0)), ofEntry, call.type());
+      }
+    };
+  }
+
+  private Evaluator call(Expr.Call call) {
+    if (call.function().equals(Let.NAME)) {
+      return new Let(call);
+    } else if (call.function().equals("in")) {
+      return new InList(call, any(call.arguments().getFirst()));
+    }
+    List<Evaluator> arguments = call.arguments().stream().map(this::any).toList();
+    Type type = call.type();
+    return switch (call.function()) {
+      case "and" -> new Connective(false, RangeCheck.merge(arguments));
+      case "or" -> new Connective(true, arguments);
+      case "case" -> Conditional.ofCase(type, arguments);
+      case "coalesce" -> Conditional.ofCoalesce(type, arguments);
+      case "is_null" -> new NullCheck(arguments.getFirst(), true);
+      case "is_not_null" -> new NullCheck(arguments.getFirst(), false);
+      case "is_not_distinct_from" ->
+          BoxedCall.total(call, arguments, ExpressionCompiler::notDistinct);
+      case "greatest" -> BoxedCall.total(call, arguments, row -> extreme(row, 1));
+      case "least" -> BoxedCall.total(call, arguments, row -> extreme(row, -1));
+      case "array" -> BoxedCall.total(call, arguments, row -> Arrays.asList(row.values().clone()));
+      case "cast" ->
+          BoxedCall.strict(
+              call, arguments, row -> Casts.convert(row.get(0), row.types().getFirst(), type));
+      case DeferredErrors.VALUE, DeferredErrors.ERROR ->
+          new DeferredErrors(call, arguments.getFirst());
+      case "record" -> record(call, arguments);
+      case "fit" -> fit(call, arguments);
+      default ->
+          FunctionRegistry.STANDARD
+              .resolve(call.function(), Functions.typesOf(call.arguments()))
+              .implementation()
+              .compile(call, arguments);
+    };
+  }
+
+  private static Evaluator fit(Expr.Call call, List<Evaluator> arguments) {
+    List<?> words = (List<?>) ((Expr.Constant) call.arguments().getLast()).value();
+    TypeModifiers modifiers =
+        TypeModifiers.of(call.type(), words.stream().map(String.class::cast).toList());
+    return BoxedCall.strict(call, arguments, row -> modifiers.fit(row.get(0)));
+  }
+
+  private static Evaluator record(Expr.Call call, List<Evaluator> arguments) {
+    List<?> names = (List<?>) ((Expr.Constant) call.arguments().getFirst()).value();
+    List<Type> types = Functions.typesOf(call.arguments()).subList(1, arguments.size());
+    Function<List<?>, Object> boxing =
+        RowValue.boxing(names.stream().map(String.class::cast).toList(), types);
+    return BoxedCall.total(
+        call,
+        arguments,
+        row -> boxing.apply(Arrays.asList(Arrays.copyOfRange(row.values(), 1, row.size()))));
+  }
+
+  private static boolean notDistinct(Arguments row) {
+    return (row.get(0) == null || row.get(1) == null)
+        ? (row.get(0) == null && row.get(1) == null)
+        : ValueOrder.equal(row.types().getFirst(), row.get(0), row.get(1));
+  }
+
+  private static Object extreme(Arguments row, int direction) {
+    Object best = null;
+    for (Object value : row.values()) {
+      if (best == null
+          || (value != null
+              && direction * ValueOrder.compare(row.types().getFirst(), value, best) > 0)) {
+        best = value;
+      }
+    }
+    return best;
+  }
+
+  private static boolean isRelabelling(Expr.Call call) {
+    return call.function().equals("cast")
+        && Casts.changesNothing(call.arguments().getFirst().type(), call.type());
+  }
+
+  /** Simple loops over primitives are cheaper than remembering their results. */
+  private static boolean isQuick(Expr expr) {
+    return expr.type().storage() != Type.Storage.OBJECT
+        && (!(expr instanceof Expr.Call call)
+            || ((QUICK.contains(call.function()) || isRelabelling(call))
+                && call.arguments().stream().allMatch(ExpressionCompiler::isQuick)));
+  }
+}

@@ -1,0 +1,143 @@
+package org.geoquilt.expression.eval;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.DictionaryVector;
+import org.geoquilt.data.vector.LazyVector;
+import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.data.vector.ObjectVector;
+import org.geoquilt.data.vector.Vector;
+
+/**
+ * An expression of one column that, when the column comes as a dictionary or as numbers that lie
+ * close together, is evaluated once per entry. An entry is evaluated when a row first uses it, so
+ * unused entries cost nothing and raise no error. Results are kept for as long as batches bring the
+ * same dictionary.
+ */
+public final class DictionaryEvaluator extends Evaluator {
+  /** Results may be large objects, so only this many are kept. */
+  private static final int MAX_ENTRIES = 1 << 16;
+
+  /**
+   * A dictionary seen for the first time is worth a table only if it is not far larger than the
+   * batch.
+   */
+  private static final int MAX_ENTRIES_PER_ROW = 4;
+
+  private static final byte UNSEEN = 0;
+  private static final byte OTHER = 2;
+  private static final byte TRUE = 3;
+  private static final Long ONE = 1L;
+
+  private final Evaluator column;
+  private final Evaluator ofEntry;
+  private final Type type;
+  private final RangeDictionary window = new RangeDictionary();
+  private Vector dictionary;
+
+  /** By id plus one, so that NULL comes first. Null until the dictionary is worth them. */
+  private Object[] results;
+
+  private byte[] states;
+
+  /** One for each table, so that whoever reads the results can work once per entry as well. */
+  private Vector resultsAsVector;
+
+  /** {@code ofEntry} evaluates the expression on a batch that holds only the column. */
+  public DictionaryEvaluator(Evaluator column, Evaluator ofEntry, Type type) {
+    this.column = column;
+    this.ofEntry = ofEntry;
+    this.type = type;
+  }
+
+  @Override
+  public Vector evaluate(Batch batch, int[] rows) {
+    Vector values = read(batch, rows);
+    if (!(asEntries(values) instanceof DictionaryVector entries && learn(entries))) {
+      return ofEntry.evaluate(alone(values));
+    }
+    int[] ids = entries.ids();
+    if (type.storage() == Type.Storage.OBJECT) {
+      return new DictionaryVector(resultsAsVector, Arrays.stream(ids).map(id -> id + 1).toArray());
+    }
+    Object[] taken = new Object[ids.length];
+    for (int i = 0; i < ids.length; i++) {
+      taken[i] = results[ids[i] + 1];
+    }
+    return Vector.of(type, taken);
+  }
+
+  @Override
+  public int[] select(Batch batch, int[] rows) {
+    Vector values = read(batch, rows);
+    if (!(asEntries(values) instanceof DictionaryVector entries && learn(entries))) {
+      int[] positions = ofEntry.select(alone(values));
+      return rowsAt(rows, positions, positions.length, null);
+    }
+    int[] ids = entries.ids();
+    int[] positions = roomForPositions(ids.length);
+    int found = 0;
+    for (int i = 0; i < ids.length; i++) {
+      positions[found] = i;
+      found += states[ids[i] + 1] & 1;
+    }
+    return rowsAt(rows, positions, found, null);
+  }
+
+  private Vector read(Batch batch, int[] rows) {
+    Vector values = column.evaluate(batch, rows);
+    return values instanceof LazyVector lazy && !lazy.isPoints() ? lazy.loaded() : values;
+  }
+
+  private Vector asEntries(Vector values) {
+    return values instanceof LongVector numbers ? window.present(numbers) : values;
+  }
+
+  /** Evaluates the entries that these rows are the first to use; false if no table is kept. */
+  @SuppressWarnings("ReferenceEquality") // Dictionaries are told apart by identity.
+  private boolean learn(DictionaryVector values) {
+    boolean again = values.dictionary() == dictionary;
+    dictionary = values.dictionary();
+    if (!again || results == null) {
+      int size = dictionary.size();
+      boolean worthIt =
+          size <= MAX_ENTRIES && (again || size <= MAX_ENTRIES_PER_ROW * values.size());
+      results = worthIt ? new Object[size + 1] : null;
+      states = worthIt ? new byte[size + 1] : null;
+      resultsAsVector = worthIt ? new ObjectVector(results) : null;
+    }
+    if (results != null) {
+      evaluateUnseen(values.ids());
+    }
+    return results != null;
+  }
+
+  private void evaluateUnseen(int[] ids) {
+    IntArrayList unseen = new IntArrayList();
+    for (int id : ids) {
+      if (states[id + 1] == UNSEEN) {
+        states[id + 1] = OTHER;
+        unseen.add(id);
+      }
+    }
+    if (unseen.isEmpty()) {
+      return;
+    }
+    int[] entries = unseen.toIntArray();
+    Vector source = dictionary;
+    dictionary = null; // An error must not leave entries marked as evaluated.
+    Vector computed = ofEntry.evaluate(alone(source.take(entries)));
+    for (int i = 0; i < entries.length; i++) {
+      results[entries[i] + 1] = computed.get(i);
+      states[entries[i] + 1] = ONE.equals(computed.get(i)) ? TRUE : OTHER;
+    }
+    dictionary = source;
+  }
+
+  private static Batch alone(Vector values) {
+    return new Batch(values.size(), List.of(values));
+  }
+}

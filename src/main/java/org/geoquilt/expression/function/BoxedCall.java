@@ -1,0 +1,109 @@
+package org.geoquilt.expression.function;
+
+import java.time.DateTimeException;
+import java.util.Arrays;
+import java.util.List;
+import org.geoquilt.data.type.Numerics;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.HeapSize;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.eval.Evaluator;
+import org.geoquilt.expression.function.spatial.GeometryErrors;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.runtime.Checkpoint;
+import org.geoquilt.runtime.HeapGuard;
+
+/** Calls a function on the boxed arguments of one row at a time. */
+public final class BoxedCall extends Evaluator {
+  /** A function's work for one row. */
+  public interface Body {
+    /** The boxed result or null. A Boolean or an Integer will do for a type held in a long. */
+    Object apply(Arguments row);
+  }
+
+  private final Expr.Call call;
+  private final Evaluator[] arguments;
+  private final Body body;
+  private final boolean strict;
+  private final Arguments row;
+
+  /** One row of shapes may take long; other rows pass a checkpoint in sixteens. */
+  private final int stepMask;
+
+  private BoxedCall(Expr.Call call, List<Evaluator> arguments, Body body, boolean strict) {
+    this.call = call;
+    this.arguments = arguments.toArray(Evaluator[]::new);
+    this.body = body;
+    this.strict = strict;
+    this.row = new Arguments(Functions.typesOf(call.arguments()), new Object[arguments.size()]);
+    this.stepMask = row.types().stream().anyMatch(Type::isSpatial) ? 0 : 15;
+  }
+
+  /** The result is NULL, without a call, if any argument is. */
+  public static Evaluator strict(Expr.Call call, List<Evaluator> arguments, Body body) {
+    return new BoxedCall(call, arguments, body, true);
+  }
+
+  public static Evaluator total(Expr.Call call, List<Evaluator> arguments, Body body) {
+    return new BoxedCall(call, arguments, body, false);
+  }
+
+  @Override
+  public Vector evaluate(Batch batch, int[] rows) {
+    Vector[] columns = new Vector[arguments.length];
+    Arrays.setAll(columns, i -> arguments[i].evaluate(batch, rows));
+    Object[] results = new Object[count(batch, rows)];
+    boolean makesObjects = call.type().storage() == Type.Storage.OBJECT;
+    HeapGuard guard = new HeapGuard();
+    try {
+      for (int i = 0; i < results.length; i++) {
+        if ((i & stepMask) == 0) {
+          Checkpoint.pass();
+        }
+        results[i] = load(columns, i) ? box(body.apply(row)) : null;
+        if (makesObjects) {
+          guard.took(HeapSize.ofValue(results[i]));
+        }
+      }
+    } catch (ArithmeticException e) {
+      throw Numerics.outOfRange(call.type());
+    } catch (DateTimeException e) {
+      throw new SqlException(
+          SqlState.DATETIME_OVERFLOW, "date/time field value out of range", e.getMessage(), e);
+    } catch (RuntimeException | StackOverflowError e) {
+      // The row that failed is still loaded.
+      if (!row.shapes().isEmpty() && GeometryErrors.isFromLibrary(e)) {
+        throw GeometryErrors.explain(call.function(), row.shapes(), e);
+      }
+      if (e instanceof IllegalArgumentException) {
+        throw new SqlException(
+            SqlState.INVALID_PARAMETER_VALUE, call.function() + ": " + e.getMessage(), null, e);
+      }
+      throw e;
+    }
+    return Vector.of(call.type(), results);
+  }
+
+  /** Whether the body is to be called. */
+  private boolean load(Vector[] columns, int index) {
+    Object[] values = row.values();
+    for (int i = 0; i < columns.length; i++) {
+      values[i] = columns[i].get(index);
+      if (strict && values[i] == null) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static Object box(Object result) {
+    if (result instanceof Boolean truth) {
+      return truth ? 1L : 0L;
+    }
+    return result instanceof Integer number ? (Object) number.longValue() : result;
+  }
+}

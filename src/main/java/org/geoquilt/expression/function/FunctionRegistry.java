@@ -1,0 +1,194 @@
+package org.geoquilt.expression.function;
+
+import static org.geoquilt.data.type.Type.TEXT;
+import static org.geoquilt.data.type.Type.UNKNOWN;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.expression.DeferredErrors;
+import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.OverloadResolver;
+import org.geoquilt.expression.function.array.ArrayFunctions;
+import org.geoquilt.expression.function.json.JsonConstructors;
+import org.geoquilt.expression.function.json.JsonOperators;
+import org.geoquilt.expression.function.math.ArithmeticOperators;
+import org.geoquilt.expression.function.math.MathFunctions;
+import org.geoquilt.expression.function.math.NumericFunctions;
+import org.geoquilt.expression.function.spatial.Dbscan;
+import org.geoquilt.expression.function.spatial.DumpFunctions;
+import org.geoquilt.expression.function.spatial.GeometryAccessors;
+import org.geoquilt.expression.function.spatial.GeometryConstructors;
+import org.geoquilt.expression.function.spatial.GeometryEditors;
+import org.geoquilt.expression.function.spatial.GeometryFormats;
+import org.geoquilt.expression.function.spatial.GeometryMeasures;
+import org.geoquilt.expression.function.spatial.GeometryProcessing;
+import org.geoquilt.expression.function.spatial.GridFunctions;
+import org.geoquilt.expression.function.spatial.HullFunctions;
+import org.geoquilt.expression.function.spatial.Linework;
+import org.geoquilt.expression.function.spatial.SpatialPredicates;
+import org.geoquilt.expression.function.text.ByteFunctions;
+import org.geoquilt.expression.function.text.FormatFunctions;
+import org.geoquilt.expression.function.text.PatternFunctions;
+import org.geoquilt.expression.function.text.TextFunctions;
+import org.geoquilt.expression.function.time.TimeFunctions;
+
+/** The functions and operators, by name and parameter types. Unchanged once it is built. */
+public final class FunctionRegistry {
+  public static final FunctionRegistry STANDARD = standard();
+
+  private final Map<String, Map<List<Type>, Overload>> overloads = new HashMap<>();
+  private final Map<String, Overload> variadic = new HashMap<>();
+  private final Set<String> volatileNames = new HashSet<>();
+
+  private static FunctionRegistry standard() {
+    FunctionRegistry library = new FunctionRegistry();
+    ComparisonOperators.defineIn(library);
+    DeferredErrors.defineIn(library);
+    ArithmeticOperators.defineIn(library);
+    MathFunctions.defineIn(library);
+    NumericFunctions.defineIn(library);
+    TextFunctions.defineIn(library);
+    FormatFunctions.defineIn(library);
+    ByteFunctions.defineIn(library);
+    PatternFunctions.defineIn(library);
+    TimeFunctions.defineIn(library);
+    ArrayFunctions.defineIn(library);
+    JsonConstructors.defineIn(library);
+    JsonOperators.defineIn(library);
+    RecordFields.defineIn(library);
+    DumpFunctions.defineIn(library);
+    GridFunctions.defineIn(library);
+    HullFunctions.defineIn(library);
+    Linework.defineIn(library);
+    Dbscan.defineIn(library);
+    GeometryConstructors.defineIn(library);
+    GeometryEditors.defineIn(library);
+    GeometryFormats.defineIn(library);
+    GeometryAccessors.defineIn(library);
+    SpatialPredicates.defineIn(library);
+    GeometryMeasures.defineIn(library);
+    GeometryProcessing.defineIn(library);
+    return library;
+  }
+
+  /**
+   * Starts the definition of one signature.
+   *
+   * @param names the name and any synonyms, separated by spaces
+   */
+  public Definition define(String names, Type... parameters) {
+    return new Definition(names, List.of(parameters));
+  }
+
+  /** A set-returning function, as one that returns the array of its values. */
+  public Definition defineSet(String name, Type... parameters) {
+    return define(Functions.allOf(name), parameters);
+  }
+
+  /** A function of any arguments, NULLs included. */
+  public void defineVariadic(String name, Type result, BoxedCall.Body body) {
+    variadic.put(
+        name,
+        new Overload(
+            List.of(),
+            result,
+            Overload.Nature.TOTAL,
+            (call, arguments) -> BoxedCall.total(call, arguments, body)));
+  }
+
+  public boolean has(String name) {
+    return overloads.containsKey(name) || variadic.containsKey(name);
+  }
+
+  /** Each name with each of its signatures, but for the variadic functions. */
+  void forEach(BiConsumer<String, Overload> action) {
+    overloads.forEach((name, all) -> all.values().forEach(each -> action.accept(name, each)));
+  }
+
+  public boolean isVolatile(String name) {
+    return volatileNames.contains(name);
+  }
+
+  public Overload resolve(String name, List<Type> given) {
+    Overload any = variadic.get(name);
+    if (any != null && (!given.isEmpty() || name.contains("_build_"))) {
+      List<Type> parameters = given.stream().map(type -> type == UNKNOWN ? TEXT : type).toList();
+      return new Overload(parameters, any.result(), any.nature(), any.implementation());
+    }
+    if (name.startsWith("st_") && !has(name)) {
+      throw SqlException.unsupported("the function " + name);
+    }
+    Map<List<Type>, Overload> candidates = overloads.getOrDefault(name, Map.of());
+    return candidates.get(OverloadResolver.choose(name, given, candidates.keySet()));
+  }
+
+  /** A signature in the making. One of the methods that take a result type completes it. */
+  public final class Definition {
+    private final String names;
+    private final List<Type> parameters;
+    private final int required;
+
+    private Definition(String names, List<Type> parameters) {
+      this.names = names;
+      this.parameters = new ArrayList<>(parameters);
+      this.required = parameters.size();
+    }
+
+    /** Further parameters, which a call may leave off from the end. */
+    public Definition optional(Type... more) {
+      parameters.addAll(List.of(more));
+      return this;
+    }
+
+    /** A function that is NULL if any argument is. */
+    public void returns(Type result, BoxedCall.Body body) {
+      remembers(result, () -> body);
+    }
+
+    /** As {@link #returns}, with a fresh body for each evaluator, to keep things between rows. */
+    public void remembers(Type result, Supplier<BoxedCall.Body> bodies) {
+      compiles(result, (call, arguments) -> BoxedCall.strict(call, arguments, bodies.get()));
+    }
+
+    /** As {@link #returns}, with a loop of its own. */
+    public void compiles(Type result, Overload.Implementation implementation) {
+      add(result, Overload.Nature.STRICT, implementation);
+    }
+
+    public void returnsGivenNulls(Type result, BoxedCall.Body body) {
+      add(
+          result,
+          Overload.Nature.TOTAL,
+          (call, arguments) -> BoxedCall.total(call, arguments, body));
+    }
+
+    public void returnsAnew(Type result, BoxedCall.Body body) {
+      volatileNames.add(names);
+      add(
+          result,
+          Overload.Nature.VOLATILE,
+          (call, arguments) -> BoxedCall.strict(call, arguments, body));
+    }
+
+    private void add(Type result, Overload.Nature nature, Overload.Implementation implementation) {
+      for (int count = required; count <= parameters.size(); count++) {
+        List<Type> signature = List.copyOf(parameters.subList(0, count));
+        Overload overload = new Overload(signature, result, nature, implementation);
+        for (String name : names.split(" ", -1)) {
+          if (overloads.computeIfAbsent(name, _ -> new HashMap<>()).put(signature, overload)
+              != null) {
+            throw new IllegalStateException(name + signature + " is defined twice");
+          }
+        }
+      }
+    }
+  }
+}

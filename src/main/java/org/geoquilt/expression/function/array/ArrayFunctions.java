@@ -1,0 +1,165 @@
+package org.geoquilt.expression.function.array;
+
+import static org.geoquilt.data.type.Type.BOOLEAN;
+import static org.geoquilt.data.type.Type.INTEGER;
+import static org.geoquilt.data.type.Type.INTEGER_ARRAY;
+import static org.geoquilt.data.type.Type.TEXT;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.geoquilt.data.format.TextFormat;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.type.ValueOrder;
+import org.geoquilt.expression.function.Arguments;
+import org.geoquilt.expression.function.FunctionRegistry;
+import org.geoquilt.runtime.HeapGuard;
+
+/** Functions of arrays, defined once for each array type. */
+public final class ArrayFunctions {
+  private static final int BOXED_BYTES = 32;
+
+  private ArrayFunctions() {}
+
+  public static void defineIn(FunctionRegistry library) {
+    library
+        .defineSet("generate_series", INTEGER, INTEGER)
+        .optional(INTEGER)
+        .returns(INTEGER_ARRAY, ArrayFunctions::series);
+    for (Type type : Type.values()) {
+      if (type.element() != null) {
+        define(library, type, type.element());
+        defineEditing(library, type, type.element());
+      }
+    }
+  }
+
+  private static void define(FunctionRegistry library, Type type, Type element) {
+    library.define("cardinality", type).returns(INTEGER, row -> row.array(0).size());
+    library
+        .define("array_length array_upper", type, INTEGER)
+        .returns(INTEGER, row -> hasDimension(row) ? row.array(0).size() : null);
+    library
+        .define("array_lower", type, INTEGER)
+        .returns(INTEGER, row -> hasDimension(row) ? 1 : null);
+    library
+        .define("subscript", type, INTEGER)
+        .returns(element, row -> at(row.array(0), row.integer(1)));
+    library
+        .define("array_position", type, element)
+        .returnsGivenNulls(
+            INTEGER,
+            row -> row.get(0) == null ? null : position(element, row.array(0), row.get(1)));
+    library
+        .define("in_array", element, type)
+        .returnsGivenNulls(BOOLEAN, row -> contains(element, row.array(1), row.get(0)));
+    library
+        .define("array_to_string", type, TEXT)
+        .optional(TEXT)
+        .returnsGivenNulls(
+            TEXT, row -> row.get(0) == null || row.get(1) == null ? null : join(element, row));
+    library
+        .define("|| array_cat", type, type)
+        .returnsGivenNulls(type, row -> concatenate(row.array(0), row.array(1)));
+    library
+        .define("|| array_append", type, element)
+        .returnsGivenNulls(
+            type, row -> concatenate(row.array(0), Collections.singletonList(row.get(1))));
+  }
+
+  private static void defineEditing(FunctionRegistry library, Type type, Type element) {
+    library
+        .define("|| array_prepend", element, type)
+        .returnsGivenNulls(
+            type, row -> concatenate(Collections.singletonList(row.get(0)), row.array(1)));
+    library.define("slice", type, INTEGER, INTEGER).returns(type, ArrayFunctions::slice);
+    library
+        .define("array_remove", type, element)
+        .returnsGivenNulls(
+            type,
+            row ->
+                row.get(0) == null
+                    ? null
+                    : row.array(0).stream()
+                        .filter(each -> !notDistinct(element, each, row.get(1)))
+                        .toList());
+    library
+        .define("&&", type, type)
+        .returns(BOOLEAN, row -> row.array(1).stream().anyMatch(isIn(element, row.array(0))));
+    library
+        .define("@>", type, type)
+        .returns(BOOLEAN, row -> row.array(1).stream().allMatch(isIn(element, row.array(0))));
+    library
+        .define("<@", type, type)
+        .returns(BOOLEAN, row -> row.array(0).stream().allMatch(isIn(element, row.array(1))));
+  }
+
+  private static Predicate<Object> isIn(Type element, List<?> elements) {
+    return sought -> sought != null && position(element, elements, sought) != null;
+  }
+
+  private static List<?> slice(Arguments row) {
+    int to = Math.clamp(row.integer(2), 0, row.array(0).size());
+    return row.array(0).subList(Math.clamp(row.integer(1) - 1, 0, to), to);
+  }
+
+  private static List<Long> series(Arguments row) {
+    long step = row.integer(2, 1);
+    if (step == 0) {
+      throw Arguments.invalid("step size cannot equal zero");
+    }
+    long count = Math.max(0, Math.floorDiv(row.integer(1) - row.integer(0), step) + 1);
+    HeapGuard.require(count * BOXED_BYTES);
+    return LongStream.range(0, count).mapToObj(i -> row.integer(0) + i * step).toList();
+  }
+
+  private static boolean hasDimension(Arguments row) {
+    return row.integer(1) == 1 && !row.array(0).isEmpty();
+  }
+
+  private static Object at(List<?> elements, long position) {
+    return position >= 1 && position <= elements.size() ? elements.get((int) position - 1) : null;
+  }
+
+  private static Integer position(Type element, List<?> elements, Object sought) {
+    for (int i = 0; i < elements.size(); i++) {
+      if (notDistinct(element, elements.get(i), sought)) {
+        return i + 1;
+      }
+    }
+    return null;
+  }
+
+  private static boolean notDistinct(Type type, Object one, Object other) {
+    return (one == null || other == null)
+        ? Objects.equals(one, other)
+        : ValueOrder.equal(type, one, other);
+  }
+
+  /** {@code sought = ANY (elements)}. */
+  static Boolean contains(Type element, List<?> elements, Object sought) {
+    if (elements == null || (sought == null && !elements.isEmpty())) {
+      return null;
+    }
+    boolean found = position(element, elements, sought) != null;
+    return (!found && elements.stream().anyMatch(Objects::isNull)) ? null : found;
+  }
+
+  private static String join(Type element, Arguments row) {
+    return row.array(0).stream()
+        .map(each -> each == null ? row.text(2, null) : TextFormat.print(element, each))
+        .filter(Objects::nonNull)
+        .collect(Collectors.joining(row.text(1)));
+  }
+
+  private static List<?> concatenate(List<?> first, List<?> second) {
+    if (first == null || second == null) {
+      return first == null ? second : first;
+    }
+    return Stream.<Object>concat(first.stream(), second.stream()).toList();
+  }
+}

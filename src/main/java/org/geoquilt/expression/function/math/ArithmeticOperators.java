@@ -1,0 +1,149 @@
+package org.geoquilt.expression.function.math;
+
+import static org.geoquilt.data.type.Type.BIGINT;
+import static org.geoquilt.data.type.Type.DATE;
+import static org.geoquilt.data.type.Type.DOUBLE;
+import static org.geoquilt.data.type.Type.INTEGER;
+import static org.geoquilt.data.type.Type.REAL;
+import static org.geoquilt.data.type.Type.SMALLINT;
+
+import java.util.List;
+import org.geoquilt.data.type.Numerics;
+import org.geoquilt.data.type.Times;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.DoubleVector;
+import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.eval.Evaluator;
+import org.geoquilt.expression.function.FunctionRegistry;
+import org.geoquilt.expression.ir.Expr;
+
+/** The operators on integers, dates and floating-point numbers, with PostgreSQL's range checks. */
+public final class ArithmeticOperators extends Evaluator {
+  private static final List<Type> INTEGERS = List.of(SMALLINT, INTEGER, BIGINT);
+
+  private final char operator;
+  private final Type type;
+  private final Evaluator left;
+  private final Evaluator right;
+
+  private ArithmeticOperators(Expr.Call call, List<Evaluator> operands) {
+    this.operator = call.function().equals("mod") ? '%' : call.function().charAt(0);
+    this.type = call.type();
+    this.left = operands.getFirst();
+    this.right = operands.getLast();
+  }
+
+  public static void defineIn(FunctionRegistry library) {
+    for (Type left : INTEGERS) {
+      for (Type right : INTEGERS) {
+        Type wider = INTEGERS.indexOf(left) < INTEGERS.indexOf(right) ? right : left;
+        library.define("+ - * / % mod", left, right).compiles(wider, ArithmeticOperators::new);
+      }
+    }
+    library.define("+ - * /", REAL, REAL).compiles(REAL, ArithmeticOperators::new);
+    library.define("+ - * /", REAL, DOUBLE).compiles(DOUBLE, ArithmeticOperators::new);
+    library.define("+ - * /", DOUBLE, REAL).compiles(DOUBLE, ArithmeticOperators::new);
+    library.define("+ - * /", DOUBLE, DOUBLE).compiles(DOUBLE, ArithmeticOperators::new);
+    library.define("+ -", DATE, INTEGER).compiles(DATE, ArithmeticOperators::new);
+    library.define("+", INTEGER, DATE).compiles(DATE, ArithmeticOperators::new);
+    library.define("-", DATE, DATE).compiles(INTEGER, ArithmeticOperators::new);
+  }
+
+  @Override
+  public Vector evaluate(Batch batch, int[] rows) {
+    Vector first = left.operand(batch, rows);
+    Vector second = right.operand(batch, rows);
+    return first instanceof LongVector longs
+        ? onLongs(longs, (LongVector) second, count(batch, rows))
+        : onDoubles((DoubleVector) first, (DoubleVector) second, count(batch, rows));
+  }
+
+  private LongVector onLongs(LongVector first, LongVector second, int count) {
+    long[] a = first.values();
+    long[] b = second.values();
+    boolean[] nulls = eitherNull(first.nulls(), second.nulls(), count);
+    long[] results = new long[count];
+    long least = 0;
+    long most = 0;
+    try {
+      for (int i = 0; i < count; i++) {
+        long result = nulls != null && nulls[i] ? 0 : apply(a[i], b[i]);
+        results[i] = result;
+        least = Math.min(least, result);
+        most = Math.max(most, result);
+      }
+    } catch (ArithmeticException e) {
+      throw Numerics.outOfRange(type);
+    }
+    checkRange(least);
+    checkRange(most);
+    return new LongVector(results, nulls);
+  }
+
+  private long apply(long a, long b) {
+    if (b == 0 && (operator == '/' || operator == '%')) {
+      throw Numerics.divisionByZero();
+    }
+    return switch (operator) {
+      case '+' -> Math.addExact(a, b);
+      case '-' -> Math.subtractExact(a, b);
+      case '*' -> Math.multiplyExact(a, b);
+      case '/' -> Math.divideExact(a, b);
+      default -> a % b;
+    };
+  }
+
+  private void checkRange(long value) {
+    if (type == DATE) {
+      Times.checkedDate(value);
+    } else {
+      Numerics.checked(type, value);
+    }
+  }
+
+  private DoubleVector onDoubles(DoubleVector first, DoubleVector second, int count) {
+    double[] a = first.values();
+    double[] b = second.values();
+    boolean[] nulls = eitherNull(first.nulls(), second.nulls(), count);
+    double[] results = new double[count];
+    for (int i = 0; i < count; i++) {
+      results[i] = nulls != null && nulls[i] ? 0 : apply(a[i], b[i]);
+    }
+    return new DoubleVector(results, nulls);
+  }
+
+  /** A double holds more than twice a float's digits, so rounding twice gives a real's result. */
+  private double apply(double a, double b) {
+    double exact =
+        switch (operator) {
+          case '+' -> a + b;
+          case '-' -> a - b;
+          case '*' -> a * b;
+          default -> a / b;
+        };
+    double result = type == REAL ? (float) exact : exact;
+    if (result != 0 && Double.isFinite(result)) {
+      return result;
+    }
+    if (operator == '/' && b == 0 && !Double.isNaN(a)) {
+      throw Numerics.divisionByZero();
+    }
+    boolean infinite = Double.isInfinite(a) || Double.isInfinite(b);
+    return checked(
+        result, infinite, operator == '+' || operator == '-' || a == 0 || b == 0 || infinite);
+  }
+
+  /** The result, unless it is infinite or zero only because it left the range of its type. */
+  public static double checked(double result, boolean mayBeInfinite, boolean mayBeZero) {
+    if ((Double.isInfinite(result) && !mayBeInfinite) || (result == 0 && !mayBeZero)) {
+      throw new SqlException(
+          SqlState.NUMERIC_OUT_OF_RANGE,
+          "value out of range: " + (result == 0 ? "underflow" : "overflow"));
+    }
+    return result;
+  }
+}

@@ -1,0 +1,185 @@
+package org.geoquilt.expression.function.spatial;
+
+import static org.geoquilt.data.type.Type.DOUBLE;
+import static org.geoquilt.data.type.Type.GEOGRAPHY;
+import static org.geoquilt.data.type.Type.GEOMETRY;
+import static org.geoquilt.data.type.Type.INTEGER;
+import static org.geoquilt.data.type.Type.TEXT;
+import static org.geoquilt.expression.function.spatial.DimensionRule.FLAT;
+import static org.geoquilt.expression.function.spatial.DimensionRule.KEEP_Z;
+
+import com.google.common.base.Splitter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import org.geoquilt.data.vector.HeapSize;
+import org.geoquilt.expression.function.Arguments;
+import org.geoquilt.expression.function.BoxedCall;
+import org.geoquilt.expression.function.FunctionRegistry;
+import org.geoquilt.geometry.Geodesy;
+import org.geoquilt.runtime.Checkpoint;
+import org.geoquilt.runtime.HeapGuard;
+import org.locationtech.jts.algorithm.Angle;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.LineString;
+import org.locationtech.jts.geom.Point;
+import org.locationtech.jts.geom.Puntal;
+import org.locationtech.jts.geom.util.LinearComponentExtracter;
+import org.locationtech.jts.noding.MCIndexNoder;
+import org.locationtech.jts.operation.buffer.BufferCurveSetBuilder;
+import org.locationtech.jts.operation.buffer.BufferOp;
+import org.locationtech.jts.operation.buffer.BufferParameters;
+import org.locationtech.jts.operation.distance.IndexedFacetDistance;
+import org.locationtech.jts.operation.relateng.RelateNG;
+import org.locationtech.jts.operation.relateng.RelatePredicate;
+
+/**
+ * {@code ST_Buffer}. JTS sometimes leaves out a piece, for instance beside a line whose last edge
+ * is tiny. So a round buffer is checked, and if need be built again edge by edge.
+ */
+final class BufferFunctions {
+  /** Segments per quarter circle beyond which a buffer would only fill memory. */
+  private static final int MAX_QUADRANT_SEGMENTS = 10_000;
+
+  /** JTS smooths its input by 1% of the distance. */
+  private static final double SMOOTHING = 0.02;
+
+  /** The rim of a shape this small cannot cross itself often enough to matter. */
+  private static final int FEW_VERTICES = 200;
+
+  private static final long BYTES_PER_RIM_VERTEX = 80;
+
+  private BufferFunctions() {}
+
+  static void defineIn(FunctionRegistry library) {
+    library
+        .define("st_buffer", GEOMETRY, DOUBLE)
+        .optional(TEXT)
+        .returns(GEOMETRY, row -> buffer(row.shape(0), row));
+    library
+        .define("st_buffer", GEOMETRY, DOUBLE, INTEGER)
+        .returns(GEOMETRY, row -> buffer(row.shape(0), row));
+    Supplier<BoxedCall.Body> inMetres =
+        () -> TransformFunctions.inMetres(1, (shapes, row) -> buffer(shapes.getFirst(), row));
+    library.define("st_buffer", GEOGRAPHY, DOUBLE).optional(TEXT).remembers(GEOGRAPHY, inMetres);
+    library.define("st_buffer", GEOGRAPHY, DOUBLE, INTEGER).remembers(GEOGRAPHY, inMetres);
+  }
+
+  /** At a distance of zero the vertices are the shape's own, and keep their Z. */
+  private static Geometry buffer(Geometry shape, Arguments row) {
+    return (row.real(1) == 0 ? KEEP_Z : FLAT)
+        .apply(shape, shape, (plain, _) -> planarBuffer(plain, row));
+  }
+
+  private static Geometry planarBuffer(Geometry shape, Arguments row) {
+    BufferParameters style = new BufferParameters();
+    String options =
+        row.size() < 3
+            ? ""
+            : row.get(2) instanceof Long segments ? "quad_segs=" + segments : row.text(2);
+    for (String option : Splitter.on(' ').omitEmptyStrings().split(options)) {
+      try {
+        set(style, option.replaceFirst("=.*", ""), option.replaceFirst("[^=]*=?", ""));
+      } catch (NumberFormatException _) {
+        throw Arguments.invalid("Invalid buffer parameter: " + option);
+      }
+    }
+    double distance = row.real(1);
+    if (!Double.isFinite(distance * distance)) {
+      throw Arguments.invalid("ST_Buffer: the distance must be finite, and so must its square");
+    }
+    Geometry buffer = inRoom(shape, options.contains("side=right") ? -distance : distance, style);
+    boolean round =
+        style.getEndCapStyle() == BufferParameters.CAP_ROUND
+            && style.getJoinStyle() == BufferParameters.JOIN_ROUND
+            && !style.isSingleSided();
+    boolean checkable = round && distance > 0 && !shape.isEmpty() && !(shape instanceof Puntal);
+    return checkable && !surrounds(buffer, shape, distance, style)
+        ? byEdges(shape, distance, style)
+        : buffer;
+  }
+
+  /** JTS's buffer cannot be watched, so the rim of a large shape is first noded here. */
+  private static Geometry inRoom(Geometry shape, double distance, BufferParameters style) {
+    try (HeapGuard guard = new HeapGuard()) {
+      long rimVertices =
+          2L * shape.getNumPoints() + 4L * style.getQuadrantSegments() * mostTurns(shape);
+      InterruptibleNoder crossings =
+          new InterruptibleNoder(guard, BYTES_PER_RIM_VERTEX * rimVertices);
+      if (shape.getNumPoints() > FEW_VERTICES) {
+        new MCIndexNoder(crossings)
+            .computeNodes(
+                new BufferCurveSetBuilder(shape, distance, shape.getPrecisionModel(), style)
+                    .getCurves());
+      }
+      return BufferOp.bufferOp(shape, distance, style);
+    }
+  }
+
+  /** How many whole circles the arcs of a rim add up to, at most. */
+  private static long mostTurns(Geometry shape) {
+    if (shape.getNumPoints() <= FEW_VERTICES || shape instanceof Puntal) {
+      return shape.getNumPoints();
+    }
+    Coordinate[] path = shape.getCoordinates();
+    double radians = 0;
+    for (int at = 2; at < path.length; at++) {
+      radians += Math.PI - Angle.angleBetween(path[at - 2], path[at - 1], path[at]);
+    }
+    return shape.getNumGeometries() + (long) (radians / Angle.PI_TIMES_2);
+  }
+
+  /** Whether the buffer holds the shape, and its rim comes no nearer than its chords explain. */
+  private static boolean surrounds(
+      Geometry buffer, Geometry shape, double distance, BufferParameters style) {
+    double widestChord = 1.5 * (Math.PI / 2) / style.getQuadrantSegments();
+    double nearest = distance * (Math.cos(widestChord / 2) - SMOOTHING);
+    Geometry solid = shape.getFactory().buildGeometry(Geodesy.simpleParts(shape));
+    return RelateNG.relate(buffer, solid, new InterruptiblePredicate(RelatePredicate.covers()))
+        && IndexedFacetDistance.distance(buffer, solid) >= nearest;
+  }
+
+  private static Geometry byEdges(Geometry shape, double distance, BufferParameters style) {
+    List<Geometry> pieces = new ArrayList<>();
+    HeapGuard guard = new HeapGuard();
+    for (Geometry part : Geodesy.simpleParts(shape)) {
+      if (!(part instanceof LineString)) {
+        pieces.add(BufferOp.bufferOp(part, part instanceof Point ? distance : 0, style));
+      }
+    }
+    for (Object line : LinearComponentExtracter.getLines(shape)) {
+      Coordinate[] path = ((LineString) line).getCoordinates();
+      for (int end = 1; end < path.length; end++) {
+        LineString edge =
+            shape.getFactory().createLineString(Arrays.copyOfRange(path, end - 1, end + 1));
+        pieces.add(BufferOp.bufferOp(edge, distance, style));
+        guard.took(HeapSize.ofValue(pieces.getLast()));
+        Checkpoint.pass();
+      }
+    }
+    return Overlays.union(pieces, shape.getFactory());
+  }
+
+  private static void set(BufferParameters style, String key, String value) {
+    switch (key + "=" + value) {
+      case "endcap=round" -> style.setEndCapStyle(BufferParameters.CAP_ROUND);
+      case "endcap=flat", "endcap=butt" -> style.setEndCapStyle(BufferParameters.CAP_FLAT);
+      case "endcap=square" -> style.setEndCapStyle(BufferParameters.CAP_SQUARE);
+      case "join=round" -> style.setJoinStyle(BufferParameters.JOIN_ROUND);
+      case "join=mitre", "join=miter" -> style.setJoinStyle(BufferParameters.JOIN_MITRE);
+      case "join=bevel" -> style.setJoinStyle(BufferParameters.JOIN_BEVEL);
+      case "side=both", "side=left", "side=right" -> style.setSingleSided(!value.equals("both"));
+      default -> {
+        switch (key) {
+          case "quad_segs" ->
+              style.setQuadrantSegments(
+                  Math.clamp(Integer.parseInt(value), 1, MAX_QUADRANT_SEGMENTS));
+          case "mitre_limit", "miter_limit" -> style.setMitreLimit(Double.parseDouble(value));
+          default -> throw Arguments.invalid("Invalid buffer parameter: " + key + "=" + value);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,267 @@
+package org.geoquilt.expression.function.spatial;
+
+import static org.geoquilt.data.type.Type.BOOLEAN;
+import static org.geoquilt.data.type.Type.BOX2D;
+import static org.geoquilt.data.type.Type.DOUBLE;
+import static org.geoquilt.data.type.Type.GEOGRAPHY;
+import static org.geoquilt.data.type.Type.GEOMETRY;
+import static org.geoquilt.data.type.Type.INTEGER;
+import static org.geoquilt.data.type.Type.SMALLINT;
+import static org.geoquilt.data.type.Type.TEXT;
+import static org.geoquilt.expression.function.spatial.DimensionRule.AS_FIRST;
+
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+import org.geoquilt.data.format.WktWriter;
+import org.geoquilt.data.type.Dimensions;
+import org.geoquilt.data.type.Geometries;
+import org.geoquilt.data.type.GeometryType;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.eval.ColumnValue;
+import org.geoquilt.expression.eval.Evaluator;
+import org.geoquilt.expression.function.Arguments;
+import org.geoquilt.expression.function.BoxedCall;
+import org.geoquilt.expression.function.FunctionRegistry;
+import org.geoquilt.expression.function.Overload;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.Geodesy;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.CoordinateSequence;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.GeometryCollection;
+import org.locationtech.jts.geom.LineString;
+import org.locationtech.jts.geom.LinearRing;
+import org.locationtech.jts.geom.Point;
+import org.locationtech.jts.geom.Polygon;
+import org.locationtech.jts.operation.valid.IsValidOp;
+import org.locationtech.jts.operation.valid.TopologyValidationError;
+
+/** Functions that tell what a shape is, or give one of its parts. */
+public final class GeometryAccessors {
+  private GeometryAccessors() {}
+
+  public static void defineIn(FunctionRegistry library) {
+    for (Type type : List.of(GEOMETRY, GEOGRAPHY)) {
+      library.define("st_srid", type).returns(INTEGER, row -> row.shape(0).getSRID());
+      library
+          .define("geometrytype", type)
+          .returns(
+              TEXT,
+              row ->
+                  GeometryType.of(row.shape(0)).name()
+                      + (Dimensions.of(row.shape(0)) == Dimensions.XYM ? "M" : ""));
+    }
+    define(library, "st_geometrytype", TEXT, shape -> "ST_" + GeometryType.of(shape).title());
+    define(library, "st_dimension", INTEGER, shape -> Math.max(0, shape.getDimension()));
+    define(library, "st_ndims st_coorddim", SMALLINT, shape -> Dimensions.of(shape).count());
+    define(
+        library,
+        "st_zmflag",
+        SMALLINT,
+        shape -> (Dimensions.of(shape).hasZ() ? 2 : 0) + (Dimensions.of(shape).hasM() ? 1 : 0));
+    define(library, "st_isempty", BOOLEAN, Geometry::isEmpty);
+    define(library, "st_iscollection", BOOLEAN, GeometryCollection.class::isInstance);
+    define(library, "st_issimple", BOOLEAN, GeometryAccessors::isSimple);
+    define(library, "st_isvalid", BOOLEAN, Geometry::isValid);
+    define(library, "st_isvalidreason", TEXT, GeometryAccessors::validity);
+    define(library, "st_isclosed", BOOLEAN, GeometryAccessors::isClosed);
+    define(
+        library,
+        "st_isring",
+        BOOLEAN,
+        shape -> !shape.isEmpty() && line(shape).isClosed() && isSimple(shape));
+    define(library, "st_npoints", INTEGER, Geometry::getNumPoints);
+    define(
+        library,
+        "st_nrings",
+        INTEGER,
+        shape ->
+            Geodesy.simpleParts(shape).stream()
+                .mapToInt(
+                    part -> part instanceof Polygon polygon ? 1 + polygon.getNumInteriorRing() : 0)
+                .sum());
+    defineOrdinates(library);
+    defineParts(library);
+  }
+
+  private static void defineOrdinates(FunctionRegistry library) {
+    library.define("st_x", GEOMETRY).compiles(DOUBLE, planarOrdinate(0));
+    library.define("st_y", GEOMETRY).compiles(DOUBLE, planarOrdinate(1));
+    define(library, "st_z", DOUBLE, shape -> ordinate(shape, Dimensions.of(shape).hasZ(), 2));
+    define(
+        library,
+        "st_m",
+        DOUBLE,
+        shape -> ordinate(shape, Dimensions.of(shape).hasM(), Dimensions.of(shape).count() - 1));
+    Map<String, ToDoubleFunction<Box>> sides =
+        Map.of(
+            "st_xmin", Box::minX, "st_ymin", Box::minY, "st_xmax", Box::maxX, "st_ymax", Box::maxY);
+    sides.forEach(
+        (name, side) -> {
+          define(
+              library,
+              name,
+              DOUBLE,
+              shape -> shape.isEmpty() ? null : side.applyAsDouble(Box.of(shape)));
+          library.define(name, BOX2D).returns(DOUBLE, row -> side.applyAsDouble((Box) row.get(0)));
+        });
+  }
+
+  private static void defineParts(FunctionRegistry library) {
+    define(
+        library,
+        "st_numgeometries",
+        INTEGER,
+        shape -> shape.isEmpty() ? 0 : shape.getNumGeometries());
+    define(
+        library,
+        "st_numpoints",
+        INTEGER,
+        shape -> shape instanceof LineString ? shape.getNumPoints() : null);
+    define(
+        library,
+        "st_numinteriorrings st_numinteriorring",
+        INTEGER,
+        shape -> shape instanceof Polygon polygon ? polygon.getNumInteriorRing() : null);
+    define(library, "st_startpoint", GEOMETRY, GeometryAccessors::firstVertex);
+    define(library, "st_endpoint", GEOMETRY, shape -> vertex(shape, -1));
+    define(
+        library,
+        "st_exteriorring",
+        GEOMETRY,
+        shape -> shape instanceof Polygon polygon ? asLine(polygon.getExteriorRing()) : null);
+    library
+        .define("st_pointn", GEOMETRY, INTEGER)
+        .returns(GEOMETRY, row -> vertex(row.shape(0), row.integer(1)));
+    library
+        .define("st_geometryn", GEOMETRY, INTEGER)
+        .returns(GEOMETRY, AS_FIRST.on(row -> part(row.shape(0), row.integer(1))));
+    library
+        .define("st_interiorringn", GEOMETRY, INTEGER)
+        .returns(GEOMETRY, row -> hole(row.shape(0), row.integer(1)));
+  }
+
+  private static Overload.Implementation planarOrdinate(int axis) {
+    return (call, arguments) -> {
+      Evaluator plain =
+          BoxedCall.strict(call, arguments, row -> ordinate(row.shape(0), true, axis));
+      return arguments.getFirst() instanceof ColumnValue column
+          ? new OrdinateAccess(column, axis, plain)
+          : plain;
+    };
+  }
+
+  private static void define(
+      FunctionRegistry library, String names, Type result, Function<Geometry, Object> function) {
+    BoxedCall.Body body = row -> function.apply(row.shape(0));
+    library.define(names, GEOMETRY).returns(result, result == GEOMETRY ? AS_FIRST.on(body) : body);
+  }
+
+  static Point point(Geometry shape) {
+    if (shape instanceof Point point) {
+      return point;
+    }
+    throw Arguments.invalid("Argument must have type POINT, not " + GeometryType.of(shape));
+  }
+
+  static Point fullPoint(Geometry shape) {
+    if (point(shape).isEmpty()) {
+      throw Arguments.invalid("the point must not be empty");
+    }
+    return point(shape);
+  }
+
+  static LineString line(Geometry shape) {
+    if (shape instanceof LineString line) {
+      return line;
+    }
+    throw Arguments.invalid("Argument must have type LINESTRING, not " + GeometryType.of(shape));
+  }
+
+  private static Double ordinate(Geometry shape, boolean present, int position) {
+    CoordinateSequence vertices = point(shape).getCoordinateSequence();
+    return shape.isEmpty() || !present
+        ? null
+        : Dimensions.of(shape).ordinate(vertices, 0, position);
+  }
+
+  /** A line with Z must also end at the height where it began. */
+  static boolean isClosed(Geometry shape) {
+    return !shape.isEmpty()
+        && switch (shape) {
+          case GeometryCollection _ ->
+              Geometries.parts(shape).stream().allMatch(GeometryAccessors::isClosed);
+          case LineString line ->
+              line.getCoordinateN(0).equals3D(line.getCoordinateN(line.getNumPoints() - 1));
+          case Polygon polygon ->
+              Geometries.rings(polygon).stream()
+                  .map(shape.getFactory()::createLineString)
+                  .allMatch(GeometryAccessors::isClosed);
+          default -> true;
+        };
+  }
+
+  /** JTS takes a vertex that repeats at the end of a line for a crossing. */
+  private static boolean isSimple(Geometry shape) {
+    return Simplification.withoutRepeatsInPaths(Dimensions.XY.force(shape)).isSimple();
+  }
+
+  static Point location(TopologyValidationError error) {
+    Coordinate at = error.getCoordinate();
+    return Geometries.factory(0)
+        .createPoint(
+            GeometryConstructors.vertices(
+                List.of(at), Dimensions.of(!Double.isNaN(at.getZ()), false)));
+  }
+
+  /** In the words of GEOS. */
+  static String reason(TopologyValidationError error) {
+    return error.getMessage().replace("distinct ", "");
+  }
+
+  static String validity(Geometry shape) {
+    TopologyValidationError error = new IsValidOp(shape).getValidationError();
+    if (error == null) {
+      return "Valid Geometry";
+    }
+    String place = WktWriter.iso(location(error), WktWriter.DEFAULT_DECIMALS);
+    return reason(error) + place.replaceFirst(".*\\((.*)\\)", "[$1]");
+  }
+
+  private static Geometry firstVertex(Geometry shape) {
+    if (shape.isEmpty()) {
+      return null;
+    }
+    return shape instanceof GeometryCollection
+        ? firstVertex(shape.getGeometryN(0))
+        : GeometryConstructors.pointAt(
+            Geometries.vertexAsGiven(Geodesy.paths(shape).getFirst(), 0), shape);
+  }
+
+  /** Counted from 1, or from -1 at the end. */
+  private static Geometry vertex(Geometry shape, long number) {
+    long index = number < 0 ? shape.getNumPoints() + number : number - 1;
+    return shape instanceof LineString line && index >= 0 && index < line.getNumPoints()
+        ? GeometryConstructors.pointAt(
+            Geometries.vertexAsGiven(line.getCoordinateSequence(), (int) index), line)
+        : null;
+  }
+
+  private static Geometry part(Geometry shape, long number) {
+    return shape.isEmpty() || number < 1 || number > shape.getNumGeometries()
+        ? null
+        : Geometries.withSrid(shape.getGeometryN((int) number - 1), shape.getSRID());
+  }
+
+  private static Geometry hole(Geometry shape, long number) {
+    return shape instanceof Polygon polygon && number >= 1 && number <= polygon.getNumInteriorRing()
+        ? asLine(polygon.getInteriorRingN((int) number - 1))
+        : null;
+  }
+
+  private static LineString asLine(LinearRing ring) {
+    return ring.getFactory().createLineString(ring.getCoordinateSequence());
+  }
+}

@@ -1,0 +1,183 @@
+package org.geoquilt.expression.function.spatial;
+
+import static org.geoquilt.data.type.Type.BOOLEAN;
+import static org.geoquilt.data.type.Type.DOUBLE;
+import static org.geoquilt.data.type.Type.GEOGRAPHY;
+import static org.geoquilt.data.type.Type.GEOMETRY;
+import static org.geoquilt.data.type.Type.TEXT;
+
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import net.sf.geographiclib.Geodesic;
+import net.sf.geographiclib.GeodesicData;
+import org.geoquilt.data.type.Geometries;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.expression.function.Arguments;
+import org.geoquilt.expression.function.FunctionRegistry;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.Geodesy;
+import org.geoquilt.runtime.Checkpoint;
+import org.locationtech.jts.algorithm.distance.DistanceToPoint;
+import org.locationtech.jts.algorithm.distance.PointPairDistance;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.Point;
+
+/** Areas, lengths, distances and directions: planar on geometry, in metres on geography. */
+public final class GeometryMeasures {
+  /** PostGIS rounds a distance on geography to hundredths of a micrometre. */
+  private static final double STEPS_PER_METRE = 1e8;
+
+  private static final Pattern SPHEROID =
+      Pattern.compile("SPHEROID.\"[^\"]*\", *([1-9]\\d*\\.?\\d*), *([1-9]\\d+\\.?\\d*) *.");
+
+  private GeometryMeasures() {}
+
+  public static void defineIn(FunctionRegistry library) {
+    library.define("st_area st_area2d", GEOMETRY).returns(DOUBLE, row -> row.shape(0).getArea());
+    library
+        .define("st_length st_length2d", GEOMETRY)
+        .returns(DOUBLE, row -> GeometryConstructors.extract(row.shape(0), 1).getLength());
+    library
+        .define("st_perimeter st_perimeter2d", GEOMETRY)
+        .returns(DOUBLE, row -> GeometryConstructors.extract(row.shape(0), 2).getLength());
+    library
+        .define("st_distance <->", GEOMETRY, GEOMETRY)
+        .remembers(DOUBLE, PreparedPair.bodies((pair, _) -> pair.distance()));
+    library
+        .define("<#>", GEOMETRY, GEOMETRY)
+        .returns(
+            DOUBLE,
+            row ->
+                row.shape(0).isEmpty() || row.shape(1).isEmpty()
+                    ? null
+                    : boxDistance(
+                        Box.of(row.shape(0)).inSinglePrecision(),
+                        Box.of(row.shape(1)).inSinglePrecision()));
+    library
+        .define("st_lengthspheroid", GEOMETRY, TEXT)
+        .returns(DOUBLE, row -> Geodesy.length(row.shape(0), spheroid(row.text(1))));
+    library
+        .define("st_azimuth", GEOMETRY, GEOMETRY)
+        .remembers(DOUBLE, PreparedPair.bodies((_, row) -> azimuth(row, false)));
+    library
+        .define("st_hausdorffdistance", GEOMETRY, GEOMETRY)
+        .remembers(DOUBLE, PreparedPair.bodies((_, row) -> hausdorff(row.shape(0), row.shape(1))));
+    library
+        .define("st_distancesphere", GEOMETRY, GEOMETRY)
+        .remembers(DOUBLE, PreparedPair.bodies((pair, _) -> rounded(pair.metres(false))));
+    library
+        .define("st_distancespheroid", GEOMETRY, GEOMETRY)
+        .remembers(DOUBLE, PreparedPair.bodies((pair, _) -> pair.metres(true)));
+    library
+        .define("st_distancespheroid", GEOMETRY, GEOMETRY, TEXT)
+        .remembers(
+            DOUBLE,
+            PreparedPair.bodies((pair, row) -> pair.metres(isWgs84(spheroid(row.text(2))))));
+    defineOnGeography(library);
+  }
+
+  private static void defineOnGeography(FunctionRegistry library) {
+    library
+        .define("st_area", GEOGRAPHY)
+        .optional(BOOLEAN)
+        .returns(DOUBLE, row -> Geodesy.area(row.shape(0), PreparedPair.earth(row.truth(1, true))));
+    library.define("st_length", GEOGRAPHY).optional(BOOLEAN).returns(DOUBLE, row -> metres(row, 1));
+    library
+        .define("st_perimeter", GEOGRAPHY)
+        .optional(BOOLEAN)
+        .returns(DOUBLE, row -> metres(row, 2));
+    library
+        .define("st_distance", GEOGRAPHY, GEOGRAPHY)
+        .optional(BOOLEAN)
+        .remembers(
+            DOUBLE, PreparedPair.bodies((pair, row) -> rounded(pair.metres(row.truth(2, true)))));
+    library
+        .define("<->", GEOGRAPHY, GEOGRAPHY)
+        .remembers(DOUBLE, PreparedPair.bodies((pair, _) -> pair.metres(false)));
+    library
+        .define("st_azimuth", GEOGRAPHY, GEOGRAPHY)
+        .remembers(DOUBLE, PreparedPair.bodies((_, row) -> azimuth(row, true)));
+    library
+        .define("st_project", GEOGRAPHY, DOUBLE, DOUBLE)
+        .returns(GEOGRAPHY, GeometryMeasures::project);
+  }
+
+  private static double boxDistance(Box one, Box other) {
+    return Math.hypot(
+        Math.max(0, Math.max(one.minX() - other.maxX(), other.minX() - one.maxX())),
+        Math.max(0, Math.max(one.minY() - other.maxY(), other.minY() - one.maxY())));
+  }
+
+  private static double metres(Arguments row, int dimension) {
+    return Geodesy.length(
+        GeometryConstructors.extract(row.shape(0), dimension),
+        PreparedPair.earth(row.truth(1, true)));
+  }
+
+  private static Geodesic spheroid(String text) {
+    Matcher axes = SPHEROID.matcher(text);
+    if (!axes.matches()) {
+      throw Arguments.invalid("a spheroid is written SPHEROID[\"name\",radius,inverse flattening]");
+    }
+    return new Geodesic(Double.parseDouble(axes.group(1)), 1 / Double.parseDouble(axes.group(2)));
+  }
+
+  /** True, or else an error. GRS 80 passes too: its axes differ by a tenth of a millimetre. */
+  private static boolean isWgs84(Geodesic earth) {
+    if (earth.EquatorialRadius() != Geodesic.WGS84.EquatorialRadius()
+        || Math.abs(earth.Flattening() - Geodesic.WGS84.Flattening()) > 1e-10) {
+      throw SqlException.unsupported("a distance on another spheroid than WGS 84");
+    }
+    return true;
+  }
+
+  private static Double rounded(Double metres) {
+    return metres == null ? null : Math.rint(metres * STEPS_PER_METRE) / STEPS_PER_METRE;
+  }
+
+  private static Double hausdorff(Geometry one, Geometry other) {
+    return one.isEmpty() || other.isEmpty()
+        ? null
+        : Math.max(farthestVertex(one, other), farthestVertex(other, one));
+  }
+
+  /** JTS's own loop compares every vertex with every edge, and cannot be stopped. */
+  private static double farthestVertex(Geometry shape, Geometry from) {
+    double farthest = 0;
+    for (Coordinate vertex : shape.getCoordinates()) {
+      Checkpoint.pass();
+      PointPairDistance nearest = new PointPairDistance();
+      DistanceToPoint.computeDistance(from, vertex, nearest);
+      farthest = Math.max(farthest, nearest.getDistance());
+    }
+    return farthest;
+  }
+
+  /** Radians clockwise from north; null between equal points. */
+  private static Double azimuth(Arguments row, boolean geodesic) {
+    Coordinate from = GeometryAccessors.point(row.shape(0)).getCoordinate();
+    Coordinate to = GeometryAccessors.point(row.shape(1)).getCoordinate();
+    if (from == null || to == null || from.equals2D(to)) {
+      return null;
+    }
+    double angle =
+        geodesic
+            ? Math.toRadians(Geodesic.WGS84.Inverse(from.y, from.x, to.y, to.x).azi1)
+            : StrictMath.atan2(to.x - from.x, to.y - from.y);
+    return (angle + 2 * Math.PI) % (2 * Math.PI);
+  }
+
+  private static Point project(Arguments row) {
+    Point from = GeometryAccessors.point(row.shape(0));
+    if (from.isEmpty()) {
+      return null;
+    }
+    if (row.real(1) == 0) {
+      return from;
+    }
+    GeodesicData way =
+        Geodesic.WGS84.Direct(from.getY(), from.getX(), Math.toDegrees(row.real(2)), row.real(1));
+    return Geometries.point(way.lon2 == -180 ? 180 : way.lon2, way.lat2, from.getSRID());
+  }
+}

@@ -1,0 +1,293 @@
+package org.geoquilt.expression.function.spatial;
+
+import static org.geoquilt.data.type.Type.BOOLEAN;
+import static org.geoquilt.data.type.Type.BOX2D;
+import static org.geoquilt.data.type.Type.DOUBLE;
+import static org.geoquilt.data.type.Type.GEOGRAPHY;
+import static org.geoquilt.data.type.Type.GEOMETRY;
+import static org.geoquilt.data.type.Type.GEOMETRY_ARRAY;
+import static org.geoquilt.expression.function.spatial.DimensionRule.AS_FIRST;
+import static org.geoquilt.expression.function.spatial.DimensionRule.FLAT;
+import static org.geoquilt.expression.function.spatial.DimensionRule.KEEP_Z;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BinaryOperator;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.geoquilt.data.type.Dimensions;
+import org.geoquilt.data.type.Geometries;
+import org.geoquilt.data.type.GeometryType;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.expression.function.Arguments;
+import org.geoquilt.expression.function.FunctionRegistry;
+import org.geoquilt.expression.function.RecordFields;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.GeodesicCentroid;
+import org.geoquilt.geometry.Geodesy;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.Point;
+import org.locationtech.jts.geom.Polygon;
+import org.locationtech.jts.geom.PrecisionModel;
+import org.locationtech.jts.operation.distance.DistanceOp;
+import org.locationtech.jts.operation.linemerge.LineMerger;
+import org.locationtech.jts.operation.overlayng.OverlayNG;
+import org.locationtech.jts.operation.valid.IsValidOp;
+import org.locationtech.jts.operation.valid.TopologyValidationError;
+import org.locationtech.jts.precision.GeometryPrecisionReducer;
+
+/** Functions that compute new shapes: overlays, centres and nearest places. */
+public final class GeometryProcessing {
+  private GeometryProcessing() {}
+
+  public static void defineIn(FunctionRegistry library) {
+    library
+        .define("st_centroid", GEOMETRY)
+        .returns(GEOMETRY, FLAT.on(GeometryProcessing::noPoint, row -> row.shape(0).getCentroid()));
+    library
+        .define("st_pointonsurface", GEOMETRY)
+        .returns(
+            GEOMETRY,
+            KEEP_Z.on(GeometryProcessing::noPoint, row -> row.shape(0).getInteriorPoint()));
+    unary(library, "st_convexhull", HullFunctions::convexHull);
+    library
+        .define("st_boundary", GEOMETRY)
+        .returns(GEOMETRY, AS_FIRST.on(row -> Boundaries.of(row.shape(0))));
+    library
+        .define("st_makevalid", GEOMETRY)
+        .returns(GEOMETRY, KEEP_Z.on(row -> MakeValid.of(row.shape(0))));
+    unary(library, "st_unaryunion", shape -> union(List.of(shape), shape));
+    unary(library, "st_linemerge", GeometryProcessing::mergeLines);
+    library
+        .define("st_reduceprecision", GEOMETRY, DOUBLE)
+        .returns(
+            GEOMETRY, KEEP_Z.on(empty -> empty, row -> reducePrecision(row.shape(0), row.real(1))));
+    library
+        .define("st_centroid", GEOGRAPHY)
+        .optional(BOOLEAN)
+        .returns(GEOGRAPHY, GeometryProcessing::geodesicCentroid);
+    library
+        .define("st_clipbybox2d", GEOMETRY, BOX2D)
+        .returns(GEOMETRY, row -> clip(row.shape(0), (Box) row.get(1)));
+    library
+        .define("st_isvaliddetail", GEOMETRY)
+        .returns(Type.RECORD, row -> validity(row.shape(0)));
+    defineOverlays(library);
+    BufferFunctions.defineIn(library);
+    LinearReferencing.defineIn(library);
+    Simplification.defineIn(library);
+    TransformFunctions.defineIn(library);
+  }
+
+  private static void defineOverlays(FunctionRegistry library) {
+    binary(library, "st_intersection", GeometryProcessing::intersection);
+    binary(library, "st_difference", GeometryProcessing::difference);
+    library
+        .define("st_union", GEOMETRY_ARRAY)
+        .returns(
+            GEOMETRY,
+            row ->
+                row.array(0).size() == 1
+                    ? row.array(0).getFirst()
+                    : KEEP_Z.apply(row, GeometryProcessing::unionOf));
+    // The aggregate dissolves even a single shape.
+    library
+        .define("union_of_rows", GEOMETRY_ARRAY)
+        .returns(GEOMETRY, KEEP_Z.on(GeometryProcessing::unionOf));
+    binary(library, "st_union", (a, b) -> merge(a, b, OverlayNG.UNION));
+    binary(library, "st_symdifference", (a, b) -> merge(a, b, OverlayNG.SYMDIFFERENCE));
+    binary(
+        library,
+        "st_closestpoint",
+        (a, b) ->
+            a.isEmpty() || b.isEmpty()
+                ? null
+                : a.getFactory().createPoint(flat(DistanceOp.nearestPoints(a, b)[0])));
+    binary(
+        library,
+        "st_shortestline",
+        (a, b) ->
+            a.isEmpty() || b.isEmpty()
+                ? null
+                : a.getFactory()
+                    .createLineString(
+                        GeometryConstructors.vertices(
+                            List.of(DistanceOp.nearestPoints(a, b)), Dimensions.XY)));
+
+    library
+        .define("st_intersection", GEOGRAPHY, GEOGRAPHY)
+        .remembers(
+            GEOGRAPHY,
+            () ->
+                TransformFunctions.inMetres(
+                    2,
+                    (shapes, _) ->
+                        KEEP_Z.apply(
+                            shapes.getFirst(),
+                            shapes.getLast(),
+                            GeometryProcessing::intersection)));
+  }
+
+  /** An empty shape is its own result. */
+  private static void unary(
+      FunctionRegistry library, String name, UnaryOperator<Geometry> function) {
+    library
+        .define(name, GEOMETRY)
+        .returns(GEOMETRY, KEEP_Z.on(empty -> empty, row -> function.apply(row.shape(0))));
+  }
+
+  private static void binary(
+      FunctionRegistry library, String name, BinaryOperator<Geometry> function) {
+    library
+        .define(name, GEOMETRY, GEOMETRY)
+        .remembers(
+            GEOMETRY,
+            PreparedPair.bodies((_, row) -> KEEP_Z.apply(row.shape(0), row.shape(1), function)));
+  }
+
+  private static Geometry noPoint(Geometry like) {
+    return like.getFactory().createPoint();
+  }
+
+  private static Geometry reducePrecision(Geometry shape, double grid) {
+    return grid == 0
+        ? shape.copy()
+        : GeometryPrecisionReducer.reduce(shape, new PrecisionModel(1 / grid));
+  }
+
+  /** What lies inside the box. As in PostGIS, a piece that lies wholly on its rim does not. */
+  private static Geometry clip(Geometry shape, Box box) {
+    if (shape.isEmpty() || box.contains(Box.of(shape))) {
+      return shape;
+    }
+    if (!box.intersects(Box.of(shape))) {
+      return Dimensions.XY.force(GeometryConstructors.emptyLike(shape));
+    }
+    if (box.area() == 0) {
+      return null;
+    }
+    return KEEP_Z.apply(
+        shape, GeometryConstructors.ofBox(box, shape.getSRID()), GeometryProcessing::inside);
+  }
+
+  private static Geometry inside(Geometry shape, Geometry window) {
+
+    return shape
+        .getFactory()
+        .buildGeometry(
+            Geodesy.simpleParts(shape).stream()
+                .flatMap(part -> piecesInside(part, window).stream())
+                .toList());
+  }
+
+  /** What lies only on the window's rim is left out. */
+  private static List<Geometry> piecesInside(Geometry part, Geometry window) {
+    List<Geometry> pieces =
+        Geodesy.simpleParts(intersection(part, window)).stream()
+            .filter(piece -> piece instanceof Polygon || !window.getBoundary().covers(piece))
+            .toList();
+    boolean collapsed = pieces.stream().anyMatch(piece -> !(piece instanceof Polygon));
+    if (part instanceof Polygon && collapsed && !part.isValid()) {
+      throw SqlException.unsupported("ST_ClipByBox2D of an invalid polygon", "Use ST_MakeValid.");
+    }
+    return pieces;
+  }
+
+  private static Geometry geodesicCentroid(Arguments row) {
+    Geometry shape = row.shape(0);
+    if (shape.isEmpty()) {
+      return shape.getFactory().createGeometryCollection();
+    }
+    return shape instanceof Point
+        ? shape
+        : shape
+            .getFactory()
+            .createPoint(GeodesicCentroid.of(shape, PreparedPair.earth(row.truth(1, true))));
+  }
+
+  private static Coordinate flat(Coordinate at) {
+    return new Coordinate(at.x, at.y);
+  }
+
+  /** JTS overlays no general collections, so they are taken part by part. */
+  private static boolean isMixed(Geometry shape) {
+    return GeometryType.of(shape) == GeometryType.GEOMETRYCOLLECTION;
+  }
+
+  static Geometry intersection(Geometry a, Geometry b) {
+    if (a.isEmpty() || b.isEmpty()) {
+      return b.isEmpty() ? b : a;
+    }
+    if (isMixed(a)) {
+      return union(Geodesy.simpleParts(a).stream().map(part -> intersection(part, b)).toList(), a);
+    }
+    return isMixed(b) ? intersection(b, a) : Overlays.overlay(a, b, OverlayNG.INTERSECTION);
+  }
+
+  static Geometry difference(Geometry a, Geometry b) {
+    if (a.isEmpty() || b.isEmpty()) {
+      return a;
+    }
+    if (isMixed(a)) {
+      return union(Geodesy.simpleParts(a).stream().map(part -> difference(part, b)).toList(), a);
+    }
+    if (isMixed(b)) {
+      Geometry rest = a;
+      for (Geometry part : Geodesy.simpleParts(b)) {
+        rest = difference(rest, part);
+      }
+      return rest;
+    }
+    return Overlays.overlay(a, b, OverlayNG.DIFFERENCE);
+  }
+
+  /**
+   * A union or a symmetric difference. Shapes whose boxes are apart are put together as they are.
+   */
+  private static Geometry merge(Geometry a, Geometry b, int operation) {
+    if (a.isEmpty() || b.isEmpty()) {
+      return (operation == OverlayNG.UNION ? a.isEmpty() : !b.isEmpty()) ? b : a;
+    }
+    if (!Box.of(a).intersects(Box.of(b))) {
+      return a.getFactory()
+          .buildGeometry(
+              Stream.concat(Geometries.parts(a).stream(), Geometries.parts(b).stream()).toList());
+    }
+    if (!isMixed(a) && !isMixed(b)) {
+      return Overlays.overlay(a, b, operation);
+    }
+    return union(
+        operation == OverlayNG.UNION ? List.of(a, b) : List.of(difference(a, b), difference(b, a)),
+        a);
+  }
+
+  private static Geometry unionOf(Arguments row) {
+    List<Geometry> shapes = GeometryConstructors.shapes(row.array(0));
+    if (shapes.stream().allMatch(Geometry::isEmpty)) {
+      return shapes.stream().max(Comparator.comparing(GeometryType::of)).orElse(null);
+    }
+    return union(shapes, shapes.getFirst());
+  }
+
+  private static Geometry union(List<Geometry> shapes, Geometry like) {
+    Geometry union = Overlays.union(shapes, like.getFactory());
+    // PostGIS lists points in the order of their coordinates.
+    return union.getDimension() == 0 ? union.norm() : union;
+  }
+
+  static Geometry mergeLines(Geometry shape) {
+    LineMerger merger = new LineMerger();
+    merger.add(GeometryConstructors.extract(shape, 1));
+    return shape.getFactory().buildGeometry(merger.getMergedLineStrings());
+  }
+
+  private static Object validity(Geometry shape) {
+    TopologyValidationError error = new IsValidOp(shape).getValidationError();
+    return error == null
+        ? RecordFields.VALIDITY.of(1L, null, null)
+        : RecordFields.VALIDITY.of(
+            0L, GeometryAccessors.reason(error), GeometryAccessors.location(error));
+  }
+}

@@ -1,0 +1,65 @@
+package org.geoquilt.expression.function.spatial;
+
+import java.util.Collection;
+import java.util.List;
+import org.geoquilt.runtime.Checkpoint;
+import org.geoquilt.runtime.HeapGuard;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.GeometryFactory;
+import org.locationtech.jts.geom.TopologyException;
+import org.locationtech.jts.noding.MCIndexNoder;
+import org.locationtech.jts.noding.Noder;
+import org.locationtech.jts.noding.ValidatingNoder;
+import org.locationtech.jts.operation.overlayng.OverlayNG;
+import org.locationtech.jts.operation.overlayng.OverlayNGRobust;
+import org.locationtech.jts.operation.union.UnaryUnionOp;
+import org.locationtech.jts.operation.union.UnionStrategy;
+import org.locationtech.jts.util.AssertionFailedException;
+
+/** The results of {@link OverlayNGRobust}, under the watch of {@link InterruptibleNoder}. */
+final class Overlays {
+  /** The copies that noding makes, and a share of a monotone chain. */
+  private static final long BYTES_PER_VERTEX = 100;
+
+  private static final UnionStrategy PAIRWISE =
+      new UnionStrategy() {
+        @Override
+        public Geometry union(Geometry one, Geometry other) {
+          return overlay(one, other, OverlayNG.UNION);
+        }
+
+        @Override
+        public boolean isFloatingPrecision() {
+          return true;
+        }
+      };
+
+  private Overlays() {}
+
+  /** The operation is one of {@link OverlayNG}'s. */
+  static Geometry overlay(Geometry one, Geometry other, int operation) {
+    Checkpoint.pass();
+    long vertices = (long) one.getNumPoints() + other.getNumPoints();
+    try (HeapGuard guard = new HeapGuard()) {
+      Noder noder =
+          new ValidatingNoder(
+              new MCIndexNoder(new InterruptibleNoder(guard, BYTES_PER_VERTEX * vertices)));
+      try {
+        return OverlayNG.overlay(one, other, operation, one.getPrecisionModel(), noder);
+      } catch (TopologyException | AssertionFailedException _) {
+        // Rounding defeated the plain way. Snapping needs about as much memory.
+        return OverlayNGRobust.overlay(one, other, operation);
+      }
+    }
+  }
+
+  static Geometry union(Geometry shape) {
+    return union(List.of(shape), shape.getFactory());
+  }
+
+  static Geometry union(Collection<Geometry> shapes, GeometryFactory factory) {
+    UnaryUnionOp union = new UnaryUnionOp(shapes, factory);
+    union.setUnionFunction(PAIRWISE);
+    return union.union();
+  }
+}

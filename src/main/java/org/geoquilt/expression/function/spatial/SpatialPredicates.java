@@ -1,0 +1,207 @@
+package org.geoquilt.expression.function.spatial;
+
+import static org.geoquilt.data.type.Type.BOOLEAN;
+import static org.geoquilt.data.type.Type.BYTEA;
+import static org.geoquilt.data.type.Type.DOUBLE;
+import static org.geoquilt.data.type.Type.GEOGRAPHY;
+import static org.geoquilt.data.type.Type.GEOMETRY;
+import static org.geoquilt.data.type.Type.INTEGER;
+import static org.geoquilt.data.type.Type.TEXT;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.BiPredicate;
+import java.util.function.Supplier;
+import org.geoquilt.data.type.Geometries;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.type.ValueOrder;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.expression.function.Arguments;
+import org.geoquilt.expression.function.FunctionRegistry;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.GeocentricBox;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.IntersectionMatrix;
+import org.locationtech.jts.geom.Point;
+import org.locationtech.jts.operation.relateng.RelatePredicate;
+import org.locationtech.jts.operation.relateng.TopologyPredicate;
+
+/** PostGIS's predicates and box operators. */
+public final class SpatialPredicates {
+  private SpatialPredicates() {}
+
+  public static void defineIn(FunctionRegistry library) {
+    library
+        .define("st_intersects", GEOMETRY, GEOMETRY)
+        .remembers(BOOLEAN, PreparedPair.bodies((pair, _) -> pair.intersects()));
+    library
+        .define("st_disjoint", GEOMETRY, GEOMETRY)
+        .remembers(BOOLEAN, PreparedPair.bodies((pair, _) -> !pair.intersects()));
+    topological(library, "st_contains", RelatePredicate::contains, RelatePredicate::within);
+    topological(library, "st_within", RelatePredicate::within, RelatePredicate::contains);
+    topological(library, "st_covers", RelatePredicate::covers, RelatePredicate::coveredBy);
+    topological(library, "st_coveredby", RelatePredicate::coveredBy, RelatePredicate::covers);
+    topological(library, "st_touches", RelatePredicate::touches, RelatePredicate::touches);
+    topological(library, "st_overlaps", RelatePredicate::overlaps, RelatePredicate::overlaps);
+    topological(library, "st_crosses", RelatePredicate::crosses, RelatePredicate::crosses);
+    topological(
+        library,
+        "st_containsproperly",
+        () -> RelatePredicate.matches("T**FF*FF*"),
+        () -> RelatePredicate.matches("TFF*FF***"));
+    library
+        .define("st_equals", GEOMETRY, GEOMETRY)
+        .remembers(BOOLEAN, PreparedPair.bodies(SpatialPredicates::areEqual));
+    library
+        .define("st_orderingequals", GEOMETRY, GEOMETRY)
+        .returns(BOOLEAN, row -> ValueOrder.equal(GEOMETRY, row.get(0), row.get(1)));
+    library
+        .define("st_relate", GEOMETRY, GEOMETRY)
+        .remembers(TEXT, PreparedPair.bodies((pair, _) -> pair.matrix().toString()));
+    library
+        .define("st_relate", GEOMETRY, GEOMETRY, TEXT)
+        .remembers(
+            BOOLEAN,
+            PreparedPair.bodies(
+                (pair, row) -> pair.matrix().matches(nine(row.text(2).toUpperCase(Locale.ROOT)))));
+    library
+        .define("st_relatematch", TEXT, TEXT)
+        .returns(BOOLEAN, row -> IntersectionMatrix.matches(nine(row.text(0)), nine(row.text(1))));
+    library
+        .define("st_dwithin", GEOMETRY, GEOMETRY, DOUBLE)
+        .remembers(BOOLEAN, PreparedPair.bodies(SpatialPredicates::isWithin));
+    ofBoxes(library, "&&", Box::intersects);
+    ofBoxes(library, "~", Box::contains);
+    ofBoxes(library, "@", (a, b) -> b.contains(a));
+    ofBoxes(library, "<<", (a, b) -> a.maxX() < b.minX());
+    ofBoxes(library, ">>", (a, b) -> a.minX() > b.maxX());
+    ofBoxes(library, "<<|", (a, b) -> a.maxY() < b.minY());
+    ofBoxes(library, "|>>", (a, b) -> a.minY() > b.maxY());
+    library
+        .define("~=", GEOMETRY, GEOMETRY)
+        .returns(BOOLEAN, row -> Arrays.equals(boxKey(row.shape(0)), boxKey(row.shape(1))));
+    defineOnGeography(library);
+    defineForPlanner(library);
+  }
+
+  private static void defineForPlanner(FunctionRegistry library) {
+    library.define("box_key", GEOMETRY).returns(BYTEA, row -> boxKey(row.shape(0)));
+    for (Type type : List.of(GEOMETRY, GEOGRAPHY)) {
+      library
+          .define("srid_unless_empty", type)
+          .returns(
+              INTEGER, row -> row.shape(0).isEmpty() ? null : Long.valueOf(row.shape(0).getSRID()));
+    }
+    library
+        .define("fail_on_mixed_srids", INTEGER, INTEGER)
+        .returns(
+            BOOLEAN,
+            row -> {
+              if (!row.get(0).equals(row.get(1))) {
+                throw Geometries.mixedSrids(row.get(0).toString(), row.get(1).toString());
+              }
+              return false;
+            });
+  }
+
+  private static void defineOnGeography(FunctionRegistry library) {
+    library
+        .define("geocentric_reach", GEOGRAPHY)
+        .returns(DOUBLE, row -> new GeocentricBox(row.shape(0)).reach());
+    library
+        .define("&&", GEOGRAPHY, GEOGRAPHY)
+        .returns(
+            BOOLEAN,
+            row -> new GeocentricBox(row.shape(0)).intersects(new GeocentricBox(row.shape(1))));
+    library
+        .define("st_dwithin", GEOGRAPHY, GEOGRAPHY, DOUBLE)
+        .optional(BOOLEAN)
+        .remembers(
+            BOOLEAN,
+            PreparedPair.bodies(
+                (pair, row) -> pair.isWithinMetres(row.real(2), row.truth(3, true))));
+    library
+        .define("st_intersects", GEOGRAPHY, GEOGRAPHY)
+        .remembers(BOOLEAN, PreparedPair.bodies((pair, _) -> pair.isWithinMetres(0, true)));
+    library
+        .define("st_covers", GEOGRAPHY, GEOGRAPHY)
+        .remembers(BOOLEAN, PreparedPair.bodies((pair, row) -> coversPoint(pair, row.shape(1))));
+    library
+        .define("st_coveredby", GEOGRAPHY, GEOGRAPHY)
+        .remembers(BOOLEAN, PreparedPair.bodies((pair, row) -> coversPoint(pair, row.shape(0))));
+  }
+
+  private static void topological(
+      FunctionRegistry library,
+      String name,
+      Supplier<TopologyPredicate> predicate,
+      Supplier<TopologyPredicate> converse) {
+
+    library
+        .define(name, GEOMETRY, GEOMETRY)
+        .remembers(
+            BOOLEAN,
+            PreparedPair.bodies(
+                (pair, row) -> !eitherEmpty(row) && pair.relate(predicate, converse)));
+  }
+
+  private static void ofBoxes(FunctionRegistry library, String symbol, BiPredicate<Box, Box> test) {
+    library
+        .define(symbol, GEOMETRY, GEOMETRY)
+        .returns(
+            BOOLEAN,
+            row ->
+                !eitherEmpty(row)
+                    && test.test(
+                        Box.of(row.shape(0)).inSinglePrecision(),
+                        Box.of(row.shape(1)).inSinglePrecision()));
+  }
+
+  /** The cells of a DE-9IM matrix or pattern. */
+  private static String nine(String cells) {
+    if (!cells.matches("(?i)[TF*012]{9}")) {
+      throw Arguments.invalid(
+          "\"" + cells + "\" is not nine of the characters T, F, *, 0, 1 and 2");
+    }
+    return cells;
+  }
+
+  private static boolean eitherEmpty(Arguments row) {
+    return row.shape(0).isEmpty() || row.shape(1).isEmpty();
+  }
+
+  private static boolean areEqual(PreparedPair pair, Arguments row) {
+    return eitherEmpty(row)
+        ? row.shape(0).isEmpty() && row.shape(1).isEmpty()
+        : pair.relate(RelatePredicate::equalsTopo, RelatePredicate::equalsTopo);
+  }
+
+  /** What {@code ~=} compares: the box in single precision, as bytes. Every empty shape has one. */
+  private static byte[] boxKey(Geometry shape) {
+    Box box = Box.of(shape).inSinglePrecision();
+    ByteBuffer key = ByteBuffer.allocate(4 * Float.BYTES);
+    for (double side : new double[] {box.minX(), box.minY(), box.maxX(), box.maxY()}) {
+      key.putFloat((float) side + 0f);
+    }
+    return key.array();
+  }
+
+  private static boolean isWithin(PreparedPair pair, Arguments row) {
+    double limit = row.real(2);
+    if (limit < 0) {
+      throw Arguments.invalid("Tolerance cannot be less than zero");
+    }
+    return !eitherEmpty(row)
+        && Box.of(row.shape(0)).widen(2 * limit, 2 * limit).intersects(Box.of(row.shape(1)))
+        && pair.distance() <= limit;
+  }
+
+  private static boolean coversPoint(PreparedPair pair, Geometry covered) {
+    if (!(covered instanceof Point)) {
+      throw SqlException.unsupported("covering a geography other than a point");
+    }
+    return pair.isWithinMetres(0, true);
+  }
+}

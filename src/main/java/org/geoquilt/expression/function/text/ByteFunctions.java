@@ -1,0 +1,71 @@
+package org.geoquilt.expression.function.text;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.geoquilt.data.type.Type.BYTEA;
+import static org.geoquilt.data.type.Type.INTEGER;
+import static org.geoquilt.data.type.Type.TEXT;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
+import java.util.Base64;
+import java.util.HexFormat;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.expression.function.FunctionRegistry;
+
+/** Functions of bytes: lengths, digests and encodings. */
+public final class ByteFunctions {
+  private static final CharMatcher SPACE = CharMatcher.anyOf(" \t\n\r");
+  private static final int BYTES_PER_LINE = 57;
+
+  private ByteFunctions() {}
+
+  @SuppressWarnings("deprecation")
+  public // MD5 is what the SQL function is defined to compute.
+  static void defineIn(FunctionRegistry library) {
+    library
+        .define("octet_length", TEXT)
+        .returns(INTEGER, row -> row.text(0).getBytes(UTF_8).length);
+    library.define("octet_length length", BYTEA).returns(INTEGER, row -> row.bytes(0).length);
+    library
+        .define("md5", TEXT)
+        .returns(TEXT, row -> Hashing.md5().hashString(row.text(0), UTF_8).toString());
+    library
+        .define("md5", BYTEA)
+        .returns(TEXT, row -> Hashing.md5().hashBytes(row.bytes(0)).toString());
+    library
+        .define("sha256", BYTEA)
+        .returns(BYTEA, row -> Hashing.sha256().hashBytes(row.bytes(0)).asBytes());
+    library
+        .define("||", BYTEA, BYTEA)
+        .returns(BYTEA, row -> Bytes.concat(row.bytes(0), row.bytes(1)));
+    library
+        .define("encode", BYTEA, TEXT)
+        .returns(
+            TEXT,
+            row ->
+                isHex(row.text(1)) ? HexFormat.of().formatHex(row.bytes(0)) : base64(row.bytes(0)));
+    library
+        .define("decode", TEXT, TEXT)
+        .returns(
+            BYTEA,
+            row ->
+                isHex(row.text(1))
+                    ? HexFormat.of().parseHex(SPACE.removeFrom(row.text(0)))
+                    : Base64.getDecoder().decode(SPACE.removeFrom(row.text(0))));
+  }
+
+  /** Every full line ends with a newline, the last one too. */
+  private static String base64(byte[] bytes) {
+    String lines =
+        Base64.getMimeEncoder(BYTES_PER_LINE / 3 * 4, new byte[] {'\n'}).encodeToString(bytes);
+    return bytes.length > 0 && bytes.length % BYTES_PER_LINE == 0 ? lines + "\n" : lines;
+  }
+
+  private static boolean isHex(String encoding) {
+    if (!encoding.equalsIgnoreCase("hex") && !encoding.equalsIgnoreCase("base64")) {
+      throw SqlException.unsupported("the encoding \"" + encoding + "\"");
+    }
+    return encoding.equalsIgnoreCase("hex");
+  }
+}

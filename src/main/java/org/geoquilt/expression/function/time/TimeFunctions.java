@@ -1,0 +1,271 @@
+package org.geoquilt.expression.function.time;
+
+import static org.geoquilt.data.type.Type.BIGINT;
+import static org.geoquilt.data.type.Type.DATE;
+import static org.geoquilt.data.type.Type.DOUBLE;
+import static org.geoquilt.data.type.Type.INTEGER;
+import static org.geoquilt.data.type.Type.INTERVAL;
+import static org.geoquilt.data.type.Type.NUMERIC;
+import static org.geoquilt.data.type.Type.REAL;
+import static org.geoquilt.data.type.Type.TEXT;
+import static org.geoquilt.data.type.Type.TIME;
+import static org.geoquilt.data.type.Type.TIMESTAMP;
+import static org.geoquilt.data.type.Type.TIMESTAMPTZ;
+
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoField;
+import java.util.List;
+import org.geoquilt.data.type.Interval;
+import org.geoquilt.data.type.Times;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.expression.Casts;
+import org.geoquilt.expression.function.Arguments;
+import org.geoquilt.expression.function.FunctionRegistry;
+import org.geoquilt.expression.function.math.NumberTemplate;
+
+/** Operators and functions of dates, timestamps and intervals. The time zone is always UTC. */
+public final class TimeFunctions {
+  private TimeFunctions() {}
+
+  public static void defineIn(FunctionRegistry library) {
+    for (Type type : List.of(TIMESTAMP, TIMESTAMPTZ)) {
+      library
+          .define("+", type, INTERVAL)
+          .returns(type, row -> add(row.integer(0), row.interval(1)));
+      library
+          .define("+", INTERVAL, type)
+          .returns(type, row -> add(row.integer(1), row.interval(0)));
+      library
+          .define("-", type, INTERVAL)
+          .returns(type, row -> add(row.integer(0), row.interval(1).negated()));
+      library
+          .define("-", type, type)
+          .returns(INTERVAL, row -> ofMicros(Math.subtractExact(row.integer(0), row.integer(1))));
+      library
+          .define("age", type, type)
+          .returns(INTERVAL, row -> age(row.integer(0), row.integer(1)));
+      library
+          .define("date_trunc", TEXT, type)
+          .returns(type, row -> TimeFields.truncate(row.text(0), row.integer(1)));
+      library.define("date_bin", INTERVAL, type, type).returns(type, TimeFunctions::bin);
+      library.define("date", type).returns(DATE, row -> Casts.convert(row.get(0), type, DATE));
+      library
+          .define("to_char", type, TEXT)
+          .returns(
+              TEXT, row -> TimeTemplate.print(row.integer(0), row.text(1), type == TIMESTAMPTZ));
+    }
+    for (Type type : List.of(DATE, TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL)) {
+      library
+          .define("extract", TEXT, type)
+          .returns(NUMERIC, row -> TimeFields.extract(row.text(0), type, row.get(1)));
+      library.define("date_part", TEXT, type).returns(DOUBLE, TimeFunctions::datePart);
+    }
+    library.define("date", DATE).returns(DATE, row -> row.get(0));
+    library
+        .define("+", DATE, INTERVAL)
+        .returns(TIMESTAMP, row -> add(Times.timestamp(row.integer(0), 0), row.interval(1)));
+    library
+        .define("+", INTERVAL, DATE)
+        .returns(TIMESTAMP, row -> add(Times.timestamp(row.integer(1), 0), row.interval(0)));
+    library
+        .define("-", DATE, INTERVAL)
+        .returns(
+            TIMESTAMP, row -> add(Times.timestamp(row.integer(0), 0), row.interval(1).negated()));
+    library
+        .define("timezone", TEXT, TIMESTAMP)
+        .returns(TIMESTAMPTZ, row -> Times.instant(row.integer(1), Times.zone(row.text(0))));
+    library
+        .define("timezone", TEXT, TIMESTAMPTZ)
+        .returns(TIMESTAMP, row -> wallClock(row.integer(1), Times.zone(row.text(0))));
+    library
+        .define("date_trunc", TEXT, TIMESTAMPTZ, TEXT)
+        .returns(
+            TIMESTAMPTZ,
+            row -> {
+              ZoneId zone = Times.zone(row.text(2));
+              return Times.instant(
+                  TimeFields.truncate(row.text(0), wallClock(row.integer(1), zone)), zone);
+            });
+    defineTimeOfDay(library);
+    defineIntervals(library);
+    defineConstructors(library);
+  }
+
+  private static void defineTimeOfDay(FunctionRegistry library) {
+    library
+        .define("+", DATE, TIME)
+        .returns(TIMESTAMP, row -> Times.timestamp(row.integer(0), row.integer(1)));
+    library
+        .define("+", TIME, DATE)
+        .returns(TIMESTAMP, row -> Times.timestamp(row.integer(1), row.integer(0)));
+    library
+        .define("+", TIME, INTERVAL)
+        .returns(TIME, row -> later(row.integer(0), row.interval(1)));
+    library
+        .define("+", INTERVAL, TIME)
+        .returns(TIME, row -> later(row.integer(1), row.interval(0)));
+    library
+        .define("-", TIME, INTERVAL)
+        .returns(TIME, row -> later(row.integer(0), row.interval(1).negated()));
+    library
+        .define("-", TIME, TIME)
+        .returns(INTERVAL, row -> new Interval(0, 0, row.integer(0) - row.integer(1)));
+  }
+
+  private static void defineIntervals(FunctionRegistry library) {
+    library
+        .define("justify_hours", INTERVAL)
+        .returns(
+            INTERVAL,
+            row -> {
+              Interval span = row.interval(0);
+              return new Interval(span.months(), 0, 0)
+                  .plus(
+                      ofMicros(
+                          Math.addExact(
+                              Math.multiplyExact(span.days(), Times.MICROS_PER_DAY),
+                              span.micros())));
+            });
+    library
+        .define("+", INTERVAL, INTERVAL)
+        .returns(INTERVAL, row -> row.interval(0).plus(row.interval(1)));
+    library
+        .define("-", INTERVAL, INTERVAL)
+        .returns(INTERVAL, row -> row.interval(0).plus(row.interval(1).negated()));
+    library.define("-", INTERVAL).returns(INTERVAL, row -> row.interval(0).negated());
+    library
+        .define("*", INTERVAL, DOUBLE)
+        .returns(INTERVAL, row -> row.interval(0).times(row.real(1)));
+    library
+        .define("*", DOUBLE, INTERVAL)
+        .returns(INTERVAL, row -> row.interval(1).times(row.real(0)));
+    library
+        .define("/", INTERVAL, DOUBLE)
+        .returns(INTERVAL, row -> row.interval(0).dividedBy(row.real(1)));
+  }
+
+  private static void defineConstructors(FunctionRegistry library) {
+    library.define("make_date", INTEGER, INTEGER, INTEGER).returns(DATE, TimeFunctions::makeDate);
+    library
+        .define("make_timestamp", INTEGER, INTEGER, INTEGER, INTEGER, INTEGER, DOUBLE)
+        .returns(TIMESTAMP, TimeFunctions::makeTimestamp);
+    library
+        .define("make_timestamptz", INTEGER, INTEGER, INTEGER, INTEGER, INTEGER, DOUBLE)
+        .returns(TIMESTAMPTZ, TimeFunctions::makeTimestamp);
+    library
+        .define("make_interval")
+        .optional(INTEGER, INTEGER, INTEGER, INTEGER, INTEGER, INTEGER, DOUBLE)
+        .returns(INTERVAL, TimeFunctions::makeInterval);
+    library
+        .define("to_timestamp", DOUBLE)
+        .returns(TIMESTAMPTZ, row -> Times.timestamp(0, micros(row.real(0))));
+    library
+        .define("to_timestamp", TEXT, TEXT)
+        .returns(TIMESTAMPTZ, row -> TimeTemplateParser.parse(row.text(0), row.text(1)));
+    library
+        .define("to_date", TEXT, TEXT)
+        .returns(
+            DATE,
+            row ->
+                Math.floorDiv(
+                    TimeTemplateParser.parse(row.text(0), row.text(1)), Times.MICROS_PER_DAY));
+    for (Type type : List.of(INTEGER, BIGINT, NUMERIC, REAL, DOUBLE)) {
+      library
+          .define("to_char", type, TEXT)
+          .returns(TEXT, row -> NumberTemplate.print(type, (Number) row.get(0), row.text(1)));
+    }
+  }
+
+  private static long add(long timestamp, Interval interval) {
+    LocalDateTime moved =
+        Times.calendar(timestamp).plusMonths(interval.months()).plusDays(interval.days());
+    return Times.timestamp(0, Math.addExact(Times.timestamp(moved), interval.micros()));
+  }
+
+  private static long later(long timeOfDay, Interval interval) {
+    return Math.floorMod(timeOfDay + interval.micros(), Times.MICROS_PER_DAY);
+  }
+
+  private static Interval ofMicros(long micros) {
+    return new Interval(0, (int) (micros / Times.MICROS_PER_DAY), micros % Times.MICROS_PER_DAY);
+  }
+
+  /** Field by field; a borrowed month has as many days as that of the earlier time. */
+  private static Interval age(long to, long from) {
+    if (to < from) {
+      return age(from, to).negated();
+    }
+    LocalDate later = Times.calendar(to).toLocalDate();
+    LocalDate earlier = Times.calendar(from).toLocalDate();
+    long micros =
+        Math.floorMod(to, Times.MICROS_PER_DAY) - Math.floorMod(from, Times.MICROS_PER_DAY);
+    int days = later.getDayOfMonth() - earlier.getDayOfMonth() - (micros < 0 ? 1 : 0);
+    int months =
+        (later.getYear() - earlier.getYear()) * 12
+            + later.getMonthValue()
+            - earlier.getMonthValue();
+    return new Interval(
+        months - (days < 0 ? 1 : 0),
+        days + (days < 0 ? earlier.lengthOfMonth() : 0),
+        Math.floorMod(micros, Times.MICROS_PER_DAY));
+  }
+
+  private static long bin(Arguments row) {
+    long stride = row.interval(0).spanMicros().longValueExact();
+    if (row.interval(0).months() != 0 || stride <= 0) {
+      throw SqlException.unsupported("a stride that is not positive, or has months or years,");
+    }
+    long excess = Math.floorMod(Math.subtractExact(row.integer(1), row.integer(2)), stride);
+    return Times.timestamp(0, Math.subtractExact(row.integer(1), excess));
+  }
+
+  private static double datePart(Arguments row) {
+    Type type = row.types().get(1) == DATE ? TIMESTAMP : row.types().get(1);
+    return TimeFields.extract(
+            row.text(0), type, Casts.convert(row.get(1), row.types().get(1), type))
+        .doubleValue();
+  }
+
+  private static long wallClock(long instant, ZoneId zone) {
+    return Times.timestamp(
+        Times.calendar(instant).atZone(ZoneOffset.UTC).withZoneSameInstant(zone).toLocalDateTime());
+  }
+
+  private static long makeDate(Arguments row) {
+    int year = (int) row.integer(0);
+    if (year == 0) {
+      throw new DateTimeException("there is no year 0");
+    }
+    return Times.checkedDate(
+        LocalDate.of(year < 0 ? year + 1 : year, (int) row.integer(1), (int) row.integer(2))
+            .toEpochDay());
+  }
+
+  private static long makeTimestamp(Arguments row) {
+    long minutes =
+        ChronoField.HOUR_OF_DAY.checkValidValue(row.integer(3)) * 60
+            + ChronoField.MINUTE_OF_HOUR.checkValidValue(row.integer(4));
+    if (!(row.real(5) >= 0 && row.real(5) <= 60)) {
+      throw new DateTimeException("seconds must be between 0 and 60");
+    }
+    return Times.timestamp(makeDate(row), minutes * Times.MICROS_PER_MINUTE + micros(row.real(5)));
+  }
+
+  private static Interval makeInterval(Arguments row) {
+    long minutes = row.integer(4, 0) * 60 + row.integer(5, 0);
+    return new Interval(
+        Math.toIntExact(row.integer(0, 0) * 12 + row.integer(1, 0)),
+        Math.toIntExact(row.integer(2, 0) * 7 + row.integer(3, 0)),
+        Math.addExact(
+            Math.multiplyExact(minutes, Times.MICROS_PER_MINUTE), micros(row.real(6, 0))));
+  }
+
+  private static long micros(double seconds) {
+    return (Long) Casts.convert(seconds * Times.MICROS_PER_SECOND, DOUBLE, BIGINT);
+  }
+}

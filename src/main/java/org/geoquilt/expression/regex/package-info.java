@@ -1,5 +1,0 @@
-/**
- * PostgreSQL's regular expressions, without back references and lookaround. A match and its groups
- * are those that PostgreSQL finds, and finding them takes time linear in the text.
- */
-package org.geoquilt.expression.regex;

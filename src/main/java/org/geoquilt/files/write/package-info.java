@@ -1,2 +1,0 @@
-/** Writes the result of a query as it arrives, holding only a bounded number of its rows. */
-package org.geoquilt.files.write;

@@ -1,0 +1,86 @@
+package org.geoquilt.geometry;
+
+/**
+ * Tests whether the edges of shapes come within a planar distance, in plain floating point. It
+ * leaves the few cases that rounding could decide to its caller. Interiors are not looked at.
+ */
+public final class EdgeDistance {
+  /** What the test found. */
+  public enum Verdict {
+    NEARER,
+    FARTHER,
+    TOO_CLOSE_TO_CALL
+  }
+
+  /** Far more than the rounding error of a distance, relative to the coordinates. */
+  private static final double ERROR = 0x1p-40;
+
+  private final double surelyNear;
+  private final double surelyFar;
+  private double least;
+
+  /**
+   * Prepares a test.
+   *
+   * @param around holds every point that it will be asked about
+   */
+  public EdgeDistance(double distance, Box around) {
+    double error = ERROR * (distance + around.magnitude()) + Math.sqrt(Double.MIN_NORMAL);
+    surelyNear = distance - error;
+    surelyFar = distance + error;
+  }
+
+  /** Whether shapes that touch are surely near enough, and squares of distances cannot overflow. */
+  public boolean isUsable() {
+    return surelyNear > 0 && surelyFar < 1e100;
+  }
+
+  public Verdict ofPoint(PreparedShape shape, double x, double y) {
+    least = Double.POSITIVE_INFINITY;
+    Box window = new Box(x, y, x, y).widen(surelyFar, surelyFar);
+    shape.any(window, outline -> outline.anyEdge(window, edge -> note(outline.xy, edge, x, y)));
+    return verdict();
+  }
+
+  /** For shapes whose edges do not cross. */
+  public Verdict ofShapes(PreparedShape one, PreparedShape other) {
+    least = Double.POSITIVE_INFINITY;
+    Box shared = other.bounds().widen(surelyFar, surelyFar);
+    one.any(shared, mine -> mine.anyEdge(shared, edge -> isNearEdge(other, mine.xy, edge)));
+    return verdict();
+  }
+
+  private boolean isNearEdge(PreparedShape shape, double[] xy, int edge) {
+    Box window = EdgePredicates.box(xy, edge).widen(surelyFar, surelyFar);
+    return shape.any(
+        window,
+        outline ->
+            outline.anyEdge(
+                window,
+                other ->
+                    note(outline.xy, other, xy[edge], xy[edge + 1])
+                        || note(outline.xy, other, xy[edge + 2], xy[edge + 3])
+                        || note(xy, edge, outline.xy[other], outline.xy[other + 1])
+                        || note(xy, edge, outline.xy[other + 2], outline.xy[other + 3])));
+  }
+
+  /** Takes in the distance from an edge to a point, and says whether that settles it. */
+  private boolean note(double[] xy, int edge, double x, double y) {
+    double alongX = xy[edge + 2] - xy[edge];
+    double alongY = xy[edge + 3] - xy[edge + 1];
+    double toX = x - xy[edge];
+    double toY = y - xy[edge + 1];
+    double squared = alongX * alongX + alongY * alongY;
+    double share = squared == 0 ? 0 : Math.clamp((toX * alongX + toY * alongY) / squared, 0.0, 1.0);
+    double offX = toX - share * alongX;
+    double offY = toY - share * alongY;
+    least = Math.min(least, Math.sqrt(offX * offX + offY * offY));
+    return least < surelyNear;
+  }
+
+  private Verdict verdict() {
+    return least < surelyNear
+        ? Verdict.NEARER
+        : least > surelyFar ? Verdict.FARTHER : Verdict.TOO_CLOSE_TO_CALL;
+  }
+}

@@ -1,0 +1,176 @@
+package org.geoquilt.geometry;
+
+import java.util.function.IntPredicate;
+
+/**
+ * A {@link Fragment} made ready for tests. It <em>witnesses</em> contact only: what it reports is
+ * true of the whole shape, and it reports all the contact that happens inside its cell.
+ */
+public final class PreparedFragment {
+  /** Consecutive edges under one box. */
+  private static final int STRETCH = 16;
+
+  final double[] xy;
+  final int[] edges;
+  final boolean isArea;
+  final boolean cornerInside;
+  final double cornerX;
+  final double cornerY;
+
+  /** The points for which this outline can say where they lie, less some that lie outside. */
+  final Box box;
+
+  private final Fragment fragment;
+
+  /** Made on first use. Threads may race to do so, with equal results. */
+  private volatile Box[] stretches;
+
+  /**
+   * Prepares a fragment.
+   *
+   * @param shapeBox the box of the whole shape
+   */
+  public PreparedFragment(Fragment fragment, Box shapeBox) {
+    Box cell = fragment.cell().level() == 0 ? Box.EVERYWHERE : fragment.cell().box();
+    this.fragment = fragment;
+    xy = fragment.coordinates();
+    edges = fragment.edges();
+    isArea = fragment.dimension() == 2;
+    cornerInside = fragment.cornerInside();
+    cornerX = cell.minX();
+    cornerY = cell.minY();
+    box = cell.intersection(shapeBox);
+  }
+
+  public Cell cell() {
+    return fragment.cell();
+  }
+
+  int[] chainEnds() {
+    return fragment.chainEnds();
+  }
+
+  /** True only if all of the window is in the interior. */
+  boolean encloses(Box window) {
+    return isArea
+        && box.contains(window)
+        && !anyEdge(window, _ -> true)
+        && isInside(window.minX(), window.minY());
+  }
+
+  /** Whether the two witness a shared point. */
+  boolean meets(PreparedFragment other) {
+    return box.intersects(other.box)
+        && (holdsVertexOf(other) || other.holdsVertexOf(this) || crosses(other));
+  }
+
+  /** If no edges meet, each chain is all inside or all outside: one vertex speaks for it. */
+  boolean holdsVertexOf(PreparedFragment other) {
+    if (!isArea) {
+      return false;
+    }
+    int vertex = 0;
+    for (int end : other.fragment.chainEnds()) {
+      while (vertex < end && !box.contains(other.xy[2 * vertex], other.xy[2 * vertex + 1])) {
+        vertex++;
+      }
+      if (vertex < end && isInside(other.xy[2 * vertex], other.xy[2 * vertex + 1])) {
+        return true;
+      }
+      vertex = end;
+    }
+    return false;
+  }
+
+  /** For the nudged point; so a point of the boundary may go either way. */
+  boolean isInside(double x, double y) {
+    boolean inside = cornerInside;
+    Box[] boxes = stretches();
+    for (int stretch = 0; stretch < boxes.length; stretch++) {
+      Box bounds = boxes[stretch];
+      if ((bounds.minY() <= y && y <= bounds.maxY() && bounds.minX() <= x)
+          || (bounds.minX() <= cornerX && cornerX <= bounds.maxX())) {
+        for (int i = stretch * STRETCH; i < stretchEnd(stretch); i++) {
+          inside ^= EdgePredicates.separates(xy, edges[i], cornerX, cornerY, x, y);
+        }
+      }
+    }
+    return inside;
+  }
+
+  /** Whether any edge whose box meets the window passes the test. */
+  boolean anyEdge(Box window, IntPredicate test) {
+    Box[] boxes = stretches();
+    for (int stretch = 0; stretch < boxes.length; stretch++) {
+      if (boxes[stretch].intersects(window)) {
+        for (int i = stretch * STRETCH; i < stretchEnd(stretch); i++) {
+          if (EdgePredicates.near(xy, edges[i], window) && test.test(edges[i])) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  boolean crosses(PreparedFragment other) {
+    Box[] mine = stretches();
+    Box[] theirs = other.stretches();
+    for (int stretch = 0; stretch < mine.length; stretch++) {
+      if (mine[stretch].intersects(other.box)) {
+        for (int otherStretch = 0; otherStretch < theirs.length; otherStretch++) {
+          if (mine[stretch].intersects(theirs[otherStretch])
+              && crosses(stretch, other, otherStretch, theirs[otherStretch])) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean crosses(int stretch, PreparedFragment other, int otherStretch, Box otherBounds) {
+    for (int i = stretch * STRETCH; i < stretchEnd(stretch); i++) {
+      if (EdgePredicates.near(xy, edges[i], otherBounds)) {
+        Box edgeBox = EdgePredicates.box(xy, edges[i]);
+        for (int j = otherStretch * STRETCH; j < other.stretchEnd(otherStretch); j++) {
+          if (EdgePredicates.near(other.xy, other.edges[j], edgeBox)
+              && EdgePredicates.meet(xy, edges[i], other.xy, other.edges[j])) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  private int stretchEnd(int stretch) {
+    return Math.min(edges.length, (stretch + 1) * STRETCH);
+  }
+
+  private Box[] stretches() {
+    Box[] boxes = stretches;
+    if (boxes == null) {
+      boxes = new Box[Math.ceilDiv(edges.length, STRETCH)];
+      for (int stretch = 0; stretch < boxes.length; stretch++) {
+        boxes[stretch] = bounds(edges[stretch * STRETCH], edges[stretchEnd(stretch) - 1] + 2);
+      }
+      stretches = boxes;
+    }
+    return boxes;
+  }
+
+  private Box bounds(int firstOffset, int lastOffset) {
+    double minX = xy[firstOffset];
+    double minY = xy[firstOffset + 1];
+    double maxX = minX;
+    double maxY = minY;
+    for (int at = firstOffset + 2; at <= lastOffset; at += 2) {
+      minX = xy[at] < minX ? xy[at] : minX;
+      maxX = xy[at] > maxX ? xy[at] : maxX;
+      minY = xy[at + 1] < minY ? xy[at + 1] : minY;
+      maxY = xy[at + 1] > maxY ? xy[at + 1] : maxY;
+    }
+    return new Box(minX, minY, maxX, maxY);
+  }
+}

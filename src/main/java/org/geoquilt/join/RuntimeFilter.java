@@ -1,0 +1,122 @@
+package org.geoquilt.join;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.geometry.PackedRTree;
+import org.geoquilt.geometry.SpatialForm;
+import org.geoquilt.join.index.BlockSummary;
+import org.geoquilt.join.index.JoinIndex;
+import org.geoquilt.join.index.SegmentIndex;
+import org.geoquilt.join.probe.FilteredSegmentIndex;
+import org.geoquilt.join.probe.GeometryIndex;
+import org.geoquilt.join.probe.SideIndex;
+import org.geoquilt.scan.SegmentScan;
+
+/**
+ * Tells which groups of a scan's rows may have a partner by one link, before any of them is read.
+ * Where a join index has been built it knows exactly. Elsewhere the partners' boxes decide.
+ */
+public final class RuntimeFilter {
+  private static final int BLOCKS_A_WORD = Long.SIZE / BlockSummary.GROUPS;
+
+  private final SpatialJoinOperator link;
+  private final KeyRanges ranges;
+  private final List<Near> layers;
+
+  /** For rows in these ranges. */
+  RuntimeFilter(SpatialJoinOperator link, KeyRanges ranges) {
+    this.link = link;
+    this.ranges = ranges;
+    layers = link.partners().stream().map(Near::new).toList();
+    if (link.stored != null && !link.stored.links().isEmpty()) {
+      // All at once, so that a branch asks each neighbour once and its dead rows are known.
+      layers.forEach(Near::rows);
+    }
+  }
+
+  /** Clears most of the groups of a piece's rows that have no partner, and no other. */
+  public void narrow(SegmentScan piece, BitSet groups) {
+    List<JoinIndex.Lookup> indexes = link.pointIndexes(piece.geometry(new int[0]));
+    BitSet missed = (BitSet) groups.clone();
+    for (int layer = 0; layer < layers.size(); layer++) {
+      Near near = layers.get(layer);
+      BitSet unindexed = (BitSet) missed.clone();
+      if (indexes != null) {
+        near.lookUp(indexes.get(layer).index(), missed, unindexed);
+      }
+      missed.andNot(near.meeting(SegmentIndex.of(piece.segment).runs, unindexed));
+    }
+    groups.andNot(missed);
+  }
+
+  /** The rows of one layer that are near the ranges and have output. */
+  private final class Near {
+    private final SideIndex partner;
+    private int[] rows;
+    private List<PackedRTree> boxes;
+
+    Near(SideIndex partner) {
+      this.partner = partner;
+    }
+
+    int[] rows() {
+      if (rows == null) {
+        rows =
+            partner.resolve(
+                partner.layer() instanceof FilteredSegmentIndex segment
+                    ? segment.near(ranges.intersection(segment.piece.ranges))
+                    : partner.layer().search(ranges::intersects));
+      }
+      return rows;
+    }
+
+    /**
+     * Takes the indexed groups out of the second set, and those with a partner out of the first.
+     */
+    void lookUp(JoinIndex index, BitSet missed, BitSet unindexed) {
+      long[] touched = new long[Math.ceilDiv(missed.length(), Long.SIZE)];
+      for (int group = missed.nextSetBit(0); group >= 0; ) {
+        int block = group / BlockSummary.GROUPS;
+        int end = (block + 1) * BlockSummary.GROUPS;
+        BlockSummary known = index.touched(block);
+        if (known != null) {
+          long live = Integer.toUnsignedLong(known.byLive((FilteredSegmentIndex) partner.layer()));
+          touched[block / BLOCKS_A_WORD] |= live << (block % BLOCKS_A_WORD * BlockSummary.GROUPS);
+          unindexed.clear(group, end);
+        }
+        group = missed.nextSetBit(end);
+      }
+      missed.andNot(BitSet.valueOf(touched));
+    }
+
+    BitSet meeting(PackedRTree runs, BitSet groups) {
+      if (!groups.isEmpty()) {
+        BitSet far = (BitSet) groups.clone();
+        boxes().forEach(some -> runs.clearGroupsMeeting(some, far));
+        groups.andNot(far);
+      }
+      return groups;
+    }
+
+    /** A giant has a tree of its own. */
+    private List<PackedRTree> boxes() {
+      if (boxes == null) {
+        GeometryIndex layer = partner.layer();
+        List<Box> ordinary = new ArrayList<>();
+        boxes = new ArrayList<>();
+        for (int row : rows()) {
+          if (layer.form(row) == SpatialForm.GIANT) {
+            boxes.add(layer.shape(row).boxes());
+          } else {
+            ordinary.add(layer.reach(row));
+          }
+        }
+        boxes.add(PackedRTree.over(ordinary.toArray(Box[]::new)));
+      }
+      return boxes;
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package org.geoquilt.join.index;
+
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import java.util.Arrays;
+import org.geoquilt.join.probe.FilteredSegmentIndex;
+import org.geoquilt.scan.SegmentScan;
+
+/**
+ * A block of {@link JoinIndexBlock} seen from its shapes: which groups of its rows each one
+ * touches.
+ */
+public final class BlockSummary {
+  /** The groups of rows in a block of points. */
+  public static final int GROUPS = (1 << JoinIndex.POINT_BLOCK_SHIFT) / SegmentScan.GROUP_ROWS;
+
+  static final BlockSummary NONE = JoinIndexBlock.NONE.touched();
+
+  private final int[] shapes;
+  private final int[] groups;
+
+  /** From a bit for each group, by the row of the shape. */
+  BlockSummary(Int2IntMap groupsOfShape) {
+    shapes = groupsOfShape.keySet().intStream().sorted().toArray();
+    groups = Arrays.stream(shapes).map(groupsOfShape::get).toArray();
+  }
+
+  /** A bit for each group in which some row touches a live shape. */
+  public int byLive(FilteredSegmentIndex layer) {
+    int live = 0;
+    for (int i = 0; i < shapes.length; i++) {
+      live |= groups[i] & -layer.liveBit(shapes[i]);
+    }
+    return live;
+  }
+
+  int bytes() {
+    return 64 + 2 * Integer.BYTES * shapes.length;
+  }
+}

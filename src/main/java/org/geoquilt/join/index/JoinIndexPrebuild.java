@@ -1,0 +1,47 @@
+package org.geoquilt.join.index;
+
+import java.util.List;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.geometry.PointTree.Where;
+import org.geoquilt.storage.Segment;
+
+/** Builds {@link JoinIndex}es for any contact before a query has asked for them. */
+public final class JoinIndexPrebuild {
+  private JoinIndexPrebuild() {}
+
+  /**
+   * Indexes the probes that have their homes in some ranges. It stops short when the indexes have
+   * half of their memory, and evicts none.
+   *
+   * @param partners segments that have no points
+   * @param checkpoint called often; it may pause, or throw to stop
+   */
+  public static void build(
+      Segment probes, List<Segment> partners, KeyRanges homes, Runnable checkpoint) {
+    List<Segment> shapes =
+        partners.stream()
+            .filter(each -> probes.srids().size() == 1 && each.srids().equals(probes.srids()))
+            .toList();
+    List<JoinIndex> indexes =
+        shapes.stream()
+            .map(each -> SegmentIndex.of(probes).joinIndex(probes, each, Where.ANYWHERE))
+            .toList();
+    for (int range = 0; range < homes.size() && !shapes.isEmpty(); range++) {
+      int shift = indexes.getFirst().blockShift;
+      int last = (probes.firstRowFrom(homes.endKey(range)) - 1) >> shift;
+      for (int block = probes.firstRowFrom(homes.firstKey(range)) >> shift;
+          block <= last;
+          block++) {
+        checkpoint.run();
+        for (int partner = 0; partner < shapes.size(); partner++) {
+          indexes.get(partner).buildAhead(block, probes, shapes.get(partner), checkpoint);
+        }
+      }
+    }
+  }
+
+  /** What all the join indexes of this process take. */
+  public static long bytes() {
+    return IndexSpace.COMMON.total(JoinIndex::heapBytes);
+  }
+}

@@ -1,0 +1,116 @@
+package org.geoquilt.join.nearest;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.PriorityQueue;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.type.ValueOrder;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.HeapSize;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.operator.memory.MemoryReservation;
+import org.geoquilt.plan.NearestSearch;
+import org.geoquilt.plan.SortKey;
+import org.locationtech.jts.geom.Geometry;
+
+/** For each row of a batch, the nearest partners seen so far. */
+final class NearestHeaps {
+  private static final int ENTRY_BYTES = 128;
+
+  private record Entry(Object[] keys, Object[] partner) {}
+
+  private final long count;
+  private final Comparator<Entry> order;
+  private final MemoryReservation memory;
+  private final IdentityHashMap<Geometry, Integer> holders = new IdentityHashMap<>();
+
+  /** The worst of each is at its head. */
+  private final List<PriorityQueue<Entry>> lists = new ArrayList<>();
+
+  NearestHeaps(NearestSearch plan, int rows, MemoryReservation memory) {
+    this.memory = memory;
+    count = plan.count();
+    order =
+        plan.order().stream()
+            .map(key -> by(key, plan.keys().get(key.column()).type()))
+            .reduce(Comparator::thenComparing)
+            .orElseThrow();
+    for (int row = 0; row < rows; row++) {
+      lists.add(new PriorityQueue<>(order.reversed()));
+    }
+  }
+
+  private static Comparator<Entry> by(SortKey key, Type type) {
+    Comparator<Object> ascending = (left, right) -> ValueOrder.compare(type, left, right);
+    Comparator<Object> values = key.descending() ? ascending.reversed() : ascending;
+    return Comparator.comparing(
+        entry -> entry.keys[key.column()],
+        key.nullsFirst() ? Comparator.nullsFirst(values) : Comparator.nullsLast(values));
+  }
+
+  /** Offers each pair to the list of its row. */
+  void offer(long[] rows, Batch keys, List<Vector> partners) {
+    for (int pair = 0; pair < rows.length; pair++) {
+      PriorityQueue<Entry> list = lists.get((int) rows[pair]);
+      Object[] key = values(keys.columns(), pair);
+      if (list.size() < count || order.compare(new Entry(key, null), list.element()) < 0) {
+        Entry entry = new Entry(key, values(partners, pair));
+        list.add(entry);
+        account(entry, 1);
+      }
+      if (list.size() > count) {
+        account(list.remove(), -1);
+      }
+    }
+  }
+
+  /** A shape is counted once, however many lists hold it. */
+  private void account(Entry entry, int change) {
+    long bytes = ENTRY_BYTES;
+    for (Object value : entry.partner) {
+      boolean shared = value instanceof Geometry shape && otherHolders(shape, change) > 0;
+      bytes += shared ? 0 : HeapSize.ofValue(value);
+    }
+    memory.add(change * bytes);
+  }
+
+  private int otherHolders(Geometry shape, int change) {
+    int now = holders.merge(shape, change, Integer::sum);
+    if (now == 0) {
+      holders.remove(shape);
+    }
+    return now - Math.max(0, change);
+  }
+
+  private static Object[] values(List<Vector> columns, int row) {
+    Object[] values = new Object[columns.size()];
+    Arrays.setAll(values, column -> columns.get(column).get(row));
+    return values;
+  }
+
+  /** Returns those of the rows whose lists are short, and empties those lists. */
+  int[] clearUnlessFull(int[] rows) {
+    int[] wanting = Arrays.stream(rows).filter(row -> lists.get(row).size() < count).toArray();
+    for (int row : wanting) {
+      lists.get(row).forEach(entry -> account(entry, -1));
+      lists.get(row).clear();
+    }
+    return wanting;
+  }
+
+  /** How far a row's last partner is; infinite if it has none. */
+  double lastDistance(int row) {
+    Entry last = lists.get(row).peek();
+    return last != null && last.keys[0] instanceof Double distance
+        ? distance
+        : Double.POSITIVE_INFINITY;
+  }
+
+  /** A row's partners, the nearest first. */
+  List<Object[]> of(int row) {
+    return lists.get(row).stream().sorted(order).map(Entry::partner).toList();
+  }
+}

@@ -1,6 +1,0 @@
-/**
- * Turns the joins of a logical plan into trees of {@link org.geoquilt.plan.Link}s.
- *
- * <p>Pure. The order in which a query names its tables never decides the result.
- */
-package org.geoquilt.join.planning;

@@ -1,0 +1,188 @@
+package org.geoquilt.join.preaggregate;
+
+import com.google.common.collect.AbstractIterator;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.RowNumbers;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.join.SpatialJoinOperator;
+import org.geoquilt.join.index.JoinIndex;
+import org.geoquilt.join.index.JoinIndexBlock;
+import org.geoquilt.operator.TaskContext;
+import org.geoquilt.plan.PreAggregate;
+import org.geoquilt.scan.RowRanges;
+import org.geoquilt.scan.SegmentScan;
+
+/**
+ * Runs a {@link PreAggregate} over one piece, a block of the join indexes at a time. Points that
+ * have the same list in every index are one <em>class</em>, and one of them goes on for all. Where
+ * an index is lacking, each point is a class of its own.
+ */
+public final class PreAggregation extends AbstractIterator<Batch> {
+  private static final int BLOCK_ROWS = 1 << JoinIndex.POINT_BLOCK_SHIFT;
+
+  /** Fewer points of a block than this are quicker to join than to fold. */
+  private static final int LEAST_ROWS = 16;
+
+  /** In classes this large, searching for the end of each stretch beats looking at every row. */
+  private static final int LEAST_MEAN_CLASS = 64;
+
+  private final SegmentScan piece;
+  private final TaskContext context;
+  private final RowRanges spans;
+
+  /** Null if some link cannot use its indexes for this piece. */
+  private final List<JoinIndex.Lookup> indexes;
+
+  private final List<PreAggregateTotal> totals;
+  private final IntArrayList representatives = new IntArrayList();
+
+  // The block in hand.
+  private final int[] rows;
+  private final int[] classOfRow;
+  private final Classes classes;
+
+  /**
+   * The classes of one block.
+   *
+   * @param sizes by class
+   * @param members one row of each class that has any
+   * @param filled the classes that have rows
+   * @param stretchEnds where each stretch of rows with one class ends
+   */
+  record Classes(int[] sizes, int[] members, IntArrayList filled, IntArrayList stretchEnds) {}
+
+  public PreAggregation(
+      PreAggregate plan,
+      SegmentScan piece,
+      RowRanges spans,
+      List<SpatialJoinOperator> links,
+      TaskContext context) {
+    this.piece = piece;
+    this.spans = spans;
+    this.context = context;
+    int most = Math.min(BLOCK_ROWS, piece.segment.rows());
+    rows = new int[most];
+    classOfRow = new int[most];
+    classes = new Classes(new int[most], new int[most], new IntArrayList(), new IntArrayList());
+    totals =
+        plan.totals().stream()
+            .map(total -> new PreAggregateTotal(total, plan.scan(), piece.segment, most))
+            .toList();
+    indexes = indexes(links, plan.geometry());
+  }
+
+  private List<JoinIndex.Lookup> indexes(List<SpatialJoinOperator> links, int geometry) {
+    List<JoinIndex.Lookup> all = new ArrayList<>();
+    for (SpatialJoinOperator link : links) {
+      if (link.plan.probesWith(geometry)) {
+        List<JoinIndex.Lookup> own = link.pointIndexes(piece.geometry(new int[0]));
+        if (own == null) {
+          return null;
+        }
+        all.addAll(own);
+      }
+    }
+    return all;
+  }
+
+  @Override
+  protected Batch computeNext() {
+    if (spans.isEmpty()) {
+      return endOfData();
+    }
+    while (!spans.isEmpty() && representatives.size() < Batch.TARGET_ROWS) {
+      context.checkpoint();
+      foldBlock(spans.first() / BLOCK_ROWS);
+    }
+    int[] standing = representatives.toIntArray();
+    representatives.clear();
+    List<Vector> sums = totals.stream().map(PreAggregateTotal::drain).toList();
+    return piece.batch(standing, context.ranges()).beside(new Batch(standing.length, sums));
+  }
+
+  private void foldBlock(int block) {
+    int count = 0;
+    int blockEnd = (int) Math.min(piece.segment.rows(), (block + 1L) * BLOCK_ROWS);
+    while (!spans.isEmpty() && spans.first() < blockEnd) {
+      int to = Math.min(spans.firstEnd(), blockEnd);
+      count += piece.select(spans.first(), to, rows, count);
+      spans.dropBefore(to);
+    }
+    if (count == 0) {
+      return;
+    }
+    int classCount = count < LEAST_ROWS || indexes == null ? 0 : classify(block, count);
+    if (classCount == 0) {
+      representatives.addElements(representatives.size(), rows, 0, count);
+    } else {
+      gather(count, classCount);
+    }
+    for (PreAggregateTotal total : totals) {
+      if (classCount == 0) {
+        total.addEach(rows, count);
+      } else {
+        total.addClasses(rows, classOfRow, count, classes);
+      }
+    }
+  }
+
+  /** Gives each row its class, and returns a bound on their number; 0 if they cannot be known. */
+  private int classify(int block, int count) {
+    int classCount = 1;
+    Arrays.fill(classOfRow, 0, count, 0);
+    for (JoinIndex.Lookup index : indexes) {
+      JoinIndexBlock contacts = index.block(block, count);
+      if (contacts == null || (long) classCount * contacts.lists() > rows.length) {
+        return 0;
+      }
+      contacts.refine(rows, count, block * BLOCK_ROWS, classOfRow);
+      classCount *= contacts.lists();
+    }
+    return classCount;
+  }
+
+  /** Lists where each stretch of rows with one class ends. */
+  private void findStretches(int count, int classCount) {
+    IntArrayList ends = classes.stretchEnds;
+    ends.clear();
+    if (classCount * LEAST_MEAN_CLASS <= count) {
+      for (int from = 0; from < count; from = ends.topInt()) {
+        ends.add(RowNumbers.runEnd(classOfRow, from, count));
+      }
+      return;
+    }
+    ends.size(count);
+    int[] found = ends.elements();
+    int size = 0;
+    for (int i = 1; i < count; i++) {
+      int change = classOfRow[i - 1] ^ classOfRow[i];
+      found[size] = i;
+      size += -change >>> (Integer.SIZE - 1);
+    }
+    found[size] = count;
+    ends.size(size + 1);
+  }
+
+  private void gather(int count, int classCount) {
+    int[] sizes = classes.sizes;
+    int[] members = classes.members;
+    Arrays.fill(sizes, 0, classCount, 0);
+    findStretches(count, classCount);
+    int[] ends = classes.stretchEnds.elements();
+    for (int i = 0, from = 0; from < count; from = ends[i++]) {
+      sizes[classOfRow[from]] += ends[i] - from;
+      members[classOfRow[from]] = rows[from];
+    }
+    classes.filled.clear();
+    for (int each = 0; each < classCount; each++) {
+      if (sizes[each] > 0) {
+        classes.filled.add(each);
+        representatives.add(members[each]);
+      }
+    }
+  }
+}

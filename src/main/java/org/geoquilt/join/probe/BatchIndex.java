@@ -1,0 +1,236 @@
+package org.geoquilt.join.probe;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.BitSet;
+import java.util.Set;
+import java.util.function.IntConsumer;
+import java.util.function.Predicate;
+import org.geoquilt.data.vector.RowNumbers;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.GeodesicShape;
+import org.geoquilt.geometry.Geodesy;
+import org.geoquilt.geometry.Grid;
+import org.geoquilt.geometry.PackedRTree;
+import org.geoquilt.geometry.PreparedShape;
+import org.geoquilt.geometry.Presence;
+import org.geoquilt.geometry.SpatialForm;
+import org.geoquilt.join.index.SegmentIndex;
+import org.geoquilt.plan.SpatialPredicate.Reach;
+import org.geoquilt.scan.StoredColumn;
+import org.locationtech.jts.geom.Geometry;
+
+/** A column of geometries, indexed in memory. Stored ones are not decoded if that can be helped. */
+public final class BatchIndex implements GeometryIndex {
+  /** The column behind the geometries; null if they were computed. */
+  public final StoredColumn stored;
+
+  private final Vector geometry;
+  private final Vector distance;
+  private final boolean byFragments;
+  private final EnvelopeExpansion expansion;
+  private final Box[] boxes;
+  private final Box[] reaches;
+  private final PreparedShape[] shapes;
+  private final GeodesicShape[] onSphere;
+
+  /** The rows with so many vertices that their box says little. */
+  private final BitSet large = new BitSet();
+
+  /** The row of each leaf. */
+  private final int[] order;
+
+  private final PackedRTree tree;
+
+  /**
+   * Indexes geometries.
+   *
+   * @param distance may be null; a row whose distance is NULL reaches nothing
+   * @param byFragments whether a stored giant is tested only by the fragments held here
+   */
+  public BatchIndex(
+      Vector geometry, Vector distance, EnvelopeExpansion expansion, boolean byFragments) {
+    stored = StoredColumn.tiledBehind(geometry);
+    this.geometry = stored == null ? geometry.flat() : stored;
+    this.distance = distance;
+    this.byFragments = byFragments && stored != null && expansion.reach() == Reach.CONTACT;
+    this.expansion = expansion;
+    boxes = new Box[geometry.size()];
+    reaches = new Box[boxes.length];
+    shapes = new PreparedShape[boxes.length];
+    onSphere = new GeodesicShape[expansion.needsGeometry() ? boxes.length : 0];
+    for (int row = 0; row < boxes.length; row++) {
+      boxes[row] = distance != null && distance.isNull(row) ? Box.EMPTY : measure(row);
+      double by = distance == null || distance.isNull(row) ? 0 : (Double) distance.get(row);
+      reaches[row] = expansion.of(boxes[row], expansion.needsGeometry() ? decoded(row) : null, by);
+    }
+    if (expansion.reach() == Reach.BOXES) {
+      large.clear();
+    }
+    order = stored == null ? inCurveOrder(boxes) : RowNumbers.range(0, boxes.length);
+    Box[] leaves = new Box[order.length];
+    for (int leaf = 0; leaf < leaves.length; leaf++) {
+      leaves[leaf] = reaches[order[leaf]];
+    }
+    tree = PackedRTree.over(leaves);
+  }
+
+  private Box measure(int row) {
+    if (stored == null) {
+      Geometry decoded = decoded(row);
+      large.set(row, decoded != null && decoded.getNumPoints() > Presence.ORDINARY_VERTICES);
+      return decoded == null ? Box.EMPTY : Box.of(decoded);
+    } else if (stored.rows[row] < 0) {
+      return Box.EMPTY;
+    }
+    if (stored.segment.form(stored.rows[row]) == SpatialForm.GIANT) {
+      large.set(row);
+    }
+    return SegmentIndex.box(stored.segment, stored.rows[row]);
+  }
+
+  private static int[] inCurveOrder(Box[] boxes) {
+    long[] keys = new long[boxes.length];
+    for (int row = 0; row < keys.length; row++) {
+      keys[row] = Grid.key(boxes[row].minX(), boxes[row].minY());
+    }
+    int[] order = RowNumbers.range(0, keys.length);
+    IntArrays.quickSort(order, (left, right) -> Long.compare(keys[left], keys[right]));
+    return order;
+  }
+
+  private Geometry decoded(int row) {
+    return (Geometry) geometry.get(row);
+  }
+
+  public int size() {
+    return boxes.length;
+  }
+
+  /** Of the shapes that have a place. */
+  public Set<Integer> srids() {
+    return SridCheck.sridsOf(geometry);
+  }
+
+  /** The form of a stored row, whatever the predicate; null for one that was computed. */
+  public SpatialForm storedForm(int row) {
+    return stored == null ? null : stored.segment.form(stored.rows[row]);
+  }
+
+  public long homeKey(int row) {
+    return stored.segment.homeKey(stored.rows[row]);
+  }
+
+  public Box extent() {
+    return tree.bounds();
+  }
+
+  boolean mayTouch(Box box) {
+    return tree.any(box, leaf -> mayReach(order[leaf], box));
+  }
+
+  /** Visits exactly the rows whose reach meets the box. */
+  void search(Box box, IntConsumer visitor) {
+    tree.search(
+        box,
+        leaf -> {
+          // A box without bounds meets even the empty one.
+          if (reaches[order[leaf]].intersects(box) && !reaches[order[leaf]].isEmpty()) {
+            visitor.accept(order[leaf]);
+          }
+        });
+  }
+
+  @Override
+  public int[] search(Predicate<Box> test) {
+    IntArrayList rows = new IntArrayList();
+    tree.search(
+        0,
+        order.length,
+        1,
+        test,
+        (leaf, next) -> {
+          if (!reaches[order[leaf]].isEmpty()) {
+            rows.add(order[leaf]);
+          }
+        });
+    return rows.toIntArray();
+  }
+
+  @Override
+  public Box reach(int row) {
+    return reaches[row];
+  }
+
+  @Override
+  public boolean mayReach(int row, Box box) {
+    if (expansion.reach() == Reach.CONTACT && !large.get(row)) {
+      return true;
+    }
+    Box own = boxes[row];
+    Box reach = reaches[row];
+    double byX = Math.max(own.minX() - reach.minX(), reach.maxX() - own.maxX());
+    double byY = Math.max(own.minY() - reach.minY(), reach.maxY() - own.maxY());
+    if (expansion.isLoose(reach, byX)) {
+      onSphere[row] =
+          onSphere[row] == null ? Geodesy.prepare(decoded(row), Geodesy.SPHERE) : onSphere[row];
+      return expansion.mayReach(onSphere[row], distance(row), box);
+    } else if (expansion.reach() == Reach.PLANAR && isBeyond(own, box, Math.max(byX, byY))) {
+      return false;
+    }
+    PreparedShape shape = large.get(row) ? shape(row) : null;
+    return shape == null || shape.mayTouch(box.widen(byX, byY));
+  }
+
+  /** Rounds off the corners of a reach. */
+  private static boolean isBeyond(Box own, Box other, double distance) {
+    double across = Math.max(0, Math.max(own.minX() - other.maxX(), other.minX() - own.maxX()));
+    double up = Math.max(0, Math.max(own.minY() - other.maxY(), other.minY() - own.maxY()));
+    return across * across + up * up > distance * distance;
+  }
+
+  @Override
+  public SpatialForm form(int row) {
+    return byFragments && large.get(row) ? SpatialForm.GIANT : SpatialForm.ORDINARY;
+  }
+
+  @Override
+  public boolean isStored() {
+    return stored != null;
+  }
+
+  @Override
+  public PreparedShape shape(int row) {
+    if (shapes[row] == null) {
+      shapes[row] = stored == null ? PreparedShape.of(decoded(row)) : storedShape(row);
+    }
+    return shapes[row];
+  }
+
+  @Override
+  public PreparedShape shapeAround(int row, Box box) {
+    return stored.table.shapeAround(stored.segment, stored.rows[row], box);
+  }
+
+  private PreparedShape storedShape(int row) {
+    return large.get(row) && !byFragments
+        ? stored.table.wholeShape(stored.segment, stored.rows[row])
+        : stored.table.shape(stored.segment, stored.rows[row], boxes[row]);
+  }
+
+  @Override
+  public Vector geometry(int[] rows) {
+    return stored != null && !stored.isLoaded() ? stored.take(rows) : geometry.flat().take(rows);
+  }
+
+  @Override
+  public double distance(int row) {
+    return distance == null ? 0 : (Double) distance.get(row);
+  }
+
+  @Override
+  public Vector distance(int[] rows) {
+    return distance == null ? null : distance.take(rows);
+  }
+}

@@ -1,0 +1,208 @@
+package org.geoquilt.join.probe;
+
+import com.google.common.collect.AbstractIterator;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Iterator;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
+import java.util.function.ObjIntConsumer;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.DoubleVector;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.geometry.AreaRelation;
+import org.geoquilt.geometry.EdgeDistance;
+import org.geoquilt.geometry.PointTree;
+import org.geoquilt.geometry.PointTree.Where;
+import org.geoquilt.geometry.PreparedShape;
+import org.geoquilt.geometry.SpatialForm;
+import org.geoquilt.operator.TaskContext;
+
+/**
+ * Collects the pairs of some probes with one layer of a partner, and has the doubtful ones decided.
+ */
+final class CandidateFilter {
+  /** What the predicate needs of the probes, if it must be evaluated. */
+  record Probes(Function<int[], Vector> geometry, Function<int[], Vector> distance) {}
+
+  /** Items between two checkpoints; each takes about a microsecond. */
+  private static final int ITEMS_A_STEP = 512;
+
+  private final Refinement test;
+  private final Probes probes;
+  private final SideIndex partner;
+  private final PairList certain = new PairList();
+  private final PairList doubtful = new PairList();
+  private final IntArrayList found = new IntArrayList();
+
+  CandidateFilter(Refinement test, Probes probes, SideIndex partner) {
+    this.test = test;
+    this.probes = probes;
+    this.partner = partner;
+  }
+
+  /** Adds the pair if its shapes may satisfy the predicate; returns whether they surely do. */
+  boolean addShapes(GeometryIndex probeLayer, int probe, int row, PreparedShape rowShape) {
+    PreparedShape probeShape = rowShape == null ? null : probeLayer.shape(probe);
+    PairList list = doubtful;
+    if (probeShape != null && test.needsContact()) {
+      list =
+          !probeShape.meets(rowShape)
+              ? null
+              : test.isContact() ? certain : listForMeeting(probeLayer, probe, row);
+    } else if (probeShape != null) {
+      GeometryIndex layer = partner.layer();
+      double distance = probeLayer.distance(probe) + layer.distance(row);
+      EdgeDistance nearness =
+          new EdgeDistance(distance, probeLayer.reach(probe).union(layer.reach(row)));
+      if (nearness.isUsable()) {
+        list =
+            probeShape.meets(rowShape) ? certain : listFor(nearness.ofShapes(probeShape, rowShape));
+      }
+    }
+    if (list != null) {
+      list.add(probe, row);
+    }
+    return certain.equals(list);
+  }
+
+  /**
+   * For a predicate that asks more than contact. Outlines spare RelateNG most pairs with a giant.
+   */
+  private PairList listForMeeting(GeometryIndex probeLayer, int probe, int row) {
+    boolean giantProbes = probeLayer.form(probe) == SpatialForm.GIANT;
+    if (giantProbes == (partner.layer().form(row) == SpatialForm.GIANT)) {
+      return doubtful;
+    }
+    return giantProbes
+        ? listByStance(partner.layer(), row, probeLayer, probe, true)
+        : listByStance(probeLayer, probe, partner.layer(), row, false);
+  }
+
+  private PairList listByStance(
+      GeometryIndex smalls, int small, GeometryIndex giants, int giant, boolean giantProbes) {
+    PreparedShape shape = smalls.shape(small);
+    if (!smalls.isStored() || shape.outlines().size() != 1 || !giants.shape(giant).isArea()) {
+      return doubtful;
+    }
+    AreaRelation relation = AreaRelation.of(shape, giants.shapeAround(giant, smalls.reach(small)));
+    return relation == AreaRelation.UNKNOWN
+        ? doubtful
+        : test.holds(relation, giantProbes, shape.isArea()) ? certain : null;
+  }
+
+  /** Null for a pair that is ruled out. */
+  private PairList listFor(EdgeDistance.Verdict verdict) {
+    return switch (verdict) {
+      case NEARER -> certain;
+      case FARTHER -> null;
+      case TOO_CLOSE_TO_CALL -> doubtful;
+    };
+  }
+
+  /** Adds the pairs of one shape with the points, which are the probes. */
+  void addProbePoints(PointTree points, int row) {
+    findPoints(points, partner.layer(), row, true, (list, point) -> list.add(point, row));
+  }
+
+  /** Adds the pairs of one probe with the points, which are these rows of the partner. */
+  void addPartnerPoints(PointTree points, int[] rows, GeometryIndex probeLayer, int probe) {
+    findPoints(points, probeLayer, probe, false, (list, point) -> list.add(probe, rows[point]));
+  }
+
+  private void findPoints(
+      PointTree points,
+      GeometryIndex shapes,
+      int row,
+      boolean pointsProbe,
+      ObjIntConsumer<PairList> add) {
+    found.clear();
+    PreparedShape shape = test.needsContact() ? shapes.shape(row) : null;
+    PairList list = doubtful;
+    if (shape != null) {
+      Where where = test.wherePointMustBeInArea(pointsProbe);
+      boolean settles = where != null && (where == Where.ANYWHERE || shape.isArea());
+      points.findIn(shape, settles ? where : Where.ANYWHERE, found);
+      list = settles ? certain : doubtful;
+    } else {
+      points.findIn(shapes.reach(row), box -> shapes.mayReach(row, box), found);
+      EdgeDistance nearness = new EdgeDistance(shapes.distance(row), shapes.reach(row));
+      if (test.isPlanarDistance()
+          && nearness.isUsable()
+          && !found.isEmpty()
+          && shapes.shape(row) != null) {
+        sortOutByDistance(points, shapes.shape(row), nearness, add);
+        return;
+      }
+    }
+    list.reserve(found.size());
+    for (int i = 0; i < found.size(); i++) {
+      add.accept(list, found.getInt(i));
+    }
+  }
+
+  private void sortOutByDistance(
+      PointTree points, PreparedShape shape, EdgeDistance nearness, ObjIntConsumer<PairList> add) {
+    IntArrayList touching = new IntArrayList();
+    points.findIn(shape, Where.ANYWHERE, touching);
+    BitSet touches = new BitSet();
+    touching.forEach(touches::set);
+    for (int i = 0; i < found.size(); i++) {
+      int point = found.getInt(i);
+      PairList list =
+          touches.get(point)
+              ? certain
+              : listFor(nearness.ofPoint(shape, points.x(point), points.y(point)));
+      if (list != null) {
+        add.accept(list, point);
+      }
+    }
+  }
+
+  /** Calls {@code add} for each item, and gives what is found in pieces of about a batch. */
+  Iterator<Matches> collect(int[] items, IntConsumer add, TaskContext context) {
+    return new AbstractIterator<>() {
+      private int next;
+
+      @Override
+      protected Matches computeNext() {
+        if (next == items.length) {
+          return endOfData();
+        }
+        context.checkpoint();
+        int end = Math.min(items.length, next + ITEMS_A_STEP);
+        while (next < end && certain.size() + doubtful.size() < Batch.TARGET_ROWS) {
+          add.accept(items[next++]);
+        }
+        return drain();
+      }
+    };
+  }
+
+  /** Each side may give a distance, which is never NULL for a candidate. */
+  private static Vector sum(Vector some, Vector others) {
+    if (some == null || others == null) {
+      return some == null ? others : some;
+    }
+    double[] sums = new double[some.size()];
+    Arrays.setAll(sums, pair -> (Double) some.get(pair) + (Double) others.get(pair));
+    return new DoubleVector(sums, null);
+  }
+
+  private Matches drain() {
+    if (doubtful.size() > 0) {
+      Matches unsure = doubtful.drain(partner);
+      Vector distance =
+          sum(probes.distance.apply(unsure.probes()), partner.layer().distance(unsure.rows()));
+      for (int pair :
+          test.select(
+              probes.geometry.apply(unsure.probes()),
+              partner.layer().geometry(unsure.rows()),
+              distance)) {
+        certain.add(unsure.probes()[pair], unsure.rows()[pair]);
+      }
+    }
+    return certain.drain(partner);
+  }
+}

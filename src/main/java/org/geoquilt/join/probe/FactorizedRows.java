@@ -1,0 +1,80 @@
+package org.geoquilt.join.probe;
+
+import com.google.common.collect.AbstractIterator;
+import java.util.Iterator;
+import org.geoquilt.data.vector.Batch;
+
+/** A list of members for each key: a factorised result, and the way to multiply it out. */
+public final class FactorizedRows {
+  /** For each {@code i}, the key at {@code positions[i]} has the member {@code members[i]}. */
+  public record Expansion(int[] positions, int[] members) {}
+
+  private final int[] starts;
+  private final int[] members;
+
+  /** From the key of each member, which is below {@code keys}, or -1 for none. */
+  public FactorizedRows(int[] keyOfMember, int keys) {
+    starts = new int[keys + 1];
+    for (int key : keyOfMember) {
+      starts[key + 1] += key < 0 ? 0 : 1;
+    }
+    for (int key = 0; key < keys; key++) {
+      starts[key + 1] += starts[key];
+    }
+
+    members = new int[starts[keys]];
+    int[] next = starts.clone();
+    for (int member = 0; member < keyOfMember.length; member++) {
+      if (keyOfMember[member] >= 0) {
+        members[next[keyOfMember[member]]++] = member;
+      }
+    }
+  }
+
+  /** The one member of a key; -1 unless it has exactly one. */
+  public int onlyMember(int key) {
+    return starts[key + 1] - starts[key] == 1 ? members[starts[key]] : -1;
+  }
+
+  /** Every member of each of these keys, in pieces of bounded size. A key of -1 has none. */
+  public Iterator<Expansion> expand(int[] keys) {
+    long total = 0;
+    for (int key : keys) {
+      total += key < 0 ? 0 : starts[key + 1] - starts[key];
+    }
+    return new Expansions(keys, total);
+  }
+
+  private final class Expansions extends AbstractIterator<Expansion> {
+    private static final int MOST_PAIRS = 2 * Batch.TARGET_ROWS;
+
+    private final int[] keys;
+    private long remaining;
+    private int position = -1;
+    private int member;
+    private int end;
+
+    Expansions(int[] keys, long total) {
+      this.keys = keys;
+      remaining = total;
+    }
+
+    @Override
+    protected Expansion computeNext() {
+      int size = (int) Math.min(remaining, MOST_PAIRS);
+      remaining -= size;
+      int[] positions = new int[size];
+      int[] found = new int[size];
+      for (int i = 0; i < size; i++) {
+        while (member == end) {
+          int key = keys[++position];
+          member = key < 0 ? end : starts[key];
+          end = key < 0 ? end : starts[key + 1];
+        }
+        positions[i] = position;
+        found[i] = members[member++];
+      }
+      return size == 0 ? endOfData() : new Expansion(positions, found);
+    }
+  }
+}

@@ -1,0 +1,163 @@
+package org.geoquilt.join.probe;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.function.Predicate;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.geometry.PreparedShape;
+import org.geoquilt.geometry.SpatialForm;
+import org.geoquilt.join.index.SegmentIndex;
+import org.geoquilt.plan.SpatialPredicate.Reach;
+import org.geoquilt.scan.SegmentScan;
+import org.geoquilt.storage.Segment;
+
+/** The rows of one piece that pass a scan's filter, which is tested only where somebody looks. */
+public final class FilteredSegmentIndex implements GeometryIndex {
+  private static final int FILTERED_TOGETHER = 512;
+
+  public final SegmentScan piece;
+
+  private final Segment segment;
+  private final SegmentIndex index;
+  private final Reach reach;
+
+  /** For each block that has been filtered, a word for each run and a bit for each live row. */
+  private final int[][] live;
+
+  private boolean allLive;
+
+  public FilteredSegmentIndex(SegmentScan piece, Reach reach) {
+    this.piece = piece;
+    this.reach = reach;
+    segment = piece.segment;
+    index = SegmentIndex.of(segment);
+    live = new int[Math.ceilDiv(segment.rows(), FILTERED_TOGETHER)][];
+    allLive = piece.passesAll();
+  }
+
+  public boolean isLive(int row) {
+    return liveBit(row) == 1;
+  }
+
+  /** 1 or 0, for loops that must not branch on it. */
+  public int liveBit(int row) {
+    return allLive ? 1 : block(row)[runInBlock(row)] >>> row & 1;
+  }
+
+  /** Leaves a row out of all later searches. */
+  public void drop(int row) {
+    allLive = false;
+    block(row)[runInBlock(row)] &= ~(1 << row % Segment.RUN_ROWS);
+  }
+
+  private static int runInBlock(int row) {
+    return (row & FILTERED_TOGETHER - 1) / Segment.RUN_ROWS;
+  }
+
+  private int[] block(int row) {
+    int[] bits = live[row / FILTERED_TOGETHER];
+    return bits != null ? bits : filter(row / FILTERED_TOGETHER);
+  }
+
+  private int[] filter(int block) {
+    int[] bits = new int[FILTERED_TOGETHER / Segment.RUN_ROWS];
+    int from = block * FILTERED_TOGETHER;
+    if (piece.passesAll()) {
+      Arrays.fill(bits, -1);
+    } else {
+      for (int row : piece.select(from, Math.min(segment.rows(), from + FILTERED_TOGETHER))) {
+        bits[runInBlock(row)] |= 1 << row % Segment.RUN_ROWS;
+      }
+    }
+    live[block] = bits;
+    return bits;
+  }
+
+  @Override
+  public int[] search(Predicate<Box> test) {
+    IntArrayList rows = new IntArrayList();
+    index.searchRuns(segment, test, run -> addPassing(run, test, rows));
+    return rows.toIntArray();
+  }
+
+  /** The rows whose box meets the ranges. */
+  public int[] near(KeyRanges ranges) {
+    IntArrayList rows = new IntArrayList();
+    Predicate<Box> meets = ranges::intersects;
+    index.searchRuns(
+        segment,
+        meets,
+        run -> {
+          if (ranges.contains(index.runs.leaf(run))) {
+            addPlaced(run, rows);
+          } else {
+            addPassing(run, meets, rows);
+          }
+        });
+    return rows.toIntArray();
+  }
+
+  private void addPlaced(int run, IntArrayList rows) {
+    int end = Math.min(segment.rows(), (run + 1) * Segment.RUN_ROWS);
+    for (int row = run * Segment.RUN_ROWS; row < end; row++) {
+      if (isLive(row) && segment.form(row) != SpatialForm.PLACELESS) {
+        rows.add(row);
+      }
+    }
+  }
+
+  private void addPassing(int run, Predicate<Box> test, IntArrayList rows) {
+    int first = run * Segment.RUN_ROWS;
+    int among = block(first)[runInBlock(first)];
+    if (among != 0) {
+      SegmentIndex.searchRun(segment, run, among, test, (row, _) -> rows.add(row));
+    }
+  }
+
+  @Override
+  public Box reach(int row) {
+    return SegmentIndex.box(segment, row);
+  }
+
+  @Override
+  public boolean mayReach(int row, Box box) {
+    return reach == Reach.BOXES || form(row) != SpatialForm.GIANT || shape(row).mayTouch(box);
+  }
+
+  @Override
+  public SpatialForm form(int row) {
+    return segment.form(row);
+  }
+
+  @Override
+  public boolean isStored() {
+    return true;
+  }
+
+  @Override
+  public PreparedShape shape(int row) {
+    return piece.table.shape(segment, row, reach(row));
+  }
+
+  @Override
+  public PreparedShape shapeAround(int row, Box box) {
+    return piece.table.shapeAround(segment, row, box);
+  }
+
+  @Override
+  public Vector geometry(int[] rows) {
+    return piece.geometry(rows);
+  }
+
+  @Override
+  public double distance(int row) {
+    return 0;
+  }
+
+  @Override
+  public Vector distance(int[] rows) {
+    return null;
+  }
+}

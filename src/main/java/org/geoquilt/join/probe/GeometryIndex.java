@@ -1,0 +1,39 @@
+package org.geoquilt.join.probe;
+
+import java.util.function.Predicate;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.PreparedShape;
+import org.geoquilt.geometry.SpatialForm;
+
+/** Numbered geometries that can be searched by box: a batch of probes, or some of a partner. */
+public interface GeometryIndex {
+  /** The rows whose reach passes a test that also holds of any larger box. */
+  int[] search(Predicate<Box> test);
+
+  /** The row's box, widened by its share of the predicate's distance. */
+  Box reach(int row);
+
+  /** Whether the row may have a partner in a box that its reach meets. Finer for large shapes. */
+  boolean mayReach(int row, Box box);
+
+  /** GIANT only for a shape of which this node may hold just some fragments. */
+  SpatialForm form(int row);
+
+  /** Whether the shapes are a table's, and so are known to be valid. */
+  boolean isStored();
+
+  /** Null for a collection. */
+  PreparedShape shape(int row);
+
+  /** Of a GIANT, at least all that is near the box. It may have to be fetched. */
+  PreparedShape shapeAround(int row, Box box);
+
+  Vector geometry(int[] rows);
+
+  /** Null unless this side supplies the predicate's distance. */
+  Vector distance(int[] rows);
+
+  /** That distance for one row; 0 unless this side supplies it. If both do, they add up. */
+  double distance(int row);
+}

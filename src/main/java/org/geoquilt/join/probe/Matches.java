@@ -1,0 +1,24 @@
+package org.geoquilt.join.probe;
+
+import java.util.Iterator;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.geoquilt.data.vector.RowNumbers;
+import org.geoquilt.operator.hashjoin.CandidatePairs;
+
+/** Pairs that satisfy a link's predicate: {@code probes[i]} with the partner's {@code rows[i]}. */
+public record Matches(SideIndex partner, int[] probes, int[] rows) {
+  /** Each probe with the output rows that its partners stand for. */
+  public Iterator<CandidatePairs> expand() {
+    return partner.expand(probes, rows);
+  }
+
+  Matches keep(IntPredicate pair) {
+    return take(IntStream.range(0, rows.length).filter(pair).toArray());
+  }
+
+  Matches take(int[] positions) {
+    return new Matches(
+        partner, RowNumbers.take(probes, positions), RowNumbers.take(rows, positions));
+  }
+}

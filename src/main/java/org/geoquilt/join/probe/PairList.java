@@ -1,0 +1,35 @@
+package org.geoquilt.join.probe;
+
+import java.util.Arrays;
+
+/** A growing list of pairs: a probe, and a row of the partner. */
+public final class PairList {
+  // A hot loop may reserve room and then write these itself.
+  public int[] probes = {};
+  public int[] rows = {};
+  public int size;
+
+  int size() {
+    return size;
+  }
+
+  public void reserve(int more) {
+    if (size + more > probes.length) {
+      probes = Arrays.copyOf(probes, Math.max(2 * probes.length, size + more) + 16);
+      rows = Arrays.copyOf(rows, probes.length);
+    }
+  }
+
+  void add(int probe, int row) {
+    reserve(1);
+    probes[size] = probe;
+    rows[size++] = row;
+  }
+
+  /** Hands the pairs over, and starts again with none. */
+  Matches drain(SideIndex partner) {
+    Matches found = new Matches(partner, Arrays.copyOf(probes, size), Arrays.copyOf(rows, size));
+    size = 0;
+    return found;
+  }
+}

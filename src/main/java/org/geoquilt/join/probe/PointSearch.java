@@ -1,0 +1,88 @@
+package org.geoquilt.join.probe;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterators;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.function.Supplier;
+import org.geoquilt.data.vector.RowNumbers;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.geometry.PointTree;
+import org.geoquilt.geometry.PointTree.Where;
+import org.geoquilt.geometry.PreparedShape;
+import org.geoquilt.join.SpatialJoinOperator;
+import org.geoquilt.scan.StoredColumn;
+
+/**
+ * Tests a batch of stored points against shapes. Every shape that a point can touch is present at
+ * the point's key, so this asks nobody, and no point moves.
+ */
+public final class PointSearch {
+  private final SpatialJoinOperator link;
+  private final StoredColumn probes;
+  private final Supplier<PointTree> tree;
+
+  public PointSearch(SpatialJoinOperator link, StoredColumn probes) {
+    this.link = link;
+    this.probes = probes;
+    tree = Suppliers.memoize(probes::points);
+  }
+
+  public static boolean areWithin(StoredColumn points, KeyRanges ranges) {
+    return ranges.contains(points.span())
+        || Arrays.stream(points.rows)
+            .allMatch(row -> row < 0 || ranges.contains(points.segment.homeKey(row)));
+  }
+
+  public Iterator<Matches> find() {
+    return Iterators.concat(Iterators.transform(link.partners().iterator(), this::find));
+  }
+
+  /** The pairs with a window that has all the points in its interior; otherwise null. */
+  private Matches withEnclosingWindow(SideIndex partner) {
+    Where where = link.test.wherePointMustBeInArea(true);
+    if (!(partner.layer() instanceof BatchIndex windows && windows.size() == 1)
+        || where == null
+        || where == Where.BOUNDARY) {
+      return null;
+    }
+    Box bounds = probes.boundsOfPoints();
+    PreparedShape window =
+        bounds == null || !windows.reach(0).contains(bounds) ? null : windows.shape(0);
+    return window != null && window.encloses(bounds)
+        ? new Matches(partner, RowNumbers.range(0, probes.size()), new int[probes.size()])
+        : null;
+  }
+
+  private Iterator<Matches> find(SideIndex partner) {
+    Matches all = withEnclosingWindow(partner);
+    if (all != null) {
+      return Iterators.singletonIterator(all);
+    }
+    PointTree points = tree.get();
+    int[] rows = partner.resolve(partner.layer().search(points::mayTouch));
+    CandidateFilter candidates =
+        new CandidateFilter(
+            link.test, new CandidateFilter.Probes(probes::take, _ -> null), partner);
+    Iterator<Matches> found =
+        candidates.collect(rows, row -> candidates.addProbePoints(points, row), link.context);
+    return partner.piece() == null || partner.piece().isAllOfItsPart
+        ? found
+        : Iterators.transform(found, some -> keepOwn(probes, some));
+  }
+
+  /**
+   * A shape may be in several segments here; the one that speaks for the point's key reports it.
+   */
+  static Matches keepOwn(StoredColumn points, Matches found) {
+    KeyRanges ranges = found.partner().piece().ranges;
+    if (ranges.contains(points.span())) {
+      return found;
+    } else if (!ranges.intersects(points.span())) {
+      return found.take(new int[0]);
+    }
+    return found.keep(
+        pair -> ranges.contains(points.segment.homeKey(points.rows[found.probes()[pair]])));
+  }
+}

@@ -1,0 +1,79 @@
+package org.geoquilt.join.probe;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.expression.eval.Evaluator;
+import org.geoquilt.geometry.AreaRelation;
+import org.geoquilt.geometry.PointTree.Where;
+import org.geoquilt.plan.SpatialPredicate;
+import org.geoquilt.plan.SpatialPredicate.Reach;
+
+/**
+ * Decides a spatial predicate. Contact is found on outlines, with no geometry decoded, and often
+ * settles it. For the rest, the predicate is evaluated like any other expression.
+ */
+public final class Refinement {
+  private static final Set<String> FIRST_HOLDS_SECOND =
+      Set.of("st_contains", "st_containsproperly", "st_covers");
+  private static final Set<String> SECOND_HOLDS_FIRST = Set.of("st_within", "st_coveredby");
+
+  private final SpatialPredicate predicate;
+  private final String function;
+  private final boolean probeFirst;
+  private Evaluator evaluator;
+
+  public Refinement(SpatialPredicate predicate) {
+    this.predicate = predicate;
+    function = predicate.test().function();
+    probeFirst = predicate.test().arguments().getFirst().inputs().get(SpatialPredicate.PROBE);
+  }
+
+  public boolean needsContact() {
+    return predicate.reach() == Reach.CONTACT;
+  }
+
+  boolean isPlanarDistance() {
+    return predicate.reach() == Reach.PLANAR;
+  }
+
+  /** Whether contact is all that the predicate asks. */
+  public boolean isContact() {
+    return needsContact() && function.equals("st_intersects");
+  }
+
+  /**
+   * Where in an area a point must be for the predicate to hold; null if that does not settle it.
+   */
+  public Where wherePointMustBeInArea(boolean pointIsProbe) {
+    boolean shapeFirst = probeFirst != pointIsProbe;
+    boolean holdsPoint = (shapeFirst ? FIRST_HOLDS_SECOND : SECOND_HOLDS_FIRST).contains(function);
+    if (!needsContact()) {
+      return null;
+    } else if (isContact() || (holdsPoint && function.startsWith("st_cover"))) {
+      return Where.ANYWHERE;
+    }
+    return holdsPoint ? Where.INTERIOR : function.equals("st_touches") ? Where.BOUNDARY : null;
+  }
+
+  /** Whether the predicate holds of an area and a smaller shape, which lies INSIDE or ASTRIDE. */
+  boolean holds(AreaRelation relation, boolean areaIsProbe, boolean bothAreas) {
+    if (relation == AreaRelation.INSIDE) {
+      return (probeFirst == areaIsProbe ? FIRST_HOLDS_SECOND : SECOND_HOLDS_FIRST)
+          .contains(function);
+    }
+    return function.equals(bothAreas ? "st_overlaps" : "st_crosses");
+  }
+
+  /** The positions of the pairs for which the predicate holds. The distance may be null. */
+  int[] select(Vector probes, Vector partners, Vector distance) {
+    evaluator = evaluator == null ? Evaluator.compile(predicate.test()) : evaluator;
+    List<Vector> columns = new ArrayList<>(List.of(probes, partners));
+    if (distance != null) {
+      columns.add(distance);
+    }
+    return evaluator.select(new Batch(probes.size(), columns));
+  }
+}

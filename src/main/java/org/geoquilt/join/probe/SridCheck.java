@@ -1,0 +1,66 @@
+package org.geoquilt.join.probe;
+
+import java.util.HashSet;
+import java.util.Set;
+import org.geoquilt.data.type.Geometries;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.plan.SpatialPredicate.Reach;
+import org.locationtech.jts.geom.Geometry;
+
+/**
+ * Fails a join as nested loops would, when a probe has another SRID than some row of its partner. A
+ * search would never bring the two together, since their coordinates mean different things.
+ *
+ * <p>Whatever skips probes unread must first ask {@link #accepts}. The searches then need not look
+ * at SRIDs at all. Empty shapes have no place, and so no SRID that could matter.
+ *
+ * @param partner the SRIDs that the partner's rows have; {@code SridCensus} makes them exact
+ */
+public record SridCheck(Reach reach, Set<Integer> partner) {
+  /** Whether no probe with one of these SRIDs can fail. */
+  public boolean accepts(Set<Integer> probes) {
+    for (int probe : probes) {
+      for (int other : partner) {
+        if (clash(probe, other)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /** Decodes the probes, and fails if any does clash. */
+  public void verify(Vector probes) {
+    for (int probe : sridsOf(probes)) {
+      for (int other : partner) {
+        if (clash(probe, other)) {
+          throw Geometries.mixedSrids(Integer.toString(probe), Integer.toString(other));
+        }
+      }
+    }
+  }
+
+  /** Of the shapes that are neither NULL nor empty. */
+  public static Set<Integer> sridsOf(Vector shapes) {
+    Set<Integer> srids = new HashSet<>();
+    int last = -1;
+    for (int row = 0; row < shapes.size(); row++) {
+      if (shapes.get(row) instanceof Geometry shape
+          && shape.getSRID() != last
+          && !shape.isEmpty()) {
+        last = shape.getSRID();
+        srids.add(last);
+      }
+    }
+    return srids;
+  }
+
+  /** PostGIS's box operators overlook SRIDs, and its cast to geography reads none as WGS 84. */
+  private boolean clash(int one, int other) {
+    return switch (reach) {
+      case BOXES -> false;
+      case CONTACT, PLANAR -> one != other;
+      case GEODESIC -> Geometries.geographySrid(one) != Geometries.geographySrid(other);
+    };
+  }
+}

@@ -1,0 +1,133 @@
+package org.geoquilt.join.remote;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntUnaryOperator;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.operator.TaskContext;
+import org.geoquilt.operator.memory.BufferedRows;
+import org.geoquilt.optimizer.distribution.PartitionPruning;
+import org.geoquilt.plan.Filter;
+import org.geoquilt.plan.JoinEdge;
+import org.geoquilt.plan.JoinSide;
+import org.geoquilt.plan.Limit;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.Project;
+import org.geoquilt.plan.Scan;
+import org.geoquilt.plan.SpatialJoin;
+
+/**
+ * Has the shapes that lie on many workers follow their links once, at their homes, and puts what
+ * they found into the plan. Otherwise each of a shape's workers would ask all the others.
+ *
+ * <p>The lists only save work. Whichever rows are listed, and if none are, the answer is the same.
+ */
+public final class BroadcastSubjoin {
+  /** In a smaller cluster every worker has a replica of everything, and asks nobody. */
+  private static final int LEAST_WORKERS = 4;
+
+  /** In a table with so few rows for each worker, most shapes lie on several. */
+  private static final int FEW_ROWS_A_WORKER = 8;
+
+  /** The lists are sent with every task. */
+  private static final int MOST_ROWS = 1 << 15;
+
+  private static final long MOST_BYTES = 1 << 20;
+  private static final int MOST_RANGES = 16;
+
+  private final Snapshot snapshot;
+  private final TaskContext context;
+  private final KeyRanges ranges;
+  private final int workers;
+
+  /**
+   * For a gateway.
+   *
+   * @param ranges the keys over which the plan will run
+   * @param workers about how many have those
+   */
+  public BroadcastSubjoin(Snapshot snapshot, TaskContext context, KeyRanges ranges, int workers) {
+    this.snapshot = snapshot;
+    this.context = context;
+    this.ranges = ranges;
+    this.workers = workers;
+  }
+
+  /** A plan for tasks, with the same rows. Its computed partners must be values by now. */
+  public Plan addTo(Plan plan) {
+    if (workers < LEAST_WORKERS) {
+      return plan;
+    }
+    return plan instanceof SpatialJoin(Plan input, JoinEdge edge)
+        ? new SpatialJoin(addTo(input), addTo(edge))
+        : plan.mapInputs(this::addTo);
+  }
+
+  /** From the far end of a chain inwards, so that each list is made from those before it. */
+  private JoinEdge addTo(JoinEdge edge) {
+    if (!(edge.partner() instanceof JoinSide.Stored stored) || stored.links().isEmpty()) {
+      return edge;
+    }
+    JoinSide.Stored branch = stored.withLinks(stored.links().stream().map(this::addTo).toList());
+    KeyRanges homes = homesToList(branch);
+    Optional<Batch> rows = homes.isEmpty() ? Optional.empty() : collect(listing(branch), homes);
+    return edge.withPartner(
+        rows.map(found -> branch.withListed(new JoinSide.Listed(homes, found))).orElse(branch));
+  }
+
+  private KeyRanges homesToList(JoinSide.Stored branch) {
+    long rows = snapshot.table(branch.scan().table()).orElseThrow().rows();
+    boolean few = branch.geometry().shapes() > 0 && rows <= (long) FEW_ROWS_A_WORKER * workers;
+    KeyRanges near =
+        few
+            ? PartitionPruning.ranges(branch.scan(), snapshot)
+                .intersection(ranges)
+                .coarsen(MOST_RANGES)
+            : KeyRanges.NONE;
+    return branch.geometry().widest().stream()
+        .map(shape -> KeyRanges.of(shape.homeKey(), shape.homeKey() + 1))
+        .reduce(near, KeyRanges::union);
+  }
+
+  /** The plan of {@link JoinSide.Listed#rows}. */
+  private static Plan listing(JoinSide.Stored branch) {
+    int width = branch.scan().columns().size();
+    IntUnaryOperator afterId = column -> column < width ? column : column + 1;
+    Plan joined = withRowId(branch.scan());
+    for (JoinEdge edge : branch.links()) {
+      joined = new SpatialJoin(joined, edge.renumber(afterId));
+    }
+    List<Type> types = joined.types();
+    List<Expr> columns = new ArrayList<>();
+    for (int column = width; column < types.size(); column++) {
+      columns.add(new Expr.Input(column, types.get(column)));
+    }
+    return new Project(new Filter(joined, branch.filter().renumber(afterId)), columns);
+  }
+
+  private static Scan withRowId(Scan scan) {
+    List<Integer> columns = new ArrayList<>(scan.columns());
+    List<Type> types = new ArrayList<>(scan.types());
+    columns.add(Scan.ROW_ID);
+    types.add(Type.BIGINT);
+    return new Scan(scan.table(), scan.name(), columns, types, scan.filter());
+  }
+
+  /** Empty if they are too many, or cannot be had: the query itself may never reach those rows. */
+  private Optional<Batch> collect(Plan listing, KeyRanges homes) {
+    BufferedRows held = new BufferedRows(listing.types());
+    try (BatchSource rows = context.delegate(homes, new Limit(listing, 0, MOST_ROWS))) {
+      return held.fill(rows, MOST_ROWS, MOST_BYTES) ? Optional.of(held.drain()) : Optional.empty();
+    } catch (SqlException _) {
+      context.checkpoint();
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,235 @@
+package org.geoquilt.join.remote;
+
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.data.vector.RowNumbers;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.Cell;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.geometry.SpatialForm;
+import org.geoquilt.join.SpatialJoinOperator;
+import org.geoquilt.join.probe.BatchIndex;
+import org.geoquilt.join.probe.Matches;
+import org.geoquilt.join.probe.ShapeSearch;
+import org.geoquilt.join.probe.ShapeSearch.Scope;
+import org.geoquilt.join.probe.ShapeSearch.Witnessed;
+import org.geoquilt.operator.hashjoin.CandidatePairs;
+import org.geoquilt.plan.RemoteProbe;
+import org.geoquilt.scan.StoredColumn;
+
+/**
+ * Completes a {@link ShapeSearch}: asks other workers about the probes that reach beyond its
+ * region, and keeps one report of each pair that several of them witness.
+ */
+public final class RemoteProber {
+  /** Cells this much finer than a probe ask for little that it does not touch. */
+  private static final int DETAIL = 1;
+
+  /** Stands for this task among the witnesses; the others go by a key. */
+  private static final long HERE = -1;
+
+  private static final int FIRST_WAVE = 4;
+
+  /** Keys that one worker can answer for, and the probes that reach them. */
+  private record Share(KeyRanges ranges, int[] probes) {}
+
+  private final Deque<Share> shares = new ArrayDeque<>();
+  private final SpatialJoinOperator link;
+  private final ShapeSearch search;
+  private final BatchIndex probes;
+  private final Box extent;
+
+  /** For each pair with a giant, the one witness whose report counts. */
+  private final Map<Witnessed, Long> witnesses = new HashMap<>();
+
+  public RemoteProber(SpatialJoinOperator link, ShapeSearch search) {
+    this.link = link;
+    this.search = search;
+    extent = link.partner().extent;
+    probes = search.probes;
+  }
+
+  /** All the pairs of the search's probes, from here and from elsewhere. */
+  public Iterator<CandidatePairs> pairs() {
+    Iterator<CandidatePairs> here =
+        Iterators.concat(Iterators.transform(search.find(), this::noteWitnessed));
+    if (!link.wantsOnePartner()) {
+      findShares();
+      return Iterators.concat(here, ask(shares.size()));
+    }
+    return Iterators.concat(here, Iterators.concat(new Waves()));
+  }
+
+  /**
+   * For probes that need one partner. Most find it here, and then nobody is asked. A giant that
+   * does not mostly finds it on the first few of its many workers, so they are asked in growing
+   * waves.
+   */
+  private final class Waves extends AbstractIterator<Iterator<CandidatePairs>> {
+    private int size;
+
+    @Override
+    protected Iterator<CandidatePairs> computeNext() {
+      size = size == 0 ? Math.max(FIRST_WAVE, findShares()) : size * FIRST_WAVE;
+      return shares.isEmpty() ? endOfData() : ask(size);
+    }
+  }
+
+  private Iterator<CandidatePairs> noteWitnessed(Matches found) {
+    for (int pair = 0; pair < found.rows().length; pair++) {
+      int probe = found.probes()[pair];
+      int row = found.rows()[pair];
+      if (search.isWitnessed(found.partner(), probe, row)) {
+        witnesses.put(new Witnessed(probe, found.partner().piece().segment.rowId(row)), HERE);
+      }
+    }
+    return found.expand();
+  }
+
+  /**
+   * Divides what lies beyond the region, and returns how many shares, put first, are not only for
+   * giants.
+   */
+  private int findShares() {
+    int[] reaching =
+        Arrays.stream(probes.search(box -> !search.region.contains(box.intersection(extent))))
+            .filter(probe -> !search.isSettled(probe))
+            .toArray();
+    KeyRanges beyond = reachOf(reaching).minus(search.region);
+    int first = 0;
+    for (KeyRanges ranges : beyond.isEmpty() ? List.<KeyRanges>of() : link.context.divide(beyond)) {
+      int[] there = Arrays.stream(reaching).filter(probe -> reaches(probe, ranges)).toArray();
+      if (Arrays.stream(there).allMatch(probe -> probes.form(probe) == SpatialForm.GIANT)) {
+        shares.addLast(new Share(ranges, there));
+      } else {
+        shares.addFirst(new Share(ranges, there));
+        first++;
+      }
+    }
+    return first;
+  }
+
+  /** Starts the tasks for so many shares at once; their answers are read later. */
+  private Iterator<CandidatePairs> ask(int count) {
+    List<Iterator<CandidatePairs>> answers = new ArrayList<>();
+    for (int asked = 0; asked < count && !shares.isEmpty(); asked++) {
+      Share share = shares.remove();
+      int[] open = Arrays.stream(share.probes).filter(probe -> !search.isSettled(probe)).toArray();
+      int[] named = Arrays.stream(open).filter(this::canBeNamed).toArray();
+      int[] inline = Arrays.stream(open).filter(probe -> !canBeNamed(probe)).toArray();
+      if (named.length > 0) {
+        answers.add(new Answers(named, link.delegate(share.ranges, byName(named))));
+      }
+      if (inline.length > 0) {
+        answers.add(new Answers(inline, link.delegate(share.ranges, inline(inline))));
+      }
+    }
+    return Iterators.concat(answers.iterator());
+  }
+
+  private KeyRanges reachOf(int[] some) {
+    List<Cell> cells = new ArrayList<>();
+    KeyRanges giants = KeyRanges.NONE;
+    for (int probe : some) {
+      if (probes.form(probe) == SpatialForm.GIANT) {
+        giants = giants.union(footprint(probe));
+      } else {
+        cells.addAll(Cell.covering(probes.reach(probe).intersection(extent), DETAIL));
+      }
+    }
+    return KeyRanges.of(cells).union(giants);
+  }
+
+  private boolean reaches(int probe, KeyRanges ranges) {
+    return probes.form(probe) == SpatialForm.GIANT
+        ? ranges.intersects(footprint(probe))
+        : ranges.intersects(probes.reach(probe));
+  }
+
+  private KeyRanges footprint(int probe) {
+    return probes.stored.segment.footprint(probes.stored.rows[probe]);
+  }
+
+  /** Whoever holds a key that a stored shape touches has the shape already. */
+  private boolean canBeNamed(int probe) {
+    return link.test.needsContact()
+        && probes.stored != null
+        && probes.storedForm(probe) != SpatialForm.POINT;
+  }
+
+  private RemoteProbe byName(int[] sent) {
+    StoredColumn stored = probes.stored.take(sent);
+    long[] homes = Arrays.stream(stored.rows).mapToLong(stored.segment::homeKey).toArray();
+    long[] ids = Arrays.stream(stored.rows).mapToLong(stored.segment::rowId).toArray();
+    return question(stored.table.id, new LongVector(homes), new LongVector(ids));
+  }
+
+  private RemoteProbe inline(int[] sent) {
+    Vector distance = probes.distance(sent);
+    return question(
+        RemoteProbe.INLINE,
+        probes.geometry(sent).flat(),
+        distance == null ? Vector.constant(Type.DOUBLE, 0.0, sent.length) : distance.flat());
+  }
+
+  private RemoteProbe question(long table, Vector first, Vector second) {
+    Batch sent = new Batch(first.size(), List.of(first, second));
+    return new RemoteProbe(link.plan, table, sent, search.scope == Scope.OTHER_PAIRS);
+  }
+
+  private final class Answers extends AbstractIterator<CandidatePairs> {
+    private final int[] sent;
+    private final BatchSource source;
+
+    Answers(int[] sent, BatchSource source) {
+      this.sent = sent;
+      this.source = source;
+    }
+
+    @Override
+    protected CandidatePairs computeNext() {
+      Batch batch = source.next();
+      if (batch == null) {
+        link.finished(source);
+        return endOfData();
+      }
+      long[] positions = ((LongVector) batch.column(RemoteProbe.POSITION).flat()).values();
+      LongVector witnessed = (LongVector) batch.column(RemoteProbe.WITNESSED).flat();
+      long[] witness = ((LongVector) batch.column(RemoteProbe.WITNESS).flat()).values();
+      int[] left = new int[batch.size()];
+      IntArrayList counted = new IntArrayList(left.length);
+      for (int row = 0; row < left.length; row++) {
+        left[row] = sent[(int) positions[row]];
+        search.hasPartner(left[row]);
+        if (witnessed.isNull(row)
+            || counts(new Witnessed(left[row], witnessed.values()[row]), witness[row])) {
+          counted.add(row);
+        }
+      }
+      List<Vector> partners =
+          batch.columns().subList(RemoteProbe.PARTNER_COLUMNS, batch.columns().size());
+      int[] right = counted.toIntArray();
+      return new CandidatePairs(
+          RowNumbers.take(left, right), new Batch(batch.size(), partners), right);
+    }
+
+    /** The first witness of a pair counts, with all the rows that the partner stands for. */
+    private boolean counts(Witnessed pair, long witness) {
+      return witnesses.computeIfAbsent(pair, _ -> witness) == witness;
+    }
+  }
+}

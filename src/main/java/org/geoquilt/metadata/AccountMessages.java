@@ -1,0 +1,71 @@
+package org.geoquilt.metadata;
+
+import com.google.common.collect.Lists;
+import org.geoquilt.catalog.Role;
+import org.geoquilt.metadata.proto.CatalogProto;
+import org.geoquilt.security.Accounts;
+import org.geoquilt.security.ScramVerifier;
+import org.geoquilt.security.User;
+
+/** Users as the messages of {@code catalog.proto}, and back. */
+final class AccountMessages {
+  private AccountMessages() {}
+
+  static CatalogProto.Accounts message(String stamp, Accounts accounts) {
+    return CatalogProto.Accounts.newBuilder()
+        .setStamp(stamp)
+        .setSecret(accounts.secret())
+        .addAllUsers(Lists.transform(accounts.users(), AccountMessages::message))
+        .build();
+  }
+
+  static Accounts accounts(CatalogProto.Accounts accounts) {
+    return new Accounts(
+        accounts.getSecret(), Lists.transform(accounts.getUsersList(), AccountMessages::user));
+  }
+
+  private static CatalogProto.User message(User user) {
+    ScramVerifier verifier = user.verifier();
+    return CatalogProto.User.newBuilder()
+        .setName(user.name())
+        .setVerifier(
+            CatalogProto.User.Verifier.newBuilder()
+                .setIterations(verifier.iterations())
+                .setSalt(verifier.salt())
+                .setStoredKey(verifier.storedKey())
+                .setServerKey(verifier.serverKey()))
+        .setMayLogIn(user.mayLogIn())
+        .addAllRoles(Lists.transform(user.roles(), AccountMessages::message))
+        .build();
+  }
+
+  private static User user(CatalogProto.User user) {
+    CatalogProto.User.Verifier verifier = user.getVerifier();
+    return new User(
+        user.getName(),
+        new ScramVerifier(
+            verifier.getIterations(),
+            verifier.getSalt(),
+            verifier.getStoredKey(),
+            verifier.getServerKey()),
+        user.getMayLogIn(),
+        Lists.transform(user.getRolesList(), AccountMessages::role));
+  }
+
+  private static CatalogProto.User.Role message(Role role) {
+    return switch (role) {
+      case READER -> CatalogProto.User.Role.ROLE_READER;
+      case LOADER -> CatalogProto.User.Role.ROLE_LOADER;
+      case ADMINISTRATOR -> CatalogProto.User.Role.ROLE_ADMINISTRATOR;
+    };
+  }
+
+  private static Role role(CatalogProto.User.Role role) {
+    return switch (role) {
+      case ROLE_READER -> Role.READER;
+      case ROLE_LOADER -> Role.LOADER;
+      case ROLE_ADMINISTRATOR -> Role.ADMINISTRATOR;
+      case ROLE_UNSPECIFIED, UNRECOGNIZED -> throw EntryFormat.unknown("a user's role");
+    };
+  }
+}

@@ -1,0 +1,374 @@
+package org.geoquilt.metadata;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Function;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.metadata.proto.CatalogProto;
+import org.geoquilt.metadata.zookeeper.MetadataStore;
+import org.geoquilt.metadata.zookeeper.StoreOperation;
+import org.geoquilt.tiling.Layout;
+
+/**
+ * One node's way into the catalog, for any number of threads. It has no thread of its own: the node
+ * calls {@link #maintain} about once a second, and the controller's node {@link #trim}.
+ */
+public final class Catalog implements AutoCloseable {
+  /** Versions that are kept unpinned, for readers without a pin and commits without an answer. */
+  static final int SPARE_VERSIONS = 64;
+
+  /** How far back a label is known, and so how late a load may be safely sent again. */
+  static final int REMEMBERED_LOADS = 20_000;
+
+  private static final String MIN_TILES = "min-tiles";
+  private static final long IDS_SKIPPED_AFTER_LOSS = 100_000_000;
+
+  private final CatalogPaths entries;
+  private final VersionReader versions;
+  private final SnapshotPins pins;
+  private final Leases leases;
+  private final LoadRecords loads;
+  private final Members members;
+  private final UserStore users;
+  private final CatalogMigration migration;
+  private volatile UUID cluster;
+
+  public Catalog(MetadataStore store) {
+    entries = new CatalogPaths(store);
+    versions = new VersionReader(entries);
+    pins = new SnapshotPins(entries, versions);
+    leases = new Leases(entries);
+    loads = new LoadRecords(entries);
+    members = new Members(entries);
+    users = new UserStore(entries);
+    migration = new CatalogMigration(entries);
+  }
+
+  /** The members that still run release 0.1, and keep its catalog from being migrated. */
+  public List<String> membersToStop() {
+    return migration.obstacles();
+  }
+
+  /** Fails with 58000 while nodes of release 0.1 may be using it. Ask before any write. */
+  public void requireMigrated() {
+    migration.requireDone();
+  }
+
+  /** Creates an empty catalog if there is none, and migrates one of release 0.1. */
+  public void create() {
+    migration.run();
+    CatalogPaths.insist(() -> lineage().isPresent() || entries.apply(firstEntries()));
+  }
+
+  private static List<StoreOperation> firstEntries() {
+    List<StoreOperation> steps = new ArrayList<>();
+    CatalogProto.Identity identity =
+        CatalogProto.Identity.newBuilder().setCluster(UUID.randomUUID().toString()).build();
+    steps.add(new StoreOperation.Create(CatalogPaths.TOP, CatalogPaths.encode(identity), false));
+    CatalogPaths.DIRECTORIES.forEach(
+        path -> steps.add(new StoreOperation.Create(path, CatalogPaths.NO_DATA, false)));
+    steps.add(
+        new StoreOperation.Create(
+            CatalogPaths.IDS, CatalogPaths.encode(CatalogPaths.scalar(1)), false));
+    VersionWriter first = new VersionWriter();
+    steps.add(
+        new StoreOperation.Create(CatalogPaths.HEAD, CatalogPaths.encode(first.root()), false));
+    steps.addAll(first.steps());
+    return steps;
+  }
+
+  /**
+   * Nothing if there is no catalog yet, and 58000 while it awaits its migration. It never goes
+   * back, unless the catalog itself has.
+   */
+  public Optional<Lineage> lineage() {
+    requireMigrated();
+    return identity()
+        .map(
+            top -> {
+              // In this order: a start that is not listed comes at this version or a later one.
+              long version = versions.readHead().value().getVersion();
+              return new Lineage(
+                  top.getCluster(), top.getRecoveries(), version, CoordinatorStarts.read(entries));
+            });
+  }
+
+  private Optional<CatalogProto.Identity> identity() {
+    return entries.value(CatalogPaths.TOP, CatalogProto.Identity.parser());
+  }
+
+  /** What tells this cluster from all others. Only the first call asks the catalog. */
+  public UUID cluster() {
+    if (cluster == null) {
+      cluster = UUID.fromString(identity().orElseThrow().getCluster());
+    }
+    return cluster;
+  }
+
+  /** For a coordinator, before it makes any version; see {@link Lineage.Start}. */
+  public void noteStart() {
+    CatalogPaths.insist(() -> CoordinatorStarts.tryToAdd(entries, versions.readHead()));
+  }
+
+  /**
+   * Records that commits may have been lost, so that nodes that saw them accept this catalog when
+   * they next start. Ids leap ahead, since workers may still hold parts under the lost ones.
+   */
+  public void acceptLoss() {
+    leases.takeIds(IDS_SKIPPED_AFTER_LOSS);
+    CatalogProto.Identity before = identity().orElseThrow();
+    entries.put(
+        CatalogPaths.TOP,
+        before.toBuilder().setRecoveries(before.getRecoveries() + 1).build(),
+        false);
+  }
+
+  /** For a node that has learned of an accepted loss, after which versions are numbered anew. */
+  public void forgetWhatWasSeen() {
+    versions.forgetNewest();
+    loads.forget();
+  }
+
+  /** A snapshot that shows every commit that ended before this call began. */
+  public SnapshotPin pin() {
+    return pins.pin();
+  }
+
+  /** A recent snapshot, not pinned, and no older than any that this node has pinned or written. */
+  public Snapshot latest() {
+    return versions.load(versions.head().value()).snapshot();
+  }
+
+  /** The layout as this node last read it. Only the first call asks the catalog. */
+  public Layout layout() {
+    return versions.lastLayout();
+  }
+
+  /** Reads the layout again, and no table. If it has not changed, that is one small read. */
+  public Layout refreshLayout() {
+    return versions.refreshLayout();
+  }
+
+  /** The layout of a version that some node has pinned. */
+  public Layout layoutAt(long version) {
+    return versions.layoutAt(version);
+  }
+
+  /** Whether this node has a session with the catalog just now. It never waits. */
+  public boolean isConnected() {
+    return entries.store().session() != 0;
+  }
+
+  public Members members() {
+    return members;
+  }
+
+  public UserStore users() {
+    return users;
+  }
+
+  public Sequences sequences() {
+    return new Sequences(entries);
+  }
+
+  /** Greater than every id before it. Take a part's id under a lease, or clean-up may delete it. */
+  public long newId() {
+    return leases.takeIds(1);
+  }
+
+  /** Whether this catalog has handed the id out. If not, whatever has it comes from elsewhere. */
+  public boolean hasIssued(long id) {
+    return id < leases.nextId();
+  }
+
+  /** Opens a client's write. The label, which may be null, is shown while it runs. */
+  public Lease openLoad(String label) {
+    return leases.openWrite(label, true);
+  }
+
+  /** Opens a write that makes parts but is no load, such as a compaction. */
+  public Lease openWrite() {
+    return leases.openWrite(null, false);
+  }
+
+  /** The ids of the leases of the writes in progress, in order. */
+  public List<Long> openWrites() {
+    return leases.openWrites();
+  }
+
+  /** Becomes the controller, unless there is one. */
+  public Optional<Lease> tryLead(String name) {
+    return leases.tryLead(name);
+  }
+
+  /** The member that is the controller. */
+  public Optional<String> controller() {
+    return leases.controller();
+  }
+
+  /**
+   * Adds a version, and returns it. {@code decide} is given the latest snapshot, and is called
+   * again whenever another writer came first. It may throw to give up, or return the snapshot
+   * unchanged.
+   *
+   * @throws SqlException 08007 if the outcome is unknown; after any other, nothing has changed
+   */
+  public Snapshot update(Lease lease, Function<Snapshot, CatalogChange> decide) {
+    return CatalogPaths.retry(
+        () -> {
+          CatalogPaths.Read<CatalogProto.Root> head = versions.head();
+          Snapshot base = versions.load(head.value()).snapshot();
+          CatalogChange change = decide.apply(base);
+          if (change.next().equals(base)) {
+            return Optional.of(base);
+          }
+          return new CommitAttempt(entries, versions, head, change)
+              .send(List.of(new StoreOperation.Check(lease.path(), StoreOperation.ANY)))
+              .or(() -> refused(lease, change));
+        });
+  }
+
+  /**
+   * Keeps these tables, and no others, from being compacted until the write ends. It returns the
+   * latest snapshot: any change after that one is decided on an {@link #isFrozen} that knows.
+   */
+  public Snapshot freeze(Lease write, Set<Long> tables) {
+    CatalogPaths.insist(
+        () -> {
+          CatalogPaths.Read<CatalogProto.Root> head = versions.head();
+          StoreOperation touch =
+              new StoreOperation.Replace(
+                  CatalogPaths.HEAD, CatalogPaths.encode(head.value()), head.revision());
+          requireHeld(write);
+          return entries.apply(List.of(Leases.freezing(write, tables), touch));
+        });
+    return latest();
+  }
+
+  public boolean isFrozen(long table) {
+    return leases.isFrozen(table);
+  }
+
+  /**
+   * Like {@link #update}, but it also records the load and ends its lease. If a load with this
+   * label was committed before, nothing changes and the result is that load, with its own id. It is
+   * for the caller to see that it is the same load.
+   */
+  public LoadRecord commit(
+      Lease load, LoadRequest request, Function<Snapshot, CatalogChange> decide) {
+    return CatalogPaths.retry(
+        () -> {
+          // In this order, so that nothing is decided on a head that already has the label's load.
+          CatalogPaths.Read<CatalogProto.Root> head = versions.head();
+          return loads.labelled(request.label()).or(() -> tryCommit(head, load, request, decide));
+        });
+  }
+
+  private Optional<LoadRecord> tryCommit(
+      CatalogPaths.Read<CatalogProto.Root> head,
+      Lease lease,
+      LoadRequest request,
+      Function<Snapshot, CatalogChange> decide) {
+    CatalogChange change = decide.apply(versions.load(head.value()).snapshot());
+    CommitAttempt commit = new CommitAttempt(entries, versions, head, change);
+    LoadRecord load = LoadRecord.committed(lease.id(), commit.version(), request);
+    List<StoreOperation> alongside = new ArrayList<>(LoadRecords.store(load));
+    alongside.add(new StoreOperation.Delete(lease.path(), StoreOperation.ANY));
+    Optional<Snapshot> committed = commit.send(alongside);
+    committed.ifPresent(_ -> lease.markEnded());
+    return committed.map(_ -> load).or(() -> refused(lease, change));
+  }
+
+  /** Prepares for another attempt, or throws if none can succeed. */
+  private <T> Optional<T> refused(Lease lease, CatalogChange change) {
+    requireHeld(lease);
+    change.reliedOn().forEach(members::doubt);
+    return Optional.empty();
+  }
+
+  private static void requireHeld(Lease lease) {
+    if (!lease.isHeld()) {
+      throw new SqlException(
+          SqlState.UNAVAILABLE,
+          "the write was aborted, because this node lost touch with the catalog",
+          "Nothing was changed. Try again.",
+          null);
+    }
+  }
+
+  /** The committed load with this label, as of this node's last pin or write. */
+  public Optional<LoadRecord> load(String label) {
+    return loads.labelled(label);
+  }
+
+  /** The recent loads in the order of their commits, then the running ones; as fresh as that. */
+  public List<LoadRecord> loads() {
+    return loads.all();
+  }
+
+  /** What clean-up must leave alone. It stays safe to act on, however late. */
+  public Retention retention() {
+    // In this order: a write that has ended by now is in the head that is read next, or aborted.
+    long firstOpenId = leases.firstOpenId();
+    long head = versions.head().value().getVersion();
+    long oldest = pins.oldestAnywhere(head);
+    List<Snapshot> snapshots = new ArrayList<>();
+    for (long version = head; version >= oldest; version--) {
+      Optional<CatalogProto.Root> root = versions.root(version);
+      if (root.isEmpty() && version == head) {
+        throw VersionReader.forgotten();
+      } else if (root.isEmpty()) {
+        break;
+      }
+      snapshots.add(versions.load(root.get()).snapshot());
+    }
+    return new Retention(firstOpenId, snapshots.reversed());
+  }
+
+  /** A number that is kept outside the versions, such as a setting. */
+  public Optional<Long> note(String name) {
+    return entries.number(CatalogPaths.escapedPath(CatalogPaths.NOTES, name));
+  }
+
+  public void putNote(String name, long value) {
+    entries.put(
+        CatalogPaths.escapedPath(CatalogPaths.NOTES, name), CatalogPaths.scalar(value), false);
+  }
+
+  /** The fewest tiles that the administrator wants, however little data there is. */
+  public int minTiles() {
+    return note(MIN_TILES).map(Math::toIntExact).orElse(1);
+  }
+
+  public void setMinTiles(int count) {
+    putNote(MIN_TILES, count);
+  }
+
+  /** Tells the catalog about pins and leases that have ended. With none, it sends nothing. */
+  public void maintain() {
+    if (isConnected()) {
+      pins.maintain();
+      leases.maintain();
+    }
+  }
+
+  /** Deletes old versions, load records and counters. It is safe on any node, at any time. */
+  public void trim() {
+    long head = versions.head().value().getVersion();
+    versions.forgetBefore(Math.min(pins.oldestAnywhere(head), head - SPARE_VERSIONS));
+    loads.keepLast(REMEMBERED_LOADS);
+    long firstOpenId = leases.firstOpenId();
+    sequences().forgetDropped(firstOpenId, latest());
+  }
+
+  /** Ends this node's pins, leases and membership at once. */
+  @Override
+  public void close() {
+    entries.store().close();
+  }
+}

@@ -1,0 +1,166 @@
+package org.geoquilt.metadata;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import java.net.URLEncoder;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.metadata.proto.CatalogProto;
+import org.geoquilt.metadata.zookeeper.MetadataStore;
+import org.geoquilt.metadata.zookeeper.StoreOperation;
+
+/** Where the catalog keeps what in the ledger, and how it reads and writes messages there. */
+record CatalogPaths(MetadataStore store) {
+  /** The Identity. */
+  static final String TOP = "/geoquilt";
+
+  /** The Root of the latest version. */
+  static final String HEAD = TOP + "/head";
+
+  /** A Scalar: the next id to hand out. */
+  static final String IDS = TOP + "/ids";
+
+  /** Ephemeral: the Lease of the elected controller. */
+  static final String CONTROLLER = TOP + "/controller";
+
+  /** The Root of each version that is still kept, by number. */
+  static final String VERSIONS = TOP + "/versions";
+
+  /** The immutable pieces that roots point to. */
+  static final String CHUNKS = TOP + "/chunks";
+
+  /** Ephemeral: for each node a Scalar, the oldest version that it has pinned. */
+  static final String PINS = TOP + "/pins";
+
+  /** Ephemeral: the Lease of each write in progress, by id. */
+  static final String WRITES = TOP + "/writes";
+
+  /** Ephemeral: the Lease of the controller's term, by id. */
+  static final String TERMS = TOP + "/terms";
+
+  /** Each committed Load, by version. */
+  static final String LOADS = TOP + "/loads";
+
+  /** The same, by label. */
+  static final String LABELS = TOP + "/labels";
+
+  /** Each Member that has joined, by name. */
+  static final String MEMBERS = TOP + "/members";
+
+  /** Ephemeral: the members that are up. */
+  static final String ALIVE = TOP + "/alive";
+
+  /** For each table with a SERIAL column a Scalar, by table id. */
+  static final String SEQUENCES = TOP + "/sequences";
+
+  /** Scalars such as settings, by name; also the Starts, the Accounts and the AccountsStamp. */
+  static final String NOTES = TOP + "/notes";
+
+  static final List<String> DIRECTORIES =
+      List.of(
+          VERSIONS, CHUNKS, PINS, WRITES, TERMS, LOADS, LABELS, MEMBERS, ALIVE, SEQUENCES, NOTES);
+
+  static final byte[] NO_DATA = {};
+
+  private static final int MAX_ATTEMPTS = 300;
+  private static final int ATTEMPTS_WITHOUT_PAUSE = 3;
+  private static final Duration LONGEST_PAUSE = Duration.ofMillis(40);
+
+  /** A record, and the revision of its entry. */
+  record Read<T>(T value, int revision) {}
+
+  static String path(String directory, Object name) {
+    return directory + "/" + name;
+  }
+
+  /** The path for any text, which might otherwise hold a slash or be a dot. */
+  static String escapedPath(String directory, String text) {
+    return directory + "/=" + URLEncoder.encode(text, UTF_8);
+  }
+
+  static byte[] encode(MessageLite message) {
+    return EntryFormat.encode(message);
+  }
+
+  static CatalogProto.Scalar scalar(long value) {
+    return CatalogProto.Scalar.newBuilder().setValue(value).build();
+  }
+
+  <T> Optional<Read<T>> read(String path, Parser<T> type) {
+    return store
+        .read(path)
+        .map(entry -> new Read<>(EntryFormat.decode(path, entry.data(), type), entry.revision()));
+  }
+
+  /** The number in an entry that is a scalar. */
+  Optional<Long> number(String path) {
+    return value(path, CatalogProto.Scalar.parser()).map(CatalogProto.Scalar::getValue);
+  }
+
+  <T> Optional<T> value(String path, Parser<T> type) {
+    return read(path, type).map(Read::value);
+  }
+
+  /** The records in a directory, without those that are deleted while it is read. */
+  <T> List<T> values(String directory, Parser<T> type) {
+    List<T> values = new ArrayList<>();
+    for (String name : store.list(directory)) {
+      value(path(directory, name), type).ifPresent(values::add);
+    }
+    return values;
+  }
+
+  /** The names in a directory of numbers, in order. */
+  List<Long> numbers(String directory) {
+    return store.list(directory).stream().map(Long::valueOf).sorted().toList();
+  }
+
+  /** Whether the steps are known to have taken effect. */
+  boolean apply(List<StoreOperation> steps) {
+    return store.apply(steps) == MetadataStore.Outcome.APPLIED;
+  }
+
+  /** Whether a transaction went through, so that reads now see all that came before this call. */
+  boolean catchUp() {
+    return apply(List.of(new StoreOperation.Replace(PINS, NO_DATA, StoreOperation.ANY)));
+  }
+
+  /** Creates or replaces an entry, with a transaction that begins during this call. */
+  void put(String path, MessageLite value, boolean ephemeral) {
+    byte[] data = encode(value);
+    insist(
+        () ->
+            apply(List.of(new StoreOperation.Replace(path, data, StoreOperation.ANY)))
+                || apply(List.of(new StoreOperation.Create(path, data, ephemeral))));
+  }
+
+  static void insist(Supplier<Boolean> attempt) {
+    retry(() -> attempt.get() ? Optional.of(true) : Optional.empty());
+  }
+
+  /** Repeats an attempt that other writers may get in the way of, until it has a result. */
+  static <T> T retry(Supplier<Optional<T>> attempt) {
+    for (int failed = 0; failed < MAX_ATTEMPTS; failed++) {
+      Optional<T> result = attempt.get();
+      if (result.isPresent()) {
+        return result.get();
+      } else if (failed >= ATTEMPTS_WITHOUT_PAUSE) {
+        LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(LONGEST_PAUSE.toNanos()));
+      }
+    }
+    throw new SqlException(
+        SqlState.SERIALIZATION_FAILURE,
+        "other writers changed the catalog first, " + MAX_ATTEMPTS + " times in a row",
+        "Nothing was changed. Try again.",
+        null);
+  }
+}

@@ -1,0 +1,210 @@
+package org.geoquilt.metadata;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.geoquilt.catalog.Part;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.catalog.TableRule;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.Cell;
+import org.geoquilt.geometry.GeometrySummary;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.geometry.WideShape;
+import org.geoquilt.metadata.proto.CatalogProto;
+import org.geoquilt.tiling.Tile;
+
+/** Tables, parts and tiles as the messages of {@code catalog.proto}, and back. */
+final class ChunkMessages {
+  private ChunkMessages() {}
+
+  /** The table's parts are left out: they are in the runs. */
+  static CatalogProto.TableIndex tableIndex(Table table, List<Long> partRuns) {
+    return CatalogProto.TableIndex.newBuilder()
+        .setId(table.id())
+        .setName(table.name())
+        .addAllColumns(Lists.transform(table.columns(), ChunkMessages::message))
+        .addAllRules(Lists.transform(table.rules(), ChunkMessages::message))
+        .setDeletions(table.deletions())
+        .setKeyWrites(table.keyWrites())
+        .addAllPartRuns(partRuns)
+        .build();
+  }
+
+  static Table table(CatalogProto.TableIndex index, List<Part> parts) {
+    return new Table(
+        index.getId(),
+        index.getName(),
+        Lists.transform(index.getColumnsList(), ChunkMessages::column),
+        Lists.transform(index.getRulesList(), ChunkMessages::rule),
+        parts,
+        index.getDeletions(),
+        index.getKeyWrites());
+  }
+
+  private static CatalogProto.Column message(Column column) {
+    return CatalogProto.Column.newBuilder()
+        .setName(column.name())
+        .setTypeOid(column.type().oid())
+        .addAllModifiers(column.modifiers())
+        .setNotNull(column.notNull())
+        .setSerial(column.serial())
+        .build();
+  }
+
+  private static Column column(CatalogProto.Column column) {
+    return new Column(
+        column.getName(),
+        Type.withOid(column.getTypeOid()).orElseThrow(() -> EntryFormat.unknown("a column")),
+        column.getModifiersList(),
+        column.getNotNull(),
+        column.getSerial());
+  }
+
+  private static CatalogProto.Rule message(TableRule rule) {
+    CatalogProto.Rule.Builder message = CatalogProto.Rule.newBuilder();
+    switch (rule) {
+      case TableRule.Key key ->
+          message
+              .getKeyBuilder()
+              .setName(key.name())
+              .addAllColumns(key.columns())
+              .setPrimary(key.primary());
+      case TableRule.Check check ->
+          message.getCheckBuilder().setName(check.name()).setCondition(check.condition());
+      case TableRule.Default given ->
+          message.getDefaultValueBuilder().setColumn(given.column()).setExpression(given.value());
+      case TableRule.Generated made ->
+          message.getGeneratedBuilder().setColumn(made.column()).setExpression(made.value());
+      case TableRule.Identity identity -> message.setIdentityColumn(identity.column());
+      case TableRule.View view ->
+          message
+              .getViewBuilder()
+              .setQuery(view.query())
+              .addAllUses(view.uses())
+              .setMaterialised(view.materialised())
+              .setReadable(view.readable());
+    }
+    return message.build();
+  }
+
+  private static TableRule rule(CatalogProto.Rule rule) {
+    CatalogProto.Rule.Key key = rule.getKey();
+    CatalogProto.Rule.View view = rule.getView();
+    return switch (rule.getKindCase()) {
+      case KEY -> new TableRule.Key(key.getName(), key.getColumnsList(), key.getPrimary());
+      case CHECK -> new TableRule.Check(rule.getCheck().getName(), rule.getCheck().getCondition());
+      case DEFAULT_VALUE ->
+          new TableRule.Default(
+              rule.getDefaultValue().getColumn(), rule.getDefaultValue().getExpression());
+      case GENERATED ->
+          new TableRule.Generated(
+              rule.getGenerated().getColumn(), rule.getGenerated().getExpression());
+      case IDENTITY_COLUMN -> new TableRule.Identity(rule.getIdentityColumn());
+      case VIEW ->
+          new TableRule.View(
+              view.getQuery(), view.getUsesList(), view.getMaterialised(), view.getReadable());
+      case KIND_NOT_SET -> throw EntryFormat.unknown("a table's rule");
+    };
+  }
+
+  static CatalogProto.PartRun partRun(List<Part> parts) {
+    return CatalogProto.PartRun.newBuilder()
+        .addAllParts(Lists.transform(parts, ChunkMessages::message))
+        .build();
+  }
+
+  static List<Part> parts(CatalogProto.PartRun run) {
+    return run.getPartsList().stream().map(ChunkMessages::part).toList();
+  }
+
+  private static CatalogProto.Part message(Part part) {
+    return CatalogProto.Part.newBuilder()
+        .setId(part.id())
+        .setNonce(part.nonce())
+        .setTombstones(part.tombstones())
+        .setRows(part.rows())
+        .addAllFootprint(Longs.asList(part.footprint().bounds()))
+        .setGeometry(message(part.geometry()))
+        .build();
+  }
+
+  private static Part part(CatalogProto.Part part) {
+    return new Part(
+        part.getId(),
+        part.getNonce(),
+        part.getTombstones(),
+        part.getRows(),
+        new KeyRanges(Longs.toArray(part.getFootprintList())),
+        summary(part.getGeometry()));
+  }
+
+  private static CatalogProto.GeometrySummary message(GeometrySummary summary) {
+    CatalogProto.GeometrySummary.Builder message =
+        CatalogProto.GeometrySummary.newBuilder()
+            .setMinX(summary.extent().minX())
+            .setMinY(summary.extent().minY())
+            .setMaxX(summary.extent().maxX())
+            .setMaxY(summary.extent().maxY())
+            .setHasPoints(summary.hasPoints())
+            .setHasEmpties(summary.hasEmpties())
+            .setShapes(summary.shapes())
+            .setGiants(summary.giants())
+            .setArea(summary.area())
+            .setSpan(summary.span())
+            .setBulge(summary.bulge())
+            .addAllSrids(summary.srids());
+    for (WideShape wide : summary.widest()) {
+      message.addWidestBuilder().setHomeKey(wide.homeKey()).setSpan(wide.span());
+    }
+    return message.build();
+  }
+
+  private static GeometrySummary summary(CatalogProto.GeometrySummary summary) {
+    return new GeometrySummary(
+        new Box(summary.getMinX(), summary.getMinY(), summary.getMaxX(), summary.getMaxY()),
+        summary.getHasPoints(),
+        summary.getHasEmpties(),
+        summary.getShapes(),
+        summary.getGiants(),
+        summary.getArea(),
+        summary.getSpan(),
+        summary.getBulge(),
+        ImmutableSet.copyOf(summary.getSridsList()),
+        summary.getWidestList().stream()
+            .map(wide -> new WideShape(wide.getHomeKey(), wide.getSpan()))
+            .toList());
+  }
+
+  static CatalogProto.TileRun tileRun(List<Tile> tiles) {
+    CatalogProto.TileRun.Builder run = CatalogProto.TileRun.newBuilder();
+    Map<String, Integer> workers = new LinkedHashMap<>();
+    for (Tile tile : tiles) {
+      CatalogProto.TileRun.Tile.Builder message =
+          run.addTilesBuilder()
+              .setLevel(tile.cell().level())
+              .setFirstKey(tile.cell().firstKey())
+              .setWeight(tile.weight());
+      for (String worker : tile.replicas()) {
+        message.addReplicas(workers.computeIfAbsent(worker, _ -> workers.size()));
+      }
+    }
+    return run.addAllWorkers(workers.keySet()).build();
+  }
+
+  static List<Tile> tiles(CatalogProto.TileRun run) {
+    return run.getTilesList().stream()
+        .map(
+            tile ->
+                new Tile(
+                    new Cell(tile.getLevel(), tile.getFirstKey()),
+                    tile.getWeight(),
+                    Lists.transform(tile.getReplicasList(), run::getWorkers)))
+        .toList();
+  }
+}

@@ -1,0 +1,94 @@
+package org.geoquilt.metadata;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.metadata.proto.CatalogProto;
+import org.geoquilt.metadata.zookeeper.MetadataStore;
+import org.geoquilt.metadata.zookeeper.StoreOperation;
+
+/**
+ * One attempt to put a version after the head, and to learn for certain whether it is there.
+ *
+ * <p>When the answer is lost, the very same transaction is sent again. At most one copy can apply,
+ * and once one has been refused no other can, because none of its conditions ever comes true again.
+ * The root that then stands under the version's number says who wrote it.
+ */
+final class CommitAttempt {
+  private static final int MAX_SENDS = 10;
+
+  private final CatalogPaths entries;
+  private final VersionReader versions;
+  private final VersionWriter writer;
+  private final List<StoreOperation> steps = new ArrayList<>();
+
+  CommitAttempt(
+      CatalogPaths entries,
+      VersionReader versions,
+      CatalogPaths.Read<CatalogProto.Root> head,
+      CatalogChange change) {
+    this.entries = entries;
+    this.versions = versions;
+    writer = new VersionWriter(versions.load(head.value()), change.next());
+    steps.add(
+        new StoreOperation.Replace(
+            CatalogPaths.HEAD, CatalogPaths.encode(writer.root()), head.revision()));
+    for (Member member : change.reliedOn()) {
+      steps.add(
+          new StoreOperation.Check(
+              CatalogPaths.path(CatalogPaths.MEMBERS, member.name()), member.revision()));
+    }
+    steps.addAll(writer.steps());
+  }
+
+  long version() {
+    return writer.version().number();
+  }
+
+  /** The new snapshot, or nothing if it was refused; 08007 if there is no telling. */
+  Optional<Snapshot> send(List<StoreOperation> alongside) {
+    steps.addAll(alongside);
+    boolean applied =
+        switch (entries.store().apply(steps)) {
+          case APPLIED -> true;
+          case REFUSED -> false;
+          case UNKNOWN -> resolve();
+        };
+    if (!applied) {
+      return Optional.empty();
+    }
+    versions.remember(writer.version());
+    return Optional.of(writer.version().snapshot());
+  }
+
+  private boolean resolve() {
+    try {
+      for (int sent = 1; sent < MAX_SENDS; sent++) {
+        MetadataStore.Outcome outcome = entries.store().apply(steps);
+        if (outcome != MetadataStore.Outcome.UNKNOWN) {
+          return outcome == MetadataStore.Outcome.APPLIED || wasAppliedEarlier();
+        }
+      }
+    } catch (SqlException e) {
+      throw unknown(e);
+    }
+    throw unknown(null);
+  }
+
+  private boolean wasAppliedEarlier() {
+    return versions.head().value().getVersion() >= version()
+        && versions.root(version()).orElseThrow(VersionReader::forgotten).getAuthor()
+            == writer.root().getAuthor();
+  }
+
+  private static SqlException unknown(Throwable cause) {
+    return new SqlException(
+        SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+        "the connection to the catalog was lost during the commit, which may have succeeded",
+        "Look for the load in system.loads, or send it again under the same geoquilt.load_label.",
+        cause);
+  }
+}

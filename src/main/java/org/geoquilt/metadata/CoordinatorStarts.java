@@ -1,0 +1,55 @@
+package org.geoquilt.metadata;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import org.geoquilt.metadata.Lineage.Start;
+import org.geoquilt.metadata.proto.CatalogProto;
+import org.geoquilt.metadata.zookeeper.StoreOperation;
+
+/** The catalog's list of its coordinators' latest {@linkplain Start starts}. */
+final class CoordinatorStarts {
+  private static final String PATH = CatalogPaths.escapedPath(CatalogPaths.NOTES, "starts");
+
+  /** A node that was away for more of them than this has only the version to go by. */
+  private static final int KEPT = 64;
+
+  private CoordinatorStarts() {}
+
+  static List<Start> read(CatalogPaths entries) {
+    return listed(entries.read(PATH, CatalogProto.Starts.parser()));
+  }
+
+  private static List<Start> listed(Optional<CatalogPaths.Read<CatalogProto.Starts>> stored) {
+    return stored.isEmpty()
+        ? List.of(Start.CREATION)
+        : stored.get().value().getStartsList().stream()
+            .map(start -> new Start(start.getNumber(), start.getToken(), start.getVersion()))
+            .toList();
+  }
+
+  /** Adds one, unless another start or another version comes first. */
+  static boolean tryToAdd(CatalogPaths entries, CatalogPaths.Read<CatalogProto.Root> head) {
+    Optional<CatalogPaths.Read<CatalogProto.Starts>> stored =
+        entries.read(PATH, CatalogProto.Starts.parser());
+    List<Start> starts = new ArrayList<>(listed(stored));
+    long token = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
+    starts.add(new Start(starts.getLast().number() + 1, token, head.value().getVersion()));
+    CatalogProto.Starts.Builder latest = CatalogProto.Starts.newBuilder();
+    for (Start start : starts.subList(Math.max(0, starts.size() - KEPT), starts.size())) {
+      latest
+          .addStartsBuilder()
+          .setNumber(start.number())
+          .setToken(start.token())
+          .setVersion(start.version());
+    }
+    byte[] data = CatalogPaths.encode(latest.build());
+    StoreOperation write =
+        stored.isPresent()
+            ? new StoreOperation.Replace(PATH, data, stored.get().revision())
+            : new StoreOperation.Create(PATH, data, false);
+    return entries.apply(
+        List.of(new StoreOperation.Check(CatalogPaths.HEAD, head.revision()), write));
+  }
+}

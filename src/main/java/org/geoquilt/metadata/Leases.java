@@ -1,0 +1,146 @@
+package org.geoquilt.metadata;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.LongFunction;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.metadata.proto.CatalogProto;
+import org.geoquilt.metadata.zookeeper.MetadataStore;
+import org.geoquilt.metadata.zookeeper.StoreOperation;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Hands out ids, in one increasing sequence, and the leases that are named by them. */
+final class Leases {
+  private static final Logger LOG = LoggerFactory.getLogger(Leases.class);
+
+  private final CatalogPaths entries;
+  private final Queue<Lease> unreleased = new ConcurrentLinkedQueue<>();
+
+  Leases(CatalogPaths entries) {
+    this.entries = entries;
+  }
+
+  private CatalogPaths.Read<CatalogProto.Scalar> counter() {
+    return entries.read(CatalogPaths.IDS, CatalogProto.Scalar.parser()).orElseThrow();
+  }
+
+  private static StoreOperation advance(
+      CatalogPaths.Read<CatalogProto.Scalar> counter, long count) {
+    byte[] advanced = CatalogPaths.encode(CatalogPaths.scalar(counter.value().getValue() + count));
+    return new StoreOperation.Replace(CatalogPaths.IDS, advanced, counter.revision());
+  }
+
+  /** The first of so many new ids. */
+  long takeIds(long count) {
+    return CatalogPaths.retry(
+        () ->
+            Optional.of(counter())
+                .filter(counter -> entries.apply(List.of(advance(counter, count))))
+                .map(counter -> counter.value().getValue()));
+  }
+
+  Lease openWrite(String label, boolean load) {
+    return CatalogPaths.retry(
+        () -> tryOpen(label, load, id -> List.of(CatalogPaths.path(CatalogPaths.WRITES, id))));
+  }
+
+  Optional<Lease> tryLead(String name) {
+    return controller().isPresent()
+        ? Optional.empty()
+        : tryOpen(
+            name,
+            false,
+            id -> List.of(CatalogPaths.path(CatalogPaths.TERMS, id), CatalogPaths.CONTROLLER));
+  }
+
+  Optional<String> controller() {
+    return entries
+        .value(CatalogPaths.CONTROLLER, CatalogProto.Lease.parser())
+        .map(CatalogProto.Lease::getName);
+  }
+
+  /** Takes an id and creates the lease's entries in the same transaction. */
+  private Optional<Lease> tryOpen(String name, boolean load, LongFunction<List<String>> paths) {
+    CatalogPaths.Read<CatalogProto.Scalar> counter = counter();
+    long id = counter.value().getValue();
+    CatalogProto.Lease.Builder draft = CatalogProto.Lease.newBuilder();
+    Optional.ofNullable(name).ifPresent(draft::setName);
+    CatalogProto.Lease holder = draft.setLoad(load).setToken(UUID.randomUUID().toString()).build();
+    Lease lease = new Lease(this, id, holder, paths.apply(id));
+    List<StoreOperation> steps = new ArrayList<>(List.of(advance(counter, 1)));
+    lease
+        .paths()
+        .forEach(
+            path -> steps.add(new StoreOperation.Create(path, CatalogPaths.encode(holder), true)));
+    MetadataStore.Outcome outcome = entries.store().apply(steps);
+    if (outcome == MetadataStore.Outcome.UNKNOWN) {
+      release(lease);
+    }
+    return outcome == MetadataStore.Outcome.APPLIED ? Optional.of(lease) : Optional.empty();
+  }
+
+  boolean exists(Lease lease) {
+    return entries
+        .value(lease.path(), CatalogProto.Lease.parser())
+        .filter(stored -> stored.getToken().equals(lease.holder().getToken()))
+        .isPresent();
+  }
+
+  /** The step that makes these the tables that the lease keeps from compaction. */
+  static StoreOperation freezing(Lease lease, Set<Long> tables) {
+    CatalogProto.Lease holder = lease.holder().toBuilder().addAllFrozenTables(tables).build();
+    return new StoreOperation.Replace(
+        lease.path(), CatalogPaths.encode(holder), StoreOperation.ANY);
+  }
+
+  boolean isFrozen(long table) {
+    return entries.values(CatalogPaths.WRITES, CatalogProto.Lease.parser()).stream()
+        .anyMatch(holder -> holder.getFrozenTablesList().contains(table));
+  }
+
+  void release(Lease lease) {
+    unreleased.add(lease);
+    try {
+      if (entries.store().session() != 0) {
+        tryRelease(lease);
+      }
+    } catch (SqlException e) {
+      LOG.debug("lease {} will be released later", lease.id(), e);
+    }
+  }
+
+  private void tryRelease(Lease lease) {
+    List<StoreOperation> steps =
+        lease.paths().stream()
+            .<StoreOperation>map(path -> new StoreOperation.Delete(path, StoreOperation.ANY))
+            .toList();
+    // A lease that may not have been created could still be on its way; a write comes after it.
+    if (exists(lease) ? entries.apply(steps) : entries.catchUp() && !exists(lease)) {
+      unreleased.remove(lease);
+    }
+  }
+
+  void maintain() {
+    unreleased.forEach(this::tryRelease);
+  }
+
+  long nextId() {
+    return counter().value().getValue();
+  }
+
+  /** Every write that took an id below this one has ended. */
+  long firstOpenId() {
+    long next = nextId();
+    return openWrites().stream().reduce(next, Math::min);
+  }
+
+  List<Long> openWrites() {
+    return entries.numbers(CatalogPaths.WRITES);
+  }
+}

@@ -1,0 +1,50 @@
+package org.geoquilt.metadata;
+
+import java.util.Optional;
+import java.util.Set;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+
+/**
+ * What became of a load. One that was aborted leaves no record.
+ *
+ * @param id of its lease
+ * @param label null if it was given none
+ * @param version the first that shows it; 0 while it runs
+ * @param signature absent while it runs, without a label, and if release 0.1 committed it
+ * @param tableIds as in {@link LoadRequest}; none without a signature
+ */
+public record LoadRecord(
+    long id,
+    String label,
+    State state,
+    long version,
+    long rows,
+    Optional<LoadSignature> signature,
+    Set<Long> tableIds) {
+  public enum State {
+    RUNNING,
+    COMMITTED
+  }
+
+  static LoadRecord committed(long id, long version, LoadRequest request) {
+    boolean labelled = request.label() != null;
+    return new LoadRecord(
+        id,
+        request.label(),
+        State.COMMITTED,
+        version,
+        request.rows(),
+        Optional.of(request.signature()).filter(_ -> labelled),
+        labelled ? request.tableIds() : Set.of());
+  }
+
+  /** The error for another load under this one's label; {@code how} says how this one differs. */
+  public SqlException labelIsTaken(String how) {
+    return new SqlException(
+        SqlState.DUPLICATE_OBJECT,
+        "the label \"%s\" belongs to another load, which was committed %s".formatted(label, how),
+        "Nothing was changed. Give this load a label of its own; a retry must send what the first attempt sent.",
+        null);
+  }
+}

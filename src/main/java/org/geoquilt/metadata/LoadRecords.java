@@ -1,0 +1,143 @@
+package org.geoquilt.metadata;
+
+import static java.util.stream.Collectors.toCollection;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.geoquilt.metadata.proto.CatalogProto;
+import org.geoquilt.metadata.zookeeper.StoreOperation;
+
+/** The records of recent loads. */
+final class LoadRecords {
+  private final CatalogPaths entries;
+
+  /** Those that the last listing found, by version. They never change. */
+  private volatile Map<Long, LoadRecord> known = Map.of();
+
+  LoadRecords(CatalogPaths entries) {
+    this.entries = entries;
+  }
+
+  /** Steps that store the record, and that are refused if its label is taken. */
+  static List<StoreOperation> store(LoadRecord load) {
+    byte[] data = CatalogPaths.encode(message(load));
+    return pathsOf(load).stream()
+        .<StoreOperation>map(path -> new StoreOperation.Create(path, data, false))
+        .toList();
+  }
+
+  private static List<String> pathsOf(LoadRecord load) {
+    String byVersion = CatalogPaths.path(CatalogPaths.LOADS, load.version());
+    return load.label() == null
+        ? List.of(byVersion)
+        : List.of(byVersion, CatalogPaths.escapedPath(CatalogPaths.LABELS, load.label()));
+  }
+
+  Optional<LoadRecord> labelled(String label) {
+    return label == null
+        ? Optional.empty()
+        : read(CatalogPaths.escapedPath(CatalogPaths.LABELS, label));
+  }
+
+  private Optional<LoadRecord> at(long version) {
+    return Optional.ofNullable(known.get(version))
+        .or(() -> read(CatalogPaths.path(CatalogPaths.LOADS, version)));
+  }
+
+  private Optional<LoadRecord> read(String path) {
+    return entries.value(path, CatalogProto.Load.parser()).map(LoadRecords::committed);
+  }
+
+  private static CatalogProto.Load message(LoadRecord load) {
+    CatalogProto.Load.Builder message = CatalogProto.Load.newBuilder().setId(load.id());
+    Optional.ofNullable(load.label()).ifPresent(message::setLabel);
+    load.signature()
+        .ifPresent(
+            signature ->
+                message
+                    .getSignatureBuilder()
+                    .setUser(signature.user())
+                    .addAllTables(signature.tables())
+                    .setDigest(signature.digest()));
+    return message
+        .setVersion(load.version())
+        .setRows(load.rows())
+        .addAllTableIds(load.tableIds())
+        .build();
+  }
+
+  private static LoadRecord committed(CatalogProto.Load load) {
+    String label = load.hasLabel() ? load.getLabel() : null;
+    Optional<LoadSignature> signature =
+        Optional.of(load.getSignature())
+            .filter(_ -> load.hasSignature())
+            .map(
+                stored ->
+                    new LoadSignature(
+                        stored.getUser(), Set.copyOf(stored.getTablesList()), stored.getDigest()));
+    return new LoadRecord(
+        load.getId(),
+        label,
+        LoadRecord.State.COMMITTED,
+        load.getVersion(),
+        load.getRows(),
+        signature,
+        Set.copyOf(load.getTableIdsList()));
+  }
+
+  private static LoadRecord running(long id, CatalogProto.Lease lease) {
+    String label = lease.hasName() ? lease.getName() : null;
+    return new LoadRecord(id, label, LoadRecord.State.RUNNING, 0, 0, Optional.empty(), Set.of());
+  }
+
+  /**
+   * A label is listed once, however many attempts are open. Running loads are read first, so that
+   * one that commits meanwhile is not missed.
+   */
+  List<LoadRecord> all() {
+    Map<Long, LoadRecord> running = new LinkedHashMap<>();
+    for (long id : entries.numbers(CatalogPaths.WRITES)) {
+      entries
+          .value(CatalogPaths.path(CatalogPaths.WRITES, id), CatalogProto.Lease.parser())
+          .filter(CatalogProto.Lease::getLoad)
+          .map(lease -> running(id, lease))
+          .ifPresent(load -> running.put(id, load));
+    }
+    List<LoadRecord> loads = new ArrayList<>();
+    entries.numbers(CatalogPaths.LOADS).forEach(version -> at(version).ifPresent(loads::add));
+    Map<Long, LoadRecord> byVersion = new HashMap<>();
+    for (LoadRecord load : loads) {
+      running.remove(load.id());
+      byVersion.put(load.version(), load);
+    }
+    known = byVersion;
+    Set<String> labels = loads.stream().map(LoadRecord::label).collect(toCollection(HashSet::new));
+    running.values().stream()
+        .filter(load -> load.label() == null || labels.add(load.label()))
+        .forEach(loads::add);
+    return loads;
+  }
+
+  void forget() {
+    known = Map.of();
+  }
+
+  void keepLast(int count) {
+    List<Long> versions = entries.numbers(CatalogPaths.LOADS);
+    for (long version : versions.subList(0, Math.max(0, versions.size() - count))) {
+      at(version)
+          .map(
+              load ->
+                  pathsOf(load).stream()
+                      .<StoreOperation>map(
+                          path -> new StoreOperation.Delete(path, StoreOperation.ANY)))
+          .ifPresent(steps -> entries.apply(steps.toList()));
+    }
+  }
+}

@@ -1,0 +1,287 @@
+package org.geoquilt.metadata;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.ReentrantLock;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.metadata.proto.CatalogProto;
+import org.geoquilt.metadata.zookeeper.MetadataStore;
+import org.geoquilt.metadata.zookeeper.StoreOperation;
+
+/**
+ * Who is in the cluster. What is read is kept until the ledger reports a change to it, so reading
+ * is cheap enough for every call. A node that never asks watches nothing. While the catalog cannot
+ * be reached, the last known state is given.
+ */
+public final class Members {
+  private static final Comparator<Member> NATURAL_ORDER =
+      Comparator.comparingInt((Member member) -> member.name().length())
+          .thenComparing(Member::name);
+
+  private final CatalogPaths entries;
+  private final MetadataStore store;
+  private final Map<String, Member> known = new ConcurrentHashMap<>();
+  private final Set<String> stale = ConcurrentHashMap.newKeySet();
+  private final AtomicBoolean watching = new AtomicBoolean();
+  private final ReentrantLock reading = new ReentrantLock();
+  private volatile boolean listed;
+  private volatile List<Member> all;
+  private volatile long announcedIn;
+
+  /** What this node's entry among the living says of its sickness; null if that is not known. */
+  private volatile String shownSickness = "";
+
+  Members(CatalogPaths entries) {
+    this.entries = entries;
+    store = entries.store();
+  }
+
+  /** Every member, with worker-2 before worker-10. It is the same object until one changes. */
+  public List<Member> all() {
+    List<Member> last = all;
+    if (last != null && ((listed && stale.isEmpty()) || store.session() == 0)) {
+      return last;
+    }
+    reading.lock();
+    try {
+      watch();
+      if (!listed) {
+        list();
+      }
+      List.copyOf(stale).forEach(this::reread);
+      List<Member> current = known.values().stream().sorted(NATURAL_ORDER).toList();
+      if (!current.equals(all)) {
+        all = current;
+      }
+      return all;
+    } finally {
+      reading.unlock();
+    }
+  }
+
+  public List<Member> workers() {
+    return all().stream().filter(member -> member.role() == Member.Role.WORKER).toList();
+  }
+
+  /** The names of the workers that are up. */
+  public List<String> workersUp() {
+    return workers().stream().filter(Member::up).map(Member::name).toList();
+  }
+
+  /** Reads only this member, so a worker that talks to a few peers should prefer it. */
+  public Optional<Member> named(String name) {
+    Member last = known.get(name);
+    if (last != null && (!stale.contains(name) || store.session() == 0)) {
+      return Optional.of(last);
+    }
+    reading.lock();
+    try {
+      watch();
+      Member fresh = reread(name);
+      if (fresh == null ? last != null : !fresh.equals(last)) {
+        all = null;
+      }
+      return Optional.ofNullable(fresh);
+    } finally {
+      reading.unlock();
+    }
+  }
+
+  /** Makes the next read of every member go to the catalog, rather than wait for a report. */
+  public void doubt() {
+    stale.addAll(known.keySet());
+    listed = false;
+  }
+
+  void doubt(Member member) {
+    stale.add(member.name());
+  }
+
+  private void watch() {
+    if (watching.compareAndSet(false, true)) {
+      store.watch(CatalogPaths.MEMBERS, stale::add, this::doubt);
+      store.watch(CatalogPaths.ALIVE, stale::add, this::doubt);
+    }
+  }
+
+  private void list() {
+    listed = true;
+    try {
+      stale.addAll(store.list(CatalogPaths.MEMBERS));
+    } catch (RuntimeException e) {
+      listed = false;
+      throw e;
+    }
+  }
+
+  private Member reread(String name) {
+    stale.remove(name);
+    try {
+      Member member = read(name).orElse(null);
+      return known.compute(name, (_, _) -> member);
+    } catch (RuntimeException e) {
+      stale.add(name);
+      throw e;
+    }
+  }
+
+  private Optional<Member> read(String name) {
+    return standing(name)
+        .map(
+            read -> {
+              Registration node = registration(read.value());
+              String path = CatalogPaths.path(CatalogPaths.ALIVE, name);
+              Optional<byte[]> alive = store.read(path).map(MetadataStore.Entry::data);
+              Optional<String> sickness =
+                  alive
+                      .filter(data -> data.length > 0)
+                      .map(
+                          data ->
+                              EntryFormat.decode(path, data, CatalogProto.Sickness.parser())
+                                  .getReason());
+              return new Member(
+                  name,
+                  node.role(),
+                  node.address(),
+                  node.host(),
+                  node.incarnation(),
+                  alive.isPresent() && sickness.isEmpty(),
+                  read.value().getDraining(),
+                  read.revision(),
+                  sickness);
+            });
+  }
+
+  private Optional<CatalogPaths.Read<CatalogProto.Member>> standing(String name) {
+    return entries.read(
+        CatalogPaths.path(CatalogPaths.MEMBERS, name), CatalogProto.Member.parser());
+  }
+
+  private static CatalogProto.Member message(Registration node, boolean draining) {
+    CatalogProto.Member.Role role =
+        switch (node.role()) {
+          case WORKER -> CatalogProto.Member.Role.ROLE_WORKER;
+          case GATEWAY -> CatalogProto.Member.Role.ROLE_GATEWAY;
+          case COORDINATOR -> CatalogProto.Member.Role.ROLE_COORDINATOR;
+        };
+    return CatalogProto.Member.newBuilder()
+        .setName(node.name())
+        .setRole(role)
+        .setAddress(node.address())
+        .setHost(node.host())
+        .setIncarnation(node.incarnation())
+        .setDraining(draining)
+        .build();
+  }
+
+  private static Registration registration(CatalogProto.Member node) {
+    Member.Role role =
+        switch (node.getRole()) {
+          case ROLE_WORKER -> Member.Role.WORKER;
+          case ROLE_GATEWAY -> Member.Role.GATEWAY;
+          case ROLE_COORDINATOR -> Member.Role.COORDINATOR;
+          case ROLE_UNSPECIFIED, UNRECOGNIZED -> throw EntryFormat.unknown(node.getName());
+        };
+    return new Registration(
+        node.getName(), role, node.getAddress(), node.getHost(), node.getIncarnation());
+  }
+
+  /** Joins as this node, in place of any earlier process of its name. */
+  public void join(Registration node) {
+    String path = CatalogPaths.path(CatalogPaths.MEMBERS, node.name());
+    CatalogPaths.insist(
+        () -> {
+          Optional<CatalogPaths.Read<CatalogProto.Member>> old = standing(node.name());
+          byte[] data =
+              CatalogPaths.encode(
+                  message(node, old.isPresent() && old.get().value().getDraining()));
+          return announce(
+              node,
+              old.isPresent()
+                  ? new StoreOperation.Replace(path, data, old.get().revision())
+                  : new StoreOperation.Create(path, data, false));
+        });
+  }
+
+  /** Whether there is a connection, in another session than the one in which this node joined. */
+  public boolean mayBeShownAsDown() {
+    long session = store.session();
+    return session != 0 && session != announcedIn;
+  }
+
+  /**
+   * Tries to show the node as up again.
+   *
+   * @return false if another process has joined under its name since, so that this one must stop
+   */
+  public boolean rejoin(Registration node) {
+    Optional<CatalogPaths.Read<CatalogProto.Member>> current =
+        standing(node.name()).filter(read -> registration(read.value()).equals(node));
+    String path = CatalogPaths.path(CatalogPaths.MEMBERS, node.name());
+    current.ifPresent(read -> announce(node, new StoreOperation.Check(path, read.revision())));
+    return current.isPresent();
+  }
+
+  /**
+   * Tries to show the node that joined here as down for this reason, or with none as up again.
+   * Costs nothing if it is shown so already.
+   */
+  public void reportSickness(String name, Optional<String> sickness) {
+    String text = sickness.orElse("");
+    if (!text.equals(shownSickness)) {
+      shownSickness = null;
+      byte[] data =
+          text.isEmpty()
+              ? CatalogPaths.NO_DATA
+              : CatalogPaths.encode(CatalogProto.Sickness.newBuilder().setReason(text).build());
+      String path = CatalogPaths.path(CatalogPaths.ALIVE, name);
+      store
+          .read(path)
+          .filter(entry -> entry.owner() == announcedIn)
+          .filter(
+              entry ->
+                  entries.apply(List.of(new StoreOperation.Replace(path, data, entry.revision()))))
+          .ifPresent(_ -> shownSickness = text);
+    }
+  }
+
+  private boolean announce(Registration node, StoreOperation condition) {
+    String alive = CatalogPaths.path(CatalogPaths.ALIVE, node.name());
+    List<StoreOperation> steps = new ArrayList<>(List.of(condition));
+    store
+        .read(alive)
+        .ifPresent(_ -> steps.add(new StoreOperation.Delete(alive, StoreOperation.ANY)));
+    steps.add(new StoreOperation.Create(alive, CatalogPaths.NO_DATA, true));
+    long session = store.session();
+    boolean applied = entries.apply(steps);
+    announcedIn = applied ? session : 0;
+    shownSickness = "";
+    stale.add(node.name());
+    return applied;
+  }
+
+  /**
+   * Marks a worker as one that should hold nothing, or takes the mark away. It survives restarts.
+   */
+  public void setDraining(String name, boolean draining) {
+    CatalogPaths.insist(
+        () -> {
+          CatalogPaths.Read<CatalogProto.Member> old =
+              named(name)
+                  .flatMap(_ -> standing(name))
+                  .orElseThrow(
+                      () -> new SqlException(SqlState.UNDEFINED_OBJECT, name + " is not a member"));
+          byte[] data = CatalogPaths.encode(old.value().toBuilder().setDraining(draining).build());
+          String path = CatalogPaths.path(CatalogPaths.MEMBERS, name);
+          return entries.apply(List.of(new StoreOperation.Replace(path, data, old.revision())));
+        });
+    stale.add(name);
+  }
+}

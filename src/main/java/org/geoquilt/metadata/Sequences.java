@@ -1,0 +1,53 @@
+package org.geoquilt.metadata;
+
+import java.util.List;
+import java.util.Optional;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.metadata.proto.CatalogProto;
+import org.geoquilt.metadata.zookeeper.StoreOperation;
+
+/**
+ * One counter for each table that has SERIAL columns. Like PostgreSQL's sequences they are outside
+ * all transactions, so concurrent loads never conflict over one, and an aborted load leaves a gap.
+ */
+public final class Sequences {
+  private final CatalogPaths entries;
+
+  Sequences(CatalogPaths entries) {
+    this.entries = entries;
+  }
+
+  /** The first of so many new numbers, all greater than {@code used} and than any taken before. */
+  public long take(long table, int count, long used) {
+    String path = CatalogPaths.path(CatalogPaths.SEQUENCES, table);
+    return CatalogPaths.retry(
+        () -> {
+          Optional<CatalogPaths.Read<CatalogProto.Scalar>> read =
+              entries.read(path, CatalogProto.Scalar.parser());
+          long last = Math.max(used, read.map(counter -> counter.value().getValue()).orElse(0L));
+          byte[] next = CatalogPaths.encode(CatalogPaths.scalar(Math.addExact(last, count)));
+          StoreOperation step =
+              read.isPresent()
+                  ? new StoreOperation.Replace(path, next, read.get().revision())
+                  : new StoreOperation.Create(path, next, false);
+          return entries.apply(List.of(step)) ? Optional.of(last + 1) : Optional.empty();
+        });
+  }
+
+  /** The greatest number that has been taken or used; 0 if none. */
+  public long last(long table) {
+    return entries.number(CatalogPaths.path(CatalogPaths.SEQUENCES, table)).orElse(0L);
+  }
+
+  /** Deletes the counters of tables that are gone, or whose creation was aborted. */
+  void forgetDropped(long firstOpenId, Snapshot latest) {
+    for (long table : entries.numbers(CatalogPaths.SEQUENCES)) {
+      if (table < firstOpenId && latest.table(table).isEmpty()) {
+        entries.apply(
+            List.of(
+                new StoreOperation.Delete(
+                    CatalogPaths.path(CatalogPaths.SEQUENCES, table), StoreOperation.ANY)));
+      }
+    }
+  }
+}

@@ -1,0 +1,162 @@
+package org.geoquilt.metadata;
+
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.metadata.proto.CatalogProto;
+import org.geoquilt.metadata.zookeeper.StoreOperation;
+import org.geoquilt.security.Accounts;
+import org.geoquilt.security.ScramVerifier;
+import org.geoquilt.security.Secrets;
+
+/**
+ * The cluster's accounts, and this node's copy of them. They are outside the versions, since no
+ * snapshot may keep a right alive. A small stamp beside them tells whether they have changed.
+ */
+public final class UserStore {
+  private static final String STAMP = CatalogPaths.path(CatalogPaths.NOTES, "users-stamp");
+  private static final String ACCOUNTS = CatalogPaths.path(CatalogPaths.NOTES, "users");
+
+  /** A login waits this long for the catalog, and then goes by the copy. */
+  private static final Duration PATIENCE = Duration.ofSeconds(8);
+
+  private final CatalogPaths entries;
+  private final ReentrantLock catchingUp = new ReentrantLock(true);
+  private final AtomicLong roundsBegun = new AtomicLong();
+  private final Set<Runnable> listeners = ConcurrentHashMap.newKeySet();
+  private volatile Stamped copy = new Stamped("", Accounts.none());
+
+  private record Stamped(String stamp, Accounts accounts) {}
+
+  UserStore(CatalogPaths entries) {
+    this.entries = entries;
+  }
+
+  /** As this node last read them. It never waits. */
+  public Accounts known() {
+    return copy.accounts;
+  }
+
+  /** Reads them again. After a pin, that shows every change that ended before the pin began. */
+  public void refresh() {
+    if (stamp().filter(stamp -> !stamp.equals(copy.stamp)).isPresent()) {
+      reread();
+      listeners.forEach(Runnable::run);
+    }
+  }
+
+  /**
+   * Reads the very latest, but leaves the copy as it is if the catalog does not answer soon. That
+   * takes a write, so all who arrive during one share the next.
+   */
+  public void refreshIfPossible() {
+    long begunBefore = roundsBegun.get();
+    FutureTask<Void> round = new FutureTask<>(() -> catchUp(begunBefore), null);
+    Thread.startVirtualThread(round);
+    try {
+      Uninterruptibles.getUninterruptibly(round, PATIENCE);
+    } catch (TimeoutException _) {
+      // It goes on by itself, and the listeners hear of what it finds.
+    } catch (ExecutionException failure) {
+      Throwables.throwIfUnchecked(failure.getCause());
+      throw new IllegalStateException(failure);
+    }
+  }
+
+  private void catchUp(long begunBefore) {
+    catchingUp.lock();
+    try {
+      if (entries.store().session() != 0
+          && roundsBegun.compareAndSet(begunBefore, begunBefore + 1)) {
+        CatalogPaths.insist(entries::catchUp);
+        refresh();
+      }
+    } catch (SqlException failure) {
+      if (failure.state() != SqlState.UNAVAILABLE) {
+        throw failure;
+      }
+    } finally {
+      catchingUp.unlock();
+    }
+  }
+
+  private Optional<String> stamp() {
+    return entries
+        .value(STAMP, CatalogProto.AccountsStamp.parser())
+        .map(CatalogProto.AccountsStamp::getRandom);
+  }
+
+  private synchronized void reread() {
+    entries
+        .value(ACCOUNTS, CatalogProto.Accounts.parser())
+        .ifPresent(read -> copy = new Stamped(read.getStamp(), AccountMessages.accounts(read)));
+  }
+
+  /** Runs the listener, which must not block, whenever the copy changes. Returns its removal. */
+  public Runnable listen(Runnable listener) {
+    listeners.add(listener);
+    return () -> listeners.remove(listener);
+  }
+
+  /** Makes the first administrator, unless there are users. Only then is the password asked for. */
+  public void found(Supplier<ScramVerifier> verifier) {
+    CatalogPaths.insist(
+        () ->
+            stamp().isPresent()
+                || entries.apply(steps(Optional.empty(), Accounts.none().readmit(verifier.get()))));
+  }
+
+  /**
+   * Changes them at once. {@code decide} is given the latest, again whenever another writer came
+   * first, and may throw to give up.
+   *
+   * @throws SqlException 08007 if the outcome is unknown; after any other, nothing has changed
+   */
+  public void update(UnaryOperator<Accounts> decide) {
+    CatalogPaths.insist(() -> entries.catchUp() && tryUpdate(decide));
+  }
+
+  private boolean tryUpdate(UnaryOperator<Accounts> decide) {
+    Optional<CatalogPaths.Read<CatalogProto.Accounts>> old =
+        entries.read(ACCOUNTS, CatalogProto.Accounts.parser());
+    Accounts next =
+        decide.apply(
+            old.map(read -> AccountMessages.accounts(read.value())).orElseGet(Accounts::none));
+    return switch (entries.store().apply(steps(old.map(CatalogPaths.Read::revision), next))) {
+      case APPLIED -> true;
+      case REFUSED -> false;
+      case UNKNOWN ->
+          throw new SqlException(
+              SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+              "the connection to the catalog broke while the users were being changed",
+              "See in pg_roles whether they were, or repeat the change.",
+              null);
+    };
+  }
+
+  private static List<StoreOperation> steps(Optional<Integer> revision, Accounts next) {
+    CatalogProto.AccountsStamp stamp =
+        CatalogProto.AccountsStamp.newBuilder().setRandom(Secrets.random()).build();
+    byte[] accounts = CatalogPaths.encode(AccountMessages.message(stamp.getRandom(), next));
+    return revision.isPresent()
+        ? List.of(
+            new StoreOperation.Replace(ACCOUNTS, accounts, revision.get()),
+            new StoreOperation.Replace(STAMP, CatalogPaths.encode(stamp), StoreOperation.ANY))
+        : List.of(
+            new StoreOperation.Create(ACCOUNTS, accounts, false),
+            new StoreOperation.Create(STAMP, CatalogPaths.encode(stamp), false));
+  }
+}

@@ -1,0 +1,189 @@
+package org.geoquilt.metadata;
+
+import com.google.common.collect.MapMaker;
+import com.google.protobuf.Parser;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.geoquilt.catalog.Part;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.metadata.ContentDefinedChunking.Chunk;
+import org.geoquilt.metadata.proto.CatalogProto;
+import org.geoquilt.metadata.zookeeper.StoreOperation;
+import org.geoquilt.tiling.Layout;
+import org.geoquilt.tiling.Tile;
+
+/**
+ * Reads versions. Chunks are immutable, so each is decoded once while it is in use: a table or a
+ * layout that has not changed is the very same object in the next snapshot.
+ */
+final class VersionReader {
+  private final CatalogPaths entries;
+  private final Map<Long, Object> decoded = new MapMaker().weakValues().makeMap();
+  private volatile CatalogVersion newest;
+  private volatile StoredValue<Layout, Tile> lastLayout;
+
+  VersionReader(CatalogPaths entries) {
+    this.entries = entries;
+  }
+
+  /** The head, unless it is older than a version that this process has seen. */
+  CatalogPaths.Read<CatalogProto.Root> head() {
+    long seen = highestSeen();
+    CatalogPaths.Read<CatalogProto.Root> head = readHead();
+    if (head.value().getVersion() < seen) {
+      throw new SqlException(
+          SqlState.UNAVAILABLE,
+          "the catalog went back from version " + seen + " to " + head.value().getVersion(),
+          "Restore the coordinators' newest directories.",
+          null);
+    }
+    return head;
+  }
+
+  CatalogPaths.Read<CatalogProto.Root> readHead() {
+    return entries
+        .read(CatalogPaths.HEAD, CatalogProto.Root.parser())
+        .orElseThrow(() -> new SqlException(SqlState.UNAVAILABLE, "there is no catalog yet"));
+  }
+
+  Optional<CatalogProto.Root> root(long version) {
+    return entries.value(
+        CatalogPaths.path(CatalogPaths.VERSIONS, version), CatalogProto.Root.parser());
+  }
+
+  /** The highest version that this node has read or written. */
+  long highestSeen() {
+    CatalogVersion known = newest;
+    return known == null ? 0 : known.number();
+  }
+
+  CatalogVersion load(CatalogProto.Root root) {
+    List<StoredValue<Table, Part>> tables = root.getTablesList().stream().map(this::table).toList();
+    CatalogVersion version = CatalogVersion.of(root.getVersion(), tables, layout(root.getLayout()));
+    CatalogVersion known = newest;
+    if (known != null && known.isStoredLike(version)) {
+      return known;
+    }
+    remember(version);
+    return version;
+  }
+
+  synchronized void remember(CatalogVersion version) {
+    version.tables().forEach(this::remember);
+    remember(version.layout());
+    if (version.number() >= highestSeen()) {
+      newest = version;
+      lastLayout = version.layout();
+    }
+  }
+
+  synchronized void forgetNewest() {
+    newest = null;
+  }
+
+  private void remember(StoredValue<?, ?> stored) {
+    if (decoded.putIfAbsent(stored.id(), stored) == null) {
+      stored.chunks().forEach(chunk -> decoded.putIfAbsent(chunk.id(), chunk));
+    }
+  }
+
+  Layout lastLayout() {
+    StoredValue<Layout, Tile> known = lastLayout;
+    return known == null ? refreshLayout() : known.value();
+  }
+
+  Layout refreshLayout() {
+    StoredValue<Layout, Tile> layout = layout(head().value().getLayout());
+    lastLayout = layout;
+    return layout.value();
+  }
+
+  Layout layoutAt(long version) {
+    return layout(root(version).orElseThrow(VersionReader::forgotten).getLayout()).value();
+  }
+
+  private StoredValue<Table, Part> table(long id) {
+    return once(
+        id,
+        () -> {
+          CatalogProto.TableIndex index = chunk(id, CatalogProto.TableIndex.parser());
+          List<Chunk<Part>> runs =
+              runs(index.getPartRunsList(), CatalogProto.PartRun.parser(), ChunkMessages::parts);
+          return new StoredValue<>(id, ChunkMessages.table(index, joined(runs)), runs);
+        });
+  }
+
+  private StoredValue<Layout, Tile> layout(long id) {
+    return once(
+        id,
+        () -> {
+          CatalogProto.LayoutIndex index = chunk(id, CatalogProto.LayoutIndex.parser());
+          List<Chunk<Tile>> runs =
+              runs(index.getTileRunsList(), CatalogProto.TileRun.parser(), ChunkMessages::tiles);
+          return new StoredValue<>(id, new Layout(joined(runs)), runs);
+        });
+  }
+
+  private <R, T> List<Chunk<T>> runs(
+      List<Long> ids, Parser<R> type, Function<R, List<T>> elements) {
+    List<Chunk<T>> runs = new ArrayList<>();
+    for (long id : ids) {
+      runs.add(once(id, () -> new Chunk<>(id, elements.apply(chunk(id, type)))));
+    }
+    return runs;
+  }
+
+  private static <T> List<T> joined(List<Chunk<T>> runs) {
+    return runs.stream().flatMap(run -> run.elements().stream()).toList();
+  }
+
+  @SuppressWarnings("unchecked")
+  private <T> T once(long id, Supplier<T> decode) {
+    Object known = decoded.get(id);
+    if (known != null) {
+      return (T) known;
+    }
+    T fresh = decode.get();
+    Object raced = decoded.putIfAbsent(id, fresh);
+    return raced == null ? fresh : (T) raced;
+  }
+
+  private <T> T chunk(long id, Parser<T> type) {
+    return entries
+        .value(CatalogPaths.path(CatalogPaths.CHUNKS, id), type)
+        .orElseThrow(VersionReader::forgotten);
+  }
+
+  static SqlException forgotten() {
+    return new SqlException(
+        SqlState.UNAVAILABLE, "the snapshot was cleaned up while it was read", "Try again.", null);
+  }
+
+  /** Deletes the versions before this one, oldest first, and the chunks that only they use. */
+  void forgetBefore(long limit) {
+    for (long version : entries.numbers(CatalogPaths.VERSIONS)) {
+      Optional<CatalogProto.Root> next = version < limit ? root(version + 1) : Optional.empty();
+      if (next.isEmpty()) {
+        return;
+      }
+      List<StoreOperation> steps = new ArrayList<>();
+      steps.add(
+          new StoreOperation.Delete(
+              CatalogPaths.path(CatalogPaths.VERSIONS, version), StoreOperation.ANY));
+      for (long chunk : next.get().getDroppedList()) {
+        steps.add(
+            new StoreOperation.Delete(
+                CatalogPaths.path(CatalogPaths.CHUNKS, chunk), StoreOperation.ANY));
+      }
+      if (!entries.apply(steps)) {
+        return;
+      }
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package org.geoquilt.metadata;
+
+import com.google.protobuf.MessageLite;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import org.geoquilt.catalog.Part;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.metadata.ContentDefinedChunking.Chunk;
+import org.geoquilt.metadata.proto.CatalogProto;
+import org.geoquilt.metadata.zookeeper.StoreOperation;
+import org.geoquilt.tiling.Layout;
+import org.geoquilt.tiling.Tile;
+
+/**
+ * Works out the entries that store a version, sharing every chunk it can with the one before. They
+ * are all created in one transaction, so a write that fails leaves nothing behind.
+ */
+final class VersionWriter {
+  /** About 16 KiB. */
+  private static final int TILES_PER_CHUNK = 512;
+
+  /** Few, because every load rewrites the last chunk. */
+  private static final int PARTS_PER_CHUNK = 32;
+
+  private final List<StoreOperation> steps = new ArrayList<>();
+  private final CatalogVersion version;
+  private final CatalogProto.Root root;
+
+  /** The first version. */
+  VersionWriter() {
+    version = CatalogVersion.of(0, List.of(), store(Layout.UNPLACED, List.of()));
+    root = storeRoot(Set.of());
+  }
+
+  VersionWriter(CatalogVersion base, Snapshot next) {
+    Map<Long, StoredValue<Table, Part>> before = new HashMap<>();
+    base.tables().forEach(table -> before.put(table.value().id(), table));
+    List<StoredValue<Table, Part>> tables = new ArrayList<>();
+    for (Table table : next.tables()) {
+      StoredValue<Table, Part> old = before.get(table.id());
+      boolean same = old != null && old.value().equals(table);
+      tables.add(same ? old : store(table, old == null ? List.of() : old.chunks()));
+    }
+    StoredValue<Layout, Tile> layout = base.layout();
+    if (!layout.value().equals(next.layout())) {
+      layout = store(next.layout(), layout.chunks());
+    }
+    version = CatalogVersion.of(base.number() + 1, tables, layout);
+    root = storeRoot(base.chunkIds());
+  }
+
+  CatalogVersion version() {
+    return version;
+  }
+
+  CatalogProto.Root root() {
+    return root;
+  }
+
+  /** All but the change of the head. */
+  List<StoreOperation> steps() {
+    return List.copyOf(steps);
+  }
+
+  private StoredValue<Table, Part> store(Table table, List<Chunk<Part>> old) {
+    List<Chunk<Part>> runs =
+        ContentDefinedChunking.cut(
+            table.parts(),
+            old,
+            PARTS_PER_CHUNK,
+            parts -> new Chunk<>(storeChunk(ChunkMessages.partRun(parts)), parts));
+    long id = storeChunk(ChunkMessages.tableIndex(table, idsOf(runs)));
+    return new StoredValue<>(id, table, runs);
+  }
+
+  private StoredValue<Layout, Tile> store(Layout layout, List<Chunk<Tile>> old) {
+    List<Chunk<Tile>> runs =
+        ContentDefinedChunking.cut(
+            layout.tiles(),
+            old,
+            TILES_PER_CHUNK,
+            tiles -> new Chunk<>(storeChunk(ChunkMessages.tileRun(tiles)), tiles));
+    long id = storeChunk(CatalogProto.LayoutIndex.newBuilder().addAllTileRuns(idsOf(runs)).build());
+    return new StoredValue<>(id, layout, runs);
+  }
+
+  private static <T> List<Long> idsOf(List<Chunk<T>> chunks) {
+    return chunks.stream().map(Chunk::id).toList();
+  }
+
+  private long storeChunk(MessageLite value) {
+    long id = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
+    steps.add(
+        new StoreOperation.Create(
+            CatalogPaths.path(CatalogPaths.CHUNKS, id), CatalogPaths.encode(value), false));
+    return id;
+  }
+
+  private CatalogProto.Root storeRoot(Set<Long> earlierChunks) {
+    Set<Long> used = version.chunkIds();
+    CatalogProto.Root stored =
+        CatalogProto.Root.newBuilder()
+            .setVersion(version.number())
+            .setAuthor(ThreadLocalRandom.current().nextLong())
+            .addAllTables(version.tableIds())
+            .setLayout(version.layout().id())
+            .addAllDropped(earlierChunks.stream().filter(id -> !used.contains(id)).toList())
+            .build();
+    String path = CatalogPaths.path(CatalogPaths.VERSIONS, version.number());
+    steps.add(new StoreOperation.Create(path, CatalogPaths.encode(stored), false));
+    return stored;
+  }
+}

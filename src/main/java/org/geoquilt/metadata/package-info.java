@@ -1,0 +1,9 @@
+/**
+ * What the cluster agrees on: tables, parts, the layout, loads, members and the controller.
+ *
+ * <p>Tables and the layout change together, one numbered version after another, each by a single
+ * compare-and-set. A pin sees every version committed before it was asked for, and keeps its own
+ * from being cleaned up. A node that cannot reach a quorum fails with 58000; it never pins an old
+ * version. No row passes through here.
+ */
+package org.geoquilt.metadata;

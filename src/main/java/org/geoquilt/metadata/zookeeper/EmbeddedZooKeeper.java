@@ -1,0 +1,160 @@
+package org.geoquilt.metadata.zookeeper;
+
+import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import javax.security.sasl.SaslException;
+import org.apache.zookeeper.metrics.impl.NullMetricsProvider;
+import org.apache.zookeeper.server.admin.AdminServer.AdminServerException;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
+import org.apache.zookeeper.server.quorum.QuorumPeerConfig.ConfigException;
+import org.apache.zookeeper.server.quorum.QuorumPeerMain;
+import org.apache.zookeeper.util.ServiceUtils;
+import org.geoquilt.security.Certificates;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A ZooKeeper server in this process. It votes at once, so start it only when the gate allows. */
+public final class EmbeddedZooKeeper implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(EmbeddedZooKeeper.class);
+
+  private static final Duration START_LIMIT = Duration.ofMinutes(2);
+  private static final Duration STOP_LIMIT = Duration.ofSeconds(5);
+
+  /** What ZooKeeper only takes from system properties. */
+  private static final Map<String, String> PROCESS_SETTINGS =
+      Map.of(
+          "jute.maxbuffer", Integer.toString(ZooKeeperStore.MAX_TRANSACTION_BYTES),
+          "zookeeper.admin.enableServer", "false",
+          "zookeeper.jmx.log4j.disable", "true",
+          // The log is cut at this size, so that purging bounds the disk. Both are in KiB.
+          "zookeeper.snapSizeLimitInKb", "32768",
+          "zookeeper.preAllocSize", "4096",
+          // Logs before the last snapshot are not checked, so no follower catches up from them.
+          "zookeeper.snapshotSizeFactor", "-1",
+          // A server that was alone for long would otherwise call for votes once a minute.
+          "zookeeper.fastleader.maxNotificationInterval", "1000",
+          "zookeeper.nio.numSelectorThreads", "1",
+          "zookeeper.nio.numWorkerThreads", "4",
+          "zookeeper.commitProcessor.numWorkerThreads", "4");
+
+  /**
+   * Whose thread this is. ZooKeeper has one way to ask for an exit, for all servers in a process.
+   */
+  private static final ThreadLocal<EmbeddedZooKeeper> OWNER = new InheritableThreadLocal<>();
+
+  private final CompletableFuture<Void> started = new CompletableFuture<>();
+  private final QuorumPeerMain server = new Server();
+  private final Runnable onFatalError;
+  private final Thread thread;
+  private volatile boolean closed;
+
+  /** Call it before ZooKeeper's classes are first used, since they read these settings once. */
+  static void configureProcess() {
+    PROCESS_SETTINGS.forEach(System.getProperties()::putIfAbsent);
+  }
+
+  /**
+   * Starts the server, and does not wait for a quorum.
+   *
+   * @param bind its coordinator's listening address, which the server's ports follow
+   * @param onFatalError run when it cannot go on, as on a full disk
+   */
+  public EmbeddedZooKeeper(
+      ZooKeeperDirectory disk,
+      Ensemble ensemble,
+      int number,
+      InetSocketAddress bind,
+      Optional<Certificates> certificates,
+      Runnable onFatalError) {
+    this.onFatalError = onFatalError;
+    ServiceUtils.setSystemExitProcedure(
+        code -> OWNER.get().fail(new IllegalStateException("ZooKeeper asks to exit: " + code)));
+    try {
+      Files.createDirectories(disk.directory());
+      Files.writeString(disk.directory().resolve("myid"), Integer.toString(number));
+      disk.prepare();
+      QuorumPeerConfig configuration = new QuorumPeerConfig();
+      Properties settings = configuration(disk, ensemble, number, bind);
+      certificates.ifPresent(own -> ZooKeeperTls.secure(settings, own));
+      configuration.parseProperties(settings);
+      thread = Thread.ofPlatform().name("zookeeper").start(() -> run(configuration));
+      Uninterruptibles.getUninterruptibly(started, START_LIMIT);
+    } catch (IOException | ConfigException | ExecutionException | TimeoutException e) {
+      throw new IllegalStateException("ZooKeeper cannot start in " + disk.directory(), e);
+    }
+  }
+
+  private void run(QuorumPeerConfig configuration) {
+    OWNER.set(this);
+    try {
+      server.runFromConfig(configuration);
+      fail(new IllegalStateException("ZooKeeper has stopped by itself"));
+    } catch (IOException | AdminServerException | RuntimeException | Error e) {
+      fail(e);
+    }
+  }
+
+  private void fail(Throwable cause) {
+    if (!started.completeExceptionally(cause) && !closed) {
+      onFatalError.run();
+      LOG.error("ZooKeeper cannot go on", cause);
+    }
+  }
+
+  private final class Server extends QuorumPeerMain {
+    @Override
+    protected QuorumPeer getQuorumPeer() throws SaslException {
+      return new FailStopPeer(EmbeddedZooKeeper.this::fail) {
+        @Override
+        public synchronized void start() {
+          super.start();
+          started.complete(null);
+        }
+      };
+    }
+  }
+
+  private static Properties configuration(
+      ZooKeeperDirectory disk, Ensemble ensemble, int number, InetSocketAddress bind) {
+    boolean everywhere = bind.getAddress().isAnyLocalAddress();
+    String host = everywhere ? ensemble.address(number).getHost() : bind.getHostString();
+    Ensemble seen = ensemble.with(number, HostAndPort.fromParts(host, bind.getPort()));
+    Properties settings = new Properties();
+    for (int peer = 1; peer <= seen.size(); peer++) {
+      settings.put("server." + peer, seen.peer(peer));
+    }
+    settings.put("dataDir", disk.directory().toString());
+    settings.put("clientPortAddress", bind.getHostString());
+    settings.put("clientPort", Integer.toString(bind.getPort() + 1));
+    settings.put("quorumListenOnAllIPs", Boolean.toString(everywhere));
+    settings.put("standaloneEnabled", "false");
+    // A peer is given up after 4 s of silence, and has 20 s to catch up.
+    settings.put("tickTime", "500");
+    settings.put("syncLimit", "8");
+    settings.put("initLimit", "40");
+    settings.put("maxSessionTimeout", Long.toString(ZooKeeperStore.SESSION_TIMEOUT.toMillis()));
+    // A thousand workers may connect from one host, all at once.
+    settings.put("maxClientCnxns", "0");
+    settings.put("clientPortListenBacklog", "1024");
+    settings.put("metricsProvider.className", NullMetricsProvider.class.getName());
+    return settings;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    server.close();
+    Uninterruptibles.joinUninterruptibly(thread, STOP_LIMIT);
+  }
+}

@@ -1,0 +1,139 @@
+package org.geoquilt.metadata.zookeeper;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import javax.security.sasl.SaslException;
+import org.apache.jute.Record;
+import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.Request;
+import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.txn.TxnDigest;
+import org.apache.zookeeper.txn.TxnHeader;
+
+/**
+ * A ZooKeeper server that changes its copy no more once one change has failed: to the log, a
+ * snapshot, an epoch or the tree in memory, on whichever thread. Every acknowledgement follows such
+ * a change, so it gives none after that. Left alone, it would rejoin its quorum and acknowledge
+ * commits behind a torn record, and they would be gone when it next read that log.
+ *
+ * <p>Any other failure, such as a lost leader, leaves the copy whole, and only causes an election.
+ */
+class FailStopPeer extends QuorumPeer {
+  private final Consumer<Throwable> onFailure;
+  private volatile boolean failed;
+
+  private interface Change<T> {
+    T make() throws IOException;
+  }
+
+  private interface Write {
+    void make() throws IOException;
+  }
+
+  FailStopPeer(Consumer<Throwable> onFailure) throws SaslException {
+    this.onFailure = onFailure;
+  }
+
+  private <T> T guard(Change<T> change) throws IOException {
+    if (failed) {
+      throw new IOException("an earlier change to this copy of the catalog failed");
+    }
+    try {
+      return change.make();
+    } catch (IOException | RuntimeException | Error e) {
+      failed = true;
+      onFailure.accept(e);
+      throw e;
+    }
+  }
+
+  private void guardWrite(Write write) throws IOException {
+    guard(
+        () -> {
+          write.make();
+          return null;
+        });
+  }
+
+  @Override
+  public void setAcceptedEpoch(long epoch) throws IOException {
+    guardWrite(() -> super.setAcceptedEpoch(epoch));
+  }
+
+  @Override
+  public void setCurrentEpoch(long epoch) throws IOException {
+    guardWrite(() -> super.setCurrentEpoch(epoch));
+  }
+
+  @Override
+  public void setTxnFactory(FileTxnSnapLog unguarded) {
+    try {
+      super.setTxnFactory(new GuardedFiles(unguarded.getDataLogDir().getParentFile()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void setZKDatabase(ZKDatabase unguarded) {
+    super.setZKDatabase(new GuardedTree(getTxnFactory()));
+  }
+
+  private final class GuardedFiles extends FileTxnSnapLog {
+    GuardedFiles(File directory) throws IOException {
+      super(directory, directory);
+    }
+
+    @Override
+    public boolean append(Request request) throws IOException {
+      return guard(() -> super.append(request));
+    }
+
+    @Override
+    public void commit() throws IOException {
+      guardWrite(super::commit);
+    }
+
+    @Override
+    public void rollLog() throws IOException {
+      guardWrite(super::rollLog);
+    }
+
+    @Override
+    public File save(DataTree tree, ConcurrentHashMap<Long, Integer> sessions, boolean sync)
+        throws IOException {
+      return guard(() -> super.save(tree, sessions, sync));
+    }
+  }
+
+  private final class GuardedTree extends ZKDatabase {
+    GuardedTree(FileTxnSnapLog files) {
+      super(files);
+    }
+
+    @Override
+    public DataTree.ProcessTxnResult processTxn(TxnHeader header, Record body, TxnDigest digest) {
+      try {
+        return guard(() -> super.processTxn(header, body, digest));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    @Override
+    public boolean truncateLog(long zxid) throws IOException {
+      return guard(
+          () -> {
+            if (!super.truncateLog(zxid)) {
+              throw new IOException("cannot cut the log back to the leader's");
+            }
+            return true;
+          });
+    }
+  }
+}

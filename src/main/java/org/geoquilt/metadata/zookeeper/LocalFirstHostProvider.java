@@ -1,0 +1,59 @@
+package org.geoquilt.metadata.zookeeper;
+
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import org.apache.zookeeper.client.ConnectStringParser;
+import org.apache.zookeeper.client.HostProvider;
+
+/**
+ * Which ZooKeeper server a client tries next. A process that has a server of its own holds out for
+ * it, so that no other machine's pause can stall its queries. The stock choice is random, and rests
+ * a second between rounds on top of the client's own pause.
+ */
+final class LocalFirstHostProvider implements HostProvider {
+  /** Longer than an election, and well short of a session. */
+  private static final Duration LOYALTY = Duration.ofSeconds(3);
+
+  private final List<InetSocketAddress> servers;
+  private final boolean firstIsOwn;
+  private int current;
+  private boolean searching;
+  private long searchBegan;
+
+  LocalFirstHostProvider(String list, boolean firstIsOwn) {
+    this.firstIsOwn = firstIsOwn;
+    servers = new ArrayList<>(new ConnectStringParser(list).getServerAddresses());
+    Collections.shuffle(servers.subList(firstIsOwn ? 1 : 0, servers.size()));
+  }
+
+  @Override
+  public int size() {
+    return servers.size();
+  }
+
+  @Override
+  public synchronized InetSocketAddress next(long spinDelay) {
+    if (!searching) {
+      searching = true;
+      searchBegan = System.nanoTime();
+    }
+    boolean loyal = firstIsOwn && System.nanoTime() - searchBegan < LOYALTY.toNanos();
+    current = loyal ? 0 : (current + 1) % servers.size();
+    InetSocketAddress server = servers.get(current);
+    return new InetSocketAddress(server.getHostString(), server.getPort());
+  }
+
+  @Override
+  public synchronized void onConnected() {
+    searching = false;
+  }
+
+  @Override
+  public boolean updateServerList(Collection<InetSocketAddress> others, InetSocketAddress now) {
+    throw new UnsupportedOperationException("the ensemble is fixed");
+  }
+}

@@ -1,0 +1,49 @@
+package org.geoquilt.metadata.zookeeper;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * One client's view of a replicated tree of small values, with ZooKeeper's guarantees.
+ *
+ * <p>Transactions take effect in one order. Reads may lag, but never go back, and they see all that
+ * came before this client's last transaction that was applied or refused. A method that finds no
+ * quorum for a while fails with 58000, having written nothing.
+ */
+public interface MetadataStore extends AutoCloseable {
+  /**
+   * What a path holds.
+   *
+   * @param revision 0 when created, and one more with each replacement
+   * @param owner the session that an ephemeral entry ends with, or 0
+   */
+  record Entry(byte[] data, int revision, long owner) {}
+
+  enum Outcome {
+    APPLIED,
+    REFUSED,
+    /** The connection broke. The transaction may have taken effect, or may do so yet. */
+    UNKNOWN
+  }
+
+  Optional<Entry> read(String path);
+
+  /** The names of the entries directly under a path that exists. */
+  List<String> list(String path);
+
+  Outcome apply(List<StoreOperation> steps);
+
+  /**
+   * Reports the name of each entry directly under the path that changes from now on, or runs {@code
+   * missed} if some may have gone unreported. Neither may block.
+   */
+  void watch(String path, Consumer<String> changed, Runnable missed);
+
+  /** The current session, or 0 while there is no connection. It does not wait. */
+  long session();
+
+  /** Ends the session. */
+  @Override
+  void close();
+}

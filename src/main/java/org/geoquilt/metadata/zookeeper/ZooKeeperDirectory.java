@@ -1,0 +1,194 @@
+package org.geoquilt.metadata.zookeeper;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.PurgeTxnLog;
+import org.apache.zookeeper.server.persistence.FileSnap;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.persistence.Util;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.util.ZxidUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The directory in which one ZooKeeper server keeps its copy of the ledger. */
+public record ZooKeeperDirectory(Path directory) {
+  private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperDirectory.class);
+
+  /** The least that ZooKeeper allows. */
+  private static final int SNAPSHOTS_KEPT = 3;
+
+  static {
+    EmbeddedZooKeeper.configureProcess();
+  }
+
+  private Path data() {
+    return directory.resolve(FileTxnSnapLog.version + FileTxnSnapLog.VERSION);
+  }
+
+  private Path epochFile() {
+    return data().resolve(QuorumPeer.CURRENT_EPOCH_FILENAME);
+  }
+
+  private FileTxnSnapLog open() throws IOException {
+    return new FileTxnSnapLog(directory.toFile(), directory.toFile());
+  }
+
+  /** What the files' names and the last log claim. It only reads, so the server may be running. */
+  public LogPosition position() {
+    if (!Files.exists(epochFile())) {
+      return LogPosition.EMPTY;
+    }
+    try {
+      return new LogPosition(
+          readEpoch(epochFile()), Math.max(lastSnapshot(), open().getLastLoggedZxid()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private long lastSnapshot() throws IOException {
+    File snapshot = open().findMostRecentSnapshot();
+    return snapshot == null
+        ? 0
+        : Util.getZxidFromName(snapshot.getName(), FileSnap.SNAPSHOT_FILE_PREFIX);
+  }
+
+  /**
+   * How far the copy really reaches, or nothing if it is damaged. One that has only lost its end is
+   * merely old, and an empty one is the oldest. No server may be running.
+   */
+  public Optional<LogPosition> examine() {
+    try {
+      if (!Files.exists(data())) {
+        return Optional.of(LogPosition.EMPTY);
+      }
+      long last = replay();
+      if (last < lastSnapshot()) {
+        throw new IOException("the last snapshot is damaged, and the log ends before it");
+      }
+      return Optional.of(new LogPosition(checkedEpoch(ZxidUtils.getEpochFromZxid(last)), last));
+    } catch (IOException | RuntimeException e) {
+      LOG.error("this copy of the catalog is damaged: {}", directory, e);
+      return Optional.empty();
+    }
+  }
+
+  /**
+   * ZooKeeper syncs its log but not its snapshots, and cannot start from a log alone. So power that
+   * is lost soon after a cluster was created tears the only snapshot of every copy. That first one
+   * is empty, so it is written again here, and the replay shows whether the log goes back to it.
+   */
+  private long replay() throws IOException {
+    FileTxnSnapLog files = open();
+    try {
+      if (files.findMostRecentSnapshot() == null) {
+        files.save(new DataTree(), new ConcurrentHashMap<>(), true);
+      }
+      return LogReplay.lastTransaction(files);
+    } finally {
+      files.close();
+    }
+  }
+
+  /** Gives an empty copy its first snapshot, and syncs it all, before a server logs anything. */
+  void prepare() throws IOException {
+    if (open().findMostRecentSnapshot() == null) {
+      replay();
+    }
+    sync();
+  }
+
+  /** Syncs every file, and the directories that lead to them. */
+  private void sync() throws IOException {
+    List<Path> paths;
+    try (Stream<Path> files = Files.list(data())) {
+      paths = new ArrayList<>(files.toList());
+    }
+    Path node = directory.toAbsolutePath().getParent();
+    paths.addAll(List.of(data(), directory, node, node.resolve("..")));
+    for (Path path : paths) {
+      try (FileChannel channel = FileChannel.open(path)) {
+        channel.force(true);
+      } catch (NoSuchFileException | AccessDeniedException e) {
+        LOG.debug("{} has been renamed meanwhile, or is not ours", path, e);
+      }
+    }
+  }
+
+  /** The epochs' files have no checksum. ZooKeeper would stop at what this finds. */
+  private long checkedEpoch(long logged) throws IOException {
+    long current = Files.exists(epochFile()) ? readEpoch(epochFile()) : logged;
+    Path interrupted = data().resolve(QuorumPeer.CURRENT_EPOCH_FILENAME + ".tmp");
+    if (current < logged && Files.exists(interrupted)) {
+      current = readEpoch(interrupted);
+    }
+    long accepted = Files.exists(acceptedEpochFile()) ? readEpoch(acceptedEpochFile()) : logged;
+    if (current < logged || accepted < current) {
+      throw new IOException(
+          "epochs out of order: %d logged, %d current, %d accepted"
+              .formatted(logged, current, accepted));
+    }
+    return current;
+  }
+
+  /**
+   * Whether a whole copy had better be replaced, if the others can do without it. It has accepted a
+   * later epoch than it has joined, and would turn every leader away if that number is damaged.
+   */
+  public boolean isInDoubt() {
+    try {
+      return Files.exists(acceptedEpochFile())
+          && readEpoch(acceptedEpochFile()) > position().epoch();
+    } catch (IOException e) {
+      return true;
+    }
+  }
+
+  private Path acceptedEpochFile() {
+    return data().resolve(QuorumPeer.ACCEPTED_EPOCH_FILENAME);
+  }
+
+  /** Like ZooKeeper, it takes the first line as it is. */
+  private static long readEpoch(Path file) throws IOException {
+    return Long.parseLong(Files.readString(file).lines().findFirst().orElse(""));
+  }
+
+  /** Leaves it empty. The files are kept beside it for an operator, until this happens again. */
+  public void setAside() {
+    try {
+      Path kept = directory.resolve("damaged");
+      if (Files.exists(kept)) {
+        MoreFiles.deleteRecursively(kept, RecursiveDeleteOption.ALLOW_INSECURE);
+      }
+      Files.move(data(), kept);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Deletes old snapshots, and the logs that only they need. */
+  public void purge() {
+    try {
+      // The snapshots that stay must be on the disk before what they replace is gone.
+      sync();
+      PurgeTxnLog.purge(directory.toFile(), directory.toFile(), SNAPSHOTS_KEPT);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

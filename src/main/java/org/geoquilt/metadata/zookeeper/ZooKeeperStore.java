@@ -1,0 +1,240 @@
+package org.geoquilt.metadata.zookeeper;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.apache.zookeeper.AddWatchMode;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.WatchedEvent;
+import org.apache.zookeeper.Watcher;
+import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.client.ZKClientConfig;
+import org.apache.zookeeper.data.Stat;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.security.Certificates;
+
+/** The ledger in a ZooKeeper ensemble. When a session expires, it starts another. */
+public final class ZooKeeperStore implements MetadataStore {
+  /** How long a node may be silent before it counts as down. */
+  public static final Duration SESSION_TIMEOUT = Duration.ofSeconds(10);
+
+  /** Long enough for a paused server to be given up and another leader to be elected. */
+  public static final Duration PATIENCE = Duration.ofSeconds(20);
+
+  /** Room to replace a layout of several times production size in one transaction. */
+  static final int MAX_TRANSACTION_BYTES = 16 << 20;
+
+  private static final String PROBE = "/geoquilt-probe";
+  private static final Duration LEAST_WAIT = Duration.ofSeconds(1);
+  private static final Duration POLL = Duration.ofMillis(10);
+
+  static {
+    EmbeddedZooKeeper.configureProcess();
+  }
+
+  private final String servers;
+  private final LocalFirstHostProvider choice;
+  private final Duration patience;
+  private final Optional<Certificates> certificates;
+  private final List<Watch> watches = new CopyOnWriteArrayList<>();
+  private final AtomicReference<Long> offlineSince = new AtomicReference<>();
+  private ZooKeeper handle;
+  private boolean closed;
+
+  private record Watch(String path, Consumer<String> changed, Runnable missed) {}
+
+  private interface Request<T> {
+    T send(ZooKeeper handle) throws KeeperException, InterruptedException;
+  }
+
+  /** Starts to connect to any of the servers, given as {@code host:port,host:port}. */
+  public ZooKeeperStore(String servers, Duration patience, Optional<Certificates> certificates) {
+    this(servers, false, patience, certificates);
+  }
+
+  /** The same, but preferring the first server if it runs in this process. */
+  public ZooKeeperStore(
+      String servers, boolean firstIsOwn, Duration patience, Optional<Certificates> certificates) {
+    this.certificates = certificates;
+    choice = new LocalFirstHostProvider(servers, firstIsOwn);
+    this.servers = servers;
+    this.patience = patience;
+    handle();
+  }
+
+  private synchronized ZooKeeper handle() {
+    if (closed) {
+      throw new SqlException(SqlState.UNAVAILABLE, "this node is stopping");
+    }
+    if (handle == null || !handle.getState().isAlive()) {
+      ZKClientConfig config = new ZKClientConfig();
+      config.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
+      certificates.ifPresent(own -> ZooKeeperTls.secure(config, own));
+      try {
+        handle =
+            new ZooKeeper(
+                servers, (int) SESSION_TIMEOUT.toMillis(), this::observe, false, choice, config);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    return handle;
+  }
+
+  private void observe(WatchedEvent event) {
+    if (event.getState() == Watcher.Event.KeeperState.SyncConnected
+        && event.getType() == Watcher.Event.EventType.None) {
+      offlineSince.set(null);
+      watches.forEach(this::register);
+    }
+    for (Watch watch : watches) {
+      if (event.getPath() != null && event.getPath().startsWith(watch.path + "/")) {
+        watch.changed.accept(event.getPath().substring(watch.path.length() + 1));
+      }
+    }
+  }
+
+  private synchronized void register(Watch watch) {
+    handle.addWatch(
+        watch.path, AddWatchMode.PERSISTENT_RECURSIVE, (_, _, _) -> watch.missed.run(), null);
+  }
+
+  @Override
+  public void watch(String path, Consumer<String> changed, Runnable missed) {
+    Watch watch = new Watch(path, changed, missed);
+    watches.add(watch);
+    register(watch);
+  }
+
+  @Override
+  public long session() {
+    ZooKeeper current = handle();
+    return current.getState().isConnected() ? current.getSessionId() : 0;
+  }
+
+  /** Whether the servers could commit a write just now. It changes nothing. */
+  public boolean canCommit() {
+    try {
+      return apply(
+              List.of(
+                  new StoreOperation.Create(PROBE, new byte[0], true),
+                  new StoreOperation.Delete(PROBE, 0)))
+          == Outcome.APPLIED;
+    } catch (SqlException e) {
+      return false;
+    }
+  }
+
+  @Override
+  public Optional<Entry> read(String path) {
+    return send(
+        zooKeeper -> {
+          try {
+            Stat stat = new Stat();
+            byte[] data = zooKeeper.getData(path, false, stat);
+            return Optional.of(new Entry(data, stat.getVersion(), stat.getEphemeralOwner()));
+          } catch (KeeperException.NoNodeException e) {
+            return Optional.empty();
+          }
+        });
+  }
+
+  @Override
+  public List<String> list(String path) {
+    return send(zooKeeper -> zooKeeper.getChildren(path, false));
+  }
+
+  @Override
+  public Outcome apply(List<StoreOperation> steps) {
+    List<Op> operations = steps.stream().map(ZooKeeperStore::operationOf).toList();
+    return send(
+        zooKeeper -> {
+          try {
+            zooKeeper.multi(operations);
+            return Outcome.APPLIED;
+          } catch (KeeperException.NoNodeException
+              | KeeperException.NodeExistsException
+              | KeeperException.BadVersionException e) {
+            return Outcome.REFUSED;
+          } catch (KeeperException e) {
+            return Outcome.UNKNOWN;
+          } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            return Outcome.UNKNOWN;
+          }
+        });
+  }
+
+  private static Op operationOf(StoreOperation step) {
+    return switch (step) {
+      case StoreOperation.Create(String path, byte[] data, boolean ephemeral) ->
+          Op.create(
+              path,
+              data,
+              ZooDefs.Ids.OPEN_ACL_UNSAFE,
+              ephemeral ? CreateMode.EPHEMERAL : CreateMode.PERSISTENT);
+      case StoreOperation.Replace(String path, byte[] data, int revision) ->
+          Op.setData(path, data, revision);
+      case StoreOperation.Delete(String path, int revision) -> Op.delete(path, revision);
+      case StoreOperation.Check(String path, int revision) -> Op.check(path, revision);
+    };
+  }
+
+  /** Sends the request once there is a connection, and again for as long as it throws. */
+  private <T> T send(Request<T> request) {
+    long start = System.nanoTime();
+    Exception failure = null;
+    while (isWorthWaiting(start) && !Thread.currentThread().isInterrupted()) {
+      ZooKeeper current = handle();
+      try {
+        if (current.getState().isConnected()) {
+          offlineSince.set(null);
+          return request.send(current);
+        }
+        offlineSince.compareAndSet(null, System.nanoTime());
+      } catch (KeeperException e) {
+        failure = e;
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      }
+      Uninterruptibles.sleepUninterruptibly(POLL);
+    }
+    throw new SqlException(
+        SqlState.UNAVAILABLE,
+        "the catalog cannot be reached at " + servers,
+        "A majority of the coordinators must be running and reachable. Try another gateway.",
+        failure);
+  }
+
+  /** A node that has long been cut off fails quickly, so that its clients can go elsewhere. */
+  private boolean isWorthWaiting(long start) {
+    long now = System.nanoTime();
+    Long since = offlineSince.get();
+    long from = since == null || since - start > 0 ? start : since;
+    return now - from < patience.toNanos() || now - start < LEAST_WAIT.toNanos();
+  }
+
+  @Override
+  public void close() {
+    ZooKeeper last;
+    synchronized (this) {
+      closed = true;
+      last = handle;
+    }
+    try {
+      last.close();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

@@ -1,0 +1,19 @@
+package org.geoquilt.node.command;
+
+import java.nio.file.Path;
+import java.util.Optional;
+import org.geoquilt.security.Certificates;
+import picocli.CommandLine.Option;
+
+/** The option by which a command shows that it belongs to a cluster. */
+public final class CertificatesOption {
+  @Option(
+      names = "--certificates",
+      paramLabel = "DIR",
+      description = "This machine's, from `geoquilt certificates`. With them, everything is TLS.")
+  Path directory;
+
+  public Optional<Certificates> certificates() {
+    return Optional.ofNullable(directory).map(Certificates::new).map(Certificates::verified);
+  }
+}

@@ -1,0 +1,107 @@
+package org.geoquilt.node.command;
+
+import com.google.common.net.HostAndPort;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.geoquilt.cluster.controller.ControlSettings;
+import org.geoquilt.node.Coordinator;
+import org.geoquilt.node.Node;
+import org.geoquilt.security.Accounts;
+import org.geoquilt.security.Secrets;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "coordinator",
+    description = {
+      "Run one coordinator in the foreground.",
+      "It takes the port of its entry in --coordinators, and the next three."
+    })
+public final class CoordinatorCommand extends NodeCommand {
+  @Option(
+      names = "--number",
+      required = true,
+      showDefaultValue = Visibility.NEVER,
+      description = "Its place in the list, from 1.")
+  int number;
+
+  @Mixin ClientPorts ports;
+
+  @Option(names = "--min-tiles", description = "Cut space into at least this many tiles.")
+  Integer minTiles;
+
+  @Option(
+      names = "--repair-after",
+      paramLabel = "SECONDS",
+      description = "How long a worker may be down before its tiles are rebuilt on others.")
+  long repairAfter = ControlSettings.DEFAULT_PATIENCE.toSeconds();
+
+  @Option(
+      names = "--force-recover",
+      description =
+          "Vote without waiting for coordinators that will never return. Acknowledged loads may"
+              + " be lost. Give it for one start only.")
+  boolean forceRecover;
+
+  @Option(
+      names = "--password-file",
+      paramLabel = "FILE",
+      description =
+          "The first administrator's password, read only if the cluster is new. Default: coordinator 1 makes one, in DIR/password.")
+  Path passwordFile;
+
+  @Override
+  String name() {
+    return Coordinator.name(number);
+  }
+
+  @Override
+  HostAndPort defaultAddress() {
+    if (number < 1 || (coordinators != null && number > coordinators.size())) {
+      throw new IllegalArgumentException("--coordinators has no entry number " + number);
+    }
+    return coordinators == null ? HostAndPort.fromParts("", 5490) : coordinators.address(number);
+  }
+
+  @Override
+  List<String> jvmOptions(JvmSize size) {
+    return size.gatewayOptions();
+  }
+
+  @Override
+  void start(Node node) {
+    Coordinator.start(
+        node,
+        new Coordinator.Options(
+            number,
+            Optional.ofNullable(coordinators),
+            ports.clients(node),
+            ports.console(node),
+            Duration.ofSeconds(repairAfter),
+            forceRecover,
+            passwordFile != null || number == 1
+                ? Optional.of(this::firstPassword)
+                : Optional.empty()));
+    if (minTiles != null) {
+      node.catalog().setMinTiles(minTiles);
+    }
+  }
+
+  private String firstPassword() {
+    Path file = passwordFile == null ? directory.resolve("password") : passwordFile;
+    try {
+      String password = Secrets.passwordIn(file);
+      System.out.printf(
+          "The administrator is %s, with the password in %s%n", Accounts.FIRST_ADMINISTRATOR, file);
+      return password;
+    } catch (IOException failure) {
+      throw new UncheckedIOException("cannot use the password in " + file, failure);
+    }
+  }
+}

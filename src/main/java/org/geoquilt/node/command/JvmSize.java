@@ -1,0 +1,83 @@
+package org.geoquilt.node.command;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.geoquilt.storage.buffer.BufferPool;
+
+/**
+ * The heap and the processors of one node, and the options of a JVM that keeps to them.
+ *
+ * @param share the node's part of its machine's memory, for the heap and all else
+ */
+public record JvmSize(MemorySize heap, int threads, MemorySize share) {
+  /** What a busy JVM takes beside its heap, in MiB: code, classes, stacks and network buffers. */
+  private static final long BESIDE_HEAP = 192;
+
+  private static final long LEAST_BUFFERS = 16;
+
+  /** A worker with no more heap than this is one of hundreds on its machine. */
+  private static final long CROWDED_HEAP = 256;
+
+  private static final List<String> COMMON =
+      List.of(
+          "--enable-native-access=ALL-UNNAMED",
+          "--sun-misc-unsafe-memory-access=allow",
+          "-XX:+UseCompactObjectHeaders",
+          "-XX:-UsePerfData",
+          // Less inlining: much less to compile, and code that is no slower. See
+          // journal/warm-up.md.
+          "-XX:FreqInlineSize=100",
+          "-XX:InlineSmallCode=800",
+          "-XX:MaxInlineLevel=8",
+          "-Dio.grpc.netty.shaded.io.netty.leakDetection.level=disabled",
+          "-Dio.grpc.netty.shaded.io.netty.jfr.enabled=false");
+
+  /** With the user's choices, either of which may be null. */
+  public JvmSize overridden(MemorySize otherHeap, Integer otherThreads) {
+    return new JvmSize(
+        otherHeap == null ? heap : otherHeap, otherThreads == null ? threads : otherThreads, share);
+  }
+
+  /** A worker's objects die with their task, so the simplest collectors are also the cheapest. */
+  public List<String> workerOptions() {
+    List<String> options = options(threads <= 2 ? "Serial" : "Parallel");
+    options.add("-D" + BufferPool.SIZE_PROPERTY + "=" + buffers().mebibytes());
+    if (heap.mebibytes() <= CROWDED_HEAP) {
+      options.addAll(List.of("-Xms16m", "-XX:ReservedCodeCacheSize=48m"));
+    } else {
+      options.add(startingHeap());
+    }
+    return options;
+  }
+
+  /**
+   * A worker's buffer pool: as much as its heap, but at most half of what the JVM leaves. The
+   * kernel's cache has the rest, and is the pool's second level.
+   */
+  MemorySize buffers() {
+    long left = share.mebibytes() - heap.mebibytes() - BESIDE_HEAP;
+    return new MemorySize(Math.max(LEAST_BUFFERS, Math.min(heap.mebibytes(), left / 2)));
+  }
+
+  /** A long pause here stalls every query, and ZooKeeper takes it for a crash. */
+  public List<String> gatewayOptions() {
+    List<String> options = options("G1");
+    options.addAll(List.of(startingHeap(), "-XX:MaxGCPauseMillis=50"));
+    return options;
+  }
+
+  private List<String> options(String collector) {
+    List<String> options = new ArrayList<>(COMMON);
+    options.add("-XX:+Use" + collector + "GC");
+    options.add("-Xmx" + heap);
+    options.add("-XX:ActiveProcessorCount=" + threads);
+    // With one carrier, a handler that waits for the disk would hold up all the others.
+    options.add("-Djdk.virtualThreadScheduler.parallelism=" + Math.max(2, threads));
+    return options;
+  }
+
+  /** Large enough that the first queries do not pay for full collections to grow it. */
+  private String startingHeap() {
+    return "-Xms" + Math.min(heap.mebibytes() / 4, 512) + "m";
+  }
+}

@@ -1,0 +1,123 @@
+package org.geoquilt.operator;
+
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.data.vector.ConcatenatedSource;
+import org.geoquilt.expression.eval.AdaptiveBatchSize;
+import org.geoquilt.expression.eval.Evaluator;
+import org.geoquilt.operator.aggregate.HashAggregation;
+import org.geoquilt.operator.aggregate.PartialAggregation;
+import org.geoquilt.operator.exchange.ExchangeOperators;
+import org.geoquilt.operator.exchange.StageRunner;
+import org.geoquilt.operator.hashjoin.HashJoin;
+import org.geoquilt.operator.order.ExternalSort;
+import org.geoquilt.operator.order.LimitOperator;
+import org.geoquilt.operator.order.WindowOperator;
+import org.geoquilt.plan.Aggregate;
+import org.geoquilt.plan.Broadcast;
+import org.geoquilt.plan.Exchange;
+import org.geoquilt.plan.Filter;
+import org.geoquilt.plan.FinalAggregate;
+import org.geoquilt.plan.Gather;
+import org.geoquilt.plan.Generate;
+import org.geoquilt.plan.Join;
+import org.geoquilt.plan.Limit;
+import org.geoquilt.plan.PartialAggregate;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.Project;
+import org.geoquilt.plan.Sort;
+import org.geoquilt.plan.SpatialJoin;
+import org.geoquilt.plan.Union;
+import org.geoquilt.plan.Values;
+import org.geoquilt.plan.Window;
+
+/** Turns a plan into running operators. */
+public final class OperatorFactory {
+  /** Opens the nodes that later layers implement: scans, spatial joins and {@link Gather}. */
+  @FunctionalInterface
+  public interface Extension {
+    /**
+     * Opens one node, in which every {@link Broadcast} has already become {@link Values}.
+     *
+     * @param opener opens any other plan in the same task
+     */
+    BatchSource open(Plan plan, TaskContext context, Function<Plan, BatchSource> opener);
+  }
+
+  private final TaskContext context;
+  private final Extension extension;
+
+  private OperatorFactory(TaskContext context, Extension extension) {
+    this.context = context;
+    this.extension = extension;
+  }
+
+  /** The rows of a plan. Nothing is computed until they are asked for. */
+  public static BatchSource open(Plan plan, TaskContext context, Extension extension) {
+    return new OperatorFactory(context, extension).open(plan);
+  }
+
+  private BatchSource open(Plan plan) {
+    return switch (plan) {
+      case Values values -> BatchSource.inSlices(values.rows());
+      case Filter filter -> filter(filter);
+      case Project project -> project(project);
+      case Union union -> ConcatenatedSource.each(union.inputs(), this::open);
+      case Generate generate -> new GenerateOperator(generate, open(generate.input()), context);
+      // A projection must not fail for a row beyond the limit.
+      case Limit(Project step, long offset, long count) ->
+          open(step.mapInputs(rows -> new Limit(rows, offset, count)));
+      case Limit limit -> new LimitOperator(open(limit.input()), limit.offset(), limit.count());
+      case Sort sort -> new ExternalSort(sort, open(sort.input()), context);
+      case Window window -> new WindowOperator(window, open(window.input()), context);
+      case Join join -> new HashJoin(join, open(join.left()), open(join.right()), context, 0);
+      case Aggregate whole -> HashAggregation.of(whole, open(whole.input()), context);
+      case FinalAggregate last -> HashAggregation.of(last, open(last.input()), context);
+      case PartialAggregate first ->
+          new PartialAggregation(first, open(first.input()), context.memory());
+      case Exchange.Step step -> new ExchangeOperators(context, this::open).open(step);
+      case Broadcast broadcast -> open(broadcast.input());
+      case Gather gather -> stages(gather.task());
+      default -> needsBroadcast(plan) ? stages(plan) : extended(plan);
+    };
+  }
+
+  /** Spatial joins that follow each other are opened together, so all of them must be ready. */
+  private static boolean needsBroadcast(Plan plan) {
+    return plan.inputs().stream().anyMatch(Broadcast.class::isInstance)
+        || (plan instanceof SpatialJoin join
+            && join.input() instanceof SpatialJoin
+            && needsBroadcast(join.input()));
+  }
+
+  private BatchSource filter(Filter filter) {
+    Evaluator condition = Evaluator.compile(filter.condition());
+    UnaryOperator<Batch> passing =
+        batch -> {
+          context.checkpoint();
+          int[] rows = condition.select(batch);
+          return rows.length == batch.size() ? batch : batch.take(rows);
+        };
+    return open(filter.input()).map(passing).withoutEmptyBatches();
+  }
+
+  private BatchSource project(Project project) {
+    Projection step = new Projection(project.expressions());
+    return project.expressions().stream().anyMatch(AdaptiveBatchSize::isNeededFor)
+        ? new PacedOperator(open(project.input()), step, context)
+        : open(project.input()).map(step);
+  }
+
+  private BatchSource stages(Plan plan) {
+    return new StageRunner(plan, context, this::open, task -> extended(new Gather(task)));
+  }
+
+  /** Deferred, so that a failure in opening it cannot leave a sibling open. */
+  private BatchSource extended(Plan plan) {
+    return ConcatenatedSource.each(
+        List.of(plan), node -> extension.open(node, context, this::open));
+  }
+}

@@ -1,0 +1,104 @@
+package org.geoquilt.operator.aggregate;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.DoubleVector;
+import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.data.vector.RowNumbers;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.expression.eval.Evaluator;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.AggregateCall;
+import org.geoquilt.plan.SortKey;
+
+/** Gives an accumulator the rows that its call wants: past its FILTER and, for most, not NULL. */
+public final class AccumulatorInput {
+  private static final Set<String> SEE_NULLS = Set.of("array_agg");
+
+  private final List<Integer> columns;
+  private final Evaluator filter;
+
+  /** A row is skipped if any of this many first arguments is NULL. */
+  private final int strictArguments;
+
+  /** Distinct values are found faster from a dictionary; all else needs the values themselves. */
+  private final boolean flattens;
+
+  public AccumulatorInput(AggregateCall call) {
+    columns = columns(call);
+    filter =
+        call.filter() < 0 ? null : Evaluator.compile(new Expr.Input(call.filter(), Type.BOOLEAN));
+    int strict = CollectedResults.of(call) == null ? call.arguments().size() : 1;
+    strictArguments = SEE_NULLS.contains(call.function()) ? 0 : strict;
+    flattens = !call.distinct();
+  }
+
+  /** The input columns that a call's accumulator takes: its arguments, then those to order by. */
+  static List<Integer> columns(AggregateCall call) {
+    Stream<Integer> ordering = call.order().stream().map(SortKey::column);
+    return Stream.concat(call.arguments().stream(), ordering).toList();
+  }
+
+  /** Adds each wanted row to its group. */
+  public void add(Batch rows, int[] groups, Accumulator accumulator) {
+    if (filter == null) {
+      addUnlessNull(prepare(rows.select(columns)), groups, accumulator);
+    } else {
+      int[] passed = filter.select(rows);
+      Batch arguments = prepare(rows.select(columns).take(passed));
+      addUnlessNull(arguments, RowNumbers.take(groups, passed), accumulator);
+    }
+  }
+
+  void add(Batch rows, GroupRuns runs, Accumulator accumulator) {
+    if (filter != null) {
+      add(rows, runs.groupOfRow(), accumulator);
+      return;
+    }
+    Batch arguments = prepare(rows.select(columns));
+    for (int i = 0; i < strictArguments; i++) {
+      if (notNull(arguments.column(i)) != null) {
+        addUnlessNull(arguments, runs.groupOfRow(), accumulator);
+        return;
+      }
+    }
+    accumulator.addRuns(runs, arguments.columns());
+  }
+
+  private Batch prepare(Batch arguments) {
+    return flattens ? arguments.flat() : arguments;
+  }
+
+  private void addUnlessNull(Batch arguments, int[] groups, Accumulator accumulator) {
+    Batch kept = arguments;
+    int[] keptGroups = groups;
+    for (int i = 0; i < strictArguments; i++) {
+      int[] present = notNull(kept.column(i));
+      if (present != null) {
+        kept = kept.take(present);
+        keptGroups = RowNumbers.take(keptGroups, present);
+      }
+    }
+    accumulator.add(keptGroups, kept.columns());
+  }
+
+  /** The rows that are not NULL, or null if that is all of them. */
+  static int[] notNull(Vector vector) {
+    Vector flat = vector.flat();
+    if ((flat instanceof LongVector longs && longs.nulls() == null)
+        || (flat instanceof DoubleVector doubles && doubles.nulls() == null)) {
+      return null;
+    }
+    int[] rows = new int[flat.size()];
+    int count = 0;
+    for (int row = 0; row < rows.length; row++) {
+      rows[count] = row;
+      count += flat.isNull(row) ? 0 : 1;
+    }
+    return count == rows.length ? null : Arrays.copyOf(rows, count);
+  }
+}

@@ -1,0 +1,153 @@
+package org.geoquilt.operator.aggregate;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.DictionaryVector;
+import org.geoquilt.data.vector.ObjectVector;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.operator.key.RowComparator;
+import org.geoquilt.operator.key.RowsByCode;
+import org.geoquilt.operator.memory.BufferedRows;
+import org.geoquilt.plan.AggregateCall;
+import org.geoquilt.plan.SortKey;
+
+/**
+ * An aggregate that needs all its rows at once, and in order. A group's state is those rows: the
+ * arguments, then the columns to order by.
+ */
+final class CollectingAccumulator implements Accumulator {
+  private final AggregateCall call;
+  private final List<Type> types;
+  private final RowComparator order;
+  private final Function<Batch, Object> finish;
+  private final Runnable checkpoint;
+  private final BufferedRows held;
+  private final IntArrayList groupOfRow = new IntArrayList();
+  private int capacity;
+
+  /** All the rows as one batch, and where each group's are; null when more have come since. */
+  private Batch rows;
+
+  private RowsByCode byGroup;
+
+  /**
+   * An empty collection.
+   *
+   * @param unordered whether rows arrive in an order that means nothing, and must not show
+   * @param finish the result for some ordered rows, of which there is at least one
+   */
+  CollectingAccumulator(
+      AggregateCall call,
+      List<Type> types,
+      boolean unordered,
+      Function<Batch, Object> finish,
+      Runnable checkpoint) {
+    this.call = call;
+    this.types = types;
+    this.order = new RowComparator(sortKeys(call, unordered), types);
+    this.finish = finish;
+    this.checkpoint = checkpoint;
+    this.held = new BufferedRows(types);
+  }
+
+  /** The order asked for; then, where arrival may not decide, that of the arguments. */
+  private static List<SortKey> sortKeys(AggregateCall call, boolean unordered) {
+    int argumentCount = call.arguments().size();
+    List<SortKey> keys = new ArrayList<>();
+    for (SortKey key : call.order()) {
+      keys.add(new SortKey(argumentCount + keys.size(), key.descending(), key.nullsFirst()));
+    }
+    for (int i = 0; i < argumentCount && (unordered || call.distinct()); i++) {
+      keys.add(new SortKey(i, false, false));
+    }
+    return keys;
+  }
+
+  @Override
+  public List<Type> stateTypes() {
+    return Collections.nCopies(types.size(), Type.BYTEA);
+  }
+
+  @Override
+  public void grow(int capacity) {
+    this.capacity = capacity;
+    rows = null;
+  }
+
+  @Override
+  public void add(int[] groups, List<Vector> arguments) {
+    held.add(new Batch(groups.length, arguments));
+    groupOfRow.addElements(groupOfRow.size(), groups);
+    rows = null;
+  }
+
+  @Override
+  public void merge(int[] groups, List<Vector> states) {
+    for (int state = 0; state < groups.length; state++) {
+      List<Vector> columns = new ArrayList<>();
+      for (int i = 0; i < types.size(); i++) {
+        columns.add(PackedValues.unpack(types.get(i), (byte[]) states.get(i).get(state)));
+      }
+      int[] sameGroup = new int[columns.getFirst().size()];
+      Arrays.fill(sameGroup, groups[state]);
+      add(sameGroup, columns);
+    }
+  }
+
+  private Batch rowsOf(int group) {
+    if (rows == null) {
+      rows = held.drain();
+      held.add(rows);
+      byGroup = RowsByCode.of(groupOfRow.toIntArray(), capacity);
+    }
+    return rows.take(byGroup.rowsOf(group));
+  }
+
+  @Override
+  public List<Vector> states(int from, int to) {
+    Object[][] packed = new Object[types.size()][to - from];
+    for (int group = from; group < to; group++) {
+      Batch own = rowsOf(group);
+      for (int i = 0; i < packed.length; i++) {
+        packed[i][group - from] = PackedValues.pack(types.get(i), own.column(i));
+      }
+    }
+    return Stream.of(packed).<Vector>map(ObjectVector::new).toList();
+  }
+
+  @Override
+  public Vector results(int from, int to) {
+    return Accumulator.tabulate(call.type(), from, to, this::result);
+  }
+
+  private Object result(int group) {
+    checkpoint.run();
+    Batch own = rowsOf(group);
+    int[] sorted = order.sort(own, checkpoint);
+    int[] kept = call.distinct() ? withoutRepeats(own, sorted) : sorted;
+    List<Vector> ordered =
+        own.columns().stream().<Vector>map(column -> new DictionaryVector(column, kept)).toList();
+    return kept.length == 0 ? null : finish.apply(new Batch(kept.length, ordered));
+  }
+
+  private int[] withoutRepeats(Batch own, int[] sorted) {
+    return IntStream.range(0, sorted.length)
+        .filter(i -> i == 0 || order.compare(own, sorted[i - 1], own, sorted[i]) != 0)
+        .map(i -> sorted[i])
+        .toArray();
+  }
+
+  /** Each row also has its group, and a place in two orders. */
+  @Override
+  public long bytes() {
+    return held.bytes() + 3L * Integer.BYTES * held.rows();
+  }
+}

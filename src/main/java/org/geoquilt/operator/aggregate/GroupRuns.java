@@ -1,0 +1,90 @@
+package org.geoquilt.operator.aggregate;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.DictionaryVector;
+import org.geoquilt.data.vector.LazyVector;
+import org.geoquilt.data.vector.RowNumbers;
+import org.geoquilt.data.vector.Vector;
+
+/**
+ * A batch as runs of rows that share a group. Points lie in curve order, so neighbours mostly have
+ * the same partners: then a key is looked up once for each run, and a count is one addition.
+ */
+public final class GroupRuns {
+  /** Finding a run costs about as much as grouping this many rows one by one. */
+  private static final int LEAST_MEAN_LENGTH = 8;
+
+  /** The mean is not judged on fewer runs than this. */
+  private static final int TRIAL_RUNS = 16;
+
+  private final int[] starts;
+  private final int[] groups;
+  private final int rowCount;
+  private int[] groupOfRow;
+
+  GroupRuns(int[] starts, int[] groups, int rowCount) {
+    this.starts = starts;
+    this.groups = groups;
+    this.rowCount = rowCount;
+  }
+
+  /** The rows at which some key's dictionary id changes; null if runs would not pay. */
+  static int[] startsIn(Batch keys) {
+    int[][] ids = new int[keys.columns().size()][];
+    for (int key = 0; key < ids.length; key++) {
+      Vector column =
+          keys.column(key) instanceof LazyVector lazy ? lazy.loaded() : keys.column(key);
+      if (!(column instanceof DictionaryVector dictionary)) {
+        return null;
+      }
+      ids[key] = dictionary.ids();
+    }
+    IntArrayList starts = new IntArrayList();
+    int[] nextChange = new int[ids.length];
+    int row = 0;
+    while (row < keys.size()) {
+      if (starts.size() > TRIAL_RUNS + row / LEAST_MEAN_LENGTH) {
+        return null;
+      }
+      starts.add(row);
+      int end = keys.size();
+      for (int key = 0; key < ids.length; key++) {
+        if (nextChange[key] == row) {
+          nextChange[key] = RowNumbers.runEnd(ids[key], row, ids[key].length);
+        }
+        end = Math.min(end, nextChange[key]);
+      }
+      row = end;
+    }
+    return starts.toIntArray();
+  }
+
+  int count() {
+    return starts.length;
+  }
+
+  int start(int run) {
+    return starts[run];
+  }
+
+  int end(int run) {
+    return run + 1 < starts.length ? starts[run + 1] : rowCount;
+  }
+
+  /** The group of each run. */
+  int[] groups() {
+    return groups;
+  }
+
+  int[] groupOfRow() {
+    if (groupOfRow == null) {
+      groupOfRow = new int[rowCount];
+      for (int run = 0; run < starts.length; run++) {
+        Arrays.fill(groupOfRow, start(run), end(run), groups[run]);
+      }
+    }
+    return groupOfRow;
+  }
+}

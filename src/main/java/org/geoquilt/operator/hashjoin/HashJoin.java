@@ -1,0 +1,140 @@
+package org.geoquilt.operator.hashjoin;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.data.vector.ConcatenatedSource;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.operator.Projection;
+import org.geoquilt.operator.key.HashSpill;
+import org.geoquilt.operator.memory.BufferedRows;
+import org.geoquilt.operator.memory.MemoryReservation;
+import org.geoquilt.operator.memory.OperatorContext;
+import org.geoquilt.plan.Join;
+import org.geoquilt.plan.JoinKind;
+
+/**
+ * A join of any kind that keeps its right rows in memory and streams the left ones past them. If
+ * they do not fit, both sides go to disk by the hash of their keys, and are joined part by part.
+ */
+public final class HashJoin extends ConcatenatedSource {
+  private final Join plan;
+  private final JoinKeys keys;
+  private final BatchSource left;
+  private final BatchSource right;
+  private final OperatorContext workspace;
+  private final MemoryReservation memory;
+  private final HashSpill leftSpill;
+  private final HashSpill rightSpill;
+  private final Projection leftKeys;
+  private final JoinOutput pairJoin;
+  private final BitSet matchedRight = new BitSet();
+
+  /** Null before the right rows are read, and if they were spilled. */
+  private JoinHashTable table;
+
+  private boolean finished;
+
+  public HashJoin(
+      Join plan, BatchSource left, BatchSource right, OperatorContext workspace, int level) {
+    this.plan = plan;
+    this.keys = JoinKeys.of(plan);
+    this.left = left;
+    this.right = right;
+    this.workspace = workspace;
+    this.memory = workspace.memory().reserve("a join");
+    this.leftSpill = new HashSpill(keys.types(), level, workspace.memory());
+    this.rightSpill = new HashSpill(keys.types(), level, workspace.memory());
+    this.leftKeys = new Projection(keys.left());
+    this.pairJoin =
+        new JoinOutput(
+            plan.kind(), plan.right().types(), keys.residual(), workspace::checkpoint, this::mark);
+  }
+
+  @Override
+  protected BatchSource nextPhase() {
+    if (finished) {
+      return null;
+    }
+    if (table == null && !build()) {
+      finished = true;
+      spill(left, leftKeys, leftSpill);
+      List<Integer> partitions = IntStream.range(0, HashSpill.PARTITIONS).boxed().toList();
+      return ConcatenatedSource.each(partitions, this::joinPartition);
+    }
+    Batch batch = left.next();
+    if (batch == null) {
+      finished = true;
+      return keepsUnmatchedRight() ? unmatchedRight() : null;
+    }
+    boolean oneIsEnough = !plan.kind().outputsRight() && keys.residual().equals(Expr.TRUE);
+    int mostEach = oneIsEnough ? 1 : Integer.MAX_VALUE;
+    return pairJoin.join(batch, table.candidates(leftKeys.apply(batch), mostEach, workspace));
+  }
+
+  /** Reads the right rows into the table, which gives true, or else to disk. */
+  private boolean build() {
+    BufferedRows held = new BufferedRows(plan.right().types());
+    long bytesPerRow = JoinHashTable.BYTES_PER_KEY * Math.max(1L, 2L * keys.left().size() - 1);
+    for (Batch batch = right.next(); batch != null; batch = right.next()) {
+      workspace.checkpoint();
+      held.add(batch);
+      long needed = 2 * held.bytes() + bytesPerRow * held.rows();
+      if (!rightSpill.canDivide()) {
+        memory.resize(needed);
+      } else if (!memory.tryResize(needed)) {
+        Projection rightKeys = new Projection(keys.right());
+        spill(BatchSource.inSlices(held.drain()), rightKeys, rightSpill);
+        memory.close();
+        spill(right, rightKeys, rightSpill);
+        return false;
+      }
+    }
+    right.close();
+    table = new JoinHashTable(held.drain(), keys);
+    return true;
+  }
+
+  private void spill(BatchSource rows, Projection keysOf, HashSpill spill) {
+    for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
+      workspace.checkpoint();
+      spill.write(batch, keysOf.apply(batch));
+    }
+    rows.close();
+  }
+
+  private BatchSource joinPartition(int index) {
+    int level = rightSpill.level() + 1;
+    return new HashJoin(
+        plan, leftSpill.partition(index), rightSpill.partition(index), workspace, level);
+  }
+
+  private boolean keepsUnmatchedRight() {
+    return plan.kind() == JoinKind.RIGHT || plan.kind() == JoinKind.FULL;
+  }
+
+  private void mark(CandidatePairs matches) {
+    if (keepsUnmatchedRight()) {
+      Arrays.stream(matches.right()).forEach(matchedRight::set);
+    }
+  }
+
+  private BatchSource unmatchedRight() {
+    matchedRight.flip(0, table.rows().size());
+    return BatchSource.inSlices(table.rows().take(matchedRight.stream().toArray()))
+        .map(rows -> JoinOutput.nulls(plan.left().types(), rows.size()).beside(rows));
+  }
+
+  @Override
+  protected void release() {
+    table = null;
+    memory.close();
+    leftSpill.close();
+    rightSpill.close();
+    left.close();
+    right.close();
+  }
+}

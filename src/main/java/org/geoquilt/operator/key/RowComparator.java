@@ -1,0 +1,87 @@
+package org.geoquilt.operator.key;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.ArrayList;
+import java.util.List;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.type.ValueOrder;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.DoubleVector;
+import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.data.vector.RowNumbers;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.plan.SortKey;
+
+/** Compares rows of flat batches by some keys. */
+public final class RowComparator {
+  private final SortKey[] keys;
+  private final List<Type> types;
+
+  public RowComparator(List<SortKey> keys, List<Type> types) {
+    this.keys = keys.toArray(SortKey[]::new);
+    this.types = types;
+  }
+
+  public int compare(Batch a, int rowOfA, Batch b, int rowOfB) {
+    for (SortKey key : keys) {
+      int order = compare(key, a.column(key.column()), rowOfA, b.column(key.column()), rowOfB);
+      if (order != 0) {
+        return order;
+      }
+    }
+    return 0;
+  }
+
+  private int compare(SortKey key, Vector a, int rowOfA, Vector b, int rowOfB) {
+    boolean aIsNull = a.isNull(rowOfA);
+    boolean bIsNull = b.isNull(rowOfB);
+    if (aIsNull || bIsNull) {
+      return key.nullsFirst()
+          ? Boolean.compare(bIsNull, aIsNull)
+          : Boolean.compare(aIsNull, bIsNull);
+    }
+    int order;
+    if (a instanceof LongVector longs) {
+      order = Long.compare(longs.values()[rowOfA], ((LongVector) b).values()[rowOfB]);
+    } else if (a instanceof DoubleVector doubles) {
+      order =
+          ValueOrder.compareDoubles(doubles.values()[rowOfA], ((DoubleVector) b).values()[rowOfB]);
+    } else {
+      order =
+          Integer.signum(ValueOrder.compare(types.get(key.column()), a.get(rowOfA), b.get(rowOfB)));
+    }
+    return key.descending() ? -order : order;
+  }
+
+  /** The numbers of the rows, in order. Ties keep theirs. */
+  public int[] sort(Batch rows, Runnable checkpoint) {
+    int[] sorted = RowNumbers.range(0, rows.size());
+    int[] comparisons = {0};
+    IntArrays.mergeSort(
+        sorted,
+        (a, b) -> {
+          if (++comparisons[0] % (1 << 16) == 0) {
+            checkpoint.run();
+          }
+          return compare(rows, a, rows, b);
+        });
+    return sorted;
+  }
+
+  /** The rows, of a batch that need not be flat, that come strictly before a given one. */
+  public int[] before(Batch rows, Batch bound, int rowOfBound) {
+    List<Vector> columns = new ArrayList<>(rows.columns());
+    for (SortKey key : keys) {
+      columns.set(key.column(), columns.get(key.column()).flat());
+    }
+    Batch comparable = new Batch(rows.size(), columns);
+    IntArrayList earlier = new IntArrayList();
+    for (int row = 0; row < rows.size(); row++) {
+      if (compare(comparable, row, bound, rowOfBound) < 0) {
+        earlier.add(row);
+      }
+    }
+    return earlier.toIntArray();
+  }
+}

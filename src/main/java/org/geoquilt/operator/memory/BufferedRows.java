@@ -1,0 +1,58 @@
+package org.geoquilt.operator.memory;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.data.vector.HeapSize;
+
+/** Rows that an operator keeps, flat, with their count and their estimated size. */
+public final class BufferedRows {
+  private final List<Type> types;
+  private List<Batch> batches = new ArrayList<>();
+  private long rows;
+  private long bytes;
+
+  public BufferedRows(List<Type> types) {
+    this.types = types;
+  }
+
+  public void add(Batch batch) {
+    if (batch.size() > 0) {
+      Batch flat = batch.flat();
+      batches.add(flat);
+      rows += flat.size();
+      bytes += HeapSize.of(flat);
+    }
+  }
+
+  /** Reads on until the source ends, which gives true, or until one of the limits is reached. */
+  public boolean fill(BatchSource source, long mostRows, long mostBytes) {
+    while (rows < mostRows && bytes < mostBytes) {
+      Batch batch = source.next();
+      if (batch == null) {
+        return true;
+      }
+      add(batch);
+    }
+    return false;
+  }
+
+  public long rows() {
+    return rows;
+  }
+
+  public long bytes() {
+    return bytes;
+  }
+
+  /** Hands over all the rows as one batch, and holds none. For a moment they exist twice. */
+  public Batch drain() {
+    Batch all = batches.size() == 1 ? batches.getFirst() : Batch.concat(types, batches);
+    batches = new ArrayList<>();
+    rows = 0;
+    bytes = 0;
+    return all;
+  }
+}

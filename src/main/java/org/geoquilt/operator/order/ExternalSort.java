@@ -1,0 +1,109 @@
+package org.geoquilt.operator.order;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.data.vector.ConcatenatedSource;
+import org.geoquilt.operator.key.RowComparator;
+import org.geoquilt.operator.memory.BufferedRows;
+import org.geoquilt.operator.memory.MemoryReservation;
+import org.geoquilt.operator.memory.OperatorContext;
+import org.geoquilt.operator.memory.SpillFile;
+import org.geoquilt.plan.Sort;
+
+/**
+ * Sorts in memory, or in runs on disk that are then merged. Under a limit it keeps only the best
+ * rows so far, and reads nothing but the keys of a row that cannot displace one.
+ */
+public final class ExternalSort extends ConcatenatedSource {
+  /** A merge holds one batch of every run. */
+  private static final int RUN_BATCH_ROWS = 1024;
+
+  private final List<Type> types;
+  private final RowComparator order;
+  private final long limit;
+  private final BatchSource input;
+  private final OperatorContext workspace;
+  private final MemoryReservation memory;
+  private final SpillFile runs;
+  private final BufferedRows held;
+  private int runCount;
+  private boolean drained;
+
+  /** A row that at least {@code limit} rows equal or precede, once there is one. */
+  private Batch cutoff;
+
+  public ExternalSort(Sort plan, BatchSource input, OperatorContext workspace) {
+    this.types = plan.types();
+    this.order = new RowComparator(plan.keys(), types);
+    this.limit = plan.limit();
+    this.input = input;
+    this.workspace = workspace;
+    this.memory = workspace.memory().reserve("a sort");
+    this.runs = new SpillFile(workspace.memory());
+    this.held = new BufferedRows(types);
+  }
+
+  @Override
+  protected BatchSource nextPhase() {
+    if (drained || limit == 0) {
+      return null;
+    }
+    drained = true;
+    for (Batch batch = input.next(); batch != null; batch = input.next()) {
+      workspace.checkpoint();
+      hold(cutoff == null ? batch : batch.take(order.before(batch, cutoff, 0)));
+    }
+    input.close();
+    if (runCount == 0) {
+      return sortHeld(Batch.TARGET_ROWS);
+    }
+    spill();
+    List<BatchSource> sorted = IntStream.range(0, runCount).mapToObj(runs::read).toList();
+    return new LimitOperator(
+        new SortedRunMerger(sorted, types, order, memory, workspace), 0, limit);
+  }
+
+  private void hold(Batch batch) {
+    held.add(batch);
+    if (held.rows() / 2 >= limit) {
+      Batch best = sortHeld((int) limit).next();
+      held.add(best);
+      cutoff = best.slice(best.size() - 1, best.size());
+    }
+    if (!memory.tryResize(2 * (held.bytes() + Integer.BYTES * held.rows()))) {
+      spill();
+    }
+  }
+
+  private BatchSource sortHeld(int batchRows) {
+    Batch rows = held.drain();
+    int[] sorted = order.sort(rows, workspace::checkpoint);
+    return BatchSource.inSlices(
+        (int) Math.min(limit, sorted.length),
+        batchRows,
+        (from, to) -> rows.take(Arrays.copyOfRange(sorted, from, to)));
+  }
+
+  private void spill() {
+    long rowBytes = held.bytes() / Math.max(1, held.rows()) + 1;
+    long batchBytes = workspace.memory().limit() / 1024;
+    BatchSource sorted = sortHeld(Math.clamp(batchBytes / rowBytes, 1, RUN_BATCH_ROWS));
+    for (Batch batch = sorted.next(); batch != null; batch = sorted.next()) {
+      workspace.checkpoint();
+      runs.append(runCount, batch);
+    }
+    runCount++;
+    memory.close();
+  }
+
+  @Override
+  protected void release() {
+    memory.close();
+    runs.close();
+    input.close();
+  }
+}

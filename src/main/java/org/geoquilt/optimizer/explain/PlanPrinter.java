@@ -1,0 +1,261 @@
+package org.geoquilt.optimizer.explain;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.optimizer.distribution.PartitionPruning;
+import org.geoquilt.plan.Aggregate;
+import org.geoquilt.plan.AggregateCall;
+import org.geoquilt.plan.DistributedPlan;
+import org.geoquilt.plan.Fence;
+import org.geoquilt.plan.Filter;
+import org.geoquilt.plan.FinalAggregate;
+import org.geoquilt.plan.Gather;
+import org.geoquilt.plan.Generate;
+import org.geoquilt.plan.Join;
+import org.geoquilt.plan.JoinEdge;
+import org.geoquilt.plan.JoinKind;
+import org.geoquilt.plan.JoinSide;
+import org.geoquilt.plan.Limit;
+import org.geoquilt.plan.NearestJoin;
+import org.geoquilt.plan.NearestSearch;
+import org.geoquilt.plan.PartialAggregate;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PreAggregate;
+import org.geoquilt.plan.Project;
+import org.geoquilt.plan.RemoteProbe;
+import org.geoquilt.plan.Scan;
+import org.geoquilt.plan.Sort;
+import org.geoquilt.plan.SortKey;
+import org.geoquilt.plan.SpatialJoin;
+import org.geoquilt.plan.Union;
+import org.geoquilt.plan.Values;
+import org.geoquilt.plan.Window;
+
+/** The text of EXPLAIN. Rows flow upwards, and the first input of a join streams through it. */
+public record PlanPrinter(Snapshot snapshot) {
+  public List<String> lines(Plan plan) {
+    ExplainNode root = step(plan);
+    return new ExplainNode("At the gateway", List.of(), List.of(root), root.columns()).lines();
+  }
+
+  private ExplainNode step(Plan plan) {
+    if (plan instanceof SpatialJoin join) {
+      return link(step(join.input()), join.edge(), probesWithPoints(join));
+    } else if (plan instanceof NearestSearch search) {
+      return nearest(search);
+    }
+    List<ExplainNode> inputs = plan.inputs().stream().map(this::step).toList();
+    List<String> names = inputs.stream().flatMap(input -> input.columns().stream()).toList();
+    List<String> columns = fit(columns(plan, names), plan.types().size());
+    if (plan instanceof Project) {
+      ExplainNode input = inputs.getFirst();
+      return new ExplainNode(input.title(), input.details(), input.inputs(), columns);
+    }
+    return new ExplainNode(title(plan, names), details(plan, names), inputs, columns);
+  }
+
+  private String title(Plan plan, List<String> names) {
+    return switch (plan) {
+      case Scan scan -> "Scan %s (%d rows)".formatted(scan.name(), table(scan).rows());
+      case Values values -> "Values (%d rows)".formatted(values.rows().size());
+      case Filter filter -> "Filter " + ExpressionPrinter.of(filter.condition(), names);
+      case Join join -> kind(join.kind()) + " on " + ExpressionPrinter.of(join.condition(), names);
+      case Aggregate _ -> "Aggregate " + String.join(", ", columns(plan, names));
+      case Sort sort ->
+          "Sort by "
+              + sort.keys().stream().map(key -> key(key, names)).collect(Collectors.joining(", "))
+              + (sort.limit() == Long.MAX_VALUE ? "" : ", first " + sort.limit());
+      case Limit limit ->
+          "Limit "
+              + (limit.count() == Long.MAX_VALUE ? "all" : limit.count())
+              + (limit.offset() == 0 ? "" : " offset " + limit.offset());
+      case DistributedPlan step -> step.describe();
+      case PreAggregate _ -> "Add up the points that have the same partners";
+      case Union _ -> "Union all";
+      case Window _,
+          Fence _,
+          Project _,
+          Generate _,
+          NearestJoin _,
+          NearestSearch _,
+          SpatialJoin _,
+          RemoteProbe _ ->
+          plan.getClass().getSimpleName();
+    };
+  }
+
+  private List<String> details(Plan plan, List<String> names) {
+    if (plan instanceof Gather(Plan task)) {
+      int tiles = snapshot.layout().touching(PartitionPruning.ranges(task, snapshot)).size();
+      return List.of(
+          "Tiles: %d of %d".formatted(tiles, snapshot.layout().tiles().size()),
+          "Moves: the rows of the step below, which runs on the workers");
+    }
+    return plan instanceof Scan scan
+        ? condition("Filter", scan.filter(), columns(scan, names))
+        : List.of();
+  }
+
+  private List<String> columns(Plan plan, List<String> names) {
+    return switch (plan) {
+      case Scan scan -> scan.columns().stream().map(column -> column(scan, column)).toList();
+      case PreAggregate preAggregate ->
+          concat(names, preAggregate.totals().stream().map(total -> total(total, names)).toList());
+      case Project project -> ExpressionPrinter.of(project.expressions(), names);
+      case Aggregate whole -> groups(whole.keys(), whole.calls(), names);
+      case PartialAggregate partial -> groups(partial.keys(), partial.calls(), names);
+      case FinalAggregate last -> names.stream().limit(last.types().size()).toList();
+      case Window window ->
+          concat(names, window.calls().stream().map(call -> call(call.function(), names)).toList());
+      default -> names;
+    };
+  }
+
+  private ExplainNode link(ExplainNode input, JoinEdge edge, boolean points) {
+    ExplainNode partner = partner(edge.partner());
+    List<String> both = concat(input.columns(), partner.columns());
+    String distance =
+        edge.probe().distance() == null
+            ? "distance"
+            : ExpressionPrinter.of(edge.probe().distance(), input.columns());
+    List<String> operands =
+        List.of(
+            ExpressionPrinter.of(edge.probe().geometry(), input.columns()),
+            geometry(edge.partner()),
+            distance);
+    return new ExplainNode(
+        kind(edge.kind()) + " by place: " + ExpressionPrinter.of(edge.predicate().test(), operands),
+        concat(
+            condition("Also", edge.residual(), both), List.of("Moves: " + movement(edge, points))),
+        List.of(input, partner),
+        edge.kind().outputsRight() ? both : input.columns());
+  }
+
+  private ExplainNode nearest(NearestSearch search) {
+    ExplainNode input = step(search.input());
+    List<String> probes = concat(input.columns(), List.of("position", "radius"));
+    ExplainNode link =
+        link(
+            new ExplainNode(input.title(), input.details(), input.inputs(), probes),
+            search.edge(),
+            false);
+    List<String> partner = link.columns().subList(probes.size(), link.columns().size());
+    String title =
+        "%s, for the nearest %d as the radius grows".formatted(link.title(), search.count());
+    return new ExplainNode(title, link.details(), link.inputs(), concat(input.columns(), partner));
+  }
+
+  /** Whether the probes are the stored points of the scan below. */
+  private boolean probesWithPoints(SpatialJoin join) {
+    Plan source = join;
+    while (source instanceof SpatialJoin
+        || source instanceof Filter
+        || source instanceof PreAggregate) {
+      source = source.inputs().getFirst();
+    }
+    return source instanceof Scan scan
+        && table(scan).geometry().shapes() == 0
+        && join.edge().probesWith(scan.columns().indexOf(Column.tiledAmong(table(scan).columns())));
+  }
+
+  private static String movement(JoinEdge edge, boolean points) {
+    if (edge.partner() instanceof JoinSide.Computed) {
+      return "the second input, to every task";
+    }
+    if (points && edge.findsStoredPartnersAtPoints()) {
+      return "nothing; a point's partners are all in its tile";
+    }
+    return edge.atReferencePoint()
+        ? "only pairs with giants; a tile reports the pairs that it owns"
+        : "only rows of the first input whose search reaches another worker's tiles";
+  }
+
+  private ExplainNode partner(JoinSide partner) {
+    ExplainNode rows =
+        switch (partner) {
+          case JoinSide.Computed computed -> step(computed.rows());
+          case JoinSide.Stored stored -> stored(stored);
+        };
+    List<String> outputs = ExpressionPrinter.of(partner.outputs(), rows.columns());
+    return new ExplainNode(rows.title(), rows.details(), rows.inputs(), outputs);
+  }
+
+  private ExplainNode stored(JoinSide.Stored stored) {
+    ExplainNode scan = step(stored.scan());
+    ExplainNode rows =
+        new ExplainNode(
+            scan.title().replaceFirst("Scan", "Search"), scan.details(), List.of(), scan.columns());
+    for (JoinEdge edge : stored.links()) {
+      rows = link(rows, edge, false);
+    }
+    List<String> filter = condition("Then", stored.filter(), rows.columns());
+    return new ExplainNode(
+        rows.title(), concat(rows.details(), filter), rows.inputs(), rows.columns());
+  }
+
+  private String geometry(JoinSide partner) {
+    return switch (partner) {
+      case JoinSide.Stored stored -> column(stored.scan(), stored.scan().columns().getFirst());
+      case JoinSide.Computed computed ->
+          ExpressionPrinter.of(computed.operand().geometry(), step(computed.rows()).columns());
+    };
+  }
+
+  private Table table(Scan scan) {
+    return snapshot.table(scan.table()).orElseThrow();
+  }
+
+  private String column(Scan scan, int column) {
+    String name = column < 0 ? "row_id" : table(scan).columns().get(column).name();
+    return scan.name() + "." + name;
+  }
+
+  private static List<String> groups(
+      List<Integer> keys, List<AggregateCall> calls, List<String> names) {
+    return Stream.concat(keys.stream().map(names::get), calls.stream().map(c -> call(c, names)))
+        .toList();
+  }
+
+  private static String call(AggregateCall call, List<String> names) {
+    String arguments = call.arguments().stream().map(names::get).collect(Collectors.joining(", "));
+    String function =
+        call.function().equals(PreAggregate.WEIGHTED_COUNT) ? "count" : call.function();
+    return function + "(" + (call.distinct() ? "distinct " : "") + arguments + ")";
+  }
+
+  private static String total(PreAggregate.Total total, List<String> names) {
+    return total.column() < 0 ? "*" : names.get(total.column());
+  }
+
+  private static String key(SortKey key, List<String> names) {
+    return names.get(key.column()) + (key.descending() ? " desc" : "");
+  }
+
+  private static String kind(JoinKind kind) {
+    return kind.name().charAt(0) + kind.name().substring(1).toLowerCase(Locale.ROOT) + " join";
+  }
+
+  private static List<String> condition(String label, Expr condition, List<String> names) {
+    return condition.equals(Expr.TRUE)
+        ? List.of()
+        : List.of(label + ": " + ExpressionPrinter.of(condition, names));
+  }
+
+  /** Exactly so many names; columns that have none are numbered. */
+  private static List<String> fit(List<String> names, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(column -> column < names.size() ? names.get(column) : "column" + (column + 1))
+        .toList();
+  }
+
+  private static List<String> concat(List<String> first, List<String> second) {
+    return Stream.concat(first.stream(), second.stream()).toList();
+  }
+}

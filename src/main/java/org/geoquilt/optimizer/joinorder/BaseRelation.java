@@ -1,0 +1,37 @@
+package org.geoquilt.optimizer.joinorder;
+
+import java.util.BitSet;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.geometry.GeometrySummary;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
+
+/**
+ * A leaf of a {@link JoinGraph}.
+ *
+ * @param plan a scan with no filter, its tiled column first; or any plan whose joins are in order
+ * @param firstId the graph's number for its first column
+ * @param geometry of the tiled column; null unless this is a stored table that has one
+ * @param rows after its own conditions
+ * @param storedRows before them; for a computed relation, the same as {@code rows}
+ */
+public record BaseRelation(
+    Plan plan, String name, int firstId, GeometrySummary geometry, double rows, double storedRows) {
+  BitSet ids() {
+    return PlanBuilder.range(firstId, firstId + plan.types().size());
+  }
+
+  /** Whether this is the column by which the relation is stored. */
+  boolean isTiledBy(Expr expression) {
+    return geometry != null && expression instanceof Expr.Input input && input.index() == firstId;
+  }
+
+  boolean isPoints() {
+    return geometry != null && geometry.shapes() == 0;
+  }
+
+  /** How many partners a typical place has here. */
+  double cover() {
+    return geometry == null ? 1 : geometry.cover() * rows / Math.max(1, storedRows);
+  }
+}

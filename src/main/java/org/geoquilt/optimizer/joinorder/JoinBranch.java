@@ -1,0 +1,200 @@
+package org.geoquilt.optimizer.joinorder;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Filter;
+import org.geoquilt.plan.JoinEdge;
+import org.geoquilt.plan.JoinKind;
+import org.geoquilt.plan.JoinOperand;
+import org.geoquilt.plan.JoinSide;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.Scan;
+import org.geoquilt.plan.SpatialJoin;
+import org.geoquilt.plan.SpatialPredicate.Reach;
+
+/** A plan that grows from one relation, and the graph's id of each of its columns. */
+final class JoinBranch {
+  /** The greatest {@link #depth} at which a small table follows links of its own. */
+  static final int DEEPEST = 1;
+
+  private static final double SMALL_TABLE_ROWS = 5_000;
+
+  final BaseRelation anchor;
+
+  /** How many workers, each asked by the one before, may be waiting for this branch's rows. */
+  final int depth;
+
+  private final List<Integer> layout = new ArrayList<>();
+  private Plan plan;
+
+  JoinBranch(BaseRelation anchor, int depth) {
+    this.anchor = anchor;
+    this.depth = depth;
+    plan = anchor.plan();
+    anchor.ids().stream().forEach(layout::add);
+  }
+
+  /**
+   * Each worker that answers for a branch asks its own neighbours, so tasks multiply with depth.
+   * For a small table they would be all of the cost, so it leaves its links to the branch before
+   * it, which probes with the table's shapes.
+   */
+  boolean followsLinks() {
+    return depth <= DEEPEST || anchor.storedRows() > SMALL_TABLE_ROWS;
+  }
+
+  /** The depth of a stored partner. Points find the shapes that they touch without asking. */
+  int depthOf(SpatialCondition condition, BaseRelation partner) {
+    boolean local =
+        condition.reach() == Reach.CONTACT
+            && anchor.isPoints()
+            && anchor.isTiledBy(condition.probe())
+            && !partner.isPoints();
+    return local ? depth : depth + 1;
+  }
+
+  BitSet ids() {
+    BitSet ids = new BitSet();
+    layout.forEach(ids::set);
+    return ids;
+  }
+
+  /** The expression over this plan's columns; null stays null. */
+  Expr bind(Expr expression) {
+    return bind(expression, new BitSet());
+  }
+
+  /** The same, for a join with a partner that has these ids as its columns. */
+  Expr bind(Expr expression, BitSet partner) {
+    return expression == null
+        ? null
+        : expression.renumber(
+            id ->
+                partner.get(id)
+                    ? layout.size() + partner.get(0, id).cardinality()
+                    : layout.indexOf(id));
+  }
+
+  void filter(List<Expr> conditions) {
+    List<Expr> bound = new ArrayList<>(conditions.stream().map(this::bind).toList());
+    if (plan instanceof Scan scan) {
+      bound.addFirst(scan.filter());
+      plan = new Scan(scan.table(), scan.name(), scan.columns(), scan.types(), Expr.and(bound));
+    } else {
+      plan = PlanBuilder.filter(plan, bound);
+    }
+  }
+
+  Plan plan() {
+    return plan;
+  }
+
+  /**
+   * Continues with a join of this plan, which adds the columns of these ids unless it only tests.
+   */
+  void extend(Plan join, JoinKind kind, BitSet partner) {
+    plan = join;
+    if (kind.outputsRight()) {
+      partner.stream().forEach(layout::add);
+    }
+  }
+
+  /** Continues with a link to a partner, whose outputs have the ids of the payload. */
+  void link(
+      JoinKind kind,
+      SpatialCondition condition,
+      JoinSide partner,
+      BitSet payload,
+      List<Expr> residual) {
+    boolean partnerWidens =
+        partner instanceof JoinSide.Computed computed && computed.operand().distance() != null;
+    Expr distance = partnerWidens ? condition.distanceFrom(ids()) : condition.distance();
+    JoinOperand probe = new JoinOperand(bind(condition.probe()), bind(distance));
+    JoinEdge edge =
+        new JoinEdge(
+            kind, probe, condition.predicate(), partner, bind(Expr.and(residual), payload), false);
+    extend(new SpatialJoin(plan, edge), kind, payload);
+  }
+
+  /** Keeps the columns of these ids, in the order of the ids. */
+  void narrow(BitSet ids, JoinGraph graph) {
+    plan = project(graph.columns(ids));
+    layout.clear();
+    ids.stream().forEach(layout::add);
+  }
+
+  Plan project(List<Expr> outputs) {
+    return PlanBuilder.project(plan, outputs.stream().map(this::bind).toList());
+  }
+
+  /** As a partner whose rows are computed first, and sent to the probes. */
+  JoinSide.Computed asComputedPartner(SpatialCondition condition, List<Expr> outputs) {
+    List<Expr> sent = new ArrayList<>(outputs);
+    JoinOperand operand = condition.appendOperand(ids(), sent);
+    Plan rows = project(sent);
+    return new JoinSide.Computed(
+        rows, operand, PlanBuilder.columns(rows.types().subList(0, outputs.size()), 0));
+  }
+
+  /** As a partner, for a branch that is a stored table with only links and filters after it. */
+  JoinSide.Stored asStoredPartner(List<Expr> outputs) {
+    List<JoinEdge> links = new ArrayList<>();
+    List<Expr> filters = new ArrayList<>();
+    Plan below = plan;
+    while (!(below instanceof Scan scan)) {
+      if (below instanceof Filter filter) {
+        filters.addFirst(filter.condition());
+      } else {
+        links.addFirst(((SpatialJoin) below).edge());
+      }
+      below = below.inputs().getFirst();
+    }
+    return new JoinSide.Stored(
+        scan,
+        anchor.geometry(),
+        links,
+        Expr.and(filters),
+        outputs.stream().map(this::bind).toList(),
+        JoinSide.Listed.NONE);
+  }
+
+  /**
+   * For the root: makes its last join of stored shapes with stored shapes one that each tile does
+   * for the pairs that it owns. However many pairs that join has, none then crosses the network.
+   */
+  void ownPairsAtReferencePoints() {
+    if (anchor.geometry() != null && !anchor.isPoints()) {
+      plan = withOwnedPairs(plan);
+    }
+  }
+
+  private static Plan withOwnedPairs(Plan plan) {
+    if (plan instanceof SpatialJoin(Plan input, JoinEdge edge)
+        && canBeOwned(edge)
+        && isPipeline(input)) {
+      return new SpatialJoin(
+          input,
+          new JoinEdge(
+              edge.kind(), edge.probe(), edge.predicate(), edge.partner(), edge.residual(), true));
+    }
+    if (plan instanceof SpatialJoin(Plan input, JoinEdge edge)) {
+      return new SpatialJoin(withOwnedPairs(input), edge);
+    }
+    return plan instanceof Filter ? plan.mapInputs(JoinBranch::withOwnedPairs) : plan;
+  }
+
+  private static boolean canBeOwned(JoinEdge edge) {
+    return edge.kind() == JoinKind.INNER
+        && edge.predicate().reach() == Reach.CONTACT
+        && edge.probesWith(0)
+        && edge.partner() instanceof JoinSide.Stored partner
+        && partner.geometry().shapes() > 0;
+  }
+
+  private static boolean isPipeline(Plan plan) {
+    return plan instanceof Scan || (plan instanceof SpatialJoin join && isPipeline(join.input()));
+  }
+}

@@ -1,0 +1,64 @@
+package org.geoquilt.optimizer.rule;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.optimizer.Optimizer;
+import org.geoquilt.plan.Join;
+import org.geoquilt.plan.JoinEdge;
+import org.geoquilt.plan.JoinKind;
+import org.geoquilt.plan.NearestJoin;
+import org.geoquilt.plan.NearestSearch;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.SortKey;
+import org.geoquilt.plan.SpatialJoin;
+import org.geoquilt.plan.Values;
+
+/**
+ * Plans a nearest-neighbour join as a distance join whose distance is a column yet to be filled.
+ */
+public final class NearestJoinRewrite {
+  private NearestJoinRewrite() {}
+
+  public static Plan plan(NearestJoin join, Optimizer planner) {
+    int width = join.left().types().size();
+    List<Type> probeTypes =
+        Stream.concat(join.left().types().stream(), NearestSearch.ADDED_COLUMNS.stream()).toList();
+    List<Expr> expressions =
+        join.expressions().stream()
+            .map(
+                expression ->
+                    expression.renumber(
+                        column -> column < width ? column : column - width + probeTypes.size()))
+            .toList();
+    Expr condition = expressions.getFirst();
+    List<Expr> keys = expressions.subList(1, expressions.size());
+    Expr within =
+        Functions.call("<=", keys.getFirst(), new Expr.Input(probeTypes.size() - 1, Type.DOUBLE));
+    Values probes = new Values(probeTypes, Batch.ofRows(probeTypes, List.of()));
+    Plan search =
+        PredicatePushdown.apply(
+            new Join(JoinKind.LEFT, probes, join.right(), Expr.and(List.of(within, condition))));
+    if (!(planner.order(search) instanceof SpatialJoin(Plan _, JoinEdge edge))) {
+      throw SqlException.unsupported("a nearest-neighbour join by this distance");
+    }
+    List<SortKey> order = new ArrayList<>(List.of(new SortKey(0, false, false)));
+    join.tieBreaks()
+        .forEach(tie -> order.add(new SortKey(order.size(), tie.descending(), tie.nullsFirst())));
+    return new NearestSearch(
+        planner.order(join.left()),
+        join.kind(),
+        new JoinEdge(
+            JoinKind.INNER, edge.probe(), edge.predicate(), edge.partner(), edge.residual(), false),
+        condition,
+        keys,
+        order,
+        join.count(),
+        planner.estimates.rows(search.inputs().getLast()));
+  }
+}

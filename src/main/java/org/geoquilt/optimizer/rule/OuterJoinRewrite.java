@@ -1,0 +1,136 @@
+package org.geoquilt.optimizer.rule;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Stream;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.optimizer.joinorder.CardinalityEstimator;
+import org.geoquilt.optimizer.joinorder.SpatialCondition;
+import org.geoquilt.plan.Aggregate;
+import org.geoquilt.plan.Determinism;
+import org.geoquilt.plan.Join;
+import org.geoquilt.plan.JoinKind;
+import org.geoquilt.plan.Limit;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.Project;
+import org.geoquilt.plan.SpatialPredicate.Reach;
+import org.geoquilt.plan.Union;
+import org.geoquilt.plan.Window;
+
+/**
+ * Rewrites spatial outer joins into the kinds that a link has. An outer join is its inner join plus
+ * its unmatched rows, and the two can be found in different places: the pairs where the many rows
+ * are, and the unmatched rows at their homes, which need only one partner to be sure.
+ */
+public record OuterJoinRewrite(CardinalityEstimator estimates) {
+  /** With this many times more rows on the right, a left join's pairs are found there. */
+  private static final double LOPSIDED = 2;
+
+  public Plan rewrite(Plan plan) {
+    if (plan instanceof Aggregate grouping && needsNoAntiJoin(grouping)) {
+      return grouping.mapInputs(this::paddingAll);
+    }
+    Plan rewritten = plan.mapInputs(this::rewrite);
+    return rewritten instanceof Join join && !searchable(join).isEmpty()
+        ? rewrite(join)
+        : rewritten;
+  }
+
+  private Plan rewrite(Join join) {
+    return switch (join.kind()) {
+      case INNER, SEMI, ANTI -> join;
+      case LEFT -> left(join);
+      case RIGHT -> unswap(left(swap(join, JoinKind.LEFT)), join);
+      case FULL ->
+          isRepeatable(join)
+              ? new Union(
+                  List.of(
+                      left(as(JoinKind.LEFT, join)),
+                      unswap(unmatched(swap(join, JoinKind.LEFT)), join)))
+              : join;
+    };
+  }
+
+  private Plan left(Join join) {
+    return isWorthSplitting(join)
+        ? new Union(List.of(PredicatePushdown.apply(as(JoinKind.INNER, join)), unmatched(join)))
+        : PredicatePushdown.apply(join);
+  }
+
+  private boolean isWorthSplitting(Join join) {
+    return estimates.largestTable(join.right()) > LOPSIDED * estimates.largestTable(join.left())
+        && searchable(join).stream().anyMatch(condition -> condition.reach() == Reach.CONTACT)
+        && isRepeatable(join);
+  }
+
+  private boolean needsNoAntiJoin(Aggregate grouping) {
+    ProjectionChain read = ProjectionChain.of(grouping.input());
+    return read.input() instanceof Join join
+        && join.kind() == JoinKind.LEFT
+        && isWorthSplitting(join)
+        && new GroupedLeftJoin(read.columns(), PlanBuilder.range(0, join.left().types().size()))
+            .ignoresSurplusPadding(grouping);
+  }
+
+  /** For projections of a left join: its pairs, and every left row once more with no partner. */
+  private Plan paddingAll(Plan plan) {
+    if (!(plan instanceof Join written)) {
+      return plan.mapInputs(this::paddingAll);
+    }
+    Join join = (Join) written.mapInputs(this::rewrite);
+    return new Union(
+        List.of(PredicatePushdown.apply(as(JoinKind.INNER, join)), padded(join.left(), join)));
+  }
+
+  private static Plan unmatched(Join join) {
+    return padded(PredicatePushdown.apply(as(JoinKind.ANTI, join)), join);
+  }
+
+  /** Some of the join's left rows, with NULLs for its right columns. */
+  private static Plan padded(Plan rows, Join join) {
+    List<Expr> columns = new ArrayList<>(PlanBuilder.columns(join.left().types(), 0));
+    join.right().types().forEach(type -> columns.add(new Expr.Constant(null, type)));
+    return new Project(rows, columns);
+  }
+
+  private static Join as(JoinKind kind, Join join) {
+    return new Join(kind, join.left(), join.right(), join.condition());
+  }
+
+  private static Join swap(Join join, JoinKind kind) {
+    int left = join.left().types().size();
+    int right = join.right().types().size();
+    Expr condition =
+        join.condition().renumber(column -> column < left ? column + right : column - left);
+    return new Join(kind, join.right(), join.left(), condition);
+  }
+
+  private static Plan unswap(Plan swapped, Join original) {
+    List<Type> right = original.right().types();
+    return new Project(
+        swapped,
+        Stream.concat(
+                PlanBuilder.columns(original.left().types(), right.size()).stream(),
+                PlanBuilder.columns(right, 0).stream())
+            .toList());
+  }
+
+  /** The conditions on one geometry from the left and one from the right. */
+  private static List<SpatialCondition> searchable(Join join) {
+    int width = join.left().types().size();
+    BitSet right = PlanBuilder.range(width, width + join.right().types().size());
+    return SpatialCondition.between(
+            join.condition().conjuncts(), PlanBuilder.range(0, width), right)
+        .toList();
+  }
+
+  /** Whether computing the plan twice surely gives the same rows. */
+  private static boolean isRepeatable(Plan plan) {
+    return !(plan instanceof Limit || plan instanceof Window)
+        && Determinism.canMerge(plan)
+        && plan.inputs().stream().allMatch(OuterJoinRewrite::isRepeatable);
+  }
+}

@@ -1,0 +1,124 @@
+package org.geoquilt.optimizer.rule;
+
+import static org.geoquilt.plan.Determinism.canMerge;
+import static org.geoquilt.plan.Determinism.canMove;
+import static org.geoquilt.plan.Determinism.canPushTo;
+import static org.geoquilt.plan.PlanBuilder.extract;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Aggregate;
+import org.geoquilt.plan.Fence;
+import org.geoquilt.plan.Filter;
+import org.geoquilt.plan.Generate;
+import org.geoquilt.plan.Join;
+import org.geoquilt.plan.JoinKind;
+import org.geoquilt.plan.NearestJoin;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.Project;
+import org.geoquilt.plan.Scan;
+import org.geoquilt.plan.Union;
+import org.geoquilt.plan.Window;
+
+/** Moves each condition as far towards the tables as it can go. */
+public final class PredicatePushdown {
+  private PredicatePushdown() {}
+
+  public static Plan apply(Plan plan) {
+    return push(plan, List.of());
+  }
+
+  private static Plan push(Plan plan, List<Expr> conditions) {
+    List<Expr> all = new ArrayList<>(conditions);
+    return switch (plan) {
+      case Filter filter -> {
+        all.addAll(0, filter.condition().conjuncts());
+        List<Expr> staying = extract(all, condition -> !canMove(condition));
+        yield PlanBuilder.filter(push(filter.input(), all), staying);
+      }
+      case Scan scan -> {
+        all.addFirst(scan.filter());
+        yield new Scan(scan.table(), scan.name(), scan.columns(), scan.types(), Expr.and(all));
+      }
+      case Project project when canMerge(project) -> {
+        all.replaceAll(condition -> PlanBuilder.through(project.expressions(), condition));
+        yield project.mapInputs(input -> push(input, Expr.and(all).conjuncts()));
+      }
+      case Fence fence -> {
+        List<Expr> staying = extract(all, Functions::mayFail);
+        Plan input = push(fence.input(), all);
+        yield staying.isEmpty() ? input : PlanBuilder.filter(new Fence(input), staying);
+      }
+      case Union union -> union.mapInputs(input -> push(input, all));
+      case Join join -> push(join, all);
+      case NearestJoin(
+              JoinKind kind,
+              Plan left,
+              Plan right,
+              Expr on,
+              Expr distance,
+              var ties,
+              long count) -> {
+        BitSet columns = PlanBuilder.range(0, left.types().size());
+        Plan filtered = push(left, extract(all, condition -> canPushTo(columns, condition)));
+        yield PlanBuilder.filter(
+            new NearestJoin(kind, filtered, apply(right), on, distance, ties, count), all);
+      }
+      case Aggregate aggregate when !aggregate.keys().isEmpty() -> {
+        BitSet keys = PlanBuilder.range(0, aggregate.keys().size());
+        List<Expr> below =
+            extract(all, condition -> canPushTo(keys, condition)).stream()
+                .map(condition -> condition.renumber(aggregate.keys()::get))
+                .toList();
+        yield PlanBuilder.filter(aggregate.mapInputs(input -> push(input, below)), all);
+      }
+      case Generate generate ->
+          pushPart(generate, PlanBuilder.range(0, generate.input().types().size()), all);
+      case Window window -> {
+        BitSet partition = new BitSet();
+        window.partition().forEach(partition::set);
+        yield pushPart(window, partition, all);
+      }
+      default -> PlanBuilder.filter(plan.mapInputs(PredicatePushdown::apply), all);
+    };
+  }
+
+  /** For a step that only appends columns, and treats rows that differ in these apart. */
+  private static Plan pushPart(Plan step, BitSet columns, List<Expr> conditions) {
+    List<Expr> below = extract(conditions, condition -> canPushTo(columns, condition));
+    return PlanBuilder.filter(step.mapInputs(input -> push(input, below)), conditions);
+  }
+
+  private static Plan push(Join join, List<Expr> above) {
+    JoinKind kind = join.kind();
+    int width = join.left().types().size();
+    BitSet leftColumns = PlanBuilder.range(0, width);
+    BitSet rightColumns = PlanBuilder.range(width, width + join.right().types().size());
+    boolean padsLeft = kind == JoinKind.RIGHT || kind == JoinKind.FULL;
+    boolean padsRight = kind == JoinKind.LEFT || kind == JoinKind.FULL;
+    List<Expr> on = new ArrayList<>(join.condition().conjuncts());
+    List<Expr> left = new ArrayList<>();
+    List<Expr> right = new ArrayList<>();
+    // What is above may go to a side that is never padded with NULLs.
+    left.addAll(extract(above, condition -> !padsLeft && canPushTo(leftColumns, condition)));
+    right.addAll(extract(above, condition -> !padsRight && canPushTo(rightColumns, condition)));
+    // The join's own condition may go to a side whose unmatched rows are dropped.
+    left.addAll(
+        extract(
+            on,
+            condition -> !padsRight && kind != JoinKind.ANTI && canPushTo(leftColumns, condition)));
+    right.addAll(extract(on, condition -> !padsLeft && canPushTo(rightColumns, condition)));
+    if (kind == JoinKind.INNER) {
+      // Inner joins are reordered, so what must see these very pairs becomes a filter of them.
+      on.addAll(extract(above, _ -> true));
+      above.addAll(extract(on, condition -> !canMove(condition)));
+    }
+    right.replaceAll(condition -> condition.renumber(column -> column - width));
+    return PlanBuilder.filter(
+        new Join(kind, push(join.left(), left), push(join.right(), right), Expr.and(on)), above);
+  }
+}

@@ -1,0 +1,20 @@
+package org.geoquilt.optimizer.rule;
+
+import java.util.List;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Determinism;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.Project;
+
+/** A plan's columns, in terms of the first step below it that is not a repeatable projection. */
+record ProjectionChain(Plan input, List<Expr> columns) {
+  static ProjectionChain of(Plan plan) {
+    List<Expr> columns = PlanBuilder.columns(plan.types(), 0);
+    while (plan instanceof Project(Plan input, List<Expr> below) && Determinism.canMerge(plan)) {
+      columns = columns.stream().map(column -> PlanBuilder.through(below, column)).toList();
+      plan = input;
+    }
+    return new ProjectionChain(plan, columns);
+  }
+}

@@ -1,0 +1,73 @@
+package org.geoquilt.optimizer.rule;
+
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.optimizer.distribution.ExchangePlanner;
+import org.geoquilt.plan.Aggregate;
+import org.geoquilt.plan.Determinism;
+import org.geoquilt.plan.Filter;
+import org.geoquilt.plan.JoinEdge;
+import org.geoquilt.plan.JoinSide;
+import org.geoquilt.plan.NearestSearch;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.Project;
+import org.geoquilt.plan.Scan;
+import org.geoquilt.plan.SpatialJoin;
+import org.geoquilt.plan.SpatialPredicate.Reach;
+
+/**
+ * Counts which SRIDs a stored partner really has, once before a query runs. The catalog also lists
+ * those of rows that are deleted or filtered out, for which {@code SridCheck} must not fail. A
+ * table for which it lists one SRID is not read.
+ *
+ * @param gateway runs a distributed plan
+ */
+public record SridCensus(Function<Plan, BatchSource> gateway) {
+  /** A plan with the same rows. */
+  public Plan applyTo(Plan plan) {
+    return switch (plan.mapInputs(this::applyTo)) {
+      case SpatialJoin(Plan input, JoinEdge edge) -> new SpatialJoin(input, applyTo(edge));
+      case NearestSearch search -> search.withLink(applyTo(search.edge()));
+      case Plan other -> other;
+    };
+  }
+
+  private JoinEdge applyTo(JoinEdge edge) {
+    if (!(edge.partner() instanceof JoinSide.Stored stored)) {
+      return edge;
+    }
+    JoinSide.Stored branch = stored.withLinks(stored.links().stream().map(this::applyTo).toList());
+    boolean inDoubt =
+        stored.geometry().srids().size() > 1
+            && edge.predicate().reach() != Reach.BOXES
+            && Determinism.canMove(stored.scan().filter());
+    return edge.withPartner(inDoubt ? branch.withSrids(sridsOf(stored.scan())) : branch);
+  }
+
+  private Set<Integer> sridsOf(Scan scan) {
+    Set<Integer> srids = new TreeSet<>();
+    Plan distinct = distinctSrids(scan, new Expr.Input(0, scan.types().getFirst()));
+    try (BatchSource rows = gateway.apply(ExchangePlanner.plan(distinct))) {
+      for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
+        for (int row = 0; row < batch.size(); row++) {
+          srids.add(((Long) batch.column(0).get(row)).intValue());
+        }
+      }
+    }
+    return srids;
+  }
+
+  /** One row for each SRID that the shapes have, leaving out those that are NULL or empty. */
+  public static Plan distinctSrids(Plan rows, Expr shape) {
+    Plan srids = new Project(rows, List.of(Functions.call("srid_unless_empty", shape)));
+    Plan distinct = new Aggregate(srids, List.of(0), List.of());
+    Expr srid = new Expr.Input(0, distinct.types().getFirst());
+    return new Filter(distinct, Functions.call("=", srid, srid));
+  }
+}

@@ -1,0 +1,115 @@
+package org.geoquilt.pgwire;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.net.SocketTimeoutException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A client's bytes, read a little ahead by a thread of their own. Only a read can tell that a
+ * client has gone, and the connection's thread does not read while it waits for a query.
+ */
+final class MessageReader extends InputStream {
+  private static final int CHUNK_BYTES = 1 << 16;
+  private static final int CHUNKS_AHEAD = 8;
+  private static final byte[] END = {};
+
+  private final BlockingQueue<byte[]> chunks = new ArrayBlockingQueue<>(CHUNKS_AHEAD);
+  private volatile boolean closed;
+  private byte[] chunk = END;
+  private int position;
+  private boolean ended;
+  private Duration patience = Duration.ZERO;
+
+  MessageReader(InputStream socket, Runnable onDisconnect) {
+    Thread.ofVirtual().name("pgwire-inbox").start(() -> readAhead(socket, onDisconnect));
+  }
+
+  private void readAhead(InputStream socket, Runnable onDisconnect) {
+    try {
+      byte[] buffer = new byte[CHUNK_BYTES];
+      for (int read = readOrEnd(socket, buffer);
+          read >= 0 && !closed;
+          read = readOrEnd(socket, buffer)) {
+        chunks.put(Arrays.copyOf(buffer, read));
+      }
+      onDisconnect.run();
+      chunks.put(END);
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** A connection that broke and one that was closed mean the same here. */
+  private static int readOrEnd(InputStream socket, byte[] buffer) {
+    try {
+      return socket.read(buffer);
+    } catch (IOException broken) {
+      return -1;
+    }
+  }
+
+  /** How long a read may wait before it throws {@link SocketTimeoutException}. Zero is for ever. */
+  void setPatience(Duration limit) {
+    patience = limit;
+  }
+
+  @Override
+  public int read() throws IOException {
+    return awaitBytes() ? chunk[position++] & 0xff : -1;
+  }
+
+  @Override
+  public int read(byte[] target, int offset, int length) throws IOException {
+    if (length == 0) {
+      return 0;
+    }
+    if (!awaitBytes()) {
+      return -1;
+    }
+    int count = Math.min(length, chunk.length - position);
+    System.arraycopy(chunk, position, target, offset, count);
+    position += count;
+    return count;
+  }
+
+  private boolean awaitBytes() throws IOException {
+    if (position == chunk.length && !ended) {
+      try {
+        byte[] next =
+            patience.isZero()
+                ? chunks.take()
+                : chunks.poll(patience.toMillis(), TimeUnit.MILLISECONDS);
+        if (next == null) {
+          throw new SocketTimeoutException();
+        }
+        chunk = next;
+      } catch (InterruptedException interrupted) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException();
+      }
+      position = 0;
+      ended = chunk.length == 0;
+    }
+    return !ended;
+  }
+
+  /** Wakes a thread that waits for bytes, as if the client had left. */
+  void end() {
+    var _ = chunks.offer(END);
+  }
+
+  /**
+   * The reader ends with the socket. Interrupting it would close that before a last error is sent.
+   */
+  @Override
+  public void close() {
+    closed = true;
+    chunks.clear();
+  }
+}

@@ -1,0 +1,293 @@
+package org.geoquilt.pgwire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.geoquilt.data.format.copy.ColumnPrinter;
+import org.geoquilt.data.format.copy.CopyWriter;
+import org.geoquilt.data.format.copy.OutputBuffer;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.session.state.Notice;
+import org.geoquilt.session.state.TransactionStatus;
+import org.geoquilt.session.system.CatalogType;
+
+/**
+ * The server's messages. They gather in a buffer until they are flushed or it is full; then the
+ * write blocks while the client does not read, which is the back-pressure on its query.
+ */
+final class MessageWriter {
+  private static final int FLUSH_BYTES = 1 << 16;
+
+  /** The messages that have no body. */
+  enum Signal {
+    PARSE_COMPLETE('1'),
+    BIND_COMPLETE('2'),
+    CLOSE_COMPLETE('3'),
+    COPY_DONE('c'),
+    NO_DATA('n'),
+    PORTAL_SUSPENDED('s');
+
+    private final char type;
+
+    Signal(char type) {
+      this.type = type;
+    }
+  }
+
+  private final OutputStream socket;
+  private final Runnable hangUp;
+  private Duration patience = Duration.ZERO;
+  private final OutputBuffer buffer = new OutputBuffer();
+
+  /** Where the last whole message ends. What a failure left after it is never sent. */
+  private int complete;
+
+  MessageWriter(OutputStream socket, Runnable hangUp) {
+    this.hangUp = hangUp;
+    this.socket = socket;
+  }
+
+  void send(Signal signal) {
+    begin(signal.type);
+    end();
+  }
+
+  /** How long a write may wait for a client that does not read. Zero is for ever. */
+  void setPatience(Duration limit) {
+    patience = limit;
+  }
+
+  void negotiateProtocol(int version, List<String> unknownOptions) {
+    begin('v');
+    buffer.putInt(version);
+    buffer.putInt(unknownOptions.size());
+    unknownOptions.forEach(this::putString);
+    end();
+  }
+
+  void offerMechanisms(List<String> mechanisms) throws IOException {
+    authentication(10, String.join("\0", mechanisms) + "\0\0");
+    flush();
+  }
+
+  void challenge(String message) throws IOException {
+    authentication(11, message);
+    flush();
+  }
+
+  void proof(String message) {
+    authentication(12, message);
+  }
+
+  private void authentication(int step, String data) {
+    begin('R');
+    buffer.putInt(step);
+    buffer.put(data.getBytes(UTF_8));
+    end();
+  }
+
+  void welcome(CancelKey key) {
+    authentication(0, "");
+    begin('K');
+    buffer.putInt(key.processId());
+    buffer.putInt(key.secret());
+    end();
+  }
+
+  void ready(Map<String, String> changedSettings, TransactionStatus status) throws IOException {
+    changedSettings.forEach(
+        (name, value) -> {
+          begin('S');
+          putString(name);
+          putString(value);
+          end();
+        });
+    begin('Z');
+    buffer.putByte(
+        switch (status) {
+          case IDLE -> 'I';
+          case IN_BLOCK -> 'T';
+          case FAILED -> 'E';
+        });
+    end();
+    flush();
+  }
+
+  /** The empty tag stands for an empty query. */
+  void commandComplete(String tag) {
+    begin(tag.isEmpty() ? 'I' : 'C');
+    if (!tag.isEmpty()) {
+      putString(tag);
+    }
+    end();
+  }
+
+  void describeParameters(List<Integer> oids) {
+    begin('t');
+    buffer.putShort(oids.size());
+    oids.forEach(buffer::putInt);
+    end();
+  }
+
+  void describeRows(List<Column> columns, FormatCodes formats) {
+    begin('T');
+    buffer.putShort(columns.size());
+    for (int index = 0; index < columns.size(); index++) {
+      Column column = columns.get(index);
+      Type type = column.type() == Type.UNKNOWN ? Type.TEXT : column.type();
+      putString(column.name());
+      buffer.putInt(0); // No table,
+      buffer.putShort(0); // and no column of it.
+      buffer.putInt(type.oid());
+      buffer.putShort(CatalogType.length(type));
+      buffer.putInt(CatalogType.modifier(column));
+      buffer.putShort(formats.isBinary(index) ? 1 : 0);
+    }
+    end();
+  }
+
+  void rows(Batch batch, List<Column> columns, FormatCodes formats) throws IOException {
+    ColumnPrinter[] printers = new ColumnPrinter[columns.size()];
+    for (int i = 0; i < printers.length; i++) {
+      printers[i] = new ColumnPrinter(columns.get(i).type(), formats.isBinary(i), batch.column(i));
+    }
+    for (int row = 0; row < batch.size(); row++) {
+      begin('D');
+      buffer.putShort(printers.length);
+      for (ColumnPrinter printer : printers) {
+        buffer.putInt(-1);
+        if (!printer.isNull(row)) {
+          int start = buffer.size();
+          printer.print(row, buffer);
+          buffer.setInt(start - Integer.BYTES, buffer.size() - start);
+        }
+      }
+      end();
+      flushIfFull();
+    }
+  }
+
+  void beginCopyIn(int columns) throws IOException {
+    beginCopy('G', columns);
+    flush();
+  }
+
+  void beginCopyOut(CopyWriter writer) {
+    beginCopy('H', writer.columnCount());
+    if (writer.hasHeader()) {
+      begin('d');
+      writer.writeHeader(buffer);
+      end();
+    }
+  }
+
+  /** One message a row: the protocol promises that, and drivers rely on it. */
+  void copyRows(Batch batch, CopyWriter writer) throws IOException {
+    ColumnPrinter[] printers = writer.printers(batch);
+    for (int row = 0; row < batch.size(); row++) {
+      begin('d');
+      writer.writeRow(printers, row, buffer);
+      end();
+      flushIfFull();
+    }
+  }
+
+  void error(SqlException error) {
+    report('E', "ERROR", error);
+  }
+
+  /** An error after which the connection is closed. */
+  void fatal(SqlException error) throws IOException {
+    report('E', "FATAL", error);
+    flush();
+  }
+
+  void notice(Notice notice) {
+    beginReport('N', notice.severity().name(), notice.state().code(), notice.message());
+    buffer.putByte(0);
+    end();
+  }
+
+  void flush() throws IOException {
+    buffer.truncate(complete);
+    complete = 0;
+    if (patience.isZero()) {
+      buffer.drainTo(socket);
+      return;
+    }
+    Future<?> timeout =
+        ForkJoinPool.commonPool().schedule(hangUp, patience.toMillis(), TimeUnit.MILLISECONDS);
+    try {
+      buffer.drainTo(socket);
+    } finally {
+      timeout.cancel(false);
+    }
+  }
+
+  void flushIfFull() throws IOException {
+    if (complete >= FLUSH_BYTES) {
+      flush();
+    }
+  }
+
+  private void beginCopy(char type, int columns) {
+    begin(type);
+    buffer.putByte(0);
+    buffer.putShort(columns);
+    buffer.put(new byte[columns * Short.BYTES]);
+    end();
+  }
+
+  private void report(char type, String severity, SqlException error) {
+    beginReport(type, severity, error.state().code(), error.getMessage());
+    putField('H', error.hint());
+    putField('W', error.context());
+    if (error.getMessage().equals(PreparedCommand.RESULT_TYPE_CHANGED)) {
+      // By this name of PostgreSQL's routine, drivers know to prepare again and retry.
+      putField('R', "RevalidateCachedQuery");
+    }
+    buffer.putByte(0);
+    end();
+  }
+
+  private void beginReport(char type, String severity, String code, String message) {
+    begin(type);
+    putField('S', severity);
+    putField('V', severity);
+    putField('C', code);
+    putField('M', message);
+  }
+
+  private void putField(char code, String text) {
+    if (text != null) {
+      buffer.putByte(code);
+      putString(text);
+    }
+  }
+
+  private void putString(String text) {
+    buffer.put(text.replace('\0', '?').getBytes(UTF_8));
+    buffer.putByte(0);
+  }
+
+  private void begin(char type) {
+    buffer.truncate(complete);
+    buffer.putByte(type);
+    buffer.putInt(0);
+  }
+
+  private void end() {
+    buffer.setInt(complete + 1, buffer.size() - complete - 1);
+    complete = buffer.size();
+  }
+}

@@ -1,0 +1,231 @@
+package org.geoquilt.pgwire;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.ProtocolException;
+import java.net.SocketTimeoutException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.runtime.HeapGuard;
+import org.geoquilt.session.Command;
+import org.geoquilt.session.Session;
+import org.geoquilt.session.SessionListener;
+import org.geoquilt.session.state.AccessControl;
+import org.geoquilt.session.state.ClientErrors;
+import org.geoquilt.session.state.GatewayServices;
+import org.geoquilt.session.state.Notice;
+import org.geoquilt.session.state.StatementObserver;
+import org.geoquilt.session.state.TransactionStatus;
+
+/** One client's messages and their answers, from the end of startup until it leaves. */
+final class ProtocolHandler implements SessionListener, AutoCloseable {
+
+  /** Of a long literal: as text, as a token, in the syntax tree, and as a value. */
+  private static final long COPIES = 5;
+
+  private static final int SMALL_MESSAGE_BYTES = 16 << 10;
+
+  private final MessageReader inbox;
+  private final DataInputStream input;
+  private final MessageWriter outbox;
+  private final Session session;
+  private final StatementObserver activity;
+  private final ExtendedQueries extended;
+
+  /** After an error in the extended protocol, everything up to the next Sync is dropped. */
+  private boolean skipping;
+
+  /** Whether it waits for the client with no statement begun and no transaction open. */
+  private boolean idle;
+
+  private boolean dismissed;
+
+  ProtocolHandler(
+      GatewayServices services,
+      AccessControl access,
+      Map<String, String> parameters,
+      InputStream socket,
+      MessageWriter outbox) {
+    this.outbox = outbox;
+    this.activity = services.activity();
+    this.session = new Session(services, access, parameters, this);
+    this.inbox = new MessageReader(socket, session::disconnect);
+    this.input = new DataInputStream(inbox);
+    this.extended = new ExtendedQueries(session, input, outbox);
+  }
+
+  Session session() {
+    return session;
+  }
+
+  void run() throws IOException {
+    try {
+      answerAll();
+      leaveIdleness();
+    } catch (SocketTimeoutException _) {
+      throw new SqlException(
+          idle ? SqlState.IDLE_SESSION_TIMEOUT : SqlState.IDLE_IN_TRANSACTION_TIMEOUT,
+          "terminating connection due to "
+              + (idle ? "idle-session" : "idle-in-transaction")
+              + " timeout");
+    }
+  }
+
+  private void answerAll() throws IOException {
+    ready();
+    for (int type = input.read(); type >= 0 && type != 'X'; type = input.read()) {
+      if (type == 'd' || type == 'c' || type == 'f') {
+        // The rest of a COPY that has already failed.
+        input.skipNBytes(FrontendMessage.readLength(input, Integer.MAX_VALUE));
+        continue;
+      }
+      int length = FrontendMessage.readLength(input, FrontendMessage.MAX_BYTES);
+      if (type == 'S' || !skipping) {
+        leaveIdleness();
+        answer(type, length);
+      } else {
+        input.skipNBytes(length);
+      }
+    }
+  }
+
+  /** Ends the conversation if it is idle, and otherwise when it next is. For any thread. */
+  synchronized void dismiss() {
+    dismissed = true;
+    if (idle) {
+      inbox.end();
+    }
+  }
+
+  private synchronized void leaveIdleness() {
+    if (idle && dismissed) {
+      throw new SqlException(
+          SqlState.ADMIN_SHUTDOWN,
+          "terminating connection because the gateway is stopping",
+          "Connect to another. Nothing that is still unanswered has been run.",
+          null);
+    }
+    idle = false;
+  }
+
+  private void answer(int type, int length) throws IOException {
+    boolean endsCycle = type == 'Q' || type == 'S' || type == 'F';
+    skipping = false;
+    try (HeapGuard guard = new HeapGuard()) {
+      FrontendMessage message = receive(length);
+      beginWork();
+      guard.expect(COPIES * message.size());
+      dispatch(type, message);
+    } catch (UncheckedIOException broken) {
+      throw broken.getCause();
+    } catch (RuntimeException | StackOverflowError | OutOfMemoryError failure) {
+      SqlException error = ClientErrors.explain(failure, activity);
+      if (error.state() == SqlState.INVALID_AUTHORIZATION) {
+        throw error;
+      }
+      session.fail();
+      outbox.error(error);
+      skipping = !endsCycle;
+      outbox.flush();
+    } finally {
+      session.endWork();
+      session.allowance().release(this);
+    }
+    if (endsCycle) {
+      ready();
+    } else {
+      outbox.flushIfFull();
+    }
+  }
+
+  /** A small one is always taken, so that a user who has run out can still free something. */
+  private FrontendMessage receive(int length) throws IOException {
+    try {
+      if (length > SMALL_MESSAGE_BYTES) {
+        session.allowance().keep(this, length);
+      }
+    } catch (SqlException refused) {
+      input.skipNBytes(length);
+      throw refused;
+    }
+    return FrontendMessage.readBody(input, length);
+  }
+
+  private void dispatch(int type, FrontendMessage message) throws IOException {
+    switch (type) {
+      case 'Q' -> simpleQuery(message.string());
+      case 'P' -> extended.parse(message);
+      case 'B' -> extended.bind(message);
+      case 'D' -> extended.describe(message);
+      case 'E' -> extended.execute(message);
+      case 'C' -> extended.close(message);
+      case 'H' -> outbox.flush();
+      case 'S' -> session.endImplicitTransaction();
+      case 'F' -> throw SqlException.unsupported("the function call message");
+      default -> throw new ProtocolException("invalid frontend message type " + type);
+    }
+  }
+
+  private void simpleQuery(String text) throws IOException {
+    List<Command> commands = Command.parse(text);
+    for (int i = 0; i < commands.size(); i++) {
+      if (i > 0) {
+        beginWork();
+      }
+      String tag;
+      try (Portal portal = new Portal(session, commands.get(i))) {
+        portal.describe(outbox);
+        tag = portal.execute(Long.MAX_VALUE, input, outbox);
+      }
+      if (i == commands.size() - 1) {
+        session.endImplicitTransaction();
+      }
+      outbox.commandComplete(tag);
+    }
+  }
+
+  private void beginWork() {
+    session.beginWork();
+    bePatient();
+  }
+
+  private void bePatient() {
+    Duration limit = session.patience(idle);
+    inbox.setPatience(limit);
+    outbox.setPatience(limit);
+  }
+
+  private void ready() throws IOException {
+    synchronized (this) {
+      idle = session.status() == TransactionStatus.IDLE;
+    }
+    bePatient();
+    outbox.ready(session.takeChangedSettings(), session.status());
+  }
+
+  @Override
+  public void notice(Notice notice) {
+    outbox.notice(notice);
+  }
+
+  @Override
+  public void deallocate(String name) {
+    extended.deallocate(name);
+  }
+
+  @Override
+  public void transactionEnded() {
+    extended.closePortals();
+  }
+
+  @Override
+  public void close() {
+    inbox.close();
+    session.close();
+  }
+}

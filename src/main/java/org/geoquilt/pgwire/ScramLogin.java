@@ -1,0 +1,42 @@
+package org.geoquilt.pgwire;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.ProtocolException;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.security.PreAuthConnections;
+import org.geoquilt.security.ScramExchange;
+import org.geoquilt.security.User;
+import org.geoquilt.session.state.AccessControl;
+
+/** Has a client prove its user's password, which itself never crosses the connection. */
+final class ScramLogin {
+
+  private ScramLogin() {}
+
+  /** Throws 28P01 unless it does. The channel is as {@link ScramExchange} takes it. */
+  static AccessControl perform(
+      Catalog catalog,
+      String name,
+      String channel,
+      DataInputStream input,
+      MessageWriter outbox,
+      PreAuthConnections.Stay stay)
+      throws IOException {
+    outbox.offerMechanisms(ScramExchange.mechanisms(channel));
+    FrontendMessage first = response(input);
+    User user = stay.excusing(() -> AccessControl.claimedBy(catalog, name));
+    ScramExchange exchange = new ScramExchange(user.verifier(), channel);
+    outbox.challenge(exchange.challenge(first.string(), first.sizedString()));
+    outbox.proof(
+        exchange.conclude(response(input).rest()).orElseThrow(() -> AccessControl.refusal(name)));
+    return new AccessControl(catalog, user);
+  }
+
+  private static FrontendMessage response(DataInputStream input) throws IOException {
+    if (input.readUnsignedByte() != 'p') {
+      throw new ProtocolException("expected a SASL response");
+    }
+    return FrontendMessage.read(input, StartupMessage.MAX_BYTES);
+  }
+}

@@ -1,0 +1,66 @@
+package org.geoquilt.pgwire;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** What a new connection is for. */
+sealed interface StartupMessage {
+  int MAX_BYTES = 10_000;
+  int VERSION = 3 << 16;
+  int CANCEL_CODE = 80877102;
+  int SSL_CODE = 80877103;
+  int GSS_CODE = 80877104;
+
+  /** {@code -c name=value} or {@code --name=value}, in which a backslash keeps a space. */
+  Pattern OPTION = Pattern.compile("(?:-c\\s*|--)([^\\s=]+)=((?:\\\\.|[^\\s\\\\])*+)");
+
+  record Cancel(CancelKey key) implements StartupMessage {}
+
+  /** The user, the database and initial settings, by name. */
+  record Open(Map<String, String> parameters) implements StartupMessage {}
+
+  /** A request for TLS, or else for GSSAPI. Another of these messages follows it. */
+  record Encrypt(boolean byTls) implements StartupMessage {}
+
+  static StartupMessage read(DataInputStream input, MessageWriter outbox) throws IOException {
+    FrontendMessage message = FrontendMessage.read(input, MAX_BYTES);
+    int code = message.integer();
+    if (code == CANCEL_CODE) {
+      return new Cancel(new CancelKey(message.integer(), message.integer()));
+    } else if (code == SSL_CODE || code == GSS_CODE) {
+      return new Encrypt(code == SSL_CODE);
+    } else if (code >>> 16 == VERSION >>> 16) {
+      return open(code, message, outbox);
+    }
+    throw new ProtocolException("unsupported frontend protocol: the server speaks 3.0");
+  }
+
+  private static Open open(int version, FrontendMessage message, MessageWriter outbox) {
+    Map<String, String> parameters = new LinkedHashMap<>();
+    List<String> extensions = new ArrayList<>();
+    for (String name = message.string(); !name.isEmpty(); name = message.string()) {
+      String value = message.string();
+      if (name.startsWith("_pq_.")) {
+        extensions.add(name);
+      } else if (name.equals("options")) {
+        for (Matcher option = OPTION.matcher(value); option.find(); ) {
+          parameters.putIfAbsent(
+              option.group(1).replace('-', '_'), option.group(2).replaceAll("\\\\(.)", "$1"));
+        }
+      } else {
+        parameters.put(name, value);
+      }
+    }
+    if (version != VERSION || !extensions.isEmpty()) {
+      outbox.negotiateProtocol(VERSION, extensions);
+    }
+    return new Open(parameters);
+  }
+}

@@ -1,0 +1,11 @@
+package org.geoquilt.plan;
+
+/**
+ * A step that exists only because a plan is split between the gateway and the workers. Logical
+ * planning never meets one. Each has at most one input.
+ */
+public sealed interface DistributedPlan extends Plan
+    permits Broadcast, FinalAggregate, Gather, PartialAggregate, Shuffle, Exchange.Step {
+  /** One line for EXPLAIN. */
+  String describe();
+}

@@ -1,0 +1,63 @@
+package org.geoquilt.plan;
+
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.function.UnaryOperator;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.ir.Expr;
+
+/**
+ * One edge of a spatial join: each input row <em>probes</em> a partner with its geometry. The
+ * partner's columns follow the input's, in the output and for the residual condition.
+ *
+ * @param kind INNER, LEFT, SEMI or ANTI
+ * @param atReferencePoint whether the input is a scan of every shape <em>present</em> in the task's
+ *     ranges, so that the task reports the pairs that it owns and asks nobody for the others.
+ *     Otherwise each input row is in one task only, which finds all its partners.
+ */
+public record JoinEdge(
+    JoinKind kind,
+    JoinOperand probe,
+    SpatialPredicate predicate,
+    JoinSide partner,
+    Expr residual,
+    boolean atReferencePoint) {
+
+  /** The types of the columns that this adds to its input's. */
+  public List<Type> addedTypes() {
+    return kind.outputsRight() ? partner.types() : List.of();
+  }
+
+  /** Whether a row with no partner is dropped. */
+  public boolean needsPartner() {
+    return kind == JoinKind.INNER || kind == JoinKind.SEMI;
+  }
+
+  /** Whether the probe is this column of the input, as it is: a scan's tiled column, say. */
+  public boolean probesWith(int column) {
+    return probe.geometry() instanceof Expr.Input(int index, _) && index == column;
+  }
+
+  /** Whether the partner is stored, and all that a point can find of it is at the point's key. */
+  public boolean findsStoredPartnersAtPoints() {
+    return partner instanceof JoinSide.Stored stored
+        && predicate.reach() == SpatialPredicate.Reach.CONTACT
+        && !stored.geometry().hasPoints();
+  }
+
+  /** This link, after its input's columns and the partner's have moved. */
+  public JoinEdge renumber(IntUnaryOperator position) {
+    Expr distance = probe.distance() == null ? null : probe.distance().renumber(position);
+    JoinOperand moved = new JoinOperand(probe.geometry().renumber(position), distance);
+    return new JoinEdge(
+        kind, moved, predicate, partner, residual.renumber(position), atReferencePoint);
+  }
+
+  public JoinEdge withPartner(JoinSide other) {
+    return new JoinEdge(kind, probe, predicate, other, residual, atReferencePoint);
+  }
+
+  JoinEdge mapComputed(UnaryOperator<Plan> rewrite) {
+    return withPartner(partner.mapComputed(rewrite));
+  }
+}

@@ -1,0 +1,106 @@
+package org.geoquilt.plan;
+
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.geometry.GeometrySummary;
+import org.geoquilt.geometry.KeyRanges;
+
+/** The side of a {@link JoinEdge} that is searched. */
+public sealed interface JoinSide {
+  /** The columns that the partner hands to the link. */
+  List<Expr> outputs();
+
+  default List<Type> types() {
+    return outputs().stream().map(Expr::type).toList();
+  }
+
+  /** All of the partner's output, as a plan that searches nothing. */
+  Plan asPlan();
+
+  /** This partner, then those of its own links, at any depth. */
+  Stream<JoinSide> withNested();
+
+  /** This partner with every computed relation in it rewritten. */
+  JoinSide mapComputed(UnaryOperator<Plan> rewrite);
+
+  /**
+   * A table, searched by its tiled column where it lies. Its own links are followed once for each
+   * of its rows, however many probes find that row: the join stays factorised.
+   *
+   * @param scan whose first column is the tiled one
+   * @param filter reads, as the outputs do, the scan's columns and those that the links add
+   */
+  record Stored(
+      Scan scan,
+      GeometrySummary geometry,
+      List<JoinEdge> links,
+      Expr filter,
+      List<Expr> outputs,
+      Listed listed)
+      implements JoinSide {
+    public Stored withLinks(List<JoinEdge> others) {
+      return new Stored(scan, geometry, others, filter, outputs, listed);
+    }
+
+    public Stored withSrids(Set<Integer> srids) {
+      return new Stored(scan, geometry.withSrids(srids), links, filter, outputs, listed);
+    }
+
+    public Stored withListed(Listed other) {
+      return new Stored(scan, geometry, links, filter, outputs, other);
+    }
+
+    @Override
+    public Plan asPlan() {
+      Plan joined = scan;
+      for (JoinEdge edge : links) {
+        joined = new SpatialJoin(joined, edge);
+      }
+      return new Project(new Filter(joined, filter), outputs);
+    }
+
+    @Override
+    public Stream<JoinSide> withNested() {
+      return Stream.concat(
+          Stream.of(this), links.stream().flatMap(edge -> edge.partner().withNested()));
+    }
+
+    @Override
+    public JoinSide mapComputed(UnaryOperator<Plan> rewrite) {
+      return withLinks(links.stream().map(edge -> edge.mapComputed(rewrite)).toList());
+    }
+  }
+
+  /**
+   * What some rows of a stored partner give after its links and its filter, found beforehand.
+   *
+   * @param homes the rows are all that have these home keys
+   * @param rows a row's id and the columns that the links add, as often as it has output
+   */
+  record Listed(KeyRanges homes, Batch rows) {
+    public static final Listed NONE = new Listed(KeyRanges.NONE, new Batch(0, List.of()));
+  }
+
+  /** Any relation, which each task needs whole and indexes in memory. */
+  record Computed(Plan rows, JoinOperand operand, List<Expr> outputs) implements JoinSide {
+    @Override
+    public Plan asPlan() {
+      return new Project(rows, outputs);
+    }
+
+    @Override
+    public Stream<JoinSide> withNested() {
+      return Stream.of(this);
+    }
+
+    @Override
+    public JoinSide mapComputed(UnaryOperator<Plan> rewrite) {
+      return new Computed(rewrite.apply(rows), operand, outputs);
+    }
+  }
+}

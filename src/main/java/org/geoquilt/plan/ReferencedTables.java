@@ -1,0 +1,42 @@
+package org.geoquilt.plan;
+
+import java.util.HashSet;
+import java.util.Set;
+
+/** Finds the stored tables that a plan reads, also those inside its links. */
+public final class ReferencedTables {
+  private ReferencedTables() {}
+
+  /** Their ids. */
+  public static Set<Long> of(Plan plan) {
+    Set<Long> tables = new HashSet<>();
+    collect(plan, tables);
+    return tables;
+  }
+
+  private static void collect(Plan plan, Set<Long> tables) {
+    if (plan instanceof Scan scan) {
+      tables.add(scan.table());
+    } else if (plan instanceof Exchange.Pull pull) {
+      collect(pull.exchange().source(), tables);
+    } else if (plan instanceof SpatialJoin join) {
+      collect(join.edge(), tables);
+    } else if (plan instanceof NearestSearch search) {
+      collect(search.edge(), tables);
+    } else if (plan instanceof RemoteProbe probe) {
+      collect(probe.edge(), tables);
+      if (probe.table() != RemoteProbe.INLINE) {
+        tables.add(probe.table());
+      }
+    }
+    plan.inputs().forEach(input -> collect(input, tables));
+  }
+
+  private static void collect(JoinEdge edge, Set<Long> tables) {
+    for (JoinSide partner : edge.partner().withNested().toList()) {
+      if (partner instanceof JoinSide.Stored stored) {
+        tables.add(stored.scan().table());
+      }
+    }
+  }
+}

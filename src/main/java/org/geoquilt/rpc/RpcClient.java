@@ -1,0 +1,182 @@
+package org.geoquilt.rpc;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.net.HostAndPort;
+import io.grpc.CallOptions;
+import io.grpc.ManagedChannel;
+import io.grpc.Status;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
+import io.grpc.netty.shaded.io.netty.channel.ConnectTimeoutException;
+import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.geoquilt.data.codec.RecordCodec;
+import org.geoquilt.security.Certificates;
+
+/**
+ * Calls other nodes by name. It connects to a peer on the first call, and hangs up when idle. All
+ * methods but the waits of {@link OutgoingCall} and {@link #call} return without waiting for the
+ * peer.
+ */
+public final class RpcClient implements AutoCloseable {
+  /** By then an idle link's pings have cost about as much as connecting again would. */
+  private static final int IDLE_MINUTES = 1;
+
+  private static final int CONNECT_TIMEOUT_MILLIS = 5000;
+
+  private final Function<String, Optional<String>> addresses;
+  private final Optional<SslContext> tls;
+  private final Map<String, Link> links = new ConcurrentHashMap<>();
+
+  private record Link(String address, InetSocketAddress resolved, ManagedChannel channel) {}
+
+  /** The function gives a node's {@code host:port}. It is asked on every call, so it caches. */
+  public RpcClient(
+      Function<String, Optional<String>> addresses, Optional<Certificates> certificates) {
+    this.addresses = addresses;
+    tls = certificates.map(RpcTls::forClient);
+  }
+
+  /** Waits for the answer, at most for the time limit. */
+  public <Q, A> A call(String peer, RpcMethod.Unary<Q, A> method, Q request, Duration limit) {
+    byte[] message = RecordCodec.of(method.request()).encode(request);
+    CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(limit.toNanos(), NANOSECONDS);
+    try (OutgoingCall<Q, A> call = start(peer, method, options, message.length, _ -> {})) {
+      call.sendOnly(message);
+      return call.onlyAnswer();
+    }
+  }
+
+  /** Starts a call whose answers are read with {@link OutgoingCall#next}. */
+  public <Q, A> OutgoingCall<Q, A> open(
+      String peer, RpcMethod.ServerStreaming<Q, A> method, Q request) {
+    return open(peer, method, request, _ -> {});
+  }
+
+  /**
+   * The same, for one thread that reads many calls. {@code onArrival} runs once for each answer and
+   * once for the end, and each time one more {@link OutgoingCall#next} will not wait. It runs on
+   * the event loop, possibly before this returns, so it should do no more than add to a queue.
+   */
+  public <Q, A> OutgoingCall<Q, A> open(
+      String peer,
+      RpcMethod.ServerStreaming<Q, A> method,
+      Q request,
+      Consumer<OutgoingCall<Q, A>> onArrival) {
+    byte[] message = RecordCodec.of(method.request()).encode(request);
+    OutgoingCall<Q, A> call = start(peer, method, CallOptions.DEFAULT, message.length, onArrival);
+    call.sendOnly(message);
+    return call;
+  }
+
+  /** Starts a call that goes on with {@link OutgoingCall#send} and {@link OutgoingCall#finish}. */
+  public <Q, A> OutgoingCall<Q, A> open(String peer, RpcMethod.ClientStreaming<Q, A> method) {
+    return start(peer, method, CallOptions.DEFAULT, 0, _ -> {});
+  }
+
+  private <Q, A> OutgoingCall<Q, A> start(
+      String peer,
+      RpcMethod<Q, A> method,
+      CallOptions options,
+      int requestBytes,
+      Consumer<OutgoingCall<Q, A>> onArrival) {
+    Link link = linkTo(peer);
+    OutgoingCall<Q, A> call =
+        new OutgoingCall<>(
+            peer, method, link.channel.newCall(WireFormat.describe(method), options));
+    call.start(requestBytes, status -> reconsider(peer, link, status), onArrival);
+    return call;
+  }
+
+  private Link linkTo(String peer) {
+    String address =
+        addresses.apply(peer).orElseThrow(() -> new RpcException(peer, "no known address", null));
+    Link known = links.get(peer);
+    if (known != null && known.address.equals(address)) {
+      return known;
+    } else if (known != null) {
+      drop(peer, known);
+    }
+    return links.computeIfAbsent(
+        peer,
+        _ -> {
+          InetSocketAddress resolved = resolve(address);
+          return new Link(address, resolved, connect(resolved));
+        });
+  }
+
+  /**
+   * gRPC fails calls at once while it backs off, for up to two minutes. A refusal is quick to
+   * repeat, so the next call tries afresh and reaches a peer that has just restarted. A silent peer
+   * would make every such call wait, so there the calls keep failing while the channel tries again.
+   */
+  private void reconsider(String peer, Link link, Status status) {
+    if (status.getCode() != Status.Code.UNAVAILABLE) {
+      return;
+    }
+    Throwable cause = status.getCause();
+    if (cause instanceof ConnectException && !(cause instanceof ConnectTimeoutException)) {
+      drop(peer, link);
+    } else {
+      link.channel.resetConnectBackoff();
+      Thread.startVirtualThread(() -> dropIfMoved(peer, link));
+    }
+  }
+
+  /** A machine that is replaced may pass on its name, and leave its old address silent. */
+  private void dropIfMoved(String peer, Link link) {
+    InetSocketAddress now = resolve(link.address);
+    if (!now.isUnresolved() && !now.equals(link.resolved)) {
+      drop(peer, link);
+    }
+  }
+
+  private static InetSocketAddress resolve(String address) {
+    HostAndPort target = HostAndPort.fromString(address);
+    return new InetSocketAddress(target.getHost(), target.getPort());
+  }
+
+  private void drop(String peer, Link link) {
+    if (links.remove(peer, link)) {
+      link.channel.shutdown();
+    }
+  }
+
+  private ManagedChannel connect(InetSocketAddress address) {
+    NettyChannelBuilder builder = NettyChannelBuilder.forAddress(address);
+    tls.ifPresentOrElse(
+        context -> builder.sslContext(context).overrideAuthority(Certificates.MEMBER_NAME),
+        builder::usePlaintext);
+    return builder
+        .channelType(NioSocketChannel.class)
+        .eventLoopGroup(WireFormat.EVENT_LOOPS)
+        .directExecutor()
+        .disableRetry()
+        .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+        .flowControlWindow(WireFormat.WINDOW_BYTES)
+        .maxInboundMessageSize(WireFormat.MAX_MESSAGE_BYTES)
+        .idleTimeout(IDLE_MINUTES, MINUTES)
+        .keepAliveTime(WireFormat.PING_INTERVAL.toSeconds(), SECONDS)
+        .keepAliveTimeout(WireFormat.PING_TIMEOUT.toSeconds(), SECONDS)
+        // A paused peer's kernel still accepts connections; only a ping ends that handshake.
+        .keepAliveWithoutCalls(true)
+        .build();
+  }
+
+  /** Cancels the calls in progress. */
+  @Override
+  public void close() {
+    links.values().forEach(link -> link.channel.shutdownNow());
+  }
+}

@@ -1,0 +1,20 @@
+package org.geoquilt.rpc;
+
+/**
+ * A call did not complete: the peer is unknown, down, cut off or too slow, or one side cancelled.
+ * Its handler may or may not have run.
+ */
+public final class RpcException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  private final String peer;
+
+  public RpcException(String peer, String reason, Throwable cause) {
+    super("the call with " + peer + " failed: " + reason, cause);
+    this.peer = peer;
+  }
+
+  public String peer() {
+    return peer;
+  }
+}

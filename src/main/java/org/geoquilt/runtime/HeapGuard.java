@@ -1,0 +1,113 @@
+package org.geoquilt.runtime;
+
+import java.lang.ref.Reference;
+import java.util.concurrent.atomic.AtomicLong;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+
+/**
+ * Guards the heap against values in the making, which no budget has counted yet: a function's
+ * results, or the graph of an overlay. It goes by what is really free. The more a computation has
+ * taken, the more it must leave, so the greediest fails first, with SQLSTATE 53200, and the node's
+ * own threads never run short. An instance follows one computation, on one thread.
+ */
+public final class HeapGuard implements AutoCloseable {
+  private static final long HEAP = Runtime.getRuntime().maxMemory();
+
+  /** Everybody leaves this much free, and the greedy up to twice as much. */
+  private static final long SPARE = Math.min(HEAP / 8, 256 << 20);
+
+  /** Less than this is taken without a look at the heap. */
+  private static final long GRAIN = SPARE / 32;
+
+  private static final int LONGEST_ARRAY = Integer.MAX_VALUE - 8;
+
+  private static final AtomicLong PROMISED = new AtomicLong();
+
+  private long taken;
+  private long checked;
+  private long promised;
+
+  /** Fails unless a value of this size may be made now. */
+  public static void require(long bytes) {
+    if (bytes >= GRAIN) {
+      check(bytes, bytes);
+    }
+  }
+
+  /** Counts bytes that have just been allocated, and fails if they leave too few. */
+  public void took(long bytes) {
+    taken += bytes;
+    if (taken - checked >= GRAIN) {
+      checked = taken;
+      check(0, taken);
+    }
+  }
+
+  /** Keeps this many bytes in all from other computations until this one is closed, or fails. */
+  public void expect(long total) {
+    if (total - promised >= GRAIN) {
+      // Promised first, or several could count on the same room while each waits for the collector.
+      PROMISED.addAndGet(total - promised);
+      promised = total;
+      try {
+        check(0, total);
+      } catch (SqlException noRoom) {
+        close();
+        throw noRoom;
+      }
+    }
+  }
+
+  private static void check(long more, long total) {
+    long needed = more + SPARE + Math.min(SPARE, 2 * total);
+    if (more >= HEAP || !isFree(needed)) {
+      throw new SqlException(
+          SqlState.OUT_OF_MEMORY,
+          "out of memory: values of about %d MiB do not fit beside the rest of this node's %d MiB"
+              .formatted(Math.ceilDiv(total, 1 << 20), HEAP >> 20),
+          "Make the values smaller, run it when the node is less busy, or give the node more memory.",
+          null);
+    }
+  }
+
+  private static boolean isFree(long bytes) {
+    return bytes <= unused() || (bytes + PROMISED.get() < HEAP && isFreeAfterCollecting(bytes));
+  }
+
+  /**
+   * Garbage and soft caches count as used. The collector gives up the caches only before it refuses
+   * an allocation, so one is tried that cannot succeed; one that could would starve other threads.
+   */
+  @SuppressWarnings("ReachabilityFenceUsage") // It only keeps the compiler from dropping the array.
+  private static synchronized boolean isFreeAfterCollecting(long bytes) {
+    if (bytes > unused()) {
+      System.gc();
+    }
+    if (bytes > unused()) {
+      try {
+        Reference.reachabilityFence(new long[(int) Math.min(HEAP / Long.BYTES, LONGEST_ARRAY)]);
+      } catch (OutOfMemoryError _) {
+        // As intended.
+      }
+    }
+    return bytes <= unused();
+  }
+
+  /** Neither used nor promised. */
+  private static long unused() {
+    return HEAP
+        - Runtime.getRuntime().totalMemory()
+        + Runtime.getRuntime().freeMemory()
+        - PROMISED.get();
+  }
+
+  /** Needed only after {@link #expect}. */
+  @Override
+  public void close() {
+    if (promised > 0) {
+      PROMISED.addAndGet(-promised);
+      promised = 0;
+    }
+  }
+}

@@ -1,0 +1,228 @@
+package org.geoquilt.scan;
+
+import com.google.common.collect.AbstractIterator;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.RowNumbers;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.expression.eval.Evaluator;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.geometry.PackedRTree;
+import org.geoquilt.join.RuntimeFilter;
+import org.geoquilt.join.index.SegmentIndex;
+import org.geoquilt.operator.TaskContext;
+import org.geoquilt.plan.Scan;
+import org.geoquilt.storage.Segment;
+import org.geoquilt.storage.TableSegments.Piece;
+
+/** A scan applied to one piece of its table: which rows pass, and their columns. */
+public final class SegmentScan {
+  /** Skipping fewer rows than this saves less than the test costs. */
+  public static final int GROUP_ROWS = PackedRTree.FANOUT * Segment.RUN_ROWS;
+
+  /** A batch ends once its shapes or its texts are this large, since all may be decoded at once. */
+  private static final long MOST_BYTES = 1 << 20;
+
+  public final StoredTable table;
+  public final Segment segment;
+  public final KeyRanges ranges;
+
+  /** Whether no other segment here has rows of the same part. */
+  public final boolean isAllOfItsPart;
+
+  private final Scan scan;
+  private final TaskContext context;
+  private final Map<Integer, ScanFilter.Bounds> bounds;
+
+  /** Null if the bounds are the whole filter. */
+  private final Evaluator rest;
+
+  private final BitSet deleted;
+  private int[] selected;
+
+  private SegmentScan(
+      Scan scan,
+      ScanFilter filter,
+      Evaluator rest,
+      StoredTable table,
+      Piece piece,
+      TaskContext context) {
+    this.scan = scan;
+    this.bounds = filter.bounds();
+    this.rest = rest;
+    this.table = table;
+    this.context = context;
+    segment = piece.segment();
+    ranges = piece.ranges();
+    deleted = table.deleted(segment);
+    isAllOfItsPart = table.piecesOf(segment).size() == 1;
+  }
+
+  /** One for each piece that is held here. */
+  public static List<SegmentScan> all(Scan scan, StoredTable table, TaskContext context) {
+    ScanFilter filter = ScanFilter.of(scan);
+    Evaluator rest = filter.rest().equals(Expr.TRUE) ? null : Evaluator.compile(filter.rest());
+    return table.view.rows().stream()
+        .filter(piece -> piece.segment().rows() > 0)
+        .map(piece -> new SegmentScan(scan, filter, rest, table, piece, context))
+        .toList();
+  }
+
+  public boolean passesAll() {
+    return bounds.isEmpty() && rest == null && deleted.isEmpty();
+  }
+
+  /** The scan's columns, of which nothing is read yet. */
+  public Batch batch(int[] rows) {
+    return batch(rows, KeyRanges.ALL);
+  }
+
+  /** The same, for rows that are known to have their homes in these ranges. */
+  public Batch batch(int[] rows, KeyRanges homes) {
+    List<Vector> columns = new ArrayList<>(scan.columns().size());
+    StoredColumn geometry = geometry(rows).withHomesIn(homes);
+    scan.columns().forEach(column -> columns.add(geometry.sibling(column)));
+    return new Batch(rows.length, columns);
+  }
+
+  public StoredColumn geometry(int[] rows) {
+    return new StoredColumn(table, segment, segment.tiledColumn(), rows);
+  }
+
+  /** The rows of [from, to), at most a batch, that pass the filter and are not deleted. */
+  public int[] select(int from, int to) {
+    int count = selectInBounds(from, to);
+    return keepRest(Arrays.copyOf(selected, count));
+  }
+
+  /** The same, written to an array from this place on. Returns their number. */
+  public int select(int from, int to, int[] rows, int at) {
+    int count = selectInBounds(from, to);
+    int[] kept = rest == null ? selected : keepRest(Arrays.copyOf(selected, count));
+    count = rest == null ? count : kept.length;
+    System.arraycopy(kept, 0, rows, at, count);
+    return count;
+  }
+
+  private int selectInBounds(int from, int to) {
+    selected = selected == null ? new int[Math.min(Batch.TARGET_ROWS, segment.rows())] : selected;
+    int count = -1;
+    for (Map.Entry<Integer, ScanFilter.Bounds> entry : bounds.entrySet()) {
+      ScanFilter.Bounds bound = entry.getValue();
+      count =
+          count < 0
+              ? segment.selectBetween(
+                  entry.getKey(), bound.least(), bound.greatest(), from, to, selected)
+              : segment.keepBetween(
+                  entry.getKey(), bound.least(), bound.greatest(), selected, count);
+    }
+    if (count < 0) {
+      count = to - from;
+      for (int i = 0; i < count; i++) {
+        selected[i] = from + i;
+      }
+    }
+    return deleted.isEmpty() ? count : dropDeleted(count);
+  }
+
+  private int dropDeleted(int count) {
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      selected[kept] = selected[i];
+      kept += deleted.get(selected[i]) ? 0 : 1;
+    }
+    return kept;
+  }
+
+  private int[] keepRest(int[] rows) {
+    return rest == null || rows.length == 0
+        ? rows
+        : RowNumbers.take(rows, rest.select(batch(rows)));
+  }
+
+  /** The rows whose home is in the ranges, less most of those that miss any of the covers. */
+  public RowRanges atHome(KeyRanges homes, List<RuntimeFilter> covers) {
+    RowRanges spans = atHome(homes);
+    if (covers.isEmpty()) {
+      return spans;
+    }
+    BitSet groups = spans.groups(GROUP_ROWS);
+    covers.forEach(cover -> cover.narrow(this, groups));
+    return spans.within(groups, GROUP_ROWS);
+  }
+
+  /** The rows whose home is in the ranges, less most of those in boxes that fail the test. */
+  public RowRanges atHome(KeyRanges homes, Predicate<Box> wanted) {
+    BitSet groups = new BitSet();
+    int runs = Math.ceilDiv(segment.rows(), Segment.RUN_ROWS);
+    SegmentIndex.of(segment)
+        .runs
+        .search(
+            0, runs, PackedRTree.FANOUT, wanted, (run, _) -> groups.set(run / PackedRTree.FANOUT));
+    return atHome(homes).within(groups, GROUP_ROWS);
+  }
+
+  RowRanges atHome(KeyRanges homes) {
+    KeyRanges mine = homes.intersection(ranges);
+    RowRanges spans = new RowRanges();
+    for (int range = 0; range < mine.size(); range++) {
+      spans.add(
+          segment.firstRowFrom(mine.firstKey(range)), segment.firstRowFrom(mine.endKey(range)));
+    }
+    return spans;
+  }
+
+  /** Those of the rows that pass, ascending, in batches. */
+  public Iterator<int[]> passing(RowRanges spans) {
+    return new Batches(spans);
+  }
+
+  /** Gathers rows until a batch is worth handing on, however few of them pass. */
+  private final class Batches extends AbstractIterator<int[]> {
+    private final RowRanges spans;
+    private final IntArrayList rows = new IntArrayList();
+    private final int mostRows;
+
+    Batches(RowRanges spans) {
+      this.spans = spans;
+      long rowBytes = 1;
+      for (int column : scan.columns()) {
+        rowBytes += column == Scan.ROW_ID ? 0 : segment.meanBytes(column);
+      }
+      mostRows = Math.clamp(MOST_BYTES / rowBytes, 1, Batch.TARGET_ROWS);
+    }
+
+    @Override
+    protected int[] computeNext() {
+      if (spans.isEmpty()) {
+        return endOfData();
+      }
+      context.checkpoint();
+      rows.clear();
+      long shapeBytes = 0;
+      while (!spans.isEmpty() && rows.size() <= mostRows / 2 && shapeBytes <= MOST_BYTES) {
+        int from = spans.first();
+        int to = from + Math.min(spans.firstEnd() - from, mostRows);
+        if (!segment.onlyPoints() && scan.columns().contains(segment.tiledColumn())) {
+          int end = to;
+          for (to = from; to < end && shapeBytes <= MOST_BYTES; to++) {
+            shapeBytes += segment.shapeBytes(to);
+          }
+        }
+        int count = selectInBounds(from, to);
+        rows.addElements(rows.size(), selected, 0, count);
+        spans.dropBefore(to);
+      }
+      return keepRest(rows.toIntArray());
+    }
+  }
+}

@@ -1,0 +1,197 @@
+package org.geoquilt.scan;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.geoquilt.data.vector.DictionaryVector;
+import org.geoquilt.data.vector.DoubleVector;
+import org.geoquilt.data.vector.LazyVector;
+import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.data.vector.ObjectVector;
+import org.geoquilt.data.vector.RowNumbers;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.Grid;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.geometry.PackedRTree;
+import org.geoquilt.geometry.PointTree;
+import org.geoquilt.geometry.SpatialForm;
+import org.geoquilt.join.index.SegmentIndex;
+import org.geoquilt.plan.Scan;
+import org.geoquilt.storage.Segment;
+
+/** Some rows of one column of a segment. A join looks behind it, and so decodes no geometry. */
+public final class StoredColumn extends LazyVector {
+  public final StoredTable table;
+  public final Segment segment;
+
+  /** With -1 for NULL. */
+  public final int[] rows;
+
+  /** Keys among which all the rows are known to have their homes. */
+  public final KeyRanges homes;
+
+  private final int column;
+  private final Taken taken;
+  private KeyRanges span;
+
+  /**
+   * The rows that were last taken. The columns of a batch share it, so a take is done once for all.
+   */
+  private static final class Taken {
+    int[] positions;
+    StoredColumn column;
+  }
+
+  public StoredColumn(StoredTable table, Segment segment, int column, int[] rows) {
+    this(table, segment, column, rows, KeyRanges.ALL, new Taken());
+  }
+
+  private StoredColumn(
+      StoredTable table, Segment segment, int column, int[] rows, KeyRanges homes, Taken taken) {
+    this.homes = homes;
+    this.taken = taken;
+    this.table = table;
+    this.segment = segment;
+    this.column = column;
+    this.rows = rows;
+  }
+
+  /** The stored tiled column that a vector is, or points into; otherwise null. */
+  public static StoredColumn tiledBehind(Vector vector) {
+    if (vector instanceof DictionaryVector pointers) {
+      StoredColumn behind = tiledBehind(pointers.dictionary());
+      return behind == null ? null : behind.take(pointers.ids());
+    }
+    return vector instanceof StoredColumn stored && stored.isTiled() ? stored : null;
+  }
+
+  private boolean isTiled() {
+    return column != Scan.ROW_ID && column == segment.tiledColumn();
+  }
+
+  /** Another column at the same rows. */
+  StoredColumn sibling(int otherColumn) {
+    return new StoredColumn(table, segment, otherColumn, rows, homes, taken);
+  }
+
+  StoredColumn withHomesIn(KeyRanges ranges) {
+    return new StoredColumn(table, segment, column, rows, ranges, new Taken());
+  }
+
+  /** The same column at other rows of the segment. */
+  public StoredColumn at(int[] otherRows) {
+    return new StoredColumn(table, segment, column, otherRows);
+  }
+
+  /** One range that holds the home keys of all the rows. */
+  public KeyRanges span() {
+    if (span == null) {
+      int least = Integer.MAX_VALUE;
+      int greatest = -1;
+      for (int row : rows) {
+        least = Math.min(least, row & Integer.MAX_VALUE);
+        greatest = Math.max(greatest, row);
+      }
+      span =
+          greatest < 0
+              ? KeyRanges.NONE
+              : KeyRanges.of(segment.homeKey(least), segment.homeKey(greatest) + 1);
+    }
+    return span;
+  }
+
+  /** A box around these points, none of which is read; null if some row may have no place. */
+  public Box boundsOfPoints() {
+    PackedRTree runs = SegmentIndex.of(segment).runs;
+    Box bounds = Box.EMPTY;
+    int lastRun = -1;
+    int least = Integer.MAX_VALUE;
+    for (int row : rows) {
+      least = Math.min(least, row);
+      if (row >= 0 && row / Segment.RUN_ROWS != lastRun) {
+        lastRun = row / Segment.RUN_ROWS;
+        bounds = bounds.union(runs.leaf(lastRun));
+      }
+    }
+    return least >= 0 && least < segment.rows() && !Grid.mayBePlaceless(segment.homeKey(least))
+        ? bounds
+        : null;
+  }
+
+  /** For the tiled column of a segment that has only points. */
+  public PointTree points() {
+    return points(segment, rows);
+  }
+
+  public static PointTree points(Segment segment, int[] rows) {
+    double[] x = new double[rows.length];
+    double[] y = new double[rows.length];
+    segment.readPoints(rows, x, y);
+    return new PointTree(x, y);
+  }
+
+  @Override
+  public boolean isPoints() {
+    return isTiled() && segment.onlyPoints();
+  }
+
+  @Override
+  public DoubleVector ordinates(int axis) {
+    if (boundsOfPoints() == null) {
+      return null;
+    }
+    double[][] ordinates = new double[2][rows.length];
+    segment.readPoints(rows, ordinates[0], ordinates[1]);
+    return new DoubleVector(ordinates[axis]);
+  }
+
+  @Override
+  public int size() {
+    return rows.length;
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality") // The same array, not merely an equal one.
+  public StoredColumn take(int[] positions) {
+    if (taken.positions != positions) {
+      taken.positions = positions;
+      taken.column =
+          new StoredColumn(
+              table, segment, column, RowNumbers.take(rows, positions), homes, new Taken());
+    }
+    return taken.column.sibling(column);
+  }
+
+  @Override
+  protected Vector load() {
+    if (column == Scan.ROW_ID) {
+      return loadRowIds();
+    }
+    return isTiled() && !segment.onlyPoints() ? loadShapes() : segment.read(column, rows);
+  }
+
+  private Vector loadRowIds() {
+    long[] ids = new long[rows.length];
+    boolean[] nulls = new boolean[rows.length];
+    for (int i = 0; i < rows.length; i++) {
+      nulls[i] = rows[i] < 0;
+      ids[i] = nulls[i] ? 0 : segment.rowId(rows[i]);
+    }
+    return new LongVector(ids, nulls);
+  }
+
+  /** Decodes each shape once, however often a join has repeated it. */
+  private Vector loadShapes() {
+    DistinctRows distinct = DistinctRows.of(rows);
+    int[] ordinary = distinct.values().clone();
+    IntArrayList giants = new IntArrayList();
+    for (int i = 0; i < ordinary.length; i++) {
+      if (segment.form(ordinary[i]) == SpatialForm.GIANT) {
+        giants.add(i);
+        ordinary[i] = -1;
+      }
+    }
+    Object[] shapes = ((ObjectVector) segment.read(column, ordinary).flat()).values();
+    giants.forEach(i -> shapes[i] = table.whole(segment, distinct.values()[i]));
+    return new DictionaryVector(new ObjectVector(shapes), distinct.positions());
+  }
+}

@@ -1,0 +1,127 @@
+package org.geoquilt.scan;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.geometry.PreparedFragment;
+import org.geoquilt.geometry.PreparedShape;
+import org.geoquilt.geometry.SpatialForm;
+import org.geoquilt.join.index.SegmentIndex;
+import org.geoquilt.operator.TaskContext;
+import org.geoquilt.plan.Scan;
+import org.geoquilt.storage.Segment;
+import org.geoquilt.storage.TableSegments;
+import org.geoquilt.storage.TableSegments.Piece;
+import org.locationtech.jts.geom.Geometry;
+
+/** What one task sees of one table, across its segments: deleted rows, and giants. */
+public final class StoredTable {
+  public final long id;
+  public final TableSegments view;
+
+  private final TaskContext context;
+  private final Long2ObjectMap<PreparedShape> giants = new Long2ObjectOpenHashMap<>();
+
+  public StoredTable(long id, TaskContext context) {
+    this.id = id;
+    this.context = context;
+    view = context.table(id);
+  }
+
+  /**
+   * The rows to leave out: those that are deleted, and those of which that cannot be known here.
+   * Around a move a segment covers more than is held, and a shape that is present only in that
+   * surplus has no tombstone here. Its pairs belong to whoever holds it.
+   */
+  BitSet deleted(Segment segment) {
+    BitSet deleted = new BitSet();
+    if (!segment.onlyPoints() && !view.held().contains(segment.coverage())) {
+      deleted.or(SegmentIndex.of(segment).absentFrom(segment, view.held()));
+    }
+    for (Piece tombstones : view.tombstones()) {
+      deleted.or(SegmentIndex.of(segment).deletedBy(segment, tombstones.segment()));
+    }
+    return deleted;
+  }
+
+  /** Of a giant, the fragments that are held here, in whichever segments. Null for a collection. */
+  public PreparedShape shape(Segment segment, int row, Box box) {
+    return segment.form(row) == SpatialForm.GIANT
+        ? giants.computeIfAbsent(segment.rowId(row), _ -> gatherFragments(segment, row, box))
+        : SegmentIndex.of(segment).shape(segment, row, box);
+  }
+
+  /** The segments here of the same part as this one. */
+  List<Segment> piecesOf(Segment segment) {
+    return view.rows().stream()
+        .map(Piece::segment)
+        .filter(other -> other.part() == segment.part())
+        .toList();
+  }
+
+  private PreparedShape gatherFragments(Segment segment, int row, Box box) {
+    List<Segment> siblings = piecesOf(segment);
+    if (siblings.size() == 1) {
+      return SegmentIndex.of(segment).shape(segment, row, box);
+    }
+    Map<Long, PreparedFragment> outlines = new TreeMap<>();
+    for (Segment sibling : siblings) {
+      int there = SegmentIndex.find(sibling, segment.homeKey(row), segment.rowId(row));
+      if (there >= 0) {
+        for (PreparedFragment outline :
+            SegmentIndex.of(sibling).shape(sibling, there, box).outlines()) {
+          outlines.put(outline.cell().firstKey(), outline);
+        }
+      }
+    }
+    return new PreparedShape(List.copyOf(outlines.values()));
+  }
+
+  /** The whole of a giant. Unless its home is here, it is fetched, once for this worker. */
+  Geometry whole(Segment segment, int row) {
+    return SegmentIndex.of(segment).whole(row, () -> fetch(segment, row));
+  }
+
+  /** Of a giant, the fragments here if they are all that it has in the box, and else all of it. */
+  public PreparedShape shapeAround(Segment segment, int row, Box box) {
+    return view.held().contains(box)
+        ? shape(segment, row, SegmentIndex.box(segment, row))
+        : wholeShape(segment, row);
+  }
+
+  public PreparedShape wholeShape(Segment segment, int row) {
+    return SegmentIndex.of(segment).wholeShape(row, () -> fetch(segment, row));
+  }
+
+  private Geometry fetch(Segment segment, int row) {
+    long home = segment.homeKey(row);
+    if (segment.coverage().contains(home)) {
+      return (Geometry) segment.read(segment.tiledColumn(), new int[] {row}).get(0);
+    }
+    Expr isIt =
+        Functions.call(
+            "=",
+            new Expr.Input(1, Type.BIGINT),
+            new Expr.Constant(segment.rowId(row), Type.BIGINT));
+    List<Integer> columns = List.of(segment.tiledColumn(), Scan.ROW_ID);
+    Scan scan = new Scan(id, "", columns, List.of(Type.GEOMETRY, Type.BIGINT), isIt);
+    try (BatchSource rows = context.delegate(KeyRanges.of(home, home + 1), scan)) {
+      for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
+        if (batch.size() > 0) {
+          return (Geometry) batch.column(0).get(0);
+        }
+      }
+    }
+    throw new IllegalStateException("giant " + segment.rowId(row) + " is not at its home");
+  }
+}

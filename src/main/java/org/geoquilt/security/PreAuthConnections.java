@@ -1,0 +1,123 @@
+package org.geoquilt.security;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * The connections that have not yet logged in. None stays for long, however it spreads out its
+ * bytes. When there is no room, a newcomer is never turned away: the longest stay from the most
+ * crowded origin ends instead, so a flood pushes out only itself.
+ *
+ * <p>Time is counted in ticks, each of which sets off the next. So a pause of this process costs a
+ * client one tick at most.
+ */
+public final class PreAuthConnections {
+  private static final int TICKS = 20;
+
+  private final int capacity;
+  private final Duration patience;
+  private final Map<Object, SequencedSet<Stay>> byOrigin = new HashMap<>();
+  private int size;
+
+  /** One connection's. Closing it leaves the lobby. */
+  public final class Stay implements AutoCloseable {
+    private final Object origin;
+    private final Runnable eviction;
+    private Future<?> nextTick;
+    private int ticksLeft = TICKS;
+    private volatile boolean excused;
+    private volatile boolean heldUp;
+
+    private Stay(Object origin, Runnable eviction) {
+      this.origin = origin;
+      this.eviction = eviction;
+      scheduleTick();
+    }
+
+    private void scheduleTick() {
+      nextTick =
+          ForkJoinPool.commonPool()
+              .schedule(this::tick, patience.toMillis() / TICKS, TimeUnit.MILLISECONDS);
+    }
+
+    private void tick() {
+      synchronized (PreAuthConnections.this) {
+        if (excused) {
+          heldUp = true;
+        }
+        if (!excused && --ticksLeft == 0) {
+          end(this, true);
+        } else if (byOrigin.containsKey(origin) && byOrigin.get(origin).contains(this)) {
+          scheduleTick();
+        }
+      }
+    }
+
+    /** Does work of our own, which must have its own limit, without counting the time. */
+    public <T> T excusing(Supplier<T> work) {
+      excused = true;
+      try {
+        return work.get();
+      } finally {
+        excused = false;
+      }
+    }
+
+    /** Whether such work took a noticeable time, so that the client may not be the slow one. */
+    public boolean wasHeldUp() {
+      return heldUp;
+    }
+
+    /** Whether it left by itself, and so will never be evicted. */
+    public boolean leave() {
+      return end(this, false);
+    }
+
+    @Override
+    public void close() {
+      leave();
+    }
+  }
+
+  public PreAuthConnections(int capacity, Duration patience) {
+    this.capacity = capacity;
+    this.patience = patience;
+  }
+
+  /** The eviction must not block. It runs at most once, and never after the stay was left. */
+  public synchronized Stay enter(Object origin, Runnable eviction) {
+    if (size == capacity) {
+      end(Collections.max(byOrigin.values(), Comparator.comparingInt(Set::size)).getFirst(), true);
+    }
+    Stay stay = new Stay(origin, eviction);
+    byOrigin.computeIfAbsent(origin, _ -> new LinkedHashSet<>()).add(stay);
+    size++;
+    return stay;
+  }
+
+  private synchronized boolean end(Stay stay, boolean byForce) {
+    Set<Stay> neighbours = byOrigin.get(stay.origin);
+    if (neighbours == null || !neighbours.remove(stay)) {
+      return false;
+    }
+    if (neighbours.isEmpty()) {
+      byOrigin.remove(stay.origin);
+    }
+    size--;
+    stay.nextTick.cancel(false);
+    if (byForce) {
+      stay.eviction.run();
+    }
+    return true;
+  }
+}

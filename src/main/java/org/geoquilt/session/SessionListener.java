@@ -1,0 +1,14 @@
+package org.geoquilt.session;
+
+import org.geoquilt.session.state.Notice;
+
+/** What a session tells the protocol that carries it, always on the thread that called it. */
+public interface SessionListener {
+  void notice(Notice notice);
+
+  /** Forgets one prepared statement, or all if the name is null. */
+  void deallocate(String name);
+
+  /** The transaction is about to end, and every result that is still open must be closed. */
+  void transactionEnded();
+}

@@ -1,0 +1,69 @@
+package org.geoquilt.session.ddl;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.session.state.StatementContext;
+import org.geoquilt.sql.statement.ColumnReferences;
+
+/** A view is kept as text, so nothing that it reads may change in a way that it could notice. */
+record DependentViews(StatementContext scope) {
+  /** Refuses a change of a table if the query of one of its views may be affected. */
+  void requireUnaffected(Table table, Predicate<String> affected) {
+    List<Table> views =
+        on(table).stream()
+            .filter(each -> affected.test(each.view().orElseThrow().query()))
+            .toList();
+    if (!views.isEmpty()) {
+      throw SqlException.unsupported(
+          "this change of \"" + table.name() + "\" while a view reads it", dropFirst(views));
+    }
+  }
+
+  /** As in PostgreSQL, a view that is replaced keeps its columns, and may gain more. */
+  void requireReplaceable(Table view, List<Column> columns) {
+    int kept = view.columns().size();
+    if (columns.size() < kept || !columns.subList(0, kept).equals(view.columns())) {
+      throw new SqlException(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "cannot drop, rename or retype the columns of view \"" + view.name() + "\"");
+    }
+    List<String> added = columns.stream().skip(kept).map(Column::name).toList();
+    requireUnaffected(view, query -> ColumnReferences.mayNotice(query, added));
+  }
+
+  /** The ids of these tables, and with CASCADE of all that read them. */
+  List<Long> droppedWith(List<Table> tables, boolean cascade) {
+    List<Table> doomed = new ArrayList<>(tables);
+    for (int next = 0; next < doomed.size(); next++) {
+      List<Table> views =
+          on(doomed.get(next)).stream()
+              .filter(view -> doomed.stream().noneMatch(each -> each.id() == view.id()))
+              .toList();
+      if (!cascade && !views.isEmpty()) {
+        throw new SqlException(
+            SqlState.DEPENDENT_OBJECTS,
+            "cannot drop \"%s\" because other objects depend on it"
+                .formatted(doomed.get(next).name()),
+            dropFirst(views),
+            null);
+      }
+      doomed.addAll(views);
+    }
+    return doomed.stream().map(Table::id).toList();
+  }
+
+  private List<Table> on(Table table) {
+    return scope.snapshot().viewsOn(scope.storedName(table));
+  }
+
+  private static String dropFirst(List<Table> views) {
+    return "Drop these views first: "
+        + String.join(", ", views.stream().map(Table::name).toList())
+        + ".";
+  }
+}

@@ -1,0 +1,95 @@
+package org.geoquilt.session.dml;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.catalog.TableRule;
+import org.geoquilt.cluster.gateway.Query;
+import org.geoquilt.cluster.gateway.QueryDriver;
+import org.geoquilt.cluster.gateway.QueryRequest;
+import org.geoquilt.cluster.write.Load;
+import org.geoquilt.data.format.TextFormat;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Aggregate;
+import org.geoquilt.plan.Limit;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.Scan;
+import org.geoquilt.session.state.Cancellation;
+import org.geoquilt.sql.decorrelation.Plans;
+
+/** Searches a table for two rows with the same key, by a query like any other. */
+public record DuplicateKeys(
+    QueryDriver driver, Cancellation interruption, String user, String application)
+    implements Load.KeySearch {
+  /** Whether these rows have a key that is more than a number yet to be given. */
+  static boolean arePossible(Table table, Batch rows) {
+    return table.rules(TableRule.Key.class).stream()
+        .anyMatch(
+            key ->
+                Column.positions(table.columns(), key.columns()).stream()
+                    .noneMatch(
+                        i ->
+                            table.columns().get(i).serial()
+                                && isAllNull(rows.column(i), rows.size())));
+  }
+
+  private static boolean isAllNull(Vector values, int size) {
+    return IntStream.range(0, size).allMatch(values::isNull);
+  }
+
+  @Override
+  public void run(Table table, Snapshot snapshot) {
+    for (TableRule.Key key : table.rules(TableRule.Key.class)) {
+      Plan plan = firstDuplicate(table, key);
+      String text = "-- search for duplicates in " + key.name();
+      try (Query query = driver.start(new QueryRequest(plan, snapshot, user, application, text))) {
+        Runnable stopListening = interruption.listen(query::cancel);
+        try {
+          for (Batch rows = query.next(); rows != null; rows = query.next()) {
+            if (rows.size() > 0) {
+              throw violation(key, plan.types(), rows);
+            }
+          }
+        } finally {
+          stopListening.run();
+        }
+      }
+    }
+  }
+
+  private static Plan firstDuplicate(Table table, TableRule.Key key) {
+    List<Integer> positions = Column.positions(table.columns(), key.columns());
+    List<Type> types = positions.stream().map(i -> table.columns().get(i).type()).toList();
+    Plan scan = new Scan(table.id(), table.name(), positions, types, Expr.TRUE);
+    List<Expr> known =
+        Plans.columns(scan).stream().map(c -> Functions.call("is_not_null", c)).toList();
+    Plan groups =
+        new Aggregate(
+            Plans.filter(scan, Expr.and(known)),
+            Plans.range(0, types.size()),
+            List.of(Plans.call("count", Type.BIGINT)));
+    Expr repeated = Functions.call(">", Plans.lastColumn(groups), Plans.bigint(1));
+    return new Limit(Plans.filter(groups, repeated), 0, 1);
+  }
+
+  private static SqlException violation(TableRule.Key key, List<Type> types, Batch rows) {
+    List<String> values =
+        IntStream.range(0, key.columns().size())
+            .mapToObj(i -> TextFormat.print(types.get(i), rows.column(i).get(0)))
+            .toList();
+    return new SqlException(
+        SqlState.UNIQUE_VIOLATION,
+        "duplicate key value violates unique constraint \"" + key.name() + "\"",
+        "Key (%s)=(%s) occurs more than once. Nothing was changed."
+            .formatted(String.join(", ", key.columns()), String.join(", ", values)),
+        null);
+  }
+}

@@ -1,0 +1,108 @@
+package org.geoquilt.session.state;
+
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+
+/**
+ * Stops a session's work from another thread: for a cancel request, a timeout or a lost client.
+ *
+ * <p>It stops all the session's open queries, since the error ends their transaction anyway, and it
+ * does so directly, so that the workers are freed even while the session's own thread is blocked on
+ * a client that does not read. No thread is interrupted: a commit that has begun runs to its end.
+ */
+public final class Cancellation {
+  private static final ScheduledThreadPoolExecutor TIMER =
+      new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().daemon().name("timeouts").factory());
+
+  static {
+    TIMER.setRemoveOnCancelPolicy(true);
+  }
+
+  private final Set<Consumer<SqlException>> listeners = new HashSet<>();
+  private boolean working;
+  private boolean disconnected;
+  private long statement;
+  private Future<?> timeout;
+  private volatile SqlException reason;
+
+  /** A statement, or a step of one, begins. Zero means that it has no time limit. */
+  public synchronized void begin(Duration limit) {
+    stopTimer();
+    working = true;
+    long current = ++statement;
+    if (!limit.isZero()) {
+      timeout = TIMER.schedule(() -> expire(current), limit.toMillis(), TimeUnit.MILLISECONDS);
+    }
+  }
+
+  /** From now on there is nothing to cancel, and a late request is ignored. */
+  public synchronized void end() {
+    stopTimer();
+    working = false;
+    if (!disconnected) {
+      reason = null;
+    }
+  }
+
+  public synchronized void cancel(SqlException why) {
+    if (working) {
+      stop(why);
+    }
+  }
+
+  public synchronized void disconnect() {
+    disconnected = true;
+    stop(new SqlException(SqlState.QUERY_CANCELED, "connection to client lost"));
+  }
+
+  /** Throws if the work should stop. */
+  public void check() {
+    SqlException stopped = reason;
+    if (stopped != null) {
+      throw stopped;
+    }
+  }
+
+  /** Tells the listener, which must not block, when the work should stop. Returns its removal. */
+  public synchronized Runnable listen(Consumer<SqlException> listener) {
+    listeners.add(listener);
+    if (reason != null) {
+      listener.accept(reason);
+    }
+    return () -> forget(listener);
+  }
+
+  private synchronized void forget(Consumer<SqlException> listener) {
+    listeners.remove(listener);
+  }
+
+  private synchronized void expire(long expired) {
+    if (working && expired == statement) {
+      stop(
+          new SqlException(
+              SqlState.QUERY_CANCELED, "canceling statement due to statement timeout"));
+    }
+  }
+
+  private void stop(SqlException why) {
+    if (reason == null) {
+      reason = why;
+      List.copyOf(listeners).forEach(listener -> listener.accept(why));
+    }
+  }
+
+  private void stopTimer() {
+    if (timeout != null) {
+      timeout.cancel(false);
+      timeout = null;
+    }
+  }
+}

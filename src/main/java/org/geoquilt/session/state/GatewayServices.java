@@ -1,0 +1,14 @@
+package org.geoquilt.session.state;
+
+import org.geoquilt.cluster.controller.ControlClient;
+import org.geoquilt.cluster.gateway.QueryDriver;
+import org.geoquilt.cluster.write.LoadFactory;
+import org.geoquilt.metadata.Catalog;
+
+/** The parts of a gateway that all its sessions share. */
+public record GatewayServices(
+    Catalog catalog,
+    QueryDriver driver,
+    LoadFactory loader,
+    ControlClient control,
+    StatementObserver activity) {}

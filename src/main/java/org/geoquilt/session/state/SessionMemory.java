@@ -1,0 +1,72 @@
+package org.geoquilt.session.state;
+
+import com.google.common.util.concurrent.AtomicLongMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.sql.statement.Statement;
+
+/**
+ * What one session makes the gateway keep between statements, or while it waits for the rest of a
+ * message. All the sessions of a user share one limit, so that user runs out and nobody else.
+ */
+public final class SessionMemory implements AutoCloseable {
+  private static final long BYTES_OF_A_USER = Runtime.getRuntime().maxMemory() / 4;
+
+  /** Besides its text: the objects of a token, and those of anything else that is kept. */
+  private static final long TOKEN_BYTES = 80;
+
+  private static final long KEEPING_BYTES = 256;
+
+  /** For the whole process, as the heap is. */
+  private static final AtomicLongMap<String> USED = AtomicLongMap.create();
+
+  private final String user;
+  private final IdentityHashMap<Object, Long> kept = new IdentityHashMap<>();
+
+  public SessionMemory(String user) {
+    this.user = user;
+  }
+
+  /** Counts the bytes until the thing is released. Throws 53200 if they are too many. */
+  public void keep(Object thing, long bytes) {
+    long counted = bytes + KEEPING_BYTES;
+    if (USED.addAndGet(user, counted) > BYTES_OF_A_USER) {
+      USED.addAndGet(user, -counted);
+      throw new SqlException(
+          SqlState.OUT_OF_MEMORY,
+          "out of memory: the messages, prepared statements and cursors of \"%s\" would take more than %d MiB of this gateway"
+              .formatted(user, BYTES_OF_A_USER >> 20),
+          "Close some, or send large values by COPY.",
+          null);
+    }
+    kept.merge(thing, counted, Long::sum);
+  }
+
+  /** What a statement takes once it is parsed. */
+  public static long sizeOf(Statement statement) {
+    return switch (statement) {
+      case Statement.Explain explain -> sizeOf(explain.statement());
+      case Statement.Plannable plannable ->
+          plannable.query().tokens().stream()
+              .mapToLong(token -> TOKEN_BYTES + token.text().length())
+              .sum();
+      case null, default -> 0;
+    };
+  }
+
+  /** It does nothing for null, or for a thing that is not kept. */
+  public void release(Object thing) {
+    Long counted = kept.remove(thing);
+    if (counted != null) {
+      USED.addAndGet(user, -counted);
+    }
+  }
+
+  @Override
+  public void close() {
+    List.copyOf(kept.keySet()).forEach(this::release);
+    USED.removeIfZero(user);
+  }
+}

@@ -1,0 +1,146 @@
+package org.geoquilt.session.state;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+
+/**
+ * A run-time parameter. One that would change answers in a way that Geoquilt cannot follow refuses
+ * the value; one that only tunes PostgreSQL accepts anything and has no effect.
+ *
+ * @param reported whether the protocol tells clients of its value
+ * @param follows which values are honoured, given in lower case
+ * @param fixed whether all those values mean the same as the initial one, which is then kept
+ */
+public record Setting(
+    String name, String initial, boolean reported, Predicate<String> follows, boolean fixed) {
+  /** The release of PostgreSQL whose dialect and catalog Geoquilt follows. */
+  static final String SERVER_VERSION = "15.0";
+
+  public static final String APPLICATION_NAME = "application_name";
+  public static final String STATEMENT_TIMEOUT = "statement_timeout";
+  public static final String IDLE_TIMEOUT = "idle_session_timeout";
+  public static final String BUSY_TIMEOUT = "idle_in_transaction_session_timeout";
+  static final String LOAD_LABEL = "geoquilt.load_label";
+  static final String READ_ONLY = "transaction_read_only";
+  static final String ISOLATION = "transaction_isolation";
+  static final String USER = "session_authorization";
+  static final String SUPERUSER = "is_superuser";
+
+  private static final String ON = "on|true|yes|1";
+  private static final Pattern DURATION =
+      Pattern.compile("(\\d{1,9}(?:\\.\\d+)?)\\s*(|ms|s|min|h|d)");
+  private static final Map<String, Integer> MILLIS =
+      Map.of("", 1, "ms", 1, "s", 1000, "min", 60_000, "h", 3_600_000, "d", 86_400_000);
+
+  public static final Map<String, Setting> KNOWN =
+      List.of(
+              new Setting(APPLICATION_NAME, "", true, _ -> true, false),
+              reported(USER, "", "(?!)"),
+              new Setting("role", "none", false, "none"::equals, true),
+              free("password_encryption", "scram-sha-256", "scram-sha-256"),
+              free(STATEMENT_TIMEOUT, "0", DURATION.pattern()),
+              free(IDLE_TIMEOUT, "12h", DURATION.pattern()),
+              free(BUSY_TIMEOUT, "1h", DURATION.pattern()),
+              free(LOAD_LABEL, "", "(?s).{0,200}"),
+              free("default_" + READ_ONLY, "off", ON + "|off|false|no|0"),
+              free("default_" + ISOLATION, "read committed", "read (un)?committed|repeatable read"),
+              free("client_min_messages", "notice", "debug[1-5]?|log|info|notice|warning|error"),
+              free("search_path", "\"$user\", public", "(.*, *)?\"?public\"? *(,.*)?|(\"\")?"),
+              free("extra_float_digits", "1", "[1-3]"),
+              free("bytea_output", "hex", "hex"),
+              reported("server_version", SERVER_VERSION, ""),
+              reported("server_encoding", "UTF8", ""),
+              reported("client_encoding", "UTF8", "utf-?8|unicode|sql_ascii"),
+              reported("DateStyle", "ISO, MDY", "iso(, *(mdy|ymd))?"),
+              reported("IntervalStyle", "postgres", "postgres"),
+              reported("TimeZone", "UTC", "(etc/)?(utc|gmt|uct|zulu)([+-]0+(:00)?)?|0"),
+              reported("integer_datetimes", "on", ""),
+              reported("standard_conforming_strings", "on", ON),
+              reported(SUPERUSER, "off", "(?!)"),
+              reported("in_hot_standby", "off", ""),
+              free("server_version_num", "150000", "150000"),
+              free("max_identifier_length", "63", "63"),
+              free("max_index_keys", "32", "32"),
+              free("lc_collate", "C", "c"))
+          .stream()
+          .collect(Collectors.toUnmodifiableMap(each -> key(each.name), each -> each));
+
+  /** PostgreSQL's tuning, which scripts written for it may set. */
+  private static final Pattern IGNORED =
+      Pattern.compile(
+          "(enable|jit|max_parallel|min_parallel|parallel|log|lc)_\\w+|\\w+_(mem|cost|timeout)|jit"
+              + "|synchronous_commit|row_security|check_function_bodies|xmloption"
+              + "|escape_string_warning|default_(tablespace|table_access_method)|.+\\..+");
+
+  private static Setting free(String name, String initial, String values) {
+    return new Setting(name, initial, false, Pattern.compile(values).asMatchPredicate(), false);
+  }
+
+  private static Setting reported(String name, String initial, String synonyms) {
+    return new Setting(name, initial, true, Pattern.compile(synonyms).asMatchPredicate(), true);
+  }
+
+  static String key(String name) {
+    return name.toLowerCase(Locale.ROOT);
+  }
+
+  /** Whether it lasts for one transaction, and starts from the default of the same name. */
+  static boolean isMode(String name) {
+    return key(name).equals(READ_ONLY) || key(name).equals(ISOLATION);
+  }
+
+  static Setting named(String name) {
+    Setting known = KNOWN.get(isMode(name) ? "default_" + key(name) : key(name));
+    if (known != null) {
+      return known;
+    }
+    if (key(name).startsWith("geoquilt.") || !IGNORED.matcher(key(name)).matches()) {
+      throw unrecognized(name);
+    }
+    return new Setting(key(name), "", false, _ -> true, false);
+  }
+
+  /** Whether it is an application's own, which exists only once it has been set. */
+  static boolean isCustom(String key) {
+    return key.contains(".") && !key.startsWith("postgis.");
+  }
+
+  static SqlException unrecognized(String name) {
+    return new SqlException(
+        SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + name + "\"");
+  }
+
+  /** The value to keep when this one is asked for. */
+  String accept(String value) {
+    if (!follows.test(key(value))) {
+      throw fixed
+          ? SqlException.unsupported("setting " + name + " to \"" + value + "\"")
+          : new SqlException(
+              SqlState.INVALID_PARAMETER_VALUE,
+              "invalid value for parameter \"" + name + "\": \"" + value + "\"");
+    }
+    return fixed ? initial : value;
+  }
+
+  static boolean isOn(String value) {
+    return key(value).matches(ON);
+  }
+
+  /** An accepted duration; without a unit it is in milliseconds. */
+  static Duration duration(String value) {
+    Matcher parts = DURATION.matcher(key(value));
+    if (!parts.matches()) {
+      throw new IllegalArgumentException("not a duration: " + value);
+    }
+    return Duration.ofMillis(
+        Math.round(Double.parseDouble(parts.group(1)) * MILLIS.get(parts.group(2))));
+  }
+}

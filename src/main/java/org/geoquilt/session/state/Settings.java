@@ -1,0 +1,156 @@
+package org.geoquilt.session.state;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.session.system.SystemView;
+
+/** A session's parameters. As in PostgreSQL, a transaction that aborts takes its changes back. */
+public final class Settings {
+  /** Of all names and values together. */
+  private static final int MAX_CHARACTERS = 16_384;
+
+  private final Map<String, String> initial = new HashMap<>();
+  private final Map<String, String> local = new HashMap<>();
+  private final Map<String, String> reported = new HashMap<>();
+  private Map<String, String> current;
+  private Map<String, String> committed;
+  private String database;
+
+  public Settings(Map<String, String> startup, String user, boolean isAdministrator) {
+    Setting.KNOWN.forEach((key, setting) -> initial.put(key, setting.initial()));
+    startup.forEach(this::initialize);
+    initial.put(Setting.USER, user);
+    initial.put(Setting.SUPERUSER, isAdministrator ? "on" : "off");
+    current = Map.copyOf(initial);
+    committed = current;
+  }
+
+  private void initialize(String name, String value) {
+    switch (Setting.key(name)) {
+      case "user" -> {} // The login has settled it.
+
+      case "database" -> database = value;
+      // Drivers send their machine's zone unasked. They are told that it is UTC, and every
+      // timestamp that they get carries its offset.
+      case "timezone" -> {}
+      default -> initial.put(Setting.key(name), Setting.named(name).accept(value));
+    }
+  }
+
+  /** There is one database, which answers to any name. */
+  String database() {
+    return database == null ? get(Setting.USER) : database;
+  }
+
+  public String get(String name) {
+    String key = Setting.key(name);
+    String value =
+        local.getOrDefault(key, Setting.isMode(key) ? get("default_" + key) : current.get(key));
+    if (value == null && Setting.isCustom(key)) {
+      throw Setting.unrecognized(name);
+    }
+    return value == null ? Setting.named(name).initial() : value;
+  }
+
+  public Duration duration(String name) {
+    return Setting.duration(get(name));
+  }
+
+  /** A null value resets it. A local one lasts until the transaction ends. */
+  public void set(String name, String value, boolean isLocal) {
+    Setting setting = Setting.named(name);
+    String key = Setting.key(name);
+    if ((value != null || !current.containsKey(key))
+        && characters() + key.length() + String.valueOf(value).length() > MAX_CHARACTERS) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a session's parameters can have " + MAX_CHARACTERS + " characters in all");
+    }
+    String accepted = value == null ? initial.getOrDefault(key, "") : setting.accept(value);
+    if (isLocal || Setting.isMode(key)) {
+      local.put(key, accepted);
+    } else {
+      local.remove(key);
+      current = with(current, key, accepted);
+    }
+  }
+
+  private long characters() {
+    return Stream.of(current, local)
+        .flatMap(values -> values.entrySet().stream())
+        .mapToLong(each -> each.getKey().length() + each.getValue().length())
+        .sum();
+  }
+
+  public void resetAll() {
+    local.clear();
+    current = Map.copyOf(initial);
+  }
+
+  /** The label for the next load, or null. */
+  String loadLabel() {
+    String label = get(Setting.LOAD_LABEL);
+    return label.isEmpty() ? null : label;
+  }
+
+  /**
+   * Uses the label up. A load does that however it ends, so no other load can be mistaken for it.
+   */
+  public String takeLoadLabel() {
+    String label = loadLabel();
+    local.remove(Setting.LOAD_LABEL);
+    initial.put(Setting.LOAD_LABEL, "");
+    current = with(current, Setting.LOAD_LABEL, "");
+    committed = with(committed, Setting.LOAD_LABEL, "");
+    return label;
+  }
+
+  public void commit() {
+    local.clear();
+    committed = current;
+  }
+
+  public void rollback() {
+    local.clear();
+    current = committed;
+  }
+
+  public SystemView view() {
+    return new SystemView(
+        "pg_catalog",
+        "pg_settings",
+        "name text, setting text",
+        () ->
+            all().entrySet().stream().map(each -> SystemView.row(each.getKey(), each.getValue())));
+  }
+
+  private SortedMap<String, String> all() {
+    SortedMap<String, String> all = new TreeMap<>();
+    current.keySet().forEach(key -> all.put(Setting.named(key).name(), get(key)));
+    return all;
+  }
+
+  /** The reported parameters whose values the client has not been told yet. */
+  public Map<String, String> takeChanges() {
+    Map<String, String> changes = new TreeMap<>();
+    Setting.KNOWN.forEach(
+        (key, setting) -> {
+          if (setting.reported() && !get(key).equals(reported.put(key, get(key)))) {
+            changes.put(setting.name(), get(key));
+          }
+        });
+    return changes;
+  }
+
+  private static Map<String, String> with(Map<String, String> values, String key, String value) {
+    Map<String, String> changed = new HashMap<>(values);
+    changed.put(key, value);
+    return changed;
+  }
+}

@@ -1,0 +1,207 @@
+package org.geoquilt.session.state;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
+import org.geoquilt.catalog.Role;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.cluster.write.Load;
+import org.geoquilt.data.format.Quoting;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.metadata.LoadSignature;
+import org.geoquilt.metadata.SnapshotPin;
+import org.geoquilt.session.ddl.UserChanges;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One transaction's hold on the cluster: nothing while it only reads, and from its first write a
+ * pinned snapshot and a load. Under REPEATABLE READ the snapshot is pinned at its first read.
+ */
+public final class Transaction implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Transaction.class);
+  private static final int SPARE_SNAPSHOTS = 10;
+
+  private final GatewayServices services;
+  private final Settings settings;
+  private final AccessControl access;
+  private final Instant started = Instant.now();
+
+  private SnapshotPin pin;
+  private Load load;
+  private UserChanges userChanges;
+  private boolean changesRows;
+  private LoadSignature signature;
+
+  public Transaction(GatewayServices services, Settings settings, AccessControl access) {
+    this.access = access;
+    this.services = services;
+    this.settings = settings;
+    signature = LoadSignature.of(access.name());
+  }
+
+  public AccessControl access() {
+    return access;
+  }
+
+  Instant started() {
+    return started;
+  }
+
+  /** Whether its statements read {@link #definitions} and {@link #contents}, and not the latest. */
+  public boolean hasOwnSnapshot() {
+    return pin != null || settings.get(Setting.ISOLATION).equalsIgnoreCase("repeatable read");
+  }
+
+  /** Its tables, for looking up names: rows that it has written may be missing. */
+  Snapshot definitions() {
+    Snapshot base = pinned();
+    return load == null ? base : new Snapshot(base.version(), load.tables(), base.layout());
+  }
+
+  /** Its tables with all its own changes, which this sends to the workers. */
+  Snapshot contents() {
+    return load == null ? pinned() : load.snapshot();
+  }
+
+  /** The load, for a statement that creates or drops tables. */
+  public Load load(String command) {
+    requireWritable(command);
+    requireOneKind(userChanges);
+    if (load == null) {
+      load = services.loader().begin(pinned(), settings.loadLabel());
+    }
+    return load;
+  }
+
+  /** For a statement that changes users. */
+  public UserChanges userChanges() {
+    requireWritable("a change of users");
+    requireOneKind(load);
+    if (userChanges == null) {
+      userChanges = new UserChanges(services.catalog().users(), access);
+    }
+    return userChanges;
+  }
+
+  /** Tables and users are committed apart, so a transaction could be left with half its changes. */
+  private static void requireOneKind(Object otherKind) {
+    if (otherKind != null) {
+      throw SqlException.unsupported("changing tables and users in one transaction");
+    }
+  }
+
+  /** For a command that commits by itself, and so could not be rolled back with the rest. */
+  public void requireUnused(String command, boolean inBlock) {
+    requireWritable(command);
+    requireAlone(command, inBlock);
+  }
+
+  public void requireAlone(String command, boolean inBlock) {
+    if (inBlock || load != null || userChanges != null) {
+      throw new SqlException(
+          SqlState.ACTIVE_TRANSACTION, command + " cannot run inside a transaction block");
+    }
+  }
+
+  private void requireWritable(String command) {
+    if (Setting.isOn(settings.get(Setting.READ_ONLY))) {
+      throw new SqlException(
+          SqlState.READ_ONLY_TRANSACTION,
+          "cannot execute " + command + " in a read-only transaction");
+    }
+  }
+
+  /** The load, for a statement that adds rows to these tables or removes some. */
+  public Load loadOfRows(String command, String... tables) {
+    Load begun = load(command);
+    changesRows = true;
+    signature = signature.plusTables(List.of(tables));
+    return begun;
+  }
+
+  /** Adds something that the client sent to what a retry must send too. */
+  public void sign(UnaryOperator<LoadSignature> addition) {
+    signature = addition.apply(signature);
+  }
+
+  /**
+   * If this takes the snapshot, nothing has seen it yet, so one that is doomed is exchanged. The
+   * last resort for rows that were compacted together with newer ones is to delete each.
+   */
+  public void truncate(
+      List<String> tables, ToLongFunction<String> ids, Consumer<String> deleteAll) {
+    for (int spare = pin == null ? SPARE_SNAPSHOTS : 0; ; spare--) {
+      Load begun = loadOfRows("TRUNCATE TABLE", tables.toArray(String[]::new));
+      boolean clear = true;
+      for (String table : tables) {
+        long id = ids.applyAsLong(table);
+        if (spare == 0 && begun.isMixedWithNewerRows(id)) {
+          deleteAll.accept(table);
+        } else {
+          clear &= begun.truncate(id);
+        }
+      }
+      if (clear || spare == 0) {
+        return;
+      }
+      close();
+    }
+  }
+
+  /** Whether it is a load in the sense of {@code geoquilt.load_label}. */
+  public boolean changesRows() {
+    return changesRows;
+  }
+
+  /** Empty if there was nothing to commit. The label may be null. */
+  public Optional<Load.Outcome> commit(String label, Load.KeySearch keys) {
+    if (userChanges != null) {
+      userChanges.commit();
+    }
+    if (load == null) {
+      return Optional.empty();
+    }
+    access.require(Optional.of(Role.LOADER));
+    access.confirm();
+    return Optional.of(commitLoad(label, keys));
+  }
+
+  private Load.Outcome commitLoad(String label, Load.KeySearch keys) {
+    String name = "load " + load.id() + (label == null ? "" : " " + Quoting.forLog(label));
+    try {
+      Load.Outcome outcome = load.commit(label, signature, keys);
+      if (outcome.repeated()) {
+        LOG.info("{} was not repeated: it is version {}", name, outcome.version());
+      } else {
+        LOG.info("{} is version {}, with {} rows", name, outcome.version(), outcome.rows());
+        services.activity().loaded(outcome.rows());
+      }
+      return outcome;
+    } catch (SqlException e) {
+      LOG.warn("{} failed with {}: {}", name, e.state().code(), Quoting.forLog(e.getMessage()));
+      throw e;
+    }
+  }
+
+  private Snapshot pinned() {
+    if (pin == null) {
+      pin = access.pin();
+    }
+    return pin.snapshot();
+  }
+
+  /** Aborts whatever has not been committed. */
+  @Override
+  public void close() {
+    try (SnapshotPin _ = pin;
+        Load _ = load) {
+      pin = null;
+      load = null;
+    }
+  }
+}

@@ -1,0 +1,289 @@
+package org.geoquilt.session.system;
+
+import static org.geoquilt.session.system.SystemView.row;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.type.TypeModifiers;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.expression.ir.Expr.Constant;
+import org.geoquilt.sql.parser.Lexer;
+import org.geoquilt.sql.parser.Tokens;
+import org.geoquilt.sql.parser.TypeName;
+
+/**
+ * One call of a function that reads the catalog. The catalog is small and fixed for the statement,
+ * so each becomes a constant, or a CASE over all the arguments for which it has an answer.
+ */
+record CatalogFunctions(DatabaseView database, List<Expr> arguments) {
+  private static final Pattern IDENTIFIER = Pattern.compile("\"((?:[^\"]|\"\")*+)\"|([^.\\s\"]+)");
+
+  /** Null if there is no such function. */
+  Expr call(String function) {
+    return switch (function) {
+      case "has_schema_privilege", "has_database_privilege" -> privileges().hasPrivilege(1);
+      case "has_table_privilege", "has_any_column_privilege" -> onRelation(1);
+      case "has_column_privilege" -> onRelation(2);
+      case "pg_has_role" -> privileges().hasRole();
+      case "pg_type_is_visible", "pg_function_is_visible" -> new Constant(1L, Type.BOOLEAN);
+      case "pg_relation_is_publishable" -> new Constant(0L, Type.BOOLEAN);
+      case "obj_description",
+          "col_description",
+          "shobj_description",
+          "pg_get_expr",
+          "pg_get_constraintdef",
+          "pg_get_indexdef",
+          "pg_get_viewdef",
+          "pg_get_serial_sequence",
+          "pg_get_statisticsobjdef_columns" ->
+          text(null);
+      case "pg_table_size", "pg_relation_size", "pg_total_relation_size" ->
+          new Constant(null, Type.BIGINT);
+      // Only its result: the statement has moved the counter, if there was any need.
+      case "setval" -> Functions.cast(argument(1), Type.BIGINT);
+      case "pg_size_pretty" ->
+          argument(0) instanceof Constant size && size.value() == null ? text(null) : null;
+      case "information_schema._pg_expandarray", ".n", ".x" -> overIndexColumns(function);
+      case "pg_get_userbyid" -> new Constant(database.user(), Type.NAME);
+      case "pg_encoding_to_char" -> new Constant("UTF8", Type.NAME);
+      case "pg_table_is_visible" ->
+          lookUp(Type.BOOLEAN, 1, relations(each -> row(each.oid(), each.isVisible())));
+      case "format_type" -> formatType();
+      case "regclass" -> regclass(true);
+      case "to_regclass" -> regclass(false);
+      case "regtype" -> regtype();
+      case "regclassout" -> isName() ? argument(0) : regclass(true);
+      case "regtypeout" -> isName() ? argument(0) : regtype();
+      case "regnamespace" ->
+          lookUp(
+              isName() ? Type.OID : Type.TEXT,
+              1,
+              DatabaseView.SCHEMAS.entrySet().stream()
+                  .map(
+                      e ->
+                          isName()
+                              ? row(e.getKey(), e.getValue())
+                              : row(e.getValue(), e.getKey())));
+      case "regproc" -> text(identifiers().getLast());
+      default -> postgis(function);
+    };
+  }
+
+  private Expr postgis(String function) {
+    return switch (function) {
+      case "postgis_version" -> text("3.3 USE_GEOS=1 USE_PROJ=1 USE_STATS=0");
+      case "postgis_lib_version" -> text(PostgisViews.VERSION);
+      case "postgis_full_version" -> text("POSTGIS=\"" + PostgisViews.VERSION + "\" (Geoquilt)");
+      // The releases of GEOS and PROJ to which JTS and Proj4J are closest.
+      case "postgis_geos_version" -> text("3.13.0");
+      case "postgis_proj_version" -> text("4.9.3");
+      case "postgis_typmod_dims" -> ofModifier(Type.INTEGER, shape -> shape.dimensions().count());
+      case "postgis_typmod_srid" -> ofModifier(Type.INTEGER, TypeModifiers.Shape::srid);
+      case "postgis_typmod_type" -> ofModifier(Type.TEXT, CatalogType::title);
+      case "find_srid" -> findSrid();
+      default -> null;
+    };
+  }
+
+  /** NULL for a constant number that is no table's, or no column's. */
+  private Expr onRelation(int objectArguments) {
+    Expr held = privileges().hasPrivilege(objectArguments);
+    List<Expr> object =
+        arguments.subList(arguments.size() - objectArguments - 1, arguments.size() - 1);
+    CatalogFunctions table = new CatalogFunctions(database, object);
+    if (!((table.isName() ? table.regclass(true) : object.getFirst())
+        instanceof Constant(Long oid, Type _))) {
+      return held;
+    }
+    return database.relations().stream()
+            .anyMatch(
+                each -> each.oid() == oid && (objectArguments == 1 || has(each, object.getLast())))
+        ? held
+        : new Constant(null, Type.BOOLEAN);
+  }
+
+  /** PostgreSQL keeps the number of a dropped column, so only one from the catalog is certain. */
+  private static boolean has(PgRelation relation, Expr column) {
+    if (column instanceof Constant(String name, Type _) && !name.equals("oid")) {
+      Column.positions(relation.columns(), List.of(name));
+    } else if (column instanceof Constant(Long number, Type _)) {
+      if (number != 0 && number <= relation.columns().size()) {
+        throw SqlException.unsupported("naming a column by a constant number");
+      }
+      return false;
+    }
+    return true;
+  }
+
+  private PrivilegeFunctions privileges() {
+    return new PrivilegeFunctions(database, arguments);
+  }
+
+  /**
+   * Drivers list a constraint's columns with these. There are no constraints, so they need only
+   * have the right type; on a real array, the cast fails.
+   */
+  private Expr overIndexColumns(String function) {
+    if (argument(0).type() != Type.SMALLINT_ARRAY) {
+      throw SqlException.unsupported("a composite value");
+    }
+    return function.startsWith(".")
+        ? Functions.cast(Functions.cast(argument(0), Type.TEXT), Type.INTEGER)
+        : argument(0);
+  }
+
+  /** It knows the modifiers that some column has, and refuses others. */
+  private Expr formatType() {
+    Stream<Object[]> modified =
+        database
+            .attributes()
+            .map(PgRelation.Attribute::column)
+            .filter(column -> !column.modifiers().isEmpty())
+            .map(column -> new Column("", column.type(), column.modifiers(), false))
+            .distinct()
+            .map(c -> row(c.type().oid(), CatalogType.modifier(c), CatalogType.format(c)));
+    return Functions.call(
+        "coalesce",
+        lookUp(
+            Type.TEXT,
+            2,
+            Stream.concat(
+                modified,
+                Stream.of(
+                    row(Type.BPCHAR.oid(), -1, "bpchar"),
+                    row(Type.BPCHAR_ARRAY.oid(), -1, "bpchar[]")))),
+        Functions.call(
+            "case",
+            Functions.call(
+                ">=", Functions.cast(argument(1), Type.INTEGER), new Constant(0L, Type.INTEGER)),
+            Functions.call("unsupported", text("format_type with a modifier that no column has")),
+            lookUp(Type.TEXT, 1, types(type -> row(type.oid(), type.sqlName())))));
+  }
+
+  /** A name becomes an OID and an OID a name, which is all that a regclass is ever used for. */
+  private Expr regclass(boolean mustExist) {
+    if (!isName()) {
+      return lookUp(Type.TEXT, 1, relations(each -> row(each.oid(), each.name())));
+    }
+    if (!(argument(0) instanceof Constant(String text, Type _))) {
+      return lookUp(Type.OID, 1, relations(each -> row(each.name(), each.oid())));
+    }
+    List<String> path = identifiers();
+    for (PgRelation relation : database.relations()) {
+      boolean inSchema =
+          path.size() == 1 ? relation.isVisible() : path.getFirst().equals(relation.schema());
+      if (inSchema && path.getLast().equals(relation.name())) {
+        return new Constant(relation.oid(), Type.OID);
+      }
+    }
+    if (mustExist) {
+      throw SqlException.noSuchTable(text);
+    }
+    return new Constant(null, Type.OID);
+  }
+
+  private Expr regtype() {
+    if (argument(0) instanceof Constant(String name, Type _)) {
+      return new Constant(
+          (long) TypeName.parse(new Tokens(Lexer.tokens(name))).resolve().oid(), Type.OID);
+    }
+    return isName()
+        ? lookUp(Type.OID, 1, types(type -> row(type.sqlName(), type.oid())))
+        : lookUp(Type.TEXT, 1, types(type -> row(type.oid(), type.sqlName())));
+  }
+
+  private Expr findSrid() {
+    return lookUp(
+        Type.INTEGER,
+        3,
+        spatialAttributes()
+            .flatMap(
+                each ->
+                    Stream.of("public", "")
+                        .map(
+                            schema ->
+                                row(
+                                    schema,
+                                    each.relation().name(),
+                                    each.column().name(),
+                                    CatalogType.shape(each.column()).srid()))));
+  }
+
+  private Expr ofModifier(Type result, Function<TypeModifiers.Shape, Object> property) {
+    return lookUp(
+        result,
+        1,
+        spatialAttributes()
+            .map(PgRelation.Attribute::column)
+            .map(c -> row(CatalogType.modifier(c), property.apply(CatalogType.shape(c)))));
+  }
+
+  /** Each row holds values of the first arguments, then the answer for them. Otherwise NULL. */
+  private Expr lookUp(Type result, int keys, Stream<Object[]> rows) {
+    List<Expr> branches = new ArrayList<>();
+    for (Object[] row : rows.toList()) {
+      List<Expr> matches = new ArrayList<>();
+      for (int key = 0; key < keys; key++) {
+        Type type = row[key] instanceof String ? Type.TEXT : Type.BIGINT;
+        Expr value = Functions.cast(argument(key), type);
+        matches.add(Functions.call("=", value, new Constant(SystemView.box(row[key]), type)));
+      }
+      branches.add(keys == 1 ? matches.getFirst() : Functions.call("and", matches));
+      branches.add(new Constant(SystemView.box(row[keys]), result));
+    }
+    return branches.isEmpty() ? new Constant(null, result) : Functions.call("case", branches);
+  }
+
+  private Stream<PgRelation.Attribute> spatialAttributes() {
+    return database.storedAttributes().filter(each -> each.column().type().isSpatial());
+  }
+
+  private Stream<Object[]> relations(Function<PgRelation, Object[]> row) {
+    return database.relations().stream().map(row);
+  }
+
+  private static Stream<Object[]> types(Function<Type, Object[]> row) {
+    return CatalogType.ALL.stream().map(row);
+  }
+
+  private boolean isName() {
+    return argument(0).type().isString() || argument(0).type() == Type.UNKNOWN;
+  }
+
+  /** The parts of the dotted name that is the first argument. */
+  private List<String> identifiers() {
+    if (!(argument(0) instanceof Constant(String name, Type _))
+        || !IDENTIFIER.matcher(name).find()) {
+      throw SqlException.unsupported("looking up anything but a constant name");
+    }
+    return IDENTIFIER
+        .matcher(name)
+        .results()
+        .map(
+            part ->
+                part.group(1) == null
+                    ? part.group(2).toLowerCase(Locale.ROOT)
+                    : part.group(1).replace("\"\"", "\""))
+        .toList();
+  }
+
+  private Expr argument(int index) {
+    if (index >= arguments.size()) {
+      throw new SqlException(SqlState.UNDEFINED_FUNCTION, "too few arguments for the function");
+    }
+    return arguments.get(index);
+  }
+
+  private static Constant text(String value) {
+    return new Constant(value, Type.TEXT);
+  }
+}

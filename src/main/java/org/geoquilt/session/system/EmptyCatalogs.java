@@ -1,0 +1,57 @@
+package org.geoquilt.session.system;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The catalogs of what Geoquilt does not have. Tools join them with the others all the same. */
+final class EmptyCatalogs {
+  static final List<SystemView> VIEWS =
+      List.of(
+          empty("pg_am", "oid oid, amname name, amtype char"),
+          empty("pg_attrdef", "oid oid, adrelid oid, adnum int2, adbin text"),
+          empty("pg_collation", "oid oid, collname name, collnamespace oid"),
+          empty(
+              "pg_constraint",
+              """
+              oid oid, conname name, connamespace oid, contype char, condeferrable bool,
+              condeferred bool, convalidated bool, conrelid oid, contypid oid, conindid oid,
+              conparentid oid, confrelid oid, confupdtype char, confdeltype char, conkey _int2,
+              confkey _int2, conbin text
+              """),
+          empty(
+              "pg_depend", "classid oid, objid oid, refobjid oid, refobjsubid int4, deptype char"),
+          empty("pg_description", "objoid oid, classoid oid, objsubid int4, description text"),
+          empty("pg_enum", "oid oid, enumtypid oid, enumsortorder float4, enumlabel name"),
+          empty("pg_inherits", "inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool"),
+          empty(
+              "pg_policy",
+              """
+              oid oid, polname name, polrelid oid, polcmd char, polpermissive bool, polroles _oid,
+              polqual text, polwithcheck text
+              """),
+          empty("pg_publication", "oid oid, pubname name, puballtables bool"),
+          empty("pg_publication_namespace", "oid oid, pnpubid oid, pnnspid oid"),
+          empty(
+              "pg_publication_rel",
+              "oid oid, prpubid oid, prrelid oid, prqual text, prattrs _int2"),
+          empty(
+              "pg_sequence",
+              """
+              seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8, seqmax int8,
+              seqmin int8, seqcache int8, seqcycle bool
+              """),
+          empty(
+              "pg_statistic_ext",
+              """
+              oid oid, stxrelid oid, stxname name, stxnamespace oid, stxstattarget int4,
+              stxkeys _int2, stxkind _text
+              """),
+          empty("pg_tablespace", "oid oid, spcname name"),
+          empty("pg_trigger", "oid oid, tgrelid oid, tgname name, tgisinternal bool"));
+
+  private EmptyCatalogs() {}
+
+  private static SystemView empty(String name, String layout) {
+    return new SystemView("pg_catalog", name, layout, Stream::empty);
+  }
+}

@@ -1,0 +1,58 @@
+package org.geoquilt.session.system;
+
+import static org.geoquilt.session.system.SystemView.row;
+
+import java.util.List;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.TypeModifiers;
+import org.geoquilt.session.system.PgRelation.Attribute;
+
+/** The SQL standard's views of schemas, tables and columns. */
+record InformationSchema(DatabaseView database) {
+  private static final String SCHEMA = "information_schema";
+
+  List<SystemView> views() {
+    return List.of(
+        new SystemView(
+            SCHEMA,
+            "schemata",
+            "catalog_name name, schema_name name",
+            () -> DatabaseView.SCHEMAS.keySet().stream().map(name -> row(database.name(), name))),
+        new SystemView(
+            SCHEMA,
+            "tables",
+            "table_catalog name, table_schema name, table_name name, table_type varchar",
+            () -> database.relations().stream().map(this::table)),
+        new SystemView(
+            SCHEMA,
+            "columns",
+            """
+            table_catalog name, table_schema name, table_name name, column_name name,
+            ordinal_position int4, column_default varchar=null, is_nullable varchar,
+            data_type varchar, character_maximum_length int4, udt_name name
+            """,
+            () -> database.attributes().map(this::column)));
+  }
+
+  private Object[] table(PgRelation table) {
+    return row(
+        database.name(), table.schema(), table.name(), table.isTable() ? "BASE TABLE" : "VIEW");
+  }
+
+  private Object[] column(Attribute attribute) {
+    Column column = attribute.column();
+    String type = column.type().element() == null ? column.type().sqlName() : "ARRAY";
+    return row(
+        database.name(),
+        attribute.relation().schema(),
+        attribute.relation().name(),
+        column.name(),
+        attribute.number(),
+        column.notNull() ? "NO" : "YES",
+        column.type().isSpatial() ? "USER-DEFINED" : type,
+        TypeModifiers.of(column) instanceof TypeModifiers.Length length
+            ? length.characters()
+            : null,
+        CatalogType.name(column.type()));
+  }
+}

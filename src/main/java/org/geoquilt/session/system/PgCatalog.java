@@ -1,0 +1,165 @@
+package org.geoquilt.session.system;
+
+import static org.geoquilt.session.system.SystemView.row;
+
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.geoquilt.catalog.TableRule;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.session.system.PgRelation.Attribute;
+import org.geoquilt.sql.Planner;
+
+/** The tables of {@code pg_catalog} that have rows, with the columns that tools read. */
+record PgCatalog(DatabaseView database) {
+  private static final long FIRST_INDEX_OID = 1L << 31;
+
+  List<SystemView> views() {
+    return List.of(
+        view(
+            "pg_namespace",
+            "oid oid, nspname name, nspowner oid=10, nspacl _text=null",
+            () -> DatabaseView.SCHEMAS.entrySet().stream().map(e -> row(e.getValue(), e.getKey()))),
+        view(
+            "pg_class",
+            """
+            oid oid, relname name, relnamespace oid, reltype oid=0, reloftype oid=0,
+            relowner oid=10, relam oid=0, reltablespace oid=0, relpages int4=0, reltuples float4,
+            reltoastrelid oid=0, relhasindex bool=f, relisshared bool=f, relpersistence char=p,
+            relkind char, relnatts int2, relchecks int2=0, relhasrules bool=f,
+            relhastriggers bool=f, relhassubclass bool=f, relrowsecurity bool=f,
+            relforcerowsecurity bool=f, relispopulated bool=t, relreplident char=d,
+            relispartition bool=f, relacl _text=null, reloptions _text=null, relpartbound text=null
+            """,
+            () -> database.relations().stream().map(PgCatalog::relation)),
+        view(
+            "pg_attribute",
+            """
+            attrelid oid, attname name, atttypid oid, attstattarget int4=-1, attlen int2,
+            attnum int2, attndims int4=0, atttypmod int4, attstorage char=p, attcompression char=,
+            attnotnull bool, atthasdef bool=f, atthasmissing bool=f, attidentity char,
+            attgenerated char, attisdropped bool=f, attislocal bool=t, attinhcount int4=0,
+            attcollation oid=0, attacl _text=null, attoptions _text=null, attfdwoptions _text=null
+            """,
+            () -> Stream.concat(database.attributes(), rowIds()).map(PgCatalog::attribute)),
+        view(
+            "pg_type",
+            """
+            oid oid, typname name, typnamespace oid, typowner oid=10, typlen int2, typtype char=b,
+            typcategory char, typisdefined bool=t, typdelim char=,, typrelid oid=0, typelem oid,
+            typarray oid, typinput text, typnotnull bool=f, typbasetype oid=0, typtypmod int4=-1,
+            typndims int4=0, typcollation oid=0, typdefault text=null, typacl _text=null
+            """,
+            () -> CatalogType.ALL.stream().map(PgCatalog::type)),
+        view(
+            "pg_index",
+            """
+            indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool=t,
+            indisprimary bool=t, indisclustered bool=f, indisvalid bool=t, indisreplident bool=f,
+            indkey _int2, indclass _oid=null, indoption _int2=null, indexprs text=null,
+            indpred text=null
+            """,
+            () -> database.tables().stream().flatMap(PgCatalog::key)),
+        view(
+            "pg_database",
+            """
+            oid oid=5, datname name, datdba oid=10, encoding int4=6, datlocprovider char=c,
+            datistemplate bool=f, datallowconn bool=t, datconnlimit int4=-1, dattablespace oid=0,
+            datcollate text=C, datctype text=C, daticulocale text=null, datacl _text=null
+            """,
+            () -> Stream.<Object[]>of(row(database.name()))),
+        view(
+            "pg_tables",
+            "schemaname name=public, tablename name, tableowner name",
+            () ->
+                database.tables().stream()
+                    .filter(PgRelation::isTable)
+                    .map(table -> row(table.name(), database.user()))),
+        // Tools look for these two to learn whether PostGIS is there, and in which schema.
+        view(
+            "pg_proc",
+            "oid oid=16500, proname name, pronamespace oid=2200, prokind char=f",
+            () -> Stream.<Object[]>of(row("postgis_version"))),
+        view(
+            "pg_extension",
+            "oid oid=16399, extname name=postgis, extnamespace oid=2200, extversion text",
+            () -> Stream.<Object[]>of(row(PostgisViews.VERSION))));
+  }
+
+  /** A system column, which tools skip by its negative number unless they ask for it by name. */
+  private Stream<Attribute> rowIds() {
+    Column rowId = new Column(Planner.OID_COLUMN, Type.BIGINT);
+    return database.tables().stream()
+        .filter(table -> !table.kind().equals("v"))
+        .filter(table -> table.columns().stream().noneMatch(c -> c.name().equals(rowId.name())))
+        .map(table -> new Attribute(table, -2, rowId));
+  }
+
+  private static SystemView view(String name, String layout, Supplier<Stream<Object[]>> rows) {
+    return new SystemView("pg_catalog", name, layout, rows);
+  }
+
+  private static Object[] relation(PgRelation relation) {
+    return row(
+        relation.oid(),
+        relation.name(),
+        DatabaseView.SCHEMAS.get(relation.schema()),
+        (double) (float) relation.rows(),
+        relation.kind(),
+        relation.columns().size());
+  }
+
+  private static Object[] attribute(Attribute attribute) {
+    Column column = attribute.column();
+    List<TableRule> rules = attribute.relation().rules();
+    boolean generated =
+        rules.stream()
+            .anyMatch(
+                rule ->
+                    rule instanceof TableRule.Generated how && how.column().equals(column.name()));
+    return row(
+        attribute.relation().oid(),
+        column.name(),
+        column.type().oid(),
+        CatalogType.length(column.type()),
+        attribute.number(),
+        CatalogType.modifier(column),
+        column.notNull(),
+        rules.contains(new TableRule.Identity(column.name())) ? "a" : column.serial() ? "d" : "",
+        generated ? "s" : "");
+  }
+
+  private static Stream<Object[]> key(PgRelation table) {
+    List<Long> key = table.key().stream().map(Long::valueOf).toList();
+    return key.isEmpty()
+        ? Stream.empty()
+        : Stream.<Object[]>of(
+            row(FIRST_INDEX_OID + table.oid(), table.oid(), key.size(), key.size(), key));
+  }
+
+  private static Object[] type(Type type) {
+    boolean isArray = type.element() != null;
+    Type scalar = isArray ? type.element() : type;
+    return row(
+        type.oid(),
+        CatalogType.name(type),
+        DatabaseView.SCHEMAS.get(
+            scalar.isSpatial() || scalar == Type.BOX2D ? "public" : "pg_catalog"),
+        CatalogType.length(type),
+        category(type),
+        isArray ? scalar.oid() : 0,
+        CatalogType.arrayOid(type),
+        isArray ? "array_in" : CatalogType.name(type) + "in");
+  }
+
+  private static String category(Type type) {
+    return switch (type) {
+      case BOOLEAN -> "B";
+      case SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, NUMERIC, OID -> "N";
+      case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> "D";
+      case INTERVAL -> "T";
+      default -> type.isString() ? "S" : type.element() != null ? "A" : "U";
+    };
+  }
+}

@@ -1,0 +1,68 @@
+package org.geoquilt.session.system;
+
+import static org.geoquilt.session.system.SystemView.row;
+
+import com.google.common.base.Suppliers;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Supplier;
+import org.geoquilt.crs.CrsTables;
+import org.geoquilt.data.type.Dimensions;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.type.TypeModifiers;
+import org.geoquilt.session.system.PgRelation.Attribute;
+
+/** PostGIS's lists of spatial columns and of reference systems. */
+record PostgisViews(DatabaseView database) {
+  /** The release whose behaviour Geoquilt follows. */
+  static final String VERSION = "3.3.0";
+
+  private static final Supplier<List<Object[]>> SYSTEMS =
+      Suppliers.memoize(PostgisViews::readSystems);
+
+  List<SystemView> views() {
+    return List.of(
+        columns(Type.GEOMETRY),
+        columns(Type.GEOGRAPHY),
+        new SystemView(
+            "public",
+            "spatial_ref_sys",
+            "srid int4, auth_name varchar, auth_srid int4, srtext varchar, proj4text varchar",
+            () -> SYSTEMS.get().stream()));
+  }
+
+  private SystemView columns(Type type) {
+    return new SystemView(
+        "public",
+        type.sqlName() + "_columns",
+        """
+        f_table_catalog varchar, f_table_schema name=public, f_table_name name, f_%s_column name,
+        coord_dimension int4, srid int4, type %s
+        """
+            .formatted(type.sqlName(), type == Type.GEOMETRY ? "varchar" : "text"),
+        () -> database.storedAttributes().filter(a -> a.column().type() == type).map(this::column));
+  }
+
+  private Object[] column(Attribute attribute) {
+    TypeModifiers.Shape shape = CatalogType.shape(attribute.column());
+    String type = CatalogType.title(shape);
+    if (attribute.column().type() == Type.GEOMETRY) {
+      // Here only M is spelled out, since the number of dimensions tells the rest.
+      type = shape.dimensions() == Dimensions.XYM ? type : type.replaceFirst("ZM?$", "");
+      type = type.toUpperCase(Locale.ROOT);
+    }
+    return row(
+        database.name(),
+        attribute.relation().name(),
+        attribute.column().name(),
+        shape.dimensions().count(),
+        shape.srid(),
+        type);
+  }
+
+  private static List<Object[]> readSystems() {
+    return CrsTables.listings().stream()
+        .map(s -> row(s.srid(), s.authority(), s.srid(), s.wellKnownText(), s.projText()))
+        .toList();
+  }
+}

@@ -1,0 +1,181 @@
+package org.geoquilt.session.system;
+
+import static java.util.stream.Collectors.joining;
+import static org.geoquilt.data.format.Quoting.literal;
+import static org.geoquilt.data.format.Quoting.name;
+import static org.geoquilt.session.system.SystemView.row;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.geoquilt.catalog.Role;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.catalog.TableRule;
+import org.geoquilt.data.format.Quoting;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.metadata.Sequences;
+import org.geoquilt.security.User;
+
+/**
+ * The statements that make a snapshot's tables again, empty: all that a backup needs besides rows.
+ * Whatever a table's definition can say must be written here, or a restore would lose it.
+ *
+ * @param users those whose verifiers the reader may see
+ * @param planning gives the columns of a query, or throws
+ */
+public record SchemaDump(
+    Supplier<Snapshot> snapshot,
+    Sequences sequences,
+    Supplier<List<User>> users,
+    Function<String, List<Column>> planning) {
+  /** The class of SQLSTATEs that blame the statement. */
+  private static final String RULE_VIOLATION = "42";
+
+  public List<SystemView> views() {
+    return List.of(
+        new SystemView(
+            "system", "definitions", "position int4, kind text, name text, sql text", this::rows),
+        new SystemView(
+            "system",
+            "snapshot",
+            "version int8",
+            () -> Stream.<Object[]>of(row(snapshot.get().version()))));
+  }
+
+  private Stream<Object[]> rows() {
+    List<Object[]> rows = new ArrayList<>();
+    for (Table table : usedFirst(snapshot.get())) {
+
+      boolean broken = table.view().filter(view -> !gives(view, table)).isPresent();
+      String kind = table.storesRows() ? "table" : broken ? "broken view" : "view";
+      // The rows of a materialised view are kept even if its query cannot be.
+      Table kept = broken && table.storesRows() ? table.withRules(List.of()) : table;
+      rows.add(row(rows.size(), kind, table.name(), create(kept)));
+      if (table.serial().isPresent()) {
+        rows.add(row(rows.size(), "counter", table.name(), advance(table)));
+      }
+    }
+    users.get().forEach(user -> rows.add(row(rows.size(), "user", user.name(), create(user))));
+    return rows.stream();
+  }
+
+  /** A view may name what is gone in ways that nothing guards, such as a cast to regclass. */
+  private boolean gives(TableRule.View view, Table table) {
+    try {
+      return types(planning.apply(view.query())).equals(types(table.columns()));
+    } catch (SqlException e) {
+      if (!e.state().code().startsWith(RULE_VIOLATION)) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  private static List<Type> types(List<Column> columns) {
+    return columns.stream().map(Column::type).toList();
+  }
+
+  /** All but the temporary tables, with each view after what it reads. */
+  private static Set<Table> usedFirst(Snapshot snapshot) {
+    Set<Table> ordered = new LinkedHashSet<>();
+    snapshot.tables().stream()
+        .filter(table -> !table.name().startsWith(Table.TEMPORARY))
+        .forEach(table -> add(table, snapshot, ordered, 0));
+    return ordered;
+  }
+
+  private static void add(Table table, Snapshot snapshot, Set<Table> ordered, int depth) {
+    if (!ordered.contains(table) && depth <= snapshot.tables().size()) {
+      table.view().stream()
+          .flatMap(view -> view.uses().stream())
+          .flatMap(name -> snapshot.table(name).stream())
+          .forEach(used -> add(used, snapshot, ordered, depth + 1));
+      ordered.add(table);
+    }
+  }
+
+  private static String create(Table table) {
+    if (table.view().isPresent()) {
+      TableRule.View view = table.view().get();
+      String form =
+          view.materialised()
+              ? "CREATE MATERIALIZED VIEW %s (%s) AS %s WITH NO DATA"
+              : "CREATE VIEW %s (%s) AS %s";
+      return form.formatted(
+          name(table.name()),
+          names(table.columns().stream().map(Column::name).toList()),
+          view.query());
+    }
+    return Stream.concat(
+            table.columns().stream().map(column -> column(column, table)),
+            table.rules().stream().flatMap(rule -> clause(rule, null).stream()))
+        .collect(joining(", ", "CREATE TABLE " + name(table.name()) + " (", ")"));
+  }
+
+  private static String column(Column column, Table table) {
+    boolean always = table.rules().contains(new TableRule.Identity(column.name()));
+    String numbering = " GENERATED " + (always ? "ALWAYS" : "BY DEFAULT") + " AS IDENTITY";
+    return name(column.name())
+        + " "
+        + CatalogType.format(column)
+        + (column.serial() ? numbering : "")
+        + (column.notNull() ? " NOT NULL" : "")
+        + table.rules().stream()
+            .flatMap(rule -> clause(rule, column.name()).stream())
+            .collect(joining());
+  }
+
+  /** What a rule adds to this column's definition, or with null to the table's. */
+  private static Optional<String> clause(TableRule rule, String column) {
+    return Optional.ofNullable(
+        switch (rule) {
+          case TableRule.Key key when column == null ->
+              "CONSTRAINT %s %s (%s)"
+                  .formatted(
+                      name(key.name()),
+                      key.primary() ? "PRIMARY KEY" : "UNIQUE",
+                      names(key.columns()));
+          case TableRule.Check check when column == null ->
+              "CONSTRAINT %s CHECK (%s)".formatted(name(check.name()), check.condition());
+          case TableRule.Default preset when preset.column().equals(column) ->
+              " DEFAULT " + preset.value();
+          case TableRule.Generated how when how.column().equals(column) ->
+              " GENERATED ALWAYS AS (%s) STORED".formatted(how.value());
+          case TableRule.Key _,
+              TableRule.Check _,
+              TableRule.Default _,
+              TableRule.Generated _,
+              TableRule.Identity _,
+              TableRule.View _ ->
+              null;
+        });
+  }
+
+  private static String names(List<String> names) {
+    return names.stream().map(Quoting::name).collect(joining(", "));
+  }
+
+  /** A counter is outside the snapshot, and can only be ahead of it. */
+  private String advance(Table table) {
+    return "CALL system.advance(%s, %d)"
+        .formatted(literal(table.name()), sequences.last(table.id()));
+  }
+
+  private static String create(User user) {
+    String roles = user.roles().stream().map(Role::sqlName).collect(joining(", "));
+    return "CREATE USER %s %s PASSWORD %s%s"
+        .formatted(
+            name(user.name()),
+            user.mayLogIn() ? "LOGIN" : "NOLOGIN",
+            literal(user.verifier().text()),
+            roles.isEmpty() ? "" : " IN ROLE " + roles);
+  }
+}

@@ -1,0 +1,174 @@
+package org.geoquilt.session.system;
+
+import static org.geoquilt.session.system.SystemView.row;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.geoquilt.catalog.Role;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.cluster.gateway.QueryStatus;
+import org.geoquilt.data.type.Geometries;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.metadata.LoadRecord;
+import org.geoquilt.metadata.Member;
+import org.geoquilt.metadata.SnapshotPin;
+import org.geoquilt.session.state.AccessControl;
+import org.geoquilt.session.state.GatewayServices;
+import org.geoquilt.storage.store.Inventory;
+import org.geoquilt.tiling.Tile;
+import org.locationtech.jts.geom.Envelope;
+import org.locationtech.jts.geom.Geometry;
+
+/** The schema {@code system}: the whole cluster as it is now, whatever the transaction sees. */
+public record SystemTables(GatewayServices services, AccessControl access) {
+  /** The outermost tiles are unbounded, and are drawn up to here: past any map in metres. */
+  private static final Box DRAWN = new Box(-0x1p30, -0x1p30, 0x1p30, 0x1p30);
+
+  public List<SystemView> views() {
+    return List.of(
+        new SystemView(
+            "system",
+            "workers",
+            """
+            name text, host text, state text, tiles int8, weight float8, bytes int8, cpu_ms float8,
+            sickness text
+            """,
+            this::workers),
+        new SystemView(
+            "system", "coordinators", "name text, state text, leader bool", this::coordinators),
+        new SystemView(
+            "system", "loads", "label text, state text, version int8, rows int8", this::loads),
+        new SystemView(
+            "system",
+            "tiles",
+            "id text, geom geometry, weight float8, replicas text, healthy_replicas int4",
+            this::tiles),
+        new SystemView(
+            "system",
+            "queries",
+            """
+            id int8, application_name text, sql text, state text, snapshot int8, elapsed_ms float8,
+            cpu_ms float8, workers int4, busiest_worker_cpu_ms float8, exchanged_bytes int8,
+            retries int4
+            """,
+            () -> services.driver().queries().stream().map(this::query)),
+        new SystemView(
+            "system",
+            "progress",
+            "id int8, application_name text, percent int4",
+            () ->
+                services.driver().queries().stream()
+                    .filter(query -> query.state() == QueryStatus.State.RUNNING)
+                    .map(
+                        query ->
+                            row(
+                                query.id(),
+                                query.applicationName(),
+                                (int) (100 * query.progress())))));
+  }
+
+  /** A worker's tiles and weight count every replica that it holds. */
+  private Stream<Object[]> workers() {
+    try (SnapshotPin pin = services.catalog().pin()) {
+      Map<String, Long> tiles = new HashMap<>();
+      Map<String, Double> weights = new HashMap<>();
+      for (Tile tile : pin.snapshot().layout().tiles()) {
+        for (String worker : tile.replicas()) {
+          tiles.merge(worker, 1L, Long::sum);
+          weights.merge(worker, tile.weight(), Double::sum);
+        }
+      }
+      List<Member> workers = services.catalog().members().workers();
+      Map<String, Inventory> disks = services.control().census().inventories();
+      Map<String, Double> cpu = services.driver().workerCpuMillis();
+      return workers.stream()
+          .map(
+              worker ->
+                  row(
+                      worker.name(),
+                      worker.host(),
+                      worker.state(),
+                      tiles.getOrDefault(worker.name(), 0L),
+                      weights.getOrDefault(worker.name(), 0.0),
+                      disks.containsKey(worker.name()) ? disks.get(worker.name()).bytes() : null,
+                      cpu.get(worker.name()),
+                      worker.sickness().orElse(null)));
+    }
+  }
+
+  private Stream<Object[]> coordinators() {
+    String leader = services.catalog().controller().orElse(null);
+    return services.catalog().members().all().stream()
+        .filter(member -> member.role() == Member.Role.COORDINATOR)
+        .map(member -> row(member.name(), member.state(), member.name().equals(leader)));
+  }
+
+  /** Read after a pin, so that a label that is absent had not been committed when it was asked. */
+  private Stream<Object[]> loads() {
+    try (SnapshotPin _ = services.catalog().pin()) {
+      return services.catalog().loads().stream().map(SystemTables::load);
+    }
+  }
+
+  private static Object[] load(LoadRecord load) {
+    return load.state() == LoadRecord.State.COMMITTED
+        ? row(load.label(), word(load.state()), load.version(), load.rows())
+        : row(load.label(), word(load.state()), null, null);
+  }
+
+  private Stream<Object[]> tiles() {
+    try (SnapshotPin pin = services.catalog().pin()) {
+      Snapshot snapshot = pin.snapshot();
+      int[] healthy =
+          services.control().census().healthyReplicas(snapshot.layout(), snapshot.parts());
+      return IntStream.range(0, healthy.length)
+          .mapToObj(at -> tile(snapshot.layout().tiles().get(at), healthy[at]));
+    }
+  }
+
+  private static Object[] tile(Tile tile, int healthyReplicas) {
+    return row(
+        tile.cell().toString(),
+        outline(tile),
+        tile.weight(),
+        String.join(",", tile.replicas()),
+        healthyReplicas);
+  }
+
+  /** With the upper edges, which belong to the neighbours. */
+  private static Geometry outline(Tile tile) {
+    Box cell = tile.cell().box();
+    Box box =
+        new Box(cell.minX(), cell.minY(), Math.nextUp(cell.maxX()), Math.nextUp(cell.maxY()))
+            .intersection(DRAWN);
+    return box.isEmpty()
+        ? null
+        : Geometries.factory(Geometries.WGS_84)
+            .toGeometry(new Envelope(box.minX(), box.maxX(), box.minY(), box.maxY()));
+  }
+
+  /** The text may tell what its author is looking for, so other users do not get it. */
+  private Object[] query(QueryStatus query) {
+    boolean shown = query.user().equals(access.name()) || access.holds(Role.ADMINISTRATOR);
+    return row(
+        query.id(),
+        query.applicationName(),
+        shown ? query.sql() : "<insufficient privilege>",
+        word(query.state()),
+        query.snapshot(),
+        query.elapsedMillis(),
+        query.cpuMillis(),
+        query.workers(),
+        query.busiestWorkerCpuMillis(),
+        query.exchangedBytes(),
+        query.retries());
+  }
+
+  private static String word(Enum<?> state) {
+    return state.name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,224 @@
+package org.geoquilt.sql.analyzer;
+
+import com.google.common.collect.ImmutableList;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.apache.calcite.plan.RelOptCluster;
+import org.apache.calcite.prepare.Prepare;
+import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.core.Aggregate;
+import org.apache.calcite.rel.core.AggregateCall;
+import org.apache.calcite.rel.core.JoinRelType;
+import org.apache.calcite.rel.logical.LogicalFilter;
+import org.apache.calcite.rel.logical.LogicalJoin;
+import org.apache.calcite.rex.RexCall;
+import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlOperator;
+import org.apache.calcite.sql.SqlUtil;
+import org.apache.calcite.sql.SqlWithItem;
+import org.apache.calcite.sql.validate.SqlQualified;
+import org.apache.calcite.sql.validate.SqlValidatorScope;
+import org.apache.calcite.sql2rel.SqlToRelConverter;
+import org.apache.calcite.sql2rel.StandardConvertletTable;
+import org.apache.calcite.util.ImmutableBitSet;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.runtime.Checkpoint;
+import org.geoquilt.sql.parser.CallMeaning;
+import org.geoquilt.sql.parser.LateralJoin;
+import org.geoquilt.sql.parser.OpaqueOperator;
+
+/** Calcite's converter, with closures in place of its correlation variables. */
+final class AlgebraConverter extends SqlToRelConverter {
+  /** A query in WITH is expanded at each use, so a short text could otherwise be a vast plan. */
+  private static final int MAX_RELATIONS = 2000;
+
+  private static final Config CONFIG =
+      SqlToRelConverter.config()
+          .withExpand(false)
+          .withRemoveSortInSubQuery(false)
+          .withRelBuilderConfigTransform(
+              builder -> builder.withSimplify(false).withSimplifyValues(false).withBloat(-1));
+
+  private final Deque<Enclosing> enclosing = new ArrayDeque<>();
+  private final IdentityHashMap<SqlNode, LateralJoin> lateralSides = new IdentityHashMap<>();
+  private final IdentityHashMap<SqlNode, RelNode> converted = new IdentityHashMap<>();
+  private final IdentityHashMap<RelNode, RexNode> lateralClosures = new IdentityHashMap<>();
+  private final IdentityHashMap<SqlWithItem, Integer> uses = new IdentityHashMap<>();
+  private final Map<Integer, Hoisted> hoisted = new HashMap<>();
+  private int relations;
+  private int closures;
+  private int volatileCalls;
+
+  /** A query around the one being converted, and those of its values that the inner one reads. */
+  private record Enclosing(Blackboard query, List<RexNode> captures) {}
+
+  /** An aggregate that a subquery reads, and the query that it belongs to. */
+  private record Hoisted(Blackboard query, RexNode value) {}
+
+  AlgebraConverter(Validator validator, Prepare.CatalogReader catalog, RelOptCluster cluster) {
+    super(null, validator, catalog, cluster, StandardConvertletTable.INSTANCE, CONFIG);
+  }
+
+  RelNode convert(SqlNode query) {
+    return convertQueryRecursive(query, false, null).rel;
+  }
+
+  @Override
+  protected RexNode convertExtendedExpression(SqlNode node, Blackboard query) {
+    Checkpoint.pass();
+    if (node instanceof SqlIdentifier column) {
+      return outerColumn(column, query);
+    }
+    if (SqlUtil.isCallTo(node, OuterColumn.OPERATOR)) {
+      return query.convertExpression(((SqlCall) node).operand(0));
+    }
+    if (node.getKind() == SqlKind.EXISTS) {
+      return closure(query, () -> convert(((SqlCall) node).operand(0)));
+    }
+    if (OpaqueOperator.meaningOf(node) == null) {
+      return null;
+    }
+    SqlCall call = (SqlCall) node;
+    if (OpaqueOperator.meaningOf(node) instanceof CallMeaning.HoistedAggregate(int number)) {
+      hoisted.put(number, new Hoisted(query, query.convertExpression(call.operand(0))));
+      return query.convertExpression(call.operand(1));
+    }
+    if (OpaqueOperator.meaningOf(node) instanceof CallMeaning.OuterAggregate(int number)) {
+      return hoisted.get(number).query.equals(query) ? hoisted.get(number).value : captured(node);
+    }
+    SqlOperator operator = call.getOperator();
+    if (OpaqueOperator.meaningOf(node) instanceof CallMeaning.Function function
+        && function.isVolatile()) {
+      // Calcite would compute equal calls once.
+      operator = new OpaqueOperator.Scalar("volatile" + volatileCalls++, function);
+    }
+    return call(operator, call.getOperandList().stream().map(query::convertExpression).toList());
+  }
+
+  /** Null for a column of the query itself, which Calcite converts. */
+  private RexNode outerColumn(SqlIdentifier column, Blackboard query) {
+    SqlQualified qualified = query.scope.fullyQualify(column);
+    SqlValidatorScope.ResolvedImpl resolved = new SqlValidatorScope.ResolvedImpl();
+    query.scope.resolve(qualified.prefix(), catalogReader.nameMatcher(), false, resolved);
+    if (!resolved.only().scope.equals(query.scope)) {
+      return captured(qualified.identifier);
+    }
+    // The validator does not look for ungrouped columns inside subqueries.
+    if (query.root instanceof Aggregate && !leaves.containsKey(query.root)) {
+      throw new SqlException(
+          SqlState.GROUPING_ERROR, ValidationErrors.UNGROUPED.replace("$1", column.toString()));
+    }
+    return null;
+  }
+
+  private RexNode captured(SqlNode column) {
+    if (enclosing.isEmpty()) {
+      throw SqlException.unsupported("this reference to " + column);
+    }
+    Enclosing nearest = enclosing.pop();
+    RexNode value = nearest.query.convertExpression(column);
+    enclosing.push(nearest);
+    if (!nearest.captures.contains(value)) {
+      nearest.captures.add(value);
+    }
+    int index = nearest.captures.indexOf(value);
+    return call(
+        new OpaqueOperator.Scalar("captured" + index, new CallMeaning.Captured(index)), List.of());
+  }
+
+  private RexNode closure(Blackboard query, Supplier<RelNode> conversion) {
+    enclosing.push(new Enclosing(query, new ArrayList<>()));
+    CallMeaning closure = new CallMeaning.Closure(conversion.get());
+    return call(
+        new OpaqueOperator.Scalar("closure" + closures++, closure), enclosing.pop().captures);
+  }
+
+  private RexCall call(SqlOperator operator, List<RexNode> operands) {
+    return (RexCall) rexBuilder.makeCall(OpaqueOperator.valueType(typeFactory), operator, operands);
+  }
+
+  @Override
+  protected void convertFrom(Blackboard query, SqlNode from, List<String> names) {
+    if (++relations > MAX_RELATIONS) {
+      throw new SqlException(
+          SqlState.STATEMENT_TOO_COMPLEX, "the query expands to too many relations");
+    }
+    if (from instanceof LateralJoin join) {
+      lateralSides.put(join.getRight(), join);
+    }
+    int volatileBefore = volatileCalls;
+    LateralJoin join = lateralSides.get(from);
+    if (join == null) {
+      super.convertFrom(query, from, names);
+    } else {
+      convertLateralSide(query, join, names);
+    }
+    if (from instanceof SqlWithItem item) {
+      markUse(query, item);
+    }
+    boolean again = converted.put(from, query.root) != null;
+    if (again && volatileCalls > volatileBefore) {
+      throw SqlException.unsupported(
+          "using twice a WITH query that calls a function like random()");
+    }
+  }
+
+  private void markUse(Blackboard query, SqlWithItem item) {
+    uses.merge(item, 1, Integer::sum);
+    CallMeaning use = new CallMeaning.WithUse(() -> uses.get(item) > 1);
+    RexNode mark = call(new OpaqueOperator.Scalar("with" + relations, use), List.of());
+    query.setRoot(LogicalFilter.create(query.root, mark), true);
+  }
+
+  private void convertLateralSide(Blackboard right, LateralJoin join, List<String> names) {
+    Blackboard left = createBlackboard(validator.getJoinScope(join), null, false);
+    left.setRoot(converted.get(join.getLeft()), false);
+    RexNode closure =
+        closure(
+            left,
+            () -> {
+              super.convertFrom(right, join.getRight(), names);
+              return right.root;
+            });
+    lateralClosures.put(right.root, closure);
+  }
+
+  /**
+   * The grouping as written. Calcite would drop one whose input it believes to be unique, and it
+   * takes VALUES and set-returning functions, which are opaque to it, for a single row.
+   */
+  @Override
+  protected RelNode createAggregate(
+      Blackboard query,
+      ImmutableBitSet keys,
+      ImmutableList<ImmutableBitSet> sets,
+      List<AggregateCall> calls) {
+    return new GroupingSets(query.root, keys, sets, calls);
+  }
+
+  /** The join as written: Calcite would move parts of the condition into its inputs. */
+  @Override
+  protected RelNode createJoin(
+      Blackboard query, RelNode left, RelNode right, RexNode on, JoinRelType type) {
+    RexNode closure = lateralClosures.get(right);
+    RexNode condition =
+        closure == null
+            ? on
+            : call(
+                new OpaqueOperator.Scalar("lateral", new CallMeaning.Lateral()),
+                List.of(on, closure));
+    return LogicalJoin.create(left, right, List.of(), condition, Set.of(), type);
+  }
+}

@@ -1,0 +1,202 @@
+package org.geoquilt.sql.analyzer;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlLiteral;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.util.Litmus;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.sql.analyzer.VisibleColumns.Named;
+import org.geoquilt.sql.parser.CallMeaning;
+import org.geoquilt.sql.parser.ColumnAliases;
+import org.geoquilt.sql.parser.ColumnNames;
+import org.geoquilt.sql.parser.NodeFactory;
+import org.geoquilt.sql.parser.OpaqueOperator;
+
+/**
+ * Replaces the stars, aliases and positions of one SELECT by what PostgreSQL takes them to mean.
+ * ORDER BY prefers an output column and GROUP BY an input column, and inside an expression only
+ * input columns count.
+ */
+final class SelectNames {
+  private static final int MAX_COLUMNS = 1664;
+
+  private static final List<SqlKind> AROUND_KEYS =
+      List.of(
+          SqlKind.DESCENDING,
+          SqlKind.NULLS_FIRST,
+          SqlKind.NULLS_LAST,
+          SqlKind.ROLLUP,
+          SqlKind.CUBE,
+          SqlKind.GROUPING_SETS,
+          SqlKind.ROW);
+
+  private static final Set<SqlKind> SETS =
+      Set.of(SqlKind.ROLLUP, SqlKind.CUBE, SqlKind.GROUPING_SETS);
+
+  private final SqlSelect select;
+  private final VisibleColumns inputs;
+  private final OuterNames outer;
+  private final List<Named> outputs = new ArrayList<>();
+
+  /** The positions of the outputs that GROUP BY has named. */
+  private final Set<Integer> grouped = new HashSet<>();
+
+  SelectNames(SqlSelect select, VisibleColumns inputs, OuterNames outer) {
+    this.outer = outer;
+    this.select = select;
+    this.inputs = inputs;
+  }
+
+  void spellOut() {
+    for (SqlNode item : select.getSelectList()) {
+      if (item instanceof SqlCall aliased) {
+        String name = aliased.<SqlIdentifier>operand(1).getSimple();
+        outputs.add(new Named(name, expand(aliased.operand(0))));
+      } else if (select.getFrom() == null && ((SqlIdentifier) item).names.size() == 1) {
+        throw new SqlException(
+            SqlState.SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
+      } else {
+        outputs.addAll(inputs.star((SqlIdentifier) item, outer));
+      }
+      if (outputs.size() > MAX_COLUMNS) {
+        throw new SqlException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "a select list can have at most " + MAX_COLUMNS + " entries");
+      }
+    }
+    if (select instanceof ColumnAliases renaming) {
+      rename(renaming.names());
+    }
+    if (outputs.isEmpty()) {
+      outputs.add(
+          new Named(ColumnNames.PLACEHOLDER, SqlLiteral.createBoolean(true, NodeFactory.NOWHERE)));
+    }
+    select.setGroupBy((SqlNodeList) mapKeys(select.getGroup(), this::groupKey));
+    replaceSelectList();
+    select.setWhere(expand(select.getWhere()));
+    select.setHaving(expand(select.getHaving()));
+
+    select.setOrderBy((SqlNodeList) mapKeys(select.getOrderList(), this::orderKey));
+  }
+
+  private SqlNode expand(SqlNode expression) {
+    return inputs.spellOut(expression, outer);
+  }
+
+  private void rename(List<String> names) {
+    if (names.size() > outputs.size()) {
+      throw new SqlException(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "a relation has "
+              + outputs.size()
+              + " columns available but "
+              + names.size()
+              + " columns specified");
+    }
+    for (int i = 0; i < names.size(); i++) {
+      outputs.set(i, new Named(names.get(i), outputs.get(i).value()));
+    }
+  }
+
+  /** In place, because the validator already holds the list. */
+  private void replaceSelectList() {
+    List<String> names = outputs.stream().map(Named::name).toList();
+    SqlNodeList items = select.getSelectList();
+    items.clear();
+    for (Named output : outputs) {
+      boolean repeats = Collections.frequency(names, output.name()) > 1;
+      String name =
+          repeats ? ColumnNames.distinguished(output.name(), items.size()) : output.name();
+      items.add(NodeFactory.as(output.value(), name));
+    }
+  }
+
+  private static SqlNode mapKeys(SqlNode node, UnaryOperator<SqlNode> rewrite) {
+    if (node instanceof SqlNodeList list) {
+      return NodeFactory.list(list.stream().map(item -> mapKeys(item, rewrite)).toList());
+    }
+    if (node instanceof SqlCall call
+        && (AROUND_KEYS.contains(call.getKind())
+            || OpaqueOperator.meaningOf(call) instanceof CallMeaning.DistinctOn)) {
+      List<SqlNode> keys = call.getOperandList().stream().map(k -> mapKeys(k, rewrite)).toList();
+      return call.getOperator().createCall(NodeFactory.NOWHERE, keys);
+    }
+    return node == null ? null : rewrite.apply(node);
+  }
+
+  private SqlNode groupKey(SqlNode key) {
+    boolean input =
+        key instanceof SqlIdentifier name
+            && name.isSimple()
+            && inputs.find(name.getSimple()).isPresent();
+    int position = input ? -1 : outputPosition(key, "GROUP BY");
+    if (position < 0) {
+      return VisibleColumns.unmerged(expand(key));
+    }
+    // Two outputs are two keys even if they are equal, and a grouping set may have only one.
+    Named output = outputs.get(position);
+    boolean hasSets = select.getGroup().stream().anyMatch(each -> each.isA(SETS));
+    if (hasSets
+        && grouped.add(position)
+        && grouped.stream().anyMatch(other -> other != position && areEqual(other, position))) {
+      OpaqueOperator.Scalar copy =
+          new OpaqueOperator.Scalar("copy" + position, new CallMeaning.Function("coalesce"));
+      outputs.set(
+          position, new Named(output.name(), copy.createCall(NodeFactory.NOWHERE, output.value())));
+    }
+    return VisibleColumns.unmerged(outputs.get(position).value());
+  }
+
+  private SqlNode orderKey(SqlNode key) {
+    int position = outputPosition(key, "ORDER BY");
+    return position < 0 ? expand(key) : outputs.get(position).value();
+  }
+
+  /** Of the output that a key names or numbers; -1 if it does neither. */
+  private int outputPosition(SqlNode key, String clause) {
+    if (OpaqueOperator.meaningOf(key) instanceof CallMeaning.Literal literal) {
+      if (literal.value().type() != Type.INTEGER) {
+        throw new SqlException(SqlState.SYNTAX_ERROR, "non-integer constant in " + clause);
+      }
+      return numbered((Long) literal.value().value(), clause);
+    }
+    if (!(key instanceof SqlIdentifier name && name.isSimple())) {
+      return -1;
+    }
+    List<Integer> found =
+        IntStream.range(0, outputs.size())
+            .filter(i -> outputs.get(i).name().equals(name.getSimple()))
+            .boxed()
+            .toList();
+    if (found.stream().anyMatch(position -> !areEqual(position, found.getFirst()))) {
+      throw new SqlException(SqlState.AMBIGUOUS_COLUMN, clause + " \"" + name + "\" is ambiguous");
+    }
+    return found.isEmpty() ? -1 : found.getFirst();
+  }
+
+  private boolean areEqual(int output, int other) {
+    return outputs.get(output).value().equalsDeep(outputs.get(other).value(), Litmus.IGNORE);
+  }
+
+  private int numbered(long position, String clause) {
+    if (position < 1 || position > outputs.size()) {
+      throw new SqlException(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          clause + " position " + position + " is not in select list");
+    }
+    return (int) position - 1;
+  }
+}

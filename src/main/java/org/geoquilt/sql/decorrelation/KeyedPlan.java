@@ -1,0 +1,85 @@
+package org.geoquilt.sql.decorrelation;
+
+import java.util.List;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Aggregate;
+import org.geoquilt.plan.Fence;
+import org.geoquilt.plan.Filter;
+import org.geoquilt.plan.Join;
+import org.geoquilt.plan.JoinKind;
+import org.geoquilt.plan.Limit;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.Project;
+import org.geoquilt.plan.Scan;
+import org.geoquilt.plan.Sort;
+
+/**
+ * A plan, with columns appended if need be, and those of its columns that tell its rows apart. Row
+ * ids are used where they can be: numbering the rows brings them all to one place.
+ */
+record KeyedPlan(Plan plan, List<Integer> key) {
+  static KeyedPlan of(Plan plan) {
+    return switch (plan) {
+      case Scan scan -> byLastColumn(withRowId(scan));
+      case Fence _, Filter _, Sort _, Limit _ -> {
+        KeyedPlan input = of(plan.inputs().getFirst());
+        yield new KeyedPlan(plan.mapInputs(_ -> input.plan), input.key);
+      }
+      case Project project -> of(project.input()).project(project.expressions());
+      case Join join -> ofJoin(join);
+      case Aggregate groups when !groups.keys().isEmpty() ->
+          new KeyedPlan(plan, Plans.range(0, groups.keys().size()));
+      default -> byLastColumn(Plans.numbered(plan, List.of(), List.of()));
+    };
+  }
+
+  /** The plan with a last column that is never NULL, by which an outer join shows a match. */
+  static Plan marked(Plan plan) {
+    return switch (plan) {
+      case Scan scan -> withRowId(scan);
+      case Filter _ -> plan.mapInputs(KeyedPlan::marked);
+      case Join join when join.kind() == JoinKind.INNER ->
+          new Join(JoinKind.INNER, join.left(), marked(join.right()), join.condition());
+      default -> Plans.append(plan, List.of(Expr.TRUE));
+    };
+  }
+
+  private static KeyedPlan ofJoin(Join join) {
+    int width = Plans.width(join.left());
+    KeyedPlan left = of(join.left());
+    int added = Plans.width(left.plan) - width;
+    Expr condition = join.condition().renumber(index -> index < width ? index : index + added);
+    if (!join.kind().outputsRight()) {
+      return new KeyedPlan(new Join(join.kind(), left.plan, join.right(), condition), left.key);
+    }
+    KeyedPlan right = of(join.right());
+    List<Integer> rightKey = right.key.stream().map(index -> index + width + added).toList();
+    List<Expr> columns =
+        Plans.columns(join).stream()
+            .map(column -> column.renumber(index -> index < width ? index : index + added))
+            .toList();
+    Plan both = new Join(join.kind(), left.plan, right.plan, condition);
+    return new KeyedPlan(both, Plans.concat(left.key, rightKey)).project(columns);
+  }
+
+  private KeyedPlan project(List<Expr> expressions) {
+    List<Expr> keyColumns = key.stream().map(Plans.columns(plan)::get).toList();
+    return new KeyedPlan(
+        new Project(plan, Plans.concat(expressions, keyColumns)),
+        Plans.range(expressions.size(), expressions.size() + key.size()));
+  }
+
+  private static KeyedPlan byLastColumn(Plan plan) {
+    return new KeyedPlan(plan, List.of(Plans.width(plan) - 1));
+  }
+
+  private static Plan withRowId(Scan scan) {
+    return new Scan(
+        scan.table(),
+        scan.name(),
+        Plans.concat(scan.columns(), List.of(Scan.ROW_ID)),
+        Plans.concat(scan.types(), List.of(Type.BIGINT)),
+        scan.filter());
+  }
+}

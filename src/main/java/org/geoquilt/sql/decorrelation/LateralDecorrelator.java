@@ -1,0 +1,220 @@
+package org.geoquilt.sql.decorrelation;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Aggregate;
+import org.geoquilt.plan.Determinism;
+import org.geoquilt.plan.Fence;
+import org.geoquilt.plan.Filter;
+import org.geoquilt.plan.Generate;
+import org.geoquilt.plan.Join;
+import org.geoquilt.plan.JoinKind;
+import org.geoquilt.plan.Limit;
+import org.geoquilt.plan.NearestJoin;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.Project;
+import org.geoquilt.plan.Sort;
+import org.geoquilt.plan.SortKey;
+import org.geoquilt.plan.Values;
+
+/**
+ * Joins each row of a query with the rows that a subquery gives for it.
+ *
+ * @param kind INNER or LEFT
+ */
+public record LateralDecorrelator(JoinKind kind, Plan outer, Correlation captures) {
+  public JoinedSubquery attach(Plan inner) {
+    if (kind == JoinKind.LEFT && hasOneRow(inner)) {
+      return new LateralDecorrelator(JoinKind.INNER, outer, captures).attach(inner);
+    }
+    Optional<FlattenedSubquery> flat = FlattenedSubquery.of(inner);
+    if (flat.isPresent()) {
+      return join(flat.get());
+    }
+    return switch (inner) {
+      case Project project -> attach(project.input()).project(project.expressions(), captures);
+      case Filter filter when kind == JoinKind.INNER || hasAtMostOneRow(filter.input()) ->
+          filter(filter);
+      case Aggregate aggregate -> new CorrelatedAggregate(this, aggregate).attach();
+      case Sort sort -> attach(sort.input());
+      case Limit limit when kind == JoinKind.INNER || (limit.offset() == 0 && limit.count() > 0) ->
+          nearest(limit).orElseGet(() -> firstRows(limit));
+      case Generate generate
+          when kind == JoinKind.INNER || (!generate.outer() && hasAtMostOneRow(generate.input())) ->
+          generate(generate);
+      case Join join when kind == JoinKind.INNER && followsLeft(join) -> chain(join);
+      default -> new DependentJoin(this, inner).attach();
+    };
+  }
+
+  /**
+   * Whether a relation's projections should wait until its rows have found partners, as they do in
+   * PostgreSQL, because they may fail for the others. Those of shapes cost too much for each pair.
+   */
+  public static boolean projectsAfterJoin(Plan inner) {
+    List<Expr> values = new ArrayList<>();
+    for (Plan step = inner; step instanceof Project project; step = project.input()) {
+      values.addAll(project.expressions());
+    }
+    return values.stream().anyMatch(Functions::mayFail)
+        && values.stream().allMatch(Determinism::canMove)
+        && values.stream()
+            .filter(Expr.Call.class::isInstance)
+            .flatMap(Plans::parts)
+            .noneMatch(part -> part.type().isSpatial());
+  }
+
+  private static boolean hasOneRow(Plan plan) {
+    return switch (plan) {
+      case Project project -> hasOneRow(project.input());
+      case Aggregate aggregate -> aggregate.keys().isEmpty();
+      case Values values -> values.rows().size() == 1;
+      default -> false;
+    };
+  }
+
+  static boolean hasAtMostOneRow(Plan plan) {
+    return switch (plan) {
+      case Fence _, Project _, Filter _, Sort _ -> hasAtMostOneRow(plan.inputs().getFirst());
+      case Limit limit -> limit.count() <= 1;
+      default -> hasOneRow(plan);
+    };
+  }
+
+  private JoinedSubquery join(FlattenedSubquery flat) {
+    if (kind == JoinKind.INNER
+        && flat.plan() instanceof Values values
+        && values.rows().size() == 1
+        && values.types().isEmpty()) {
+      Plan rows = Plans.filter(outer, captures.lift(flat.condition(), List.of()));
+      return new JoinedSubquery(rows, captures.lift(flat.columns(), List.of()), Expr.TRUE);
+    }
+    Plan right = markedIfOuter(flat.plan());
+    Plan join = new Join(kind, outer, right, overJoin(flat.condition(), right));
+    return JoinedSubquery.ofJoin(kind, join, Plans.width(outer)).project(flat.columns(), captures);
+  }
+
+  Plan markedIfOuter(Plan right) {
+    return kind == JoinKind.LEFT ? KeyedPlan.marked(right) : right;
+  }
+
+  /** An expression of the subquery, over a pair of an outer row and a row of an inner plan. */
+  Expr overJoin(Expr expression, Plan right) {
+    int width = Plans.width(outer);
+    return captures.lift(
+        expression, Plans.columns(right).stream().map(c -> c.renumber(i -> i + width)).toList());
+  }
+
+  private JoinedSubquery filter(Filter filter) {
+    JoinedSubquery input = attach(filter.input());
+    Expr condition = captures.lift(filter.condition(), input.columns());
+    return kind == JoinKind.LEFT
+        ? input.maskedUnless(condition)
+        : new JoinedSubquery(
+            Plans.filter(input.plan(), condition), input.columns(), input.marker());
+  }
+
+  /** Whether each of its rows comes from a row of its left side. */
+  static boolean followsLeft(Join join) {
+    return join.kind() != JoinKind.RIGHT && join.kind() != JoinKind.FULL;
+  }
+
+  /** Attaches the left side, and then the right as a subquery of both. */
+  private JoinedSubquery chain(Join join) {
+    JoinedSubquery left = attach(join.left());
+    int known = captures.values().size();
+    int width = left.columns().size();
+    Correlation wider = new Correlation(Plans.concat(captures.values(), left.columns()));
+    Expr condition =
+        join.condition().renumber(i -> i < 0 ? i : i < width ? -1 - known - i : i - width);
+    Plan partners = Plans.filter(join.right(), condition);
+    if (!join.kind().outputsRight()) {
+      Plan kept =
+          new SubqueryDecorrelator(left.plan(), partners, wider)
+              .whereExists(join.kind() == JoinKind.SEMI);
+      return new JoinedSubquery(kept, left.columns(), Expr.TRUE);
+    }
+    JoinedSubquery right =
+        new LateralDecorrelator(join.kind(), left.plan(), wider).attach(partners);
+    return new JoinedSubquery(
+        right.plan(), Plans.concat(left.columns(), right.columns()), Expr.TRUE);
+  }
+
+  /** In an outer join, the ordinal shows whether there was a value. */
+  private JoinedSubquery generate(Generate generate) {
+    JoinedSubquery input = attach(generate.input());
+    int start = Plans.width(input.plan());
+    boolean pads = kind == JoinKind.LEFT;
+    Plan rows =
+        new Generate(
+            Plans.append(input.plan(), input.columns()),
+            generate.function(),
+            Plans.shift(generate.arguments(), start),
+            generate.type(),
+            generate.withOrdinality() || pads,
+            generate.outer() || pads);
+    List<Expr> columns = Plans.columns(rows).subList(start, start + Plans.width(generate));
+    JoinedSubquery values =
+        new JoinedSubquery(rows, columns, pads ? Plans.lastColumn(rows) : Expr.TRUE);
+    return values.maskedUnless(values.isPresent());
+  }
+
+  private Optional<JoinedSubquery> nearest(Limit limit) {
+    if (!(limit.input() instanceof Sort sort) || limit.offset() > 0 || limit.count() == 0) {
+      return Optional.empty();
+    }
+    SortKey first = sort.keys().getFirst();
+    return FlattenedSubquery.of(new Sort(sort.input(), sort.keys(), Long.MAX_VALUE))
+        .filter(
+            flat ->
+                !first.descending() && !first.nullsFirst() && Determinism.canMove(flat.condition()))
+        .filter(flat -> isDistance(flat.columns().get(first.column())))
+        .map(flat -> nearest(flat, sort.keys(), limit.count()));
+  }
+
+  private JoinedSubquery nearest(FlattenedSubquery flat, List<SortKey> order, long count) {
+    Plan right = markedIfOuter(flat.plan());
+    List<Expr> columns = flat.columns().stream().map(column -> overJoin(column, right)).toList();
+    List<NearestJoin.TieBreak> tieBreaks =
+        order.stream()
+            .skip(1)
+            .map(
+                k ->
+                    new NearestJoin.TieBreak(
+                        columns.get(k.column()), k.descending(), k.nullsFirst()))
+            .toList();
+    Expr distance = columns.get(order.getFirst().column());
+    Plan join =
+        new NearestJoin(
+            kind, outer, right, overJoin(flat.condition(), right), distance, tieBreaks, count);
+    return JoinedSubquery.ofJoin(kind, join, Plans.width(outer)).project(flat.columns(), captures);
+  }
+
+  private static boolean isDistance(Expr key) {
+    return key instanceof Expr.Call call
+        && (call.function().equals("<->") || call.function().equals("st_distance"))
+        && call.arguments().size() == 2
+        && call.arguments().stream().filter(Correlation::readsOnlyOuter).count() == 1
+        && call.arguments().stream().filter(Correlation::readsOuter).count() == 1;
+  }
+
+  /** Numbers the partners of each outer row, and keeps those within the limit. */
+  private JoinedSubquery firstRows(Limit limit) {
+    KeyedPlan keyed = KeyedPlan.of(outer);
+    List<SortKey> keys = limit.input() instanceof Sort sort ? sort.keys() : List.of();
+    JoinedSubquery all =
+        new LateralDecorrelator(kind, keyed.plan(), captures).attach(limit.input());
+    List<SortKey> order = Plans.shiftOrder(keys, Plans.width(all.plan()));
+    Plan numbered = Plans.numbered(Plans.append(all.plan(), all.columns()), keyed.key(), order);
+    Expr place = Functions.call("-", Plans.lastColumn(numbered), Plans.bigint(limit.offset()));
+    Expr within =
+        Functions.call(
+            "and",
+            Functions.call(">", place, Plans.bigint(0)),
+            Functions.call("<=", place, Plans.bigint(limit.count())));
+    return new JoinedSubquery(new Filter(numbered, within), all.columns(), all.marker());
+  }
+}

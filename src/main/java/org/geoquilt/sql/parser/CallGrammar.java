@@ -1,0 +1,202 @@
+package org.geoquilt.sql.parser;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.fun.SqlStdOperatorTable;
+import org.geoquilt.data.format.Keywords;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.plan.AggregateSignature;
+import org.geoquilt.sql.parser.CallMeaning.Aggregation;
+import org.geoquilt.sql.parser.Token.Kind;
+
+/** Calls of functions and aggregates, with the keywords that some take between arguments. */
+final class CallGrammar {
+  private static final List<String> SCHEMAS = List.of("pg_catalog", TableName.PUBLIC);
+
+  /** These aggregates are functions of the array that {@code array_agg} collects. */
+  private static final Set<String> OF_ALL_VALUES =
+      Set.of(
+          "json_agg",
+          "jsonb_agg",
+          "json_object_agg",
+          "jsonb_object_agg",
+          "st_polygonize",
+          "st_clusterwithin",
+          "st_clusterintersecting");
+
+  /** Taken for functions, these would be reported as a missing GROUP BY. */
+  private static final String OTHER_AGGREGATES =
+      "bit_(and|or|xor)|regr_.*|range_agg|xmlagg|st_(mem(union|collect)|3dextent|asmvt|asgeobuf|asflatgeobuf)";
+
+  private final Tokens tokens;
+  private final NodeFactory nodes;
+  private final QueryGrammar queries;
+
+  CallGrammar(Tokens tokens, NodeFactory nodes, QueryGrammar queries) {
+    this.tokens = tokens;
+    this.nodes = nodes;
+    this.queries = queries;
+  }
+
+  boolean atCall() {
+    if (tokens.peek(1).is(".")) {
+      return tokens.atName() && tokens.peek(3).is("(");
+    }
+    Token name = tokens.peek();
+    return tokens.peek(1).is("(")
+        && (tokens.atName() || (name.kind() == Kind.WORD && Keywords.mayNameFunction(name.text())));
+  }
+
+  SqlNode call() {
+    String name = tokens.label();
+    if (tokens.accept(".")) {
+      name = (SCHEMAS.contains(name) ? "" : name + ".") + tokens.label();
+    }
+    if (name.matches("_st_(intersects|contains|within|covers|touches|crosses|overlaps)")) {
+      // PostGIS's variants that skip the index are the same predicates.
+      return nodes.headed(name, ordinary(name.substring(1)));
+    }
+    if (name.matches("treat|normalize|xml(element|exists|forest|parse|pi|root|serialize|table)")) {
+      // These have keywords between their arguments.
+      throw SqlException.unsupported(name + "()");
+    }
+    return switch (name) {
+      case "extract" -> nodes.headed(name, tokens.bracketed(this::extract));
+      case "position" -> nodes.headed(name, tokens.bracketed(this::position));
+      case "substring" -> nodes.headed(name, tokens.bracketed(this::substring));
+      case "trim" -> tokens.bracketed(this::trim);
+      case "grouping" -> nodes.headed(name, tokens.bracketed(this::grouping));
+      case "overlay", "regexp_matches" -> throw SqlException.unsupported(name + "()");
+      default -> nodes.headed(name, ordinary(name));
+    };
+  }
+
+  private SqlNode grouping() {
+    return SqlStdOperatorTable.GROUPING.createCall(
+        NodeFactory.NOWHERE, tokens.list(queries::expression));
+  }
+
+  private SqlNode extract() {
+    SqlNode field = nodes.untyped(tokens.setting());
+    tokens.expect("from");
+    return nodes.function("extract", field, queries.expression());
+  }
+
+  private SqlNode position() {
+    SqlNode sought = queries.term();
+    tokens.expect("in");
+    return nodes.function("strpos", queries.term(), sought);
+  }
+
+  private SqlNode substring() {
+    List<SqlNode> arguments = tokens.list(queries::expression);
+    if (arguments.size() == 1 && tokens.atAny("from", "for")) {
+      arguments.add(tokens.accept("from") ? queries.expression() : nodes.number("1"));
+      if (tokens.accept("for")) {
+        arguments.add(queries.expression());
+      }
+    }
+    return nodes.function("substring", arguments);
+  }
+
+  private SqlNode trim() {
+    String name = tokens.at("leading") ? "ltrim" : tokens.at("trailing") ? "rtrim" : "btrim";
+    tokens.acceptAny("leading", "trailing", "both");
+    tokens.accept("from");
+    List<SqlNode> arguments = tokens.list(queries::expression);
+    if (tokens.accept("from")) {
+      arguments.addFirst(queries.expression());
+    }
+    return nodes.headed(name, nodes.function(name, arguments));
+  }
+
+  private SqlNode ordinary(String name) {
+    if (name.startsWith("st_") && (tokens.peek(1).is("array") || tokens.peek(1).is("array_agg"))) {
+      // ST_Union and its like are aggregates, except of an array. Types are not yet known here.
+      return nodes.function(name, tokens.bracketed(() -> tokens.list(queries::expression)));
+    }
+    tokens.expect("(");
+    tokens.refuse("variadic");
+    boolean distinct = !tokens.accept("all") && tokens.accept("distinct");
+    if (distinct && tokens.atAny("*", ")")) {
+      throw tokens.unexpected();
+    }
+    boolean none = tokens.accept("*") || tokens.at(")");
+    List<SqlNode> operands =
+        none ? new ArrayList<>() : NamedArguments.parse(name, tokens, nodes, queries::expression);
+    List<OrderItem> order = queries.optionalOrder();
+    tokens.expect(")");
+    if (tokens.accept("within", "group")) {
+      order = tokens.bracketed(queries::optionalOrder);
+      operands.addAll(0, OrderItem.keys(order));
+    } else if (name.startsWith("percentile_") || name.equals("mode")) {
+      throw syntaxError("WITHIN GROUP is required for ordered-set aggregate " + name);
+    }
+    int argumentCount = operands.size();
+    boolean filtered = tokens.accept("filter", "(", "where");
+    if (filtered) {
+      operands.add(queries.expression());
+      tokens.expect(")");
+    }
+    operands.addAll(OrderItem.keys(order));
+    Aggregation call =
+        new Aggregation(name, argumentCount, distinct, filtered, OrderItem.directions(order));
+    if (OF_ALL_VALUES.contains(name) && argumentCount > 0) {
+      return ofAllValues(call, operands);
+    }
+    if (name.startsWith("percentile_")
+        && argumentCount == 2
+        && new CallMeaning.Function("array").equals(OpaqueOperator.meaningOf(operands.get(1)))
+        && !tokens.at("over")) {
+      return forEachFraction(call, operands);
+    }
+    return applied(call, operands);
+  }
+
+  /** The first argument is collected, or for an object the first two; others are passed on. */
+  private SqlNode ofAllValues(Aggregation call, List<SqlNode> operands) {
+    boolean pairs = call.name().endsWith("_object_agg") && call.argumentCount() == 2;
+    List<SqlNode> collected =
+        new ArrayList<>(operands.subList(call.argumentCount(), operands.size()));
+    collected.addFirst(pairs ? nodes.row(operands.subList(0, 2)) : operands.getFirst());
+    List<SqlNode> arguments =
+        new ArrayList<>(operands.subList(pairs ? 2 : 1, call.argumentCount()));
+    arguments.addFirst(
+        applied(
+            new Aggregation("array_agg", 1, call.distinct(), call.filtered(), call.order()),
+            collected));
+    return nodes.function(call.name(), arguments);
+  }
+
+  private SqlNode forEachFraction(Aggregation call, List<SqlNode> operands) {
+    List<SqlNode> percentiles = new ArrayList<>();
+    for (SqlNode fraction : ((SqlCall) operands.get(1)).getOperandList()) {
+      operands.set(1, fraction);
+      percentiles.add(nodes.call(call, List.copyOf(operands)));
+    }
+    return nodes.function("array", percentiles);
+  }
+
+  private SqlNode applied(Aggregation call, List<SqlNode> operands) {
+    if (tokens.accept("over")) {
+      return queries.windows().over(call, operands);
+    }
+    if (AggregateSignature.isAggregate(call.name(), call.argumentCount())) {
+      return nodes.call(call, operands);
+    }
+    if (call.distinct()
+        || call.operandCount() > call.argumentCount()
+        || call.name().matches(OTHER_AGGREGATES)) {
+      throw SqlException.unsupported(call.name() + "() as an aggregate");
+    }
+    return nodes.function(call.name(), operands);
+  }
+
+  private static SqlException syntaxError(String message) {
+    return new SqlException(SqlState.SYNTAX_ERROR, message);
+  }
+}

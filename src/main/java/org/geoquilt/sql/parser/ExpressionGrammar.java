@@ -1,0 +1,241 @@
+package org.geoquilt.sql.parser;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.calcite.sql.SqlNode;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.sql.parser.CallMeaning.Use;
+import org.geoquilt.sql.parser.Token.Kind;
+
+/** Operators, by PostgreSQL's precedence. {@link OperandGrammar} reads what they apply to. */
+final class ExpressionGrammar {
+  /** From the loosest to the tightest. */
+  private enum Level {
+    NONE,
+    OR,
+    AND,
+    NOT,
+    IS,
+    COMPARISON,
+    PATTERN,
+    OTHER,
+    SUM,
+    PRODUCT,
+    POWER,
+    ZONE,
+    COLLATE,
+    SIGN
+  }
+
+  private final Tokens tokens;
+  private final NodeFactory nodes;
+  private final OperandGrammar operands;
+
+  ExpressionGrammar(Tokens tokens, NodeFactory nodes, OperandGrammar operands) {
+    this.tokens = tokens;
+    this.nodes = nodes;
+    this.operands = operands;
+  }
+
+  SqlNode expression() {
+    return above(Level.NONE);
+  }
+
+  /** An expression that ends before IN, LIKE, AND and the comparisons. */
+  SqlNode term() {
+    return above(Level.PATTERN);
+  }
+
+  /** The longest expression whose operators all bind tighter than the floor. */
+  private SqlNode above(Level floor) {
+    return tokens.nested(
+        () -> {
+          SqlNode left = prefixed();
+          for (Level level = nextLevel(); level.compareTo(floor) > 0; level = nextLevel()) {
+            tokens.deepen();
+            left = extended(left, level);
+          }
+          return left;
+        });
+  }
+
+  private SqlNode prefixed() {
+    if (tokens.accept("not")) {
+      return nodes.function("not", above(Level.NOT));
+    }
+    if (tokens.at("-") && tokens.peek(1).kind() == Kind.NUMBER && !tokens.peek(2).is("::")) {
+      return nodes.number(tokens.setting());
+    }
+    if (tokens.atAny("-", "+")) {
+      return nodes.function(symbol(), above(Level.SIGN));
+    }
+    if (nextLevel() == Level.OTHER) {
+      return nodes.function(symbol(), above(Level.OTHER));
+    }
+    return operands.operand();
+  }
+
+  private Level nextLevel() {
+    Token token = tokens.peek();
+    if (token.kind() == Kind.OPERATOR) {
+      return switch (token.text()) {
+        case "=", "<>", "<", "<=", ">", ">=" -> Level.COMPARISON;
+        case "+", "-" -> Level.SUM;
+        case "*", "/", "%" -> Level.PRODUCT;
+        case "^" -> Level.POWER;
+        case "=>" -> throw tokens.unexpected();
+        default -> Level.OTHER;
+      };
+    }
+    if (token.kind() != Kind.WORD) {
+      return Level.NONE;
+    }
+    return switch (token.text()) {
+      case "or" -> Level.OR;
+      case "and" -> Level.AND;
+      case "is", "isnull", "notnull" -> Level.IS;
+      case "collate" -> Level.COLLATE;
+      case "at" -> tokens.at("at", "time", "zone") ? Level.ZONE : Level.NONE;
+      case "operator" -> tokens.peek(1).is("(") ? Level.OTHER : Level.NONE;
+      case "overlaps" -> throw SqlException.unsupported("OVERLAPS");
+      default -> startsPattern(tokens.peek(token.is("not") ? 1 : 0)) ? Level.PATTERN : Level.NONE;
+    };
+  }
+
+  private static boolean startsPattern(Token token) {
+    return token.is("between")
+        || token.is("in")
+        || token.is("like")
+        || token.is("ilike")
+        || token.is("similar");
+  }
+
+  private SqlNode extended(SqlNode left, Level level) {
+    return switch (level) {
+      case OR -> chain("or", left, level);
+      case AND -> chain("and", left, level);
+      case IS -> test(left);
+      case PATTERN -> pattern(left, tokens.accept("not"));
+      case ZONE -> {
+        tokens.expect("at", "time", "zone");
+        yield nodes.headed("timezone", nodes.function("timezone", above(level), left));
+      }
+      case COLLATE -> collated(left);
+      case COMPARISON, OTHER, SUM, PRODUCT, POWER -> binary(left, level);
+      case NONE, NOT, SIGN -> throw tokens.unexpected();
+    };
+  }
+
+  private SqlNode chain(String keyword, SqlNode first, Level level) {
+    List<SqlNode> terms = new ArrayList<>(List.of(first));
+    while (tokens.accept(keyword)) {
+      terms.add(above(level));
+    }
+    return nodes.function(keyword, terms);
+  }
+
+  private SqlNode binary(SqlNode left, Level level) {
+    String symbol = symbol();
+    if (atQuantifier()) {
+      return quantified(left, symbol);
+    }
+    SqlNode call = nodes.function(symbol, left, above(level));
+    if (level == Level.COMPARISON && nextLevel() == level) {
+      throw tokens.unexpected();
+    }
+    return call;
+  }
+
+  /** A symbol, perhaps written as {@code OPERATOR(pg_catalog.~)}. */
+  private String symbol() {
+    if (!tokens.accept("operator", "(")) {
+      return tokens.expect(Kind.OPERATOR);
+    }
+    while (tokens.atName()) {
+      tokens.next();
+      tokens.expect(".");
+    }
+    String symbol = tokens.expect(Kind.OPERATOR);
+    tokens.expect(")");
+    return symbol;
+  }
+
+  private boolean atQuantifier() {
+    return tokens.atAny("any", "some", "all");
+  }
+
+  private SqlNode quantified(SqlNode left, String symbol) {
+    boolean all = tokens.next().is("all");
+    if (operands.atSubquery()) {
+      return operands.subquery(all ? Use.ALL : Use.ANY, symbol, List.of(left));
+    }
+    SqlNode array = tokens.bracketed(this::expression);
+    nodes.collations().noteCall(symbol, List.of(left, array));
+    return nodes.call(new CallMeaning.ArrayComparison(symbol, all), List.of(left, array));
+  }
+
+  private SqlNode test(SqlNode value) {
+    if (!tokens.accept("is")) {
+      return nodes.function(tokens.next().is("isnull") ? "is_null" : "is_not_null", value);
+    }
+    String prefix = tokens.accept("not") ? "is_not_" : "is_";
+    if (tokens.accept("distinct", "from")) {
+      return nodes.function(prefix + "distinct_from", value, above(Level.IS));
+    }
+    if (tokens.accept("unknown")) {
+      return nodes.function(prefix + "null", nodes.function("not", value));
+    }
+    if (!tokens.atAny("null", "true", "false")) {
+      throw tokens.unexpected();
+    }
+    return nodes.function(prefix + tokens.next().text(), value);
+  }
+
+  private SqlNode pattern(SqlNode value, boolean negated) {
+    if (tokens.accept("similar", "to")) {
+      SqlNode pattern = nodes.function("similar_to_escape", term());
+      tokens.refuse("escape");
+      return nodes.function(negated ? "!~" : "~", value, pattern);
+    }
+    if (tokens.accept("between")) {
+      return nodes.negatedIf(negated, between(value));
+    }
+    if (tokens.accept("in")) {
+      return nodes.negatedIf(negated, membership(value));
+    }
+    if (!tokens.atAny("like", "ilike")) {
+      throw tokens.unexpected();
+    }
+    String symbol = (negated ? "!" : "") + (tokens.next().is("like") ? "~~" : "~~*");
+    if (atQuantifier()) {
+      return quantified(value, symbol);
+    }
+    SqlNode pattern = term();
+    return nodes.function(
+        symbol,
+        value,
+        tokens.accept("escape") ? nodes.function("like_escape", pattern, term()) : pattern);
+  }
+
+  private SqlNode between(SqlNode value) {
+    boolean symmetric = !tokens.accept("asymmetric") && tokens.accept("symmetric");
+    SqlNode low = term();
+    tokens.expect("and");
+    return nodes.call(new CallMeaning.Between(symmetric), List.of(value, low, term()));
+  }
+
+  private SqlNode membership(SqlNode value) {
+    if (operands.atSubquery()) {
+      return operands.subquery(Use.ANY, "=", List.of(value));
+    }
+    List<SqlNode> arguments = new ArrayList<>(List.of(value));
+    arguments.addAll(tokens.bracketed(() -> tokens.list(this::expression)));
+    return nodes.function("in", arguments);
+  }
+
+  private SqlNode collated(SqlNode value) {
+    tokens.expect("collate");
+    nodes.collations().collate(value, tokens.dottedName().getLast());
+    return value;
+  }
+}

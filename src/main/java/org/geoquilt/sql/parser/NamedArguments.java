@@ -1,0 +1,58 @@
+package org.geoquilt.sql.parser;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.apache.calcite.sql.SqlNode;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+
+/** The arguments of a call, some of which may be written {@code name => value}. */
+final class NamedArguments {
+  /** The parameters of the functions that people call by name, with the defaults they may skip. */
+  private static final Map<String, String> PARAMETERS =
+      Map.of(
+          "make_interval", "years=0 months=0 weeks=0 days=0 hours=0 mins=0 secs=0",
+          "st_area", "geog use_spheroid",
+          "st_length", "geog use_spheroid",
+          "st_distance", "geog1 geog2 use_spheroid",
+          "st_dwithin", "geog1 geog2 tolerance use_spheroid",
+          "st_asgeojson", "geom maxdecimaldigits=9 options",
+          "st_subdivide", "geom maxvertices",
+          "st_clusterdbscan", "geom eps minpoints",
+          "st_point", "xcoordinate ycoordinate srid");
+
+  private NamedArguments() {}
+
+  static List<SqlNode> parse(
+      String function, Tokens tokens, NodeFactory nodes, Supplier<SqlNode> expression) {
+    List<SqlNode> arguments = new ArrayList<>();
+    Map<String, SqlNode> named = new HashMap<>();
+    do {
+      if (tokens.atName() && (tokens.peek(1).is("=>") || tokens.peek(1).is(":"))) {
+        String name = tokens.name();
+        if (!tokens.accept("=>")) {
+          tokens.expect(":", "=");
+        }
+        named.put(name, expression.get());
+      } else if (named.isEmpty()) {
+        arguments.add(expression.get());
+      } else {
+        throw new SqlException(
+            SqlState.SYNTAX_ERROR, "positional argument cannot follow named argument");
+      }
+    } while (tokens.accept(","));
+    while (!named.isEmpty()) {
+      String[] parameters = PARAMETERS.getOrDefault(function, "").split(" ", -1);
+      String[] next =
+          (arguments.size() < parameters.length ? parameters[arguments.size()] : "").split("=", -1);
+      if (!named.containsKey(next[0]) && next.length == 1) {
+        throw SqlException.unsupported("calling " + function + " with these named arguments");
+      }
+      arguments.add(named.containsKey(next[0]) ? named.remove(next[0]) : nodes.number(next[1]));
+    }
+    return arguments;
+  }
+}

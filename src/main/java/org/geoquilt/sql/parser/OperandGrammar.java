@@ -1,0 +1,211 @@
+package org.geoquilt.sql.parser;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.fun.SqlStdOperatorTable;
+import org.geoquilt.data.format.Keywords;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.sql.parser.CallMeaning.Use;
+import org.geoquilt.sql.parser.Token.Kind;
+
+/** What operators apply to: literals, columns, brackets, subqueries, CASE, arrays and casts. */
+final class OperandGrammar {
+  private final Tokens tokens;
+  private final NodeFactory nodes;
+  private final QueryGrammar queries;
+
+  OperandGrammar(Tokens tokens, NodeFactory nodes, QueryGrammar queries) {
+    this.tokens = tokens;
+    this.nodes = nodes;
+    this.queries = queries;
+  }
+
+  /** An operand with its subscripts and casts, which bind tighter than any operator. */
+  SqlNode operand() {
+    SqlNode value = bare();
+    while (tokens.atAny("::", "[", ".") && !tokens.at(".", "*")) {
+      tokens.deepen();
+      value = tokens.accept("::") ? nodes.cast(value, TypeName.parse(tokens)) : element(value);
+    }
+    return value;
+  }
+
+  private SqlNode element(SqlNode array) {
+    if (tokens.accept(".")) {
+      return nodes.field(array, tokens.label());
+    }
+    tokens.expect("[");
+    SqlNode index = tokens.at(":") ? nodes.number("1") : queries.expression();
+    SqlNode value =
+        tokens.accept(":")
+            ? nodes.function(
+                "slice",
+                array,
+                index,
+                tokens.at("]") ? nodes.number("" + Integer.MAX_VALUE) : queries.expression())
+            : nodes.function("subscript", array, index);
+    tokens.expect("]");
+    return nodes.headedLike(array, "?column?", value);
+  }
+
+  private SqlNode bare() {
+    return switch (tokens.peek().kind()) {
+      case NUMBER -> nodes.number(tokens.next().text());
+      case STRING -> nodes.untyped(tokens.next().text());
+      case PARAMETER ->
+          nodes.call(new CallMeaning.Parameter(Integer.parseInt(tokens.next().text())), List.of());
+      case WORD -> keyword();
+      case QUOTED_NAME -> named();
+      case PUNCTUATION -> atSubquery() ? scalarSubquery() : bracketed();
+      case OPERATOR, END -> throw tokens.unexpected();
+    };
+  }
+
+  private SqlNode keyword() {
+    if (tokens.accept("null")) {
+      return nodes.untyped(null);
+    }
+    if (tokens.atAny("true", "false")) {
+      return nodes.truth(tokens.next().is("true"));
+    }
+    if (tokens.accept("case")) {
+      return choice();
+    }
+    if (tokens.accept("cast")) {
+      return tokens.bracketed(this::cast);
+    }
+    if (tokens.accept("array")) {
+      return nodes.headed("array", atSubquery() ? subquery(Use.ARRAY, null, List.of()) : array());
+    }
+    if (tokens.at("exists", "(")) {
+      tokens.next();
+      return nodes.headed("exists", subquery(Use.EXISTS, null, List.of()));
+    }
+    if (tokens.at("row", "(")) {
+      tokens.next();
+      return nodes.row(tokens.bracketed(this::expressions));
+    }
+    if (Keywords.isNiladicFunction(tokens.peek().text()) && !tokens.peek(1).is("(")) {
+      String name = tokens.next().text();
+      return nodes.headed(name, nodes.function(name));
+    }
+    return named();
+  }
+
+  private SqlNode named() {
+    if (atTypedLiteral()) {
+      return typedLiteral();
+    }
+    if (queries.calls().atCall()) {
+      return queries.calls().call();
+    }
+    List<String> parts = new ArrayList<>(List.of(tokens.name()));
+    while (tokens.accept(".")) {
+      if (tokens.accept("*")) {
+        nodes.noteAllColumns();
+        return NodeFactory.name(parts.getLast()).plusStar();
+      }
+      parts.add(tokens.label());
+    }
+    nodes.columnPositions().add(tokens.position() - 1);
+    // Every table has an alias, by default its own name, so a schema before that adds nothing.
+    List<String> column = parts.subList(Math.max(0, parts.size() - 2), parts.size());
+    return nodes.headed(parts.getLast(), new SqlIdentifier(column, NodeFactory.NOWHERE));
+  }
+
+  private boolean atTypedLiteral() {
+    return tokens.atName()
+        && (tokens.peek(1).kind() == Kind.STRING
+            || tokens.at("double", "precision")
+            || tokens.at("character", "varying")
+            || tokens.at("char", "varying")
+            || tokens.at("time", "with")
+            || tokens.at("time", "without")
+            || tokens.at("timestamp", "with")
+            || tokens.at("timestamp", "without"));
+  }
+
+  private SqlNode typedLiteral() {
+    TypeName type = TypeName.parse(tokens);
+    String text = tokens.expect(Kind.STRING);
+    if (type.name().equals("interval")
+        && tokens.atAny("year", "month", "day", "hour", "minute", "second")) {
+      if (!text.matches("[-+]?[0-9]+") || tokens.peek(1).is("to")) {
+        throw SqlException.unsupported("an interval that is cut to a field");
+      }
+      text += " " + tokens.next().text();
+    }
+    // In this form alone, char has no length.
+    return nodes.cast(nodes.untyped(text), new TypeName(type.name(), List.of(), false));
+  }
+
+  private SqlNode bracketed() {
+    List<SqlNode> values = tokens.bracketed(this::expressions);
+    return values.size() == 1 ? values.getFirst() : nodes.row(values);
+  }
+
+  private List<SqlNode> expressions() {
+    return tokens.list(queries::expression);
+  }
+
+  private SqlNode cast() {
+    SqlNode value = queries.expression();
+    tokens.expect("as");
+    return nodes.cast(value, TypeName.parse(tokens));
+  }
+
+  private SqlNode array() {
+    tokens.expect("[");
+    List<SqlNode> elements = tokens.at("]") ? List.of() : expressions();
+    tokens.expect("]");
+    return nodes.function("array", elements);
+  }
+
+  private SqlNode choice() {
+    List<SqlNode> parts = new ArrayList<>();
+    boolean simple = !tokens.at("when");
+    if (simple) {
+      parts.add(queries.expression());
+    }
+    do {
+      tokens.expect("when");
+      parts.add(queries.expression());
+      tokens.expect("then");
+      parts.add(queries.expression());
+    } while (tokens.at("when"));
+    SqlNode otherwise = tokens.accept("else") ? queries.expression() : null;
+    if (otherwise != null) {
+      parts.add(otherwise);
+    }
+    tokens.expect("end");
+    CallMeaning meaning = simple ? new CallMeaning.SimpleCase() : new CallMeaning.Function("case");
+    return nodes.headedLike(otherwise, "case", nodes.call(meaning, parts));
+  }
+
+  boolean atSubquery() {
+    return QueryGrammar.atBracketedQuery(tokens);
+  }
+
+  private SqlNode scalarSubquery() {
+    SqlNode query = tokens.bracketed(queries::query);
+    return nodes.headed(QueryGrammar.firstHeading(query), use(Use.SCALAR, null, List.of(), query));
+  }
+
+  SqlNode subquery(Use use, String operator, List<SqlNode> compared) {
+    return use(use, operator, compared, tokens.bracketed(queries::query));
+  }
+
+  /** Calcite sees EXISTS (SELECT ...): that has a scope of its own, and any number of columns. */
+  private SqlNode use(Use use, String operator, List<SqlNode> compared, SqlNode query) {
+    List<SqlNode> parts = new ArrayList<>(compared);
+    SqlNode select = query instanceof SqlSelect ? query : nodes.selectAllFrom(query);
+    parts.add(SqlStdOperatorTable.EXISTS.createCall(NodeFactory.NOWHERE, select));
+    if (operator != null) {
+      nodes.collations().noteCall(operator, parts);
+    }
+    return nodes.call(new CallMeaning.Subquery(use, operator), parts);
+  }
+}

@@ -1,0 +1,204 @@
+package org.geoquilt.sql.statement;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.geoquilt.catalog.Role;
+import org.geoquilt.catalog.TableRule;
+import org.geoquilt.data.format.Quoting;
+import org.geoquilt.data.format.copy.CopyOptions;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.sql.parser.Lexer;
+import org.geoquilt.sql.parser.Token;
+import org.geoquilt.sql.parser.Tokens;
+
+/** One SQL statement whose syntax is valid. Its names have not been looked up. */
+public sealed interface Statement {
+  /** A statement that {@code Planner} turns into rows. */
+  sealed interface Plannable extends Statement {
+    /** The query that yields them. */
+    Query query();
+  }
+
+  /** A statement that creates, changes or drops a table or a view. */
+  sealed interface Definition extends Statement {}
+
+  /** SELECT, VALUES, TABLE or WITH. */
+  record Query(List<Token> tokens) implements Plannable {
+    public Query {
+      tokens = List.copyOf(tokens);
+    }
+
+    @Override
+    public Query query() {
+      return this;
+    }
+
+    /** The highest n of any {@code $n}. */
+    public int parameterCount() {
+      return tokens.stream()
+          .filter(token -> token.kind() == Token.Kind.PARAMETER)
+          .mapToInt(token -> Integer.parseInt(token.text()))
+          .max()
+          .orElse(0);
+    }
+  }
+
+  /**
+   * With no columns named, the query fills the table's first ones.
+   *
+   * @param returning the columns that are sent back, if any; "*" means all
+   */
+  record Insert(String table, List<String> columns, Query query, List<String> returning)
+      implements Plannable {}
+
+  /**
+   * The query selects each doomed row's id and columns, once.
+   *
+   * @param asJoin null without USING; otherwise a query that is valid only if the statement is
+   */
+  record Delete(String table, Query query, Query asJoin) implements Plannable {
+    public static Delete all(String table) {
+      return DataStatements.delete(
+          List.of(), new Tokens(Lexer.tokens("DELETE FROM public." + Quoting.name(table))));
+    }
+  }
+
+  /** A call of {@code setval}, and the query that gives its result. */
+  record SetCounter(String sequence, long used, Query query) implements Plannable {}
+
+  /**
+   * The query selects each row's id, its columns, and then the new values of these columns.
+   *
+   * @param joined whether it may select a row more than once
+   */
+  record Update(String table, List<String> columns, Query query, boolean joined)
+      implements Plannable {}
+
+  /** The columns, if any, rename the query's first ones. */
+  record CreateTableAs(
+      String table, boolean ifNotExists, List<String> columns, Query query, boolean withData)
+      implements Plannable, Definition {}
+
+  /**
+   * COPY TO STDOUT. A table is given as the query that selects it.
+   *
+   * @param wholeTable its name if no column was named; otherwise null
+   */
+  record CopyTo(Query query, String wholeTable, CopyOptions options) implements Plannable {}
+
+  /** COPY FROM STDIN. No columns means all. */
+  record CopyFrom(String table, List<String> columns, CopyOptions options) implements Statement {}
+
+  record Explain(Plannable statement, boolean analyze) implements Statement {}
+
+  record CreateTable(String table, boolean ifNotExists, List<Column> columns, List<TableRule> rules)
+      implements Definition {}
+
+  /** Without {@code withRules}, only the columns are copied. */
+  record CreateTableLike(String table, boolean ifNotExists, String model, boolean withRules)
+      implements Definition {}
+
+  record CreateView(CreateTableAs rows, boolean orReplace, boolean materialised)
+      implements Definition {}
+
+  record Refresh(String view) implements Definition {}
+
+  /** What it creates lasts until the session ends. */
+  record Temporary(Definition creation) implements Definition {}
+
+  /** The answer is null unless it was written as the call of a function. */
+  record AlterTable(
+      String tag,
+      String table,
+      boolean ifExists,
+      List<Consumer<TableBuilder>> changes,
+      Answer answer)
+      implements Definition {}
+
+  /** A result of one text value. */
+  record Answer(String heading, String text) {
+    public List<Column> columns() {
+      return List.of(new Column(heading, Type.TEXT));
+    }
+  }
+
+  /** The kind is TABLE, VIEW or MATERIALIZED VIEW. */
+  record DropTable(String kind, List<String> tables, boolean ifExists, boolean cascade)
+      implements Definition {}
+
+  record DropIndex(List<String> names) implements Definition {}
+
+  record Truncate(List<String> tables, boolean restart) implements Statement {}
+
+  /**
+   * SET, or RESET when the value is null.
+   *
+   * @param name in lower case; "all" for RESET ALL
+   * @param value a list is joined by ", "
+   * @param local whether it lasts only until the transaction ends
+   */
+  record Set(String name, String value, boolean local) implements Statement {}
+
+  /** The name is in lower case; "all" for SHOW ALL. */
+  record Show(String name) implements Statement {}
+
+  /** Its modes are given as the settings that they stand for. */
+  record Begin(List<Set> modes) implements Statement {}
+
+  /** SET TRANSACTION or SET SESSION CHARACTERISTICS. */
+  record SetModes(List<Set> modes) implements Statement {}
+
+  record Commit() implements Statement {}
+
+  record Rollback() implements Statement {}
+
+  /** A procedure by its dotted name, such as {@code system.drain}, with literal arguments. */
+  record Call(String procedure, List<String> arguments) implements Statement {}
+
+  record Declare(String cursor, boolean binary, boolean withHold, Query query)
+      implements Plannable {}
+
+  /** FETCH or MOVE, forwards. ALL is Long.MAX_VALUE. */
+  record Fetch(String cursor, long count, boolean move) implements Statement {}
+
+  /** The cursor is null for CLOSE ALL. */
+  record Close(String cursor) implements Statement {}
+
+  /** The name is null for DEALLOCATE ALL. */
+  record Deallocate(String name) implements Statement {}
+
+  record DiscardAll() implements Statement {}
+
+  /** A statement that changes users. One that names {@code CURRENT_USER} has the empty name. */
+  sealed interface OnUsers extends Statement {}
+
+  /**
+   * CREATE or ALTER, of a USER or a ROLE.
+   *
+   * @param password null to leave it as it is, and empty for {@code PASSWORD NULL}
+   * @param login null to leave it as it is
+   * @param roles granted besides
+   */
+  record DefineUser(String name, boolean isNew, String password, Boolean login, List<Role> roles)
+      implements OnUsers {
+    @Override
+    public String toString() {
+      return "the definition of " + name;
+    }
+  }
+
+  record DropUsers(List<String> names, boolean ifExists) implements OnUsers {}
+
+  record Grant(List<Role> roles, List<String> users) implements OnUsers {}
+
+  record Revoke(List<Role> roles, List<String> users) implements OnUsers {}
+
+  /**
+   * A statement that has nothing to do here, such as CREATE INDEX or VACUUM.
+   *
+   * @param tag the command tag to answer with
+   * @param tables those that it names, which should exist
+   */
+  record NoEffect(String tag, List<String> tables) implements Statement {}
+}

@@ -1,0 +1,25 @@
+package org.geoquilt.storage;
+
+import java.util.List;
+import org.geoquilt.geometry.KeyRanges;
+
+/**
+ * What one node holds of one table at one snapshot. The segments stay open while the task that was
+ * given the view runs.
+ *
+ * @param held the keys at which every part of the table is here; elsewhere rows are missing
+ * @param rows the segments with the rows. Those of one part have disjoint ranges, inside {@code
+ *     held}, though a shape may be in several
+ * @param tombstones likewise, the segments with the ids of deleted rows, each present wherever the
+ *     row that it deletes is, and with the same home key
+ */
+public record TableSegments(KeyRanges held, List<Piece> rows, List<Piece> tombstones) {
+  public static final TableSegments NOTHING =
+      new TableSegments(KeyRanges.NONE, List.of(), List.of());
+
+  /**
+   * A segment, and the share of its coverage for which it speaks. A row of it that is not present
+   * anywhere in {@code held} must not be used: it may have been deleted, with no tombstone here.
+   */
+  public record Piece(Segment segment, KeyRanges ranges) {}
+}

@@ -1,0 +1,29 @@
+package org.geoquilt.storage.disk;
+
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Path;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+
+/** Turns a failed file operation into an error that says what to do about it. */
+public final class DiskErrors {
+  private DiskErrors() {}
+
+  public static SqlException of(String action, Path directory, IOException cause) {
+    String reason = reason(cause);
+    boolean full = reason.contains("No space left") || reason.contains("quota exceeded");
+    return new SqlException(
+        full ? SqlState.DISK_FULL : SqlState.IO_ERROR,
+        "could not " + action + " in " + directory + ": " + reason,
+        full ? "Free some space or add workers, then try again." : null,
+        cause);
+  }
+
+  /** The JDK passes on errno only as the C library's message, or as the exception's class. */
+  static String reason(IOException failure) {
+    String reason =
+        failure instanceof FileSystemException named ? named.getReason() : failure.getMessage();
+    return reason == null ? failure.toString() : reason;
+  }
+}

@@ -1,0 +1,15 @@
+package org.geoquilt.storage.disk;
+
+import java.nio.file.Path;
+
+/** A directory, which need not exist yet, and the disk through which its files are reached. */
+public record Volume(WatchedDisk disk, Path path) {
+  /** On a disk of its own, which nobody checks. */
+  public static Volume of(Path path) {
+    return new Volume(new WatchedDisk(LocalFile::new), path);
+  }
+
+  public Volume resolve(String name) {
+    return new Volume(disk, path.resolve(name));
+  }
+}

@@ -1,0 +1,211 @@
+package org.geoquilt.storage.disk;
+
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's way to its files, with a watchdog on the operations in progress. Thread-safe.
+ *
+ * <p>An operation runs to its end, however long that takes: it cannot be called back from the
+ * kernel, and a disk that is merely busy must fail nothing. But one that should be prompt is {@link
+ * #timed}, and its age says whether the disk has {@linkplain #isStalled stalled} or {@linkplain
+ * #isHung hangs}. Age is counted in the {@link DiskChecker}'s ticks, so that a process that was
+ * paused does not blame its disk.
+ */
+public final class WatchedDisk {
+  static final Duration TICK = Duration.ofMillis(250);
+
+  /** Soon enough that a query can be answered elsewhere within five seconds. */
+  static final int STALLED_TICKS = 6;
+
+  static final int HUNG_TICKS = 16;
+
+  /** Larger transfers are cut up, so that each is prompt, and needs no large native buffer. */
+  private static final int TRANSFER_BYTES = 1 << 17;
+
+  private static final Logger LOG = LoggerFactory.getLogger(WatchedDisk.class);
+
+  /** A virtual thread that waited in the kernel would keep its carrier from all the others. */
+  private static final Executor FOR_VIRTUAL_THREADS =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("disk-", 0).daemon().factory());
+
+  public interface Operation<T> {
+    T run() throws IOException;
+  }
+
+  interface Action {
+    void run() throws IOException;
+  }
+
+  /** Not a record, since two that began together are still two. */
+  private static final class Timer {
+    final long firstTick;
+
+    Timer(long firstTick) {
+      this.firstTick = firstTick;
+    }
+  }
+
+  /** In scratch files and unfinished segments, which give their room back when they fail. */
+  public final AtomicLong temporaryBytes = new AtomicLong();
+
+  private final DiskFile.Opener opener;
+  private final Set<Timer> timers = ConcurrentHashMap.newKeySet();
+  private final Set<Path> undeleted = ConcurrentHashMap.newKeySet();
+  private final AtomicLong ticks = new AtomicLong();
+  private volatile long oldestAge;
+
+  public WatchedDisk(DiskFile.Opener opener) {
+    this.opener = opener;
+  }
+
+  void tick() {
+    long now = ticks.incrementAndGet();
+    oldestAge = timers.stream().mapToLong(timer -> now - timer.firstTick).max().orElse(0);
+  }
+
+  /** Whether an operation is so late that work would be done sooner elsewhere. */
+  boolean isStalled() {
+    return oldestAge >= STALLED_TICKS;
+  }
+
+  /** Whether an operation is so late that being busy does not explain it. */
+  boolean isHung() {
+    return oldestAge >= HUNG_TICKS;
+  }
+
+  /** Runs what takes a sound disk milliseconds. */
+  public <T> T timed(Operation<T> operation) throws IOException {
+    return timed(0, operation);
+  }
+
+  /** The same, for what may take so many ticks more. */
+  <T> T timed(int allowedTicks, Operation<T> operation) throws IOException {
+    Timer timer = new Timer(ticks.get() + allowedTicks);
+    timers.add(timer);
+    try {
+      return untimed(operation);
+    } finally {
+      timers.remove(timer);
+    }
+  }
+
+  /** Runs what takes as long as its file is large. */
+  private static <T> T untimed(Operation<T> operation) throws IOException {
+    if (!Thread.currentThread().isVirtual()) {
+      return operation.run();
+    }
+    FutureTask<T> task = new FutureTask<>(operation::run);
+    FOR_VIRTUAL_THREADS.execute(task);
+    try {
+      return Uninterruptibles.getUninterruptibly(task);
+    } catch (ExecutionException e) {
+      Throwables.throwIfUnchecked(e.getCause());
+      throw (IOException) e.getCause();
+    }
+  }
+
+  static Operation<Void> doing(Action action) {
+    return () -> {
+      action.run();
+      return null;
+    };
+  }
+
+  /**
+   * Has other threads do some work on files, and waits for it, unless the disk hangs. Then this
+   * throws 58030, and work that has begun goes on whenever the disk does.
+   */
+  public <T> T unlessHung(Supplier<CompletableFuture<T>> start) {
+    CompletableFuture<T> work = isHung() ? new CompletableFuture<>() : start.get();
+    while (!isHung()) {
+      try {
+        return Uninterruptibles.getUninterruptibly(work, TICK);
+      } catch (ExecutionException e) {
+        Throwables.throwIfUnchecked(e.getCause());
+        throw new IllegalStateException(e.getCause());
+      } catch (TimeoutException _) {
+        // Look at the disk again.
+      }
+    }
+    work.cancel(false);
+    throw new SqlException(SqlState.IO_ERROR, DiskHealth.HUNG);
+  }
+
+  /** A file whose reads and writes are timed. */
+  public DiskFile open(Path path, OpenOption... options) throws IOException {
+    DiskFile file = timed(() -> opener.open(path, options));
+    return new DiskFile() {
+      @Override
+      public void read(long position, ByteBuffer into) throws IOException {
+        inPieces(position, into, file::read);
+      }
+
+      @Override
+      public void write(long position, ByteBuffer from) throws IOException {
+        inPieces(position, from, file::write);
+      }
+
+      @Override
+      public void sync() throws IOException {
+        untimed(doing(file::sync));
+      }
+
+      @Override
+      public void close() throws IOException {
+        untimed(doing(file::close));
+      }
+    };
+  }
+
+  private interface Transfer {
+    void run(long position, ByteBuffer bytes) throws IOException;
+  }
+
+  private void inPieces(long position, ByteBuffer bytes, Transfer transfer) throws IOException {
+    for (long start = position - bytes.position(); bytes.hasRemaining(); ) {
+      int offset = bytes.position();
+      int length = Math.min(bytes.remaining(), TRANSFER_BYTES);
+      timed(doing(() -> transfer.run(start + offset, bytes.slice(offset, length))));
+      bytes.position(offset + length);
+    }
+  }
+
+  /**
+   * A file that cannot be deleted only takes room, and is tried again by {@link #deleteOverdue}.
+   */
+  public void delete(Path file) {
+    try {
+      untimed(() -> Files.deleteIfExists(file));
+      undeleted.remove(file);
+    } catch (IOException e) {
+      if (Files.exists(file) && undeleted.add(file)) {
+        LOG.warn("could not delete {}: {}", file, e.toString());
+      }
+    }
+  }
+
+  void deleteOverdue() {
+    undeleted.forEach(this::delete);
+  }
+}

@@ -1,0 +1,105 @@
+package org.geoquilt.storage.format;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.zip.CRC32C;
+
+/** Writes the file that {@link Blocks} reads, front to back, so that it can go to a socket. */
+@SuppressWarnings("ByteBufferBackingArray")
+public // Every buffer here is allocated here.
+final class BlockOutput {
+  private final OutputStream out;
+  private final Runnable afterBlock;
+  private final ByteBuffer block = littleEndian(Blocks.BLOCK_BYTES);
+  private final IntArrayList checksums = new IntArrayList();
+
+  public BlockOutput(OutputStream out, Runnable afterBlock) {
+    this.afterBlock = afterBlock;
+    this.out = out;
+    block.putInt(Blocks.MAGIC).putInt(Blocks.VERSION);
+  }
+
+  long position() {
+    return (long) checksums.size() * Blocks.BLOCK_BYTES + block.position();
+  }
+
+  /**
+   * Pads to a multiple of eight bytes, so that no word lies in two blocks; returns the position.
+   */
+  public long align() {
+    while (block.position() % Long.BYTES != 0) {
+      block.put((byte) 0);
+    }
+    return position();
+  }
+
+  /** Writes at an aligned position. */
+  public void writeWord(long word) throws IOException {
+    if (!block.hasRemaining()) {
+      flushBlock();
+    }
+    block.putLong(word);
+  }
+
+  void writeWords(long[] words, int count) throws IOException {
+    for (int from = 0, taken; from < count; from += taken) {
+      if (!block.hasRemaining()) {
+        flushBlock();
+      }
+      taken = Math.min(count - from, block.remaining() / Long.BYTES);
+      block.asLongBuffer().put(words, from, taken);
+      block.position(block.position() + Long.BYTES * taken);
+    }
+  }
+
+  public void write(MemorySegment bytes) throws IOException {
+    long at = 0;
+    while (at < bytes.byteSize()) {
+      if (!block.hasRemaining()) {
+        flushBlock();
+      }
+      int length = (int) Math.min(block.remaining(), bytes.byteSize() - at);
+      MemorySegment.copy(bytes, JAVA_BYTE, at, block.array(), block.position(), length);
+      block.position(block.position() + length);
+      at += length;
+    }
+  }
+
+  /** Ends the body, and writes the footer and the trailer. */
+  public void finish(byte[] descriptor) throws IOException {
+    // A last word of padding keeps the position of an empty field inside the body.
+    align();
+    writeWord(0);
+    long bodyBytes = position();
+    flushBlock();
+    ByteBuffer rest =
+        littleEndian(Integer.BYTES * checksums.size() + descriptor.length + Blocks.TRAILER_BYTES);
+    checksums.forEach(rest::putInt);
+    rest.put(descriptor).putLong(bodyBytes);
+    rest.putInt(checksum(rest)).putInt(Blocks.MAGIC);
+    out.write(rest.array());
+  }
+
+  private void flushBlock() throws IOException {
+    checksums.add(checksum(block));
+    out.write(block.array(), 0, block.position());
+    block.clear();
+    afterBlock.run();
+  }
+
+  private static int checksum(ByteBuffer written) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(written.array(), 0, written.position());
+    return (int) checksum.getValue();
+  }
+
+  private static ByteBuffer littleEndian(int capacity) {
+    return ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN);
+  }
+}

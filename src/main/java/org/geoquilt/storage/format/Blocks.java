@@ -1,0 +1,311 @@
+package org.geoquilt.storage.format;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_CHAR_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_DOUBLE_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_FLOAT_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
+
+import com.google.common.util.concurrent.Striped;
+import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.locks.Lock;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.runtime.HeapGuard;
+import org.geoquilt.storage.buffer.BlockSource;
+import org.geoquilt.storage.buffer.Page;
+
+/**
+ * The bytes of a segment file, with the checks that make them safe to read.
+ *
+ * <pre>
+ * File    := Body Footer Trailer                      little-endian throughout
+ * Body    := Magic:i32 Version:i32 byte* Zero:i64     cut into blocks of 64 KiB
+ * Footer  := BlockCrc:i32* Descriptor                 a CRC32C for each block; {@link SegmentDescriptor}
+ * Trailer := BodyBytes:i64 FooterCrc:i32 Magic:i32    the CRC32C covers Footer and BodyBytes
+ * </pre>
+ *
+ * <p>The body is read only from {@link Page}s, and a block becomes one only by passing its
+ * checksum. Thread-safe.
+ */
+public final class Blocks {
+  static final ValueLayout.OfChar CHAR = JAVA_CHAR_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+  static final ValueLayout.OfInt INT = JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+  public static final ValueLayout.OfLong LONG =
+      JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+  static final ValueLayout.OfFloat FLOAT = JAVA_FLOAT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+  static final ValueLayout.OfDouble DOUBLE =
+      JAVA_DOUBLE_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+
+  /** "GQSG". */
+  static final int MAGIC = 0x47535147;
+
+  static final int VERSION = 2;
+  public static final int BLOCK_BYTES = 1 << 16;
+  private static final int IN_BLOCK = BLOCK_BYTES - 1;
+  static final int TRAILER_BYTES = 16;
+  private static final int BLOCK_SHIFT = Integer.numberOfTrailingZeros(BLOCK_BYTES);
+
+  /** Threads that miss the same block wait for one read of it. */
+  private static final Striped<Lock> LOADING = Striped.lock(256);
+
+  private final BlockSource source;
+  private final String name;
+  private final int version;
+  private final long bodyBytes;
+  private final int[] checksums;
+  private final byte[] descriptor;
+
+  /** For each block its latest page, which may have been evicted since; or null. */
+  private final Page[] pages;
+
+  private volatile boolean corrupt;
+
+  /** Checks the trailer, the footer and the first block. */
+  Blocks(BlockSource source, String name) {
+    this(source, name, VERSION);
+  }
+
+  /** The same, for an earlier version that was framed alike. */
+  public Blocks(BlockSource source, String name, int version) {
+    this.version = version;
+    this.source = source;
+    this.name = name;
+    requireKnownVersion();
+    bodyBytes = verifyFooter();
+    checksums = new int[Math.toIntExact(Math.ceilDiv(bodyBytes, BLOCK_BYTES))];
+    MemorySegment footer = readFooter();
+    MemorySegment.copy(footer, INT, 0, checksums, 0, checksums.length);
+    descriptor = footer.asSlice((long) Integer.BYTES * checksums.length).toArray(JAVA_BYTE);
+    pages = new Page[checksums.length];
+    verifyStored(0, new byte[length(0)]);
+  }
+
+  /** Before any checksum: another version may keep those elsewhere, and would seem damaged. */
+  private void requireKnownVersion() {
+    if (source.size() >= Long.BYTES) {
+      MemorySegment head = read(0, Long.BYTES);
+      int found = head.get(INT, Integer.BYTES);
+      if (head.get(INT, 0) == MAGIC && found != version && !hasOnlyItsVersionDamaged()) {
+        throw unknown("format version " + found + ", not " + version);
+      }
+    }
+  }
+
+  /** Whether the first block would pass its checksum with our version in it. */
+  private boolean hasOnlyItsVersionDamaged() {
+    try {
+      long body = verifyFooter();
+      MemorySegment first = read(0, Math.clamp(body, Long.BYTES, BLOCK_BYTES));
+      first.set(INT, Integer.BYTES, version);
+      return checksum(first) == read(body, Integer.BYTES).get(INT, 0);
+    } catch (SqlException _) {
+      return false;
+    }
+  }
+
+  /** The error for a file that another release may have written, and that is not to be deleted. */
+  SqlException unknown(String what) {
+    return new SqlException(
+        SqlState.FEATURE_NOT_SUPPORTED,
+        "this release of Geoquilt cannot read segment " + name + ": it has " + what);
+  }
+
+  /** Whether [from, from + length) lies in the body, before its last word of padding. */
+  boolean holds(long from, long length) {
+    return from >= 0 && length >= 0 && from <= bodyBytes && length <= bodyBytes - Long.BYTES - from;
+  }
+
+  /** Checks the trailer and the footer, of any length, and returns the length of the body. */
+  private long verifyFooter() {
+    long end = source.size() - TRAILER_BYTES;
+    MemorySegment trailer = end < 0 ? null : read(end, TRAILER_BYTES);
+    if (trailer == null || trailer.get(INT, Long.BYTES + Integer.BYTES) != MAGIC) {
+      throw corruption("it is cut short");
+    }
+    long length = trailer.get(LONG, 0);
+    if (length <= 0
+        || length > end
+        || Integer.BYTES * Math.ceilDiv(length, BLOCK_BYTES) > end - length
+        || storedChecksum(length, end + Long.BYTES) != trailer.get(INT, Long.BYTES)) {
+      throw corruption("its footer fails its checksum");
+    }
+    return length;
+  }
+
+  private int storedChecksum(long from, long to) {
+    CRC32C checksum = new CRC32C();
+    for (long at = from; at < to; at += BLOCK_BYTES) {
+      checksum.update(read(at, (int) Math.min(BLOCK_BYTES, to - at)).asByteBuffer());
+    }
+    return (int) checksum.getValue();
+  }
+
+  /** Its length can be trusted by now, but a second read of it must be checked again. */
+  private MemorySegment readFooter() {
+    MemorySegment rest = read(bodyBytes, Math.toIntExact(source.size() - bodyBytes));
+    long trailer = rest.byteSize() - TRAILER_BYTES;
+    if (checksum(rest.asSlice(0, trailer + Long.BYTES)) != rest.get(INT, trailer + Long.BYTES)) {
+      throw corruption("its footer fails its checksum");
+    }
+    return rest.asSlice(0, trailer);
+  }
+
+  public long bodyBytes() {
+    return bodyBytes;
+  }
+
+  public byte[] descriptor() {
+    return descriptor;
+  }
+
+  /** The page with this byte. What is read from it counts only if it {@link Page#wasPresent}. */
+  Page page(long position) {
+    int block = (int) (position >>> BLOCK_SHIFT);
+    Page page = pages[block];
+    return page != null && !page.isEvicted() ? page : load(block);
+  }
+
+  /** Copies values from an offset in a page to an array. It may be called again for the same. */
+  interface Copier {
+    void copy(MemorySegment page, long offset, int copiedBefore, int count);
+  }
+
+  /** Copies values of some size, from a position that is a multiple of it, a page at a time. */
+  void copy(long position, int valueBytes, int count, Copier copier) {
+    int shift = Integer.numberOfTrailingZeros(valueBytes);
+    for (int copied = 0; copied < count; ) {
+      long from = position + ((long) copied << shift);
+      int taken = Math.min(count - copied, (BLOCK_BYTES - ((int) from & IN_BLOCK)) >> shift);
+      Page page = page(from);
+      copier.copy(page.bytes, from & IN_BLOCK, copied, taken);
+      copied += page.wasPresent() ? taken : 0;
+    }
+  }
+
+  void copyWords(long position, long[] words, int at, int count) {
+    copy(
+        position,
+        Long.BYTES,
+        count,
+        (page, from, to, n) -> MemorySegment.copy(page, LONG, from, words, at + to, n));
+  }
+
+  /** The bytes [from, to), which stay as they are for as long as the segment can be read. */
+  public MemorySegment slice(long from, long to) {
+    Optional<MemorySegment> inPlace = source.inPlace();
+    if (inPlace.isEmpty()) {
+      return MemorySegment.ofArray(bytes(from, to));
+    }
+    for (long at = from & -BLOCK_BYTES; at < to; at += BLOCK_BYTES) {
+      page(at);
+    }
+    return inPlace.get().asSlice(from, to - from);
+  }
+
+  /** A copy of the bytes [from, to). */
+  byte[] bytes(long from, long to) {
+    HeapGuard.require(to - from);
+    byte[] bytes = new byte[Math.toIntExact(to - from)];
+    copy(
+        from,
+        1,
+        bytes.length,
+        (page, offset, at, n) -> MemorySegment.copy(page, JAVA_BYTE, offset, bytes, at, n));
+    return bytes;
+  }
+
+  private Page load(int block) {
+    Lock lock = LOADING.getAt(Math.floorMod(hashCode() + block, LOADING.size()));
+    lock.lock();
+    try {
+      if (pages[block] == null || pages[block].isEvicted()) {
+        Page page = source.page(start(block), length(block), bytes -> verify(block, bytes));
+        VarHandle.releaseFence();
+        pages[block] = page;
+      }
+      return pages[block];
+    } catch (UncheckedIOException e) {
+      throw unreadable(e);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** The latest page of each block that has had one. */
+  public Stream<Page> pages() {
+    return Arrays.stream(pages).filter(Objects::nonNull);
+  }
+
+  /** Checks the whole file as it is stored now, pausing after each block. Makes no page. */
+  public void verifyStored(Runnable pause) {
+    verifyFooter();
+    byte[] buffer = new byte[BLOCK_BYTES];
+    for (int block = 0; block < checksums.length; block++) {
+      verifyStored(block, buffer);
+      pause.run();
+    }
+  }
+
+  private void verifyStored(int block, byte[] buffer) {
+    verify(block, read(start(block), MemorySegment.ofArray(buffer).asSlice(0, length(block))));
+  }
+
+  private void verify(int block, MemorySegment bytes) {
+    if (checksum(bytes) != checksums[block]) {
+      throw corruption("block " + block + " fails its checksum");
+    }
+  }
+
+  /** Whether any check has failed. */
+  public boolean isCorrupt() {
+    return corrupt;
+  }
+
+  private static long start(int block) {
+    return (long) block << BLOCK_SHIFT;
+  }
+
+  private int length(int block) {
+    return (int) Math.min(BLOCK_BYTES, bodyBytes - start(block));
+  }
+
+  private MemorySegment read(long position, int length) {
+    return read(position, MemorySegment.ofArray(new byte[length]));
+  }
+
+  private MemorySegment read(long position, MemorySegment into) {
+    try {
+      source.read(position, into);
+      return into;
+    } catch (UncheckedIOException e) {
+      throw unreadable(e);
+    }
+  }
+
+  private static int checksum(MemorySegment bytes) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes.asByteBuffer());
+    return (int) checksum.getValue();
+  }
+
+  private SqlException unreadable(UncheckedIOException e) {
+    return corruption("it cannot be read (" + e.getCause().getMessage() + ")");
+  }
+
+  /** Condemns the file, and returns the error to throw. */
+  public SqlException corruption(String why) {
+    corrupt = true;
+    return new SqlException(SqlState.DATA_CORRUPTED, "segment " + name + " is corrupt: " + why);
+  }
+}

@@ -1,0 +1,96 @@
+package org.geoquilt.storage.format;
+
+import com.google.common.base.Suppliers;
+import java.util.Arrays;
+import java.util.function.Supplier;
+import org.geoquilt.data.format.BinaryFormat;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.DictionaryVector;
+import org.geoquilt.data.vector.DoubleVector;
+import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.data.vector.ObjectVector;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.runtime.HeapGuard;
+
+/** Turns the fields of a stored column, other than the tiled one, into vectors. */
+final class ColumnReader {
+  private final Type type;
+  private final PackedNumbers nulls;
+  private final PackedNumbers values;
+  private final PackedBlobs objects;
+  private final Supplier<Vector> dictionary = Suppliers.memoize(this::readDictionary);
+
+  ColumnReader(Type type, PackedNumbers nulls, PackedNumbers values, PackedBlobs objects) {
+    this.type = type;
+    this.nulls = nulls;
+    this.values = values;
+    this.objects = objects;
+  }
+
+  /** See {@code Segment.read}. */
+  Vector read(int[] rows) {
+    RowSelection picked = RowSelection.of(rows);
+    boolean[] isNull = readNulls(picked);
+    return switch (type.storage()) {
+      case LONG -> new LongVector(values.read(picked), isNull);
+      case DOUBLE -> {
+        double[] doubles = new double[rows.length];
+        values.readDoubles(picked, doubles);
+        yield new DoubleVector(doubles, isNull);
+      }
+      case OBJECT -> objects.ids() == null ? readObjects(rows, isNull) : readIds(picked, isNull);
+    };
+  }
+
+  /** Of all the rows' objects, unless a dictionary holds them. */
+  long heldBytes() {
+    return type.storage() == Type.Storage.OBJECT && objects.ids() == null ? objects.bytes() : 0;
+  }
+
+  /** Null if no row can be NULL. */
+  private boolean[] readNulls(RowSelection picked) {
+    if (!picked.padded() && nulls.greatest() == 0) {
+      return null;
+    }
+    int[] rows = picked.rows();
+    long[] flags = nulls.read(picked);
+    boolean[] isNull = new boolean[rows.length];
+    for (int i = 0; i < rows.length; i++) {
+      isNull[i] = rows[i] < 0 || flags[i] != 0;
+    }
+    return isNull;
+  }
+
+  private Vector readObjects(int[] rows, boolean[] isNull) {
+    Object[] read = new Object[rows.length];
+    HeapGuard guard = new HeapGuard();
+    for (int i = 0; i < rows.length; i++) {
+      if (isNull == null || !isNull[i]) {
+        read[i] =
+            i > 0 && rows[i] == rows[i - 1] ? read[i - 1] : decode(objects.copy(rows[i]), guard);
+      }
+    }
+    return new ObjectVector(read);
+  }
+
+  private Vector readIds(RowSelection picked, boolean[] isNull) {
+    long[] stored = objects.ids().read(picked);
+    int[] ids = new int[stored.length];
+    for (int i = 0; i < ids.length; i++) {
+      ids[i] = isNull != null && isNull[i] ? -1 : objects.requireEntry(stored[i]);
+    }
+    return new DictionaryVector(dictionary.get(), ids);
+  }
+
+  private Vector readDictionary() {
+    Object[] entries = new Object[objects.entries()];
+    HeapGuard guard = new HeapGuard();
+    Arrays.setAll(entries, entry -> decode(objects.entry(entry), guard));
+    return new ObjectVector(entries);
+  }
+
+  private Object decode(byte[] bytes, HeapGuard guard) {
+    guard.took(bytes.length);
+    return BinaryFormat.read(type, bytes, 0, bytes.length);
+  }
+}

@@ -1,0 +1,276 @@
+package org.geoquilt.storage.format;
+
+import static org.geoquilt.storage.format.Blocks.CHAR;
+import static org.geoquilt.storage.format.Blocks.DOUBLE;
+import static org.geoquilt.storage.format.Blocks.LONG;
+
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.Objects;
+import org.geoquilt.storage.buffer.Page;
+
+/**
+ * Numbers in a segment file. These are the hot loops of every query: each copies the lanes that it
+ * needs to an array, and then runs without a branch on the data. {@link #get} is their plain twin.
+ */
+final class PackedNumbers implements Numbers {
+  /** Copying this much for each wanted row costs less than reading the rows one by one. */
+  private static final int DENSE_BYTES_A_ROW = 16;
+
+  /** Lanes are copied here, which stays in the processor's cache as new arrays do not. */
+  private record Scratch(long[] words, char[] chars) {
+    static final int BYTES = 8 << 10;
+    static final ThreadLocal<Scratch> OWN =
+        ThreadLocal.withInitial(
+            () -> new Scratch(new long[BYTES / Long.BYTES + 1], new char[BYTES / Character.BYTES]));
+  }
+
+  private final Blocks blocks;
+  private final int size;
+  private final long offset;
+  private final long least;
+  private final long greatest;
+  private final long base;
+  private final int bits;
+  private final long mask;
+
+  PackedNumbers(Blocks blocks, NumberPacking packing, int size) {
+    this.blocks = blocks;
+    this.size = size;
+    offset = packing.offset();
+    least = packing.least();
+    greatest = packing.greatest();
+    base = packing.base();
+    bits = packing.bits();
+    mask = bits == Long.SIZE ? -1 : (1L << bits) - 1;
+  }
+
+  @Override
+  public long least() {
+    return least;
+  }
+
+  @Override
+  public long greatest() {
+    return greatest;
+  }
+
+  @Override
+  public long get(int row) {
+    long bit = (long) Objects.checkIndex(row, size) * bits;
+    if (bits == 0) {
+      return base;
+    }
+    while (true) {
+      Page page = blocks.page(offset + (bit >>> 3));
+      long value = lane(page, bit);
+      if (page.wasPresent()) {
+        return value;
+      }
+    }
+  }
+
+  /** The number that starts at this bit of the lanes, which must lie in the page. */
+  private long lane(Page page, long bit) {
+    long word = page.bytes.get(LONG, (offset + (bit >>> 3)) & (Blocks.BLOCK_BYTES - Long.BYTES));
+    return base + ((word >>> bit) & mask);
+  }
+
+  @Override
+  public void copy(int from, int to, long[] values, int at) {
+    Objects.checkFromToIndex(from, to, size);
+    if (bits == 0) {
+      Arrays.fill(values, at, at + to - from, base);
+    } else if (bits == Long.SIZE) {
+      blocks.copyWords(position(from), values, at, to - from);
+    } else {
+      int first = from & -(Long.SIZE / bits);
+      long[] words = words(first, to);
+      for (int row = from; row < to; row++) {
+        values[at + row - from] = lane(words, row - first);
+      }
+    }
+  }
+
+  /** The numbers of these rows; any number for row -1. */
+  long[] read(RowSelection picked) {
+    long[] values = new long[picked.rows().length];
+    if (picked.highest() >= 0) {
+      read(picked.existing(), values.length, picked.lowest(), picked.highest() + 1, values);
+    }
+    return values;
+  }
+
+  /** The numbers of the first rows, of which there is at least one. */
+  void readAscending(int[] rows, int count, long[] values) {
+    read(rows, count, rows[0], rows[count - 1] + 1, values);
+  }
+
+  /** For rows in [from, to). */
+  private void read(int[] rows, int count, int from, int to, long[] values) {
+    Objects.checkFromToIndex(from, to, size);
+    if (bits == 0) {
+      Arrays.fill(values, 0, count, base);
+    } else if (isSparse(count, from, to)) {
+      for (int i = 0; i < count; ) {
+        i = pickFromOnePage(rows, i, count, values);
+      }
+    } else if (bits == Character.SIZE) {
+      pickChars(from, to, rows, count, values);
+    } else {
+      int first = from & -(Long.SIZE / bits);
+      pick(words(first, to), first, rows, count, values);
+    }
+  }
+
+  private boolean isSparse(int count, int from, int to) {
+    return (long) (to - from) * bits > (long) Byte.SIZE * DENSE_BYTES_A_ROW * count;
+  }
+
+  /** Reads from rows[first] on while they lie in one block, and returns where to go on. */
+  private int pickFromOnePage(int[] rows, int first, int count, long[] values) {
+    long start = position(rows[first]);
+    Page page = blocks.page(start);
+    int i = first;
+    for (; i < count && (position(rows[i]) ^ start) < Blocks.BLOCK_BYTES; i++) {
+      values[i] = lane(page, (long) rows[i] * bits);
+    }
+    return page.wasPresent() ? i : first;
+  }
+
+  /** The width of most dates and small numbers, which needs no shifting. */
+  private void pickChars(int from, int to, int[] rows, int count, long[] values) {
+    char[] own = Scratch.OWN.get().chars;
+    char[] chars = to - from <= own.length ? own : new char[to - from];
+    blocks.copy(
+        position(from),
+        Character.BYTES,
+        to - from,
+        (page, start, at, n) -> MemorySegment.copy(page, CHAR, start, chars, at, n));
+    for (int i = 0; i < count; i++) {
+      values[i] = base + chars[rows[i] - from];
+    }
+  }
+
+  /** The lanes from a row that starts a word, until this thread next asks for any. */
+  private long[] words(int first, int to) {
+    int count = Math.ceilDiv(to - first, Long.SIZE / bits);
+    long[] own = Scratch.OWN.get().words;
+    long[] words = count <= own.length ? own : new long[count];
+    blocks.copyWords(position(first), words, 0, count);
+    return words;
+  }
+
+  private void pick(long[] words, int first, int[] rows, int count, long[] values) {
+    for (int i = 0; i < count; i++) {
+      values[i] = lane(words, rows[i] - first);
+    }
+  }
+
+  private long lane(long[] words, int lane) {
+    long bit = (long) lane * bits;
+    return base + ((words[(int) (bit >>> 6)] >>> bit) & mask);
+  }
+
+  /** The doubles of these rows; any number for row -1. */
+  void readDoubles(RowSelection picked, double[] values) {
+    int count = picked.rows().length;
+    if (bits == Long.SIZE && picked.consecutive()) {
+      Objects.checkFromIndexSize(picked.lowest(), count, size);
+      blocks.copy(
+          position(picked.lowest()),
+          Double.BYTES,
+          count,
+          (page, start, at, n) -> MemorySegment.copy(page, DOUBLE, start, values, at, n));
+      return;
+    }
+    long[] read = read(picked);
+    for (int i = 0; i < count; i++) {
+      values[i] = Double.longBitsToDouble(read[i]);
+    }
+  }
+
+  /** Writes the doubles of [from, to) to every {@code stride}th place, from {@code first}. */
+  void readDoubles(int from, int to, double[] values, int first, int stride) {
+    if (to - from == 1) {
+      values[first] = getDouble(from);
+      return;
+    }
+    long[] read = new long[to - from];
+    copy(from, to, read, 0);
+    for (int i = 0; i < read.length; i++) {
+      values[first + i * stride] = Double.longBitsToDouble(read[i]);
+    }
+  }
+
+  /** See {@code Segment.selectBetween}. */
+  int selectBetween(long low, long high, int from, int to, int[] kept) {
+    if (low > high || low > greatest || high < least || from >= to) {
+      return 0;
+    }
+    if (bits > 1 && bits < Long.SIZE) {
+      Objects.checkFromToIndex(from, to, size);
+      return selectLanes(
+          Math.max(low, least) - base, Math.min(high, greatest) - base, from, to, kept);
+    }
+    for (int row = from; row < to; row++) {
+      kept[row - from] = row;
+    }
+    return keepBetween(low, high, kept, to - from);
+  }
+
+  /** Compares a word of lanes at a time, and collects the outcomes of 64 rows as bits. */
+  private int selectLanes(long low, long high, int from, int to, int[] kept) {
+    int perWord = Long.SIZE / bits;
+    long ones = Long.divideUnsigned(-1, mask);
+    long guards = ones << (bits - 1);
+    long lows = low * ones;
+    long highs = (high * ones) | guards;
+    int count = 0;
+    long[] words = words(from & -perWord, to);
+    int at = 0;
+    for (int first = from & -perWord; first < to; first += Long.SIZE) {
+      int rows = Math.min(Long.SIZE, to - first);
+
+      long passed = 0;
+      for (int lane = 0; lane < rows; lane += perWord) {
+        long word = words[at++];
+        passed |= Long.compress(((word | guards) - lows) & (highs - word), guards) << lane;
+      }
+      passed &= (-1L >>> (Long.SIZE - rows)) & (-1L << Math.max(0, from - first));
+      for (; passed != 0; passed &= passed - 1) {
+        kept[count++] = first + Long.numberOfTrailingZeros(passed);
+      }
+    }
+    return count;
+  }
+
+  /** See {@code Segment.keepBetween}. */
+  int keepBetween(long low, long high, int[] rows, int count) {
+    if (low > high || low > greatest || high < least || count == 0) {
+      return 0;
+    }
+    if (low <= least && high >= greatest) {
+      return count;
+    }
+    long[] values = new long[count];
+    readAscending(rows, count, values);
+    long span = high - low;
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      int row = rows[i];
+      long distance = values[i] - low;
+      // The borrow of the unsigned subtraction span - distance.
+      long outside =
+          ((~span & distance) | (~(span ^ distance) & (span - distance))) >>> (Long.SIZE - 1);
+      rows[kept] = row;
+      kept += 1 - (int) outside;
+    }
+    return kept;
+  }
+
+  /** In the file. */
+  private long position(int row) {
+    return offset + (((long) row * bits) >>> 3);
+  }
+}

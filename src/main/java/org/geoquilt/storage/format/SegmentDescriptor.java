@@ -1,0 +1,142 @@
+package org.geoquilt.storage.format;
+
+import com.google.common.io.ByteArrayDataInput;
+import com.google.common.io.ByteArrayDataOutput;
+import com.google.common.io.ByteStreams;
+import com.google.common.primitives.Longs;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Supplier;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.storage.PartIdentity;
+import org.geoquilt.storage.Segment;
+import org.geoquilt.storage.SegmentSchema;
+
+/**
+ * What a segment file holds, and where. Unlike the rest of the file it is big-endian.
+ *
+ * <pre>
+ * Descriptor  := Identity Coverage Schema Rows:i32 Packing* BlobPacking* RunBounds:i64 Packing
+ * Identity    := Cluster:i128 Part:i64 Nonce:i64             {@link PartIdentity}
+ * Coverage    := Count:i32 Bound:i64*
+ * Schema      := Count:i32 TypeOid:i32* Tiled:i32
+ * Packing     := Offset:i64 Least:i64 Greatest:i64           one for each number of {@link SegmentFields}
+ * BlobPacking := Offset:i64 Entries:i32 Dictionary:i8 Packing Packing         one for each blob
+ * </pre>
+ *
+ * @param runBounds the position of four floats for each run of {@link Segment#RUN_ROWS} rows
+ * @param runKeys the home key of each run's first row
+ */
+public record SegmentDescriptor(
+    PartIdentity part,
+    KeyRanges coverage,
+    SegmentSchema schema,
+    int rows,
+    List<NumberPacking> numbers,
+    List<BlobPacking> blobs,
+    long runBounds,
+    NumberPacking runKeys) {
+
+  int runs() {
+    return Math.ceilDiv(rows, Segment.RUN_ROWS);
+  }
+
+  public byte[] encode() {
+    ByteArrayDataOutput out = ByteStreams.newDataOutput();
+    out.writeLong(part.cluster().getMostSignificantBits());
+    out.writeLong(part.cluster().getLeastSignificantBits());
+    out.writeLong(part.id());
+    out.writeLong(part.nonce());
+    out.writeInt(coverage.bounds().length);
+    Arrays.stream(coverage.bounds()).forEach(out::writeLong);
+    out.writeInt(schema.types().size());
+    schema.types().forEach(type -> out.writeInt(type.oid()));
+    out.writeInt(schema.tiled());
+    out.writeInt(rows);
+    numbers.forEach(packing -> write(out, packing));
+    for (BlobPacking blob : blobs) {
+      out.writeLong(blob.offset());
+      out.writeInt(blob.entries());
+      out.writeBoolean(blob.dictionary());
+      write(out, blob.starts());
+      write(out, blob.ids());
+    }
+    out.writeLong(runBounds);
+    write(out, runKeys);
+    return out.toByteArray();
+  }
+
+  /** The descriptor in a file's footer, if all that it points to lies in the file. */
+  static SegmentDescriptor of(Blocks blocks) {
+    SegmentDescriptor descriptor;
+    try {
+      descriptor = decode(blocks.descriptor());
+    } catch (IllegalArgumentException | IllegalStateException e) {
+      // It has passed its checksum, so this is how it was written: with a newer type, for example.
+      throw blocks.unknown("a footer that is not understood (" + e.getMessage() + ")");
+    }
+    if (!descriptor.liesIn(blocks)) {
+      throw blocks.corruption("its footer does not fit its body");
+    }
+    return descriptor;
+  }
+
+  private boolean liesIn(Blocks blocks) {
+    return rows >= 0
+        && schema.tiled() >= -1
+        && schema.tiled() < schema.types().size()
+        && numbers.stream().allMatch(packing -> packing.liesIn(blocks, rows))
+        && blobs.stream().allMatch(packing -> packing.liesIn(blocks, rows))
+        && runBounds % Long.BYTES == 0
+        && blocks.holds(runBounds, 4L * Float.BYTES * runs())
+        && runKeys.liesIn(blocks, runs());
+  }
+
+  private static SegmentDescriptor decode(byte[] bytes) {
+    ByteArrayDataInput in = ByteStreams.newDataInput(bytes);
+    PartIdentity part =
+        new PartIdentity(new UUID(in.readLong(), in.readLong()), in.readLong(), in.readLong());
+    long[] bounds = Longs.toArray(repeat(in.readInt(), in::readLong));
+    SegmentSchema schema =
+        new SegmentSchema(repeat(in.readInt(), () -> type(in.readInt())), in.readInt());
+    int columns = schema.types().size();
+    return new SegmentDescriptor(
+        part,
+        new KeyRanges(bounds),
+        schema,
+        in.readInt(),
+        repeat(SegmentFields.numberCount(columns), () -> read(in)),
+        repeat(
+            SegmentFields.blobCount(columns),
+            () ->
+                new BlobPacking(in.readLong(), in.readInt(), in.readBoolean(), read(in), read(in))),
+        in.readLong(),
+        read(in));
+  }
+
+  private static Type type(int oid) {
+    return Type.withOid(oid).orElseThrow(() -> new IllegalArgumentException("type " + oid));
+  }
+
+  private static void write(ByteArrayDataOutput out, NumberPacking packing) {
+    out.writeLong(packing.offset());
+    out.writeLong(packing.least());
+    out.writeLong(packing.greatest());
+  }
+
+  private static NumberPacking read(ByteArrayDataInput in) {
+    return new NumberPacking(in.readLong(), in.readLong(), in.readLong());
+  }
+
+  private static <T> List<T> repeat(int count, Supplier<T> next) {
+    // Room is taken as the items come, not on the word of the count.
+    List<T> items = new ArrayList<>();
+    while (items.size() < count) {
+      items.add(next.get());
+    }
+    return items;
+  }
+}

@@ -1,0 +1,359 @@
+package org.geoquilt.storage.format;
+
+import static org.geoquilt.storage.format.Blocks.FLOAT;
+import static org.geoquilt.storage.format.Blocks.LONG;
+import static org.geoquilt.storage.format.SegmentFields.FORM;
+import static org.geoquilt.storage.format.SegmentFields.FRAGMENTS;
+import static org.geoquilt.storage.format.SegmentFields.HOME_KEY;
+import static org.geoquilt.storage.format.SegmentFields.MAX_X;
+import static org.geoquilt.storage.format.SegmentFields.MAX_Y;
+import static org.geoquilt.storage.format.SegmentFields.MIN_X;
+import static org.geoquilt.storage.format.SegmentFields.MIN_Y;
+import static org.geoquilt.storage.format.SegmentFields.ROW_ID;
+import static org.geoquilt.storage.format.SegmentFields.SHAPE;
+import static org.geoquilt.storage.format.SegmentFields.SRID;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.ref.SoftReference;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import org.geoquilt.data.format.Ewkb;
+import org.geoquilt.data.type.Geometries;
+import org.geoquilt.data.vector.HeapSize;
+import org.geoquilt.data.vector.ObjectVector;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.geometry.Fragment;
+import org.geoquilt.geometry.Grid;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.geometry.SpatialForm;
+import org.geoquilt.runtime.HeapGuard;
+import org.geoquilt.storage.PartIdentity;
+import org.geoquilt.storage.Segment;
+import org.geoquilt.storage.SegmentSchema;
+import org.geoquilt.storage.buffer.BlockSource;
+import org.locationtech.jts.geom.Geometry;
+
+/** A segment, read from the bytes of its file. See {@link Blocks} for the format. */
+public final class SegmentFile implements Segment {
+  private static final SpatialForm[] FORMS =
+      Arrays.stream(SpatialForm.values())
+          .sorted(Comparator.comparingInt(SpatialForm::code))
+          .toArray(SpatialForm[]::new);
+
+  private final Blocks blocks;
+  private final SegmentDescriptor descriptor;
+  private final PackedNumbers[] numbers;
+  private final PackedBlobs[] blobs;
+  private final PackedNumbers runKeys;
+  private final SegmentFields fields;
+  private final boolean onlyPoints;
+  private final ColumnReader[] columns;
+  private volatile SoftReference<float[]> runBounds = new SoftReference<>(null);
+
+  public SegmentFile(MemorySegment bytes, String name) {
+    this(new BlockSource.InMemory(bytes), name);
+  }
+
+  public SegmentFile(BlockSource source, String name) {
+    blocks = new Blocks(source, name);
+    descriptor = SegmentDescriptor.of(blocks);
+    int rows = descriptor.rows();
+    numbers = new PackedNumbers[descriptor.numbers().size()];
+    Arrays.setAll(numbers, i -> new PackedNumbers(blocks, descriptor.numbers().get(i), rows));
+    blobs = new PackedBlobs[descriptor.blobs().size()];
+    Arrays.setAll(blobs, i -> new PackedBlobs(blocks, descriptor.blobs().get(i), rows));
+    runKeys = new PackedNumbers(blocks, descriptor.runKeys(), descriptor.runs());
+    onlyPoints = new SegmentFields(List.of(numbers), List.of(blobs)).onlyPoints();
+    if (onlyPoints) {
+      numbers[MAX_X] = numbers[MIN_X];
+      numbers[MAX_Y] = numbers[MIN_Y];
+    }
+    List<Numbers> all = new ArrayList<>(List.of(numbers));
+    all.set(HOME_KEY, new HomeKeys());
+    fields = new SegmentFields(all, List.of(blobs));
+    columns = new ColumnReader[schema().types().size()];
+    Arrays.setAll(columns, this::reader);
+  }
+
+  private ColumnReader reader(int column) {
+    return new ColumnReader(
+        schema().types().get(column),
+        numbers[SegmentFields.nulls(column)],
+        numbers[SegmentFields.values(column)],
+        blobs[SegmentFields.objects(column)]);
+  }
+
+  private final class HomeKeys implements Numbers {
+    @Override
+    public long least() {
+      return 0;
+    }
+
+    @Override
+    public long greatest() {
+      return Grid.KEY_LIMIT;
+    }
+
+    @Override
+    public long get(int row) {
+      return homeKey(row);
+    }
+
+    @Override
+    public void copy(int from, int to, long[] values, int at) {
+      if (!onlyPoints) {
+        numbers[HOME_KEY].copy(from, to, values, at);
+        return;
+      }
+      long[] x = new long[to - from];
+      long[] y = new long[to - from];
+      numbers[MIN_X].copy(from, to, x, 0);
+      numbers[MIN_Y].copy(from, to, y, 0);
+      numbers[ROW_ID].copy(from, to, values, at);
+      for (int i = 0; i < x.length; i++) {
+        values[at + i] =
+            keyOfPoint(
+                Double.longBitsToDouble(x[i]), Double.longBitsToDouble(y[i]), values[at + i]);
+      }
+    }
+  }
+
+  public Blocks blocks() {
+    return blocks;
+  }
+
+  public SegmentFields fields() {
+    return fields;
+  }
+
+  public SegmentSchema schema() {
+    return descriptor.schema();
+  }
+
+  @Override
+  public long part() {
+    return descriptor.part().id();
+  }
+
+  public PartIdentity identity() {
+    return descriptor.part();
+  }
+
+  @Override
+  public KeyRanges coverage() {
+    return descriptor.coverage();
+  }
+
+  @Override
+  public int tiledColumn() {
+    return schema().tiled();
+  }
+
+  @Override
+  public int rows() {
+    return descriptor.rows();
+  }
+
+  @Override
+  public int firstRowFrom(long key) {
+    int run = firstFrom(key, 0, descriptor.runs(), runKeys);
+    return run == 0
+        ? 0
+        : firstFrom(
+            key,
+            (run - 1) * RUN_ROWS + 1,
+            Math.min(run * RUN_ROWS, rows()),
+            fields.number(HOME_KEY));
+  }
+
+  private static int firstFrom(long key, int from, int to, Numbers ascending) {
+    while (from < to) {
+      int middle = (from + to) >>> 1;
+      if (ascending.get(middle) < key) {
+        from = middle + 1;
+      } else {
+        to = middle;
+      }
+    }
+    return from;
+  }
+
+  @Override
+  public long rowId(int row) {
+    return numbers[ROW_ID].get(row);
+  }
+
+  @Override
+  public long homeKey(int row) {
+    return onlyPoints
+        ? keyOfPoint(numbers[MIN_X].getDouble(row), numbers[MIN_Y].getDouble(row), rowId(row))
+        : numbers[HOME_KEY].get(row);
+  }
+
+  private static long keyOfPoint(double x, double y, long rowId) {
+    return Double.isNaN(x) ? Grid.placelessKey(rowId) : Grid.key(x, y, rowId);
+  }
+
+  @Override
+  public SpatialForm form(int row) {
+    long form = numbers[FORM].get(row);
+    if (form < 0 || form >= FORMS.length) {
+      throw blocks.corruption("a row has no form");
+    }
+    return FORMS[(int) form];
+  }
+
+  @Override
+  public Set<Integer> srids() {
+    int least = (int) numbers[SRID].least();
+    int greatest = (int) numbers[SRID].greatest();
+    return least == greatest ? Set.of(least) : Set.of(least, greatest);
+  }
+
+  @Override
+  public boolean onlyPoints() {
+    return onlyPoints;
+  }
+
+  @Override
+  public Vector read(int column, int[] rows) {
+    if (column != schema().tiled()) {
+      return columns[column].read(rows);
+    }
+    Object[] geometries = new Object[rows.length];
+    HeapGuard guard = new HeapGuard();
+    for (int i = 0; i < rows.length; i++) {
+      if (i > 0 && rows[i] == rows[i - 1]) {
+        geometries[i] = geometries[i - 1];
+      } else if (rows[i] >= 0) {
+        geometries[i] = geometry(rows[i]);
+        guard.took(HeapSize.ofValue(geometries[i]));
+      }
+    }
+    return new ObjectVector(geometries);
+  }
+
+  private Geometry geometry(int row) {
+    if (!blobs[SHAPE].isBlank() && shapeBytes(row) > 0) {
+      return Ewkb.read(blobs[SHAPE].copy(row));
+    }
+    return form(row) != SpatialForm.POINT
+        ? null
+        : Geometries.point(
+            numbers[MIN_X].getDouble(row),
+            numbers[MIN_Y].getDouble(row),
+            (int) numbers[SRID].get(row));
+  }
+
+  @Override
+  public boolean mayHaveNulls(int column) {
+    return numbers[SegmentFields.nulls(column)].greatest() != 0;
+  }
+
+  @Override
+  public boolean[] readLongs(int column, int[] rows, int count, long[] values) {
+    boolean[] isNull = null;
+    if (mayHaveNulls(column)) {
+      numbers[SegmentFields.nulls(column)].readAscending(rows, count, values);
+      isNull = new boolean[count];
+      for (int i = 0; i < count; i++) {
+        isNull[i] = values[i] != 0;
+      }
+    }
+    numbers[SegmentFields.values(column)].readAscending(rows, count, values);
+    return isNull;
+  }
+
+  @Override
+  public int selectBetween(int column, long least, long greatest, int from, int to, int[] kept) {
+    int count =
+        numbers[SegmentFields.values(column)].selectBetween(least, greatest, from, to, kept);
+    return numbers[SegmentFields.nulls(column)].keepBetween(0, 0, kept, count);
+  }
+
+  @Override
+  public int keepBetween(int column, long least, long greatest, int[] rows, int count) {
+    int kept = numbers[SegmentFields.values(column)].keepBetween(least, greatest, rows, count);
+    return numbers[SegmentFields.nulls(column)].keepBetween(0, 0, rows, kept);
+  }
+
+  @Override
+  public void readPoints(int[] rows, double[] x, double[] y) {
+    RowSelection picked = RowSelection.of(rows);
+    numbers[MIN_X].readDoubles(picked, x);
+    numbers[MIN_Y].readDoubles(picked, y);
+  }
+
+  @Override
+  public void readBoxes(int from, int to, double[] boxes) {
+    for (int side = 0; side < 4; side++) {
+      numbers[MIN_X + side].readDoubles(from, to, boxes, side, 4);
+    }
+    if (numbers[FORM].least() == SpatialForm.PLACELESS.code()) {
+      for (int at = 0; at < 4 * (to - from); at += 4) {
+        if (Double.isNaN(boxes[at])) {
+          Arrays.fill(boxes, at, at + 2, Double.POSITIVE_INFINITY);
+          Arrays.fill(boxes, at + 2, at + 4, Double.NEGATIVE_INFINITY);
+        }
+      }
+    }
+  }
+
+  @Override
+  public float[] runBounds() {
+    float[] bounds = runBounds.get();
+    if (bounds == null) {
+      bounds = readRunBounds();
+      runBounds = new SoftReference<>(bounds);
+    }
+    return bounds;
+  }
+
+  private float[] readRunBounds() {
+    float[] bounds = new float[4 * descriptor.runs()];
+    blocks.copy(
+        descriptor.runBounds(),
+        Float.BYTES,
+        bounds.length,
+        (page, start, at, n) -> MemorySegment.copy(page, FLOAT, start, bounds, at, n));
+    return bounds;
+  }
+
+  @Override
+  public long meanBytes(int column) {
+    return column == schema().tiled() ? 0 : columns[column].heldBytes() / Math.max(1, rows());
+  }
+
+  @Override
+  public long shapeBytes(int row) {
+    return blobs[SHAPE].length(row);
+  }
+
+  @Override
+  public MemorySegment wkb(int row) {
+    return blobs[SHAPE].get(row);
+  }
+
+  @Override
+  public KeyRanges footprint(int row) {
+    MemorySegment bounds = blobs[SegmentFields.FOOTPRINT].get(row);
+    try {
+      return new KeyRanges(bounds.toArray(LONG));
+    } catch (IllegalArgumentException | IllegalStateException e) {
+      throw blocks.corruption("a giant's footprint is malformed");
+    }
+  }
+
+  @Override
+  public List<Fragment> fragments(int row) {
+    MemorySegment fragments = blobs[FRAGMENTS].get(row);
+    try {
+      return FragmentCodec.decode(fragments);
+    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+      throw blocks.corruption("a giant's fragments are malformed");
+    }
+  }
+}

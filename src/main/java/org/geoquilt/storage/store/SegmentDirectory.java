@@ -1,0 +1,253 @@
+package org.geoquilt.storage.store;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.primitives.Longs;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.storage.buffer.BufferPool;
+import org.geoquilt.storage.disk.DiskErrors;
+import org.geoquilt.storage.disk.Volume;
+import org.geoquilt.storage.disk.WatchedDisk;
+import org.geoquilt.storage.format.SegmentFile;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The files of a store. A segment is written as {@code *.partial}, synced, renamed to {@code
+ * *.segment}, and the directory is synced. One that turns out corrupt becomes {@code PART.corrupt}
+ * and stays for an operator to look at until that part is mended or deleted. One of this cluster's
+ * that is not of the part with its id becomes {@code *.stray}. That, and a file of another cluster,
+ * format version or name, is never touched.
+ */
+public final class SegmentDirectory {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentDirectory.class);
+  public static final String PARTIAL = ".partial";
+  private static final String SEGMENT = ".segment";
+  private static final String CORRUPT = ".corrupt";
+  private static final String STRAY = ".stray";
+
+  private final WatchedDisk disk;
+  private final Path directory;
+  private final UUID cluster;
+  private final BufferPool pool;
+  private final AtomicLong unreadable = new AtomicLong();
+
+  private boolean hasForeign;
+  private final Set<Path> quarantined = ConcurrentHashMap.newKeySet();
+
+  SegmentDirectory(Volume volume, UUID cluster, BufferPool pool) {
+    this.cluster = cluster;
+    this.pool = pool;
+    disk = volume.disk();
+    directory = volume.path().toAbsolutePath();
+  }
+
+  UUID cluster() {
+    return cluster;
+  }
+
+  /** Where {@code ScratchFile}s go. */
+  Volume scratch() {
+    return new Volume(disk, directory);
+  }
+
+  /** Removes unfinished files, sets aside damaged ones, and opens the others. */
+  List<StoredSegment> recover() {
+    List<StoredSegment> segments = new ArrayList<>();
+    try {
+      for (Path file : tidy()) {
+        reopen(file).ifPresent(segments::add);
+      }
+      // A process that died between a rename and this sync left a name that power loss would undo.
+      sync(directory);
+      sync(directory.getParent());
+    } catch (IOException e) {
+      throw DiskErrors.of("read the segments", directory, e);
+    }
+    return segments;
+  }
+
+  /** Removes unfinished files, and lists the segments. */
+  List<Path> tidy() throws IOException {
+    List<Path> segments = new ArrayList<>();
+    try (Stream<Path> files = Files.list(Files.createDirectories(directory))) {
+      for (Path file : files.sorted().toList()) {
+        if (file.toString().endsWith(SEGMENT)) {
+          segments.add(file);
+        } else if (file.toString().endsWith(PARTIAL)) {
+          disk.delete(file);
+        } else if (file.toString().endsWith(CORRUPT)) {
+          quarantined.add(file);
+        }
+      }
+    }
+    return segments;
+  }
+
+  private Optional<StoredSegment> reopen(Path file) throws IOException {
+    try {
+      return ownOnly(new StoredSegment(disk, file, pool));
+    } catch (SqlException e) {
+      switch (e.state()) {
+        case DATA_CORRUPTED -> quarantine(file);
+        case FEATURE_NOT_SUPPORTED -> {
+          unreadable.incrementAndGet();
+          LOG.error("{}. It is left as it is, and its rows are missing here", e.getMessage());
+        }
+        default -> throw e;
+      }
+      return Optional.empty();
+    }
+  }
+
+  private Optional<StoredSegment> ownOnly(StoredSegment stored) {
+    UUID owner = stored.segment().identity().cluster();
+    if (owner.equals(cluster)) {
+      return Optional.of(stored);
+    }
+    hasForeign = true;
+    unreadable.incrementAndGet();
+    LOG.error(
+        "{} belongs to the cluster {}. It is left as it is, and not served", stored.path(), owner);
+    stored.release();
+    return Optional.empty();
+  }
+
+  /** Whether recovery met a segment of another cluster. */
+  boolean hasForeign() {
+    return hasForeign;
+  }
+
+  /** Writes a segment durably, and checks all of it. Empty if the content wrote nothing. */
+  Optional<StoredSegment> create(long part, SegmentStore.Content content) {
+    Path finished =
+        directory.resolve(
+            part + "-" + Long.toHexString(ThreadLocalRandom.current().nextLong()) + SEGMENT);
+    try {
+      return write(finished, content, segment -> requireOwn(segment, part))
+          ? Optional.of(new StoredSegment(disk, finished, pool))
+          : Optional.empty();
+    } catch (IOException e) {
+      disk.delete(finished);
+      throw DiskErrors.of("write a segment", directory, e);
+    }
+  }
+
+  private void requireOwn(SegmentFile segment, long part) {
+    if (segment.part() != part || !segment.identity().cluster().equals(cluster)) {
+      throw segment.blocks().corruption("it is not of part " + part + " of this cluster");
+    }
+  }
+
+  /** Makes or replaces the file, unless the content writes nothing or the check throws. */
+  boolean write(Path finished, SegmentStore.Content content, Consumer<SegmentFile> check)
+      throws IOException {
+    Path partial = withExtension(finished, PARTIAL);
+    try {
+      try (SyncingOutput out = new SyncingOutput(disk, partial)) {
+        content.writeTo(out);
+        if (out.size() == 0) {
+          return false;
+        }
+        out.sync();
+      }
+      verify(partial, check);
+      Files.move(partial, finished, StandardCopyOption.ATOMIC_MOVE);
+      sync(directory);
+      return true;
+    } finally {
+      disk.delete(partial);
+    }
+  }
+
+  private void verify(Path file, Consumer<SegmentFile> check) throws IOException {
+    StoredSegment written = new StoredSegment(disk, file, pool);
+    try {
+      check.accept(written.segment());
+      written.verifyAll(() -> {});
+    } finally {
+      written.release();
+    }
+  }
+
+  private static Path withExtension(Path file, String extension) {
+    return file.resolveSibling(MoreFiles.getNameWithoutExtension(file) + extension);
+  }
+
+  /** It may hold the only copy of commits that the catalog has lost, so it is kept for good. */
+  void setAsideStray(Path file, String why) {
+    unreadable.incrementAndGet();
+    Path aside = withExtension(file, STRAY);
+    LOG.error("setting aside {}: {}", aside, why);
+    rename(file, aside);
+  }
+
+  List<Path> strays() throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.filter(file -> file.toString().endsWith(STRAY)).toList();
+    }
+  }
+
+  private static boolean rename(Path file, Path aside) {
+    try {
+      Files.move(file, aside, StandardCopyOption.ATOMIC_MOVE);
+      return true;
+    } catch (IOException e) {
+      LOG.warn("could not set aside {}: {}", file, e.toString());
+      return false;
+    }
+  }
+
+  long unreadable() {
+    return unreadable.get();
+  }
+
+  void quarantine(Path file) {
+    unreadable.incrementAndGet();
+    Path aside = directory.resolve(partOf(file) + CORRUPT);
+    LOG.warn(
+        "setting aside {} as {}; its rows are missing here until they are copied", file, aside);
+    if (rename(file, aside)) {
+      quarantined.add(aside);
+    }
+  }
+
+  private static String partOf(Path file) {
+    return file.getFileName().toString().split("[-.]", 2)[0];
+  }
+
+  /** The parts of which a corrupt file is here. */
+  List<Long> quarantinedParts() {
+    return quarantined.stream()
+        .map(file -> Longs.tryParse(partOf(file)))
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  void deleteQuarantined(long part) {
+    Path file = directory.resolve(part + CORRUPT);
+    quarantined.remove(file);
+    disk.delete(file);
+  }
+
+  private static void sync(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory)) {
+      channel.force(true);
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package org.geoquilt.storage.store;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.geoquilt.storage.TableSegments;
+
+/** Keeps the segments that a task reads open, even if they are deleted meanwhile. Thread-safe. */
+public final class SegmentRefs implements AutoCloseable {
+  private final SegmentStore store;
+  private final List<StoredSegment> segments = new ArrayList<>();
+  private boolean closed;
+
+  SegmentRefs(SegmentStore store) {
+    this.store = store;
+  }
+
+  /** What the store holds of a table that has these parts. */
+  public TableSegments view(List<PartRef> parts) {
+    return retainIntact(() -> store.retainView(parts), SegmentSet.Held::segments).view();
+  }
+
+  /** The segments of a part. */
+  List<StoredSegment> segments(long part) {
+    return retainIntact(() -> store.retainPart(part), Function.identity());
+  }
+
+  /** Each round that does not return takes a segment out of the store, so this ends. */
+  private synchronized <T> T retainIntact(
+      Supplier<T> retain, Function<T, List<StoredSegment>> retained) {
+    if (closed) {
+      throw new IllegalStateException("the lease is closed");
+    }
+    while (true) {
+      T result = retain.get();
+      List<StoredSegment> added = retained.apply(result);
+      if (store.quarantineUnless(StoredSegment::isIntact, added) == 0) {
+        segments.addAll(added);
+        return result;
+      }
+      added.forEach(StoredSegment::release);
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    for (StoredSegment stored : segments) {
+      if (stored.segment().blocks().isCorrupt()) {
+        store.quarantine(stored);
+      }
+      stored.release();
+    }
+    segments.clear();
+  }
+}

@@ -1,0 +1,149 @@
+package org.geoquilt.storage.write;
+
+import static org.geoquilt.storage.format.Blocks.LONG;
+import static org.geoquilt.storage.format.SegmentFields.FORM;
+import static org.geoquilt.storage.format.SegmentFields.FRAGMENTS;
+import static org.geoquilt.storage.format.SegmentFields.HOME_KEY;
+import static org.geoquilt.storage.format.SegmentFields.MAX_X;
+import static org.geoquilt.storage.format.SegmentFields.MAX_Y;
+import static org.geoquilt.storage.format.SegmentFields.MIN_X;
+import static org.geoquilt.storage.format.SegmentFields.MIN_Y;
+import static org.geoquilt.storage.format.SegmentFields.ROW_ID;
+import static org.geoquilt.storage.format.SegmentFields.SHAPE;
+import static org.geoquilt.storage.format.SegmentFields.SRID;
+
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.geoquilt.data.format.BinaryFormat;
+import org.geoquilt.data.format.Ewkb;
+import org.geoquilt.data.type.Dimensions;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.DoubleVector;
+import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.data.vector.RowNumbers;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.geometry.Presence;
+import org.geoquilt.geometry.SpatialForm;
+import org.geoquilt.storage.PartIdentity;
+import org.geoquilt.storage.SegmentSchema;
+import org.geoquilt.storage.format.BlockOutput;
+import org.geoquilt.storage.format.FragmentCodec;
+import org.geoquilt.storage.format.SegmentFields;
+import org.locationtech.jts.geom.Geometry;
+
+/** Rows on the heap, in the order of their arrival, until they are sorted into a segment. */
+final class RowBuffer {
+  private final SegmentSchema schema;
+  private final NumberBuffer[] numbers;
+  private final BlobBuffer[] blobs;
+  private int rows;
+
+  /** While it holds, the high corners of the boxes are not kept, since they will not be written. */
+  private boolean onlyPoints = true;
+
+  RowBuffer(SegmentSchema schema) {
+    this.schema = schema;
+    numbers = new NumberBuffer[SegmentFields.numberCount(schema.types().size())];
+    Arrays.setAll(numbers, _ -> new NumberBuffer());
+    blobs = new BlobBuffer[SegmentFields.blobCount(schema.types().size())];
+    Arrays.setAll(blobs, _ -> new BlobBuffer());
+  }
+
+  /** Starts a row. The geometry is null if there is none, or none is to be kept. */
+  void addRow(long rowId, Presence presence, Geometry geometry) {
+    boolean placeless = presence.form() == SpatialForm.PLACELESS;
+    Box box = presence.box();
+    if (onlyPoints && presence.form().code() > SpatialForm.POINT.code()) {
+      keepHighCorners();
+    }
+    numbers[ROW_ID].add(rowId);
+    numbers[FORM].add(presence.form().code());
+    numbers[HOME_KEY].add(presence.homeKey());
+    numbers[MIN_X].addDouble(placeless ? Double.NaN : box.minX());
+    numbers[MIN_Y].addDouble(placeless ? Double.NaN : box.minY());
+    if (!onlyPoints) {
+      numbers[MAX_X].addDouble(placeless ? Double.NaN : box.maxX());
+      numbers[MAX_Y].addDouble(placeless ? Double.NaN : box.maxY());
+    }
+    if (geometry == null) {
+      numbers[SRID].skip();
+    } else {
+      numbers[SRID].add(geometry.getSRID());
+      if (presence.form() != SpatialForm.POINT || Dimensions.of(geometry) != Dimensions.XY) {
+        blobs[SHAPE].set(rows, Ewkb.write(geometry));
+      }
+    }
+    if (presence.form() == SpatialForm.GIANT) {
+      blobs[FRAGMENTS].set(rows, FragmentCodec.encode(presence.fragments()));
+      long[] bounds = presence.footprint().bounds();
+      byte[] footprint = new byte[Long.BYTES * bounds.length];
+      MemorySegment.copy(bounds, 0, MemorySegment.ofArray(footprint), LONG, 0, bounds.length);
+      blobs[SegmentFields.FOOTPRINT].set(rows, footprint);
+    }
+    rows++;
+  }
+
+  private void keepHighCorners() {
+    onlyPoints = false;
+    for (int row = 0; row < rows; row++) {
+      numbers[MAX_X].add(numbers[MIN_X].get(row));
+      numbers[MAX_Y].add(numbers[MIN_Y].get(row));
+    }
+  }
+
+  /** Gives the rows that were last started their other columns. */
+  void addColumns(Batch batch) {
+    for (int column = 0; column < schema.types().size(); column++) {
+      if (column != schema.tiled()) {
+        addColumn(column, batch.column(column).flat());
+      }
+    }
+  }
+
+  private void addColumn(int column, Vector vector) {
+    NumberBuffer nulls = numbers[SegmentFields.nulls(column)];
+    NumberBuffer values = numbers[SegmentFields.values(column)];
+    for (int row = 0; row < vector.size(); row++) {
+      boolean isNull = vector.isNull(row);
+      nulls.add(isNull ? 1 : 0);
+      if (isNull) {
+        values.skip();
+      } else if (vector instanceof LongVector longs) {
+        values.add(longs.values()[row]);
+      } else if (vector instanceof DoubleVector doubles) {
+        values.addDouble(doubles.values()[row]);
+      } else {
+        byte[] bytes = BinaryFormat.write(schema.types().get(column), vector.get(row));
+        blobs[SegmentFields.objects(column)].set(rows - vector.size() + row, bytes);
+      }
+    }
+  }
+
+  int rows() {
+    return rows;
+  }
+
+  long heapBytes() {
+    return Arrays.stream(numbers).mapToLong(NumberBuffer::heapBytes).sum()
+        + Arrays.stream(blobs).mapToLong(BlobBuffer::heapBytes).sum();
+  }
+
+  /** Writes all the rows as a segment that covers every key. */
+  void writeSorted(PartIdentity part, OutputStream out) throws IOException {
+    int[] sorted = RowNumbers.range(0, rows);
+    LongArrays.radixSortIndirect(
+        sorted, numbers[HOME_KEY].toArray(), numbers[ROW_ID].toArray(), false);
+    Arrays.stream(numbers).forEach(field -> field.reorder(sorted));
+    Arrays.stream(blobs).forEach(field -> field.reorder(sorted));
+    List<SegmentFields> source = List.of(new SegmentFields(List.of(numbers), List.of(blobs)));
+    RowReferences selection = new RowReferences(source, MergeOrder.identity(rows), Map.of());
+    SegmentWriter.write(part, schema, KeyRanges.ALL, selection, new BlockOutput(out, () -> {}));
+  }
+}

@@ -1,0 +1,171 @@
+package org.geoquilt.tiling.placement;
+
+import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
+import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.geoquilt.geometry.Box;
+
+/**
+ * Each tile's <em>reader</em>, which is its preferred replica, while they are being chosen. A
+ * worker is a subtree of an R*-tree and a tile an entry. Taken out of its worker, a tile scores
+ * each candidate by
+ *
+ * <pre>
+ *   colocated work gained   its ties to tiles there, over the mean ties of a tile
+ * - 4 * load added          growth of (load / mean load)^2, times tiles per worker / 2
+ * - overlap added           growth of that worker's box overlap with others, over its area
+ * - spread added            growth of that worker's box margin, over its margin
+ * - bytes moved / 2         its stored weight over a mean tile's, unless the worker holds it
+ * </pre>
+ */
+final class GainLoss {
+  /** No move puts a worker above this multiple of the mean load. */
+  static final double MOST_LOAD = 1.03;
+
+  private static final double LOAD_PRICE = 4;
+  private static final double MOVE_PRICE = 0.5;
+  private static final int PASSES = 8;
+
+  private final TileGraph graph;
+  private final CurrentReplicas holdings;
+  private final int[] readers;
+  private final List<IntSet> tilesByWorker;
+  private final double[] loads;
+  private final Box[] boxes;
+  private final double meanLoad;
+
+  GainLoss(TileGraph graph, CurrentReplicas holdings, int[] readers, int workers) {
+    this.graph = graph;
+    this.holdings = holdings;
+    this.readers = readers.clone();
+    tilesByWorker = Stream.<IntSet>generate(IntAVLTreeSet::new).limit(workers).toList();
+    loads = new double[workers];
+    boxes = new Box[workers];
+    Arrays.fill(boxes, Box.EMPTY);
+    meanLoad = graph.totalWeight() / workers;
+    for (int tile = 0; tile < readers.length; tile++) {
+      insert(tile, readers[tile]);
+    }
+  }
+
+  /** Lets every tile on a border choose again, as the R*-tree's forced reinsertion does. */
+  void reinsert() {
+    boolean moved = true;
+    for (int pass = 0; pass < PASSES && moved; pass++) {
+      moved = false;
+      for (int tile = 0; tile < readers.length; tile++) {
+        moved |= !graph.dealt.contains(tile) && reinsert(tile);
+      }
+    }
+  }
+
+  private boolean reinsert(int tile) {
+    int reader = readers[tile];
+    Int2DoubleMap shared = graph.shared(tile, readers);
+    int best = reader;
+    double bestAdvantage = 0;
+    for (int candidate : shared.keySet().toIntArray()) {
+      boolean fits = loads[candidate] + graph.weight(tile) <= MOST_LOAD * meanLoad;
+      if (candidate != reader && fits && tilesOf(reader).size() > 1) {
+        double advantage = advantage(tile, candidate, shared);
+        if (advantage > bestAdvantage) {
+          best = candidate;
+          bestAdvantage = advantage;
+        }
+      }
+    }
+    move(tile, best);
+    return best != reader;
+  }
+
+  /** The candidate's score for the tile, less that of its reader. */
+  double advantage(int tile, int candidate) {
+    return advantage(tile, candidate, graph.shared(tile, readers));
+  }
+
+  private double advantage(int tile, int candidate, Int2DoubleMap shared) {
+    return score(tile, candidate, shared) - score(tile, readers[tile], shared);
+  }
+
+  private double score(int tile, int worker, Int2DoubleMap shared) {
+    boolean reads = readers[tile] == worker;
+    double weight = graph.weight(tile) / meanLoad;
+    double load = loads[worker] / meanLoad - (reads ? weight : 0);
+    double loadAdded = weight * (2 * load + weight) * graph.size() / loads.length / 2;
+    return shared.get(worker)
+        - LOAD_PRICE * loadAdded
+        - overlapAndSpreadAdded(tile, worker, reads ? boxWithout(tile) : boxes[worker])
+        - MOVE_PRICE * holdings.moveCost(tile, worker);
+  }
+
+  private double overlapAndSpreadAdded(int tile, int worker, Box before) {
+    Box after = before.union(graph.box(tile));
+    if (before.isEmpty() || after.equals(before)) {
+      return 0;
+    }
+    double overlap = 0;
+    for (int other = 0; other < boxes.length; other++) {
+      if (other != worker && after.intersects(boxes[other])) {
+        Box box = other == readers[tile] ? boxWithout(tile) : boxes[other];
+        overlap += after.intersection(box).area() - before.intersection(box).area();
+      }
+    }
+    return overlap / after.area() + (after.margin() - before.margin()) / after.margin();
+  }
+
+  /**
+   * The box of the tile's reader if the tile were gone; the same, unless the tile is at its edge.
+   */
+  private Box boxWithout(int tile) {
+    Box whole = boxes[readers[tile]];
+    if (whole.contains(graph.box(tile).widen(0, 0))) {
+      return whole;
+    }
+    Box box = Box.EMPTY;
+    for (int other : tilesOf(readers[tile]).toIntArray()) {
+      box = other == tile ? box : box.union(graph.box(other));
+    }
+    return box;
+  }
+
+  void move(int tile, int worker) {
+    int reader = readers[tile];
+    if (worker != reader) {
+      boxes[reader] = boxWithout(tile);
+      loads[reader] -= graph.weight(tile);
+      tilesOf(reader).remove(tile);
+      insert(tile, worker);
+    }
+  }
+
+  private void insert(int tile, int worker) {
+    readers[tile] = worker;
+    tilesOf(worker).add(tile);
+    loads[worker] += graph.weight(tile);
+    boxes[worker] = boxes[worker].union(graph.box(tile));
+  }
+
+  int workers() {
+    return loads.length;
+  }
+
+  int reader(int tile) {
+    return readers[tile];
+  }
+
+  int[] readers() {
+    return readers.clone();
+  }
+
+  IntSet tilesOf(int worker) {
+    return tilesByWorker.get(worker);
+  }
+
+  /** As a multiple of the mean. */
+  double load(int worker) {
+    return loads[worker] / meanLoad;
+  }
+}

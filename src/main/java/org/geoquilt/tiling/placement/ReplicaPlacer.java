@@ -1,0 +1,226 @@
+package org.geoquilt.tiling.placement;
+
+import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Chooses each tile's second and third replicas, once its reader is known.
+ *
+ * <p>Constraints: replicas are on different workers, and on as many hosts as there are, up to
+ * three.
+ *
+ * <p>Goals, in order. Rows stay where they are. A worker holds the tiles that share shapes with
+ * those it reads, its <em>halo</em>, so that a join rarely asks another worker. The third replicas
+ * are scattered in small patches, so that many workers can take over from a dead one or help with a
+ * hot region. All workers store about the same.
+ */
+final class ReplicaPlacer {
+  /** A worker takes no more halo above this multiple of the mean stored weight. */
+  private static final double MOST_STORED = 1.05;
+
+  /** A worker below this multiple, such as a new one, takes patches from all above the mean. */
+  private static final double LEAST_STORED = 0.75;
+
+  /** A scattered patch weighs at most about this part of what one worker reads. */
+  private static final double PATCH = 1.0 / 8;
+
+  /** How many of a tile's replicas, the reader included, are near it if they can be. */
+  private static final int NEAR_REPLICAS = 2;
+
+  /** How many tiles deep a halo may grow. */
+  private static final int HALO_DEPTH = 8;
+
+  /** A tile with less than this part of its weight stored is placed as if it were new. */
+  private static final double WORTH_KEEPING = 0.25;
+
+  /** In gain. Low, since a tile missing from a halo costs every query a round trip. */
+  private static final double MOVE_PRICE = 0.1;
+
+  private static final int NOBODY = -1;
+
+  private final TileGraph graph;
+  private final CurrentReplicas holdings;
+  private final int[] readers;
+  private final List<String> hosts;
+  private final int copies;
+  private final int hostsWanted;
+  private final List<IntList> replicas = new ArrayList<>();
+  private final double[] stored;
+  private final double share;
+
+  private ReplicaPlacer(
+      TileGraph graph, CurrentReplicas holdings, int[] readers, List<String> hosts) {
+    this.graph = graph;
+    this.holdings = holdings;
+    this.readers = readers;
+    this.hosts = hosts;
+    copies = Math.min(Placement.REPLICAS, hosts.size());
+    hostsWanted = Math.min(copies, Set.copyOf(hosts).size());
+    stored = new double[hosts.size()];
+    share = graph.totalWeight() / hosts.size();
+    for (int tile = 0; tile < readers.length; tile++) {
+      replicas.add(new IntArrayList(copies));
+      add(tile, readers[tile]);
+    }
+  }
+
+  /**
+   * For each tile, all its replicas, the reader first.
+   *
+   * @param hosts of each worker
+   */
+  static List<IntList> place(
+      TileGraph graph, CurrentReplicas holdings, int[] readers, List<String> hosts) {
+    ReplicaPlacer backups = new ReplicaPlacer(graph, holdings, readers, hosts);
+    List<Int2DoubleMap> shared =
+        IntStream.range(0, readers.length).mapToObj(tile -> graph.shared(tile, readers)).toList();
+    backups.keepHolders(shared);
+    backups.joinHalos(shared);
+    for (int depth = 1; depth < HALO_DEPTH; depth++) {
+      backups.widenHalos();
+    }
+    for (int rank = 1; rank < backups.copies; rank++) {
+      backups.scatter(rank, shared, MOST_STORED);
+    }
+    if (Arrays.stream(backups.stored).anyMatch(weight -> weight < backups.ofMean(LEAST_STORED))) {
+      backups.scatter(backups.copies - 1, shared, 1);
+    }
+    return backups.replicas;
+  }
+
+  private void keepHolders(List<Int2DoubleMap> shared) {
+    double meanWeight = graph.totalWeight() / graph.size();
+    for (int tile = 0; tile < readers.length; tile++) {
+      if (holdings.copyCost(tile) * meanWeight >= WORTH_KEEPING * graph.weight(tile)) {
+        for (int holder : byGain(holdings.holders(tile).toIntArray(), shared.get(tile))) {
+          addIfAllowed(tile, holder);
+        }
+      }
+    }
+  }
+
+  /** Offers each tile to the readers of the tiles that it is tied to. */
+  private void joinHalos(List<Int2DoubleMap> shared) {
+    for (int tile = 0; tile < readers.length; tile++) {
+      Int2DoubleMap gains = shared.get(tile);
+      for (int worker : byGain(gains.keySet().toIntArray(), gains)) {
+        if (hasRoom(worker, tile) && !addIfAllowed(tile, worker)) {
+          displaceIfWorthIt(tile, worker, gains);
+        }
+      }
+    }
+  }
+
+  private void displaceIfWorthIt(int tile, int worker, Int2DoubleMap gains) {
+    for (int rank = replicas.get(tile).size() - 1; rank > 0; rank--) {
+      double gain = gains.get(worker) - gains.get(replicas.get(tile).getInt(rank));
+      if (gain > MOVE_PRICE * holdings.moveCost(tile, worker) && allowed(tile, rank, worker)) {
+        replace(tile, rank, worker);
+        return;
+      }
+    }
+  }
+
+  private static int[] byGain(int[] workers, Int2DoubleMap gains) {
+    IntList sorted = IntArrayList.wrap(workers);
+    sorted.sort((int left, int right) -> Double.compare(gains.get(right), gains.get(left)));
+    return sorted.toIntArray();
+  }
+
+  /** Lets every halo grow by one ring of tiles. */
+  private void widenHalos() {
+    List<int[]> before = replicas.stream().map(IntList::toIntArray).toList();
+    for (int tile = 0; tile < readers.length; tile++) {
+      for (int neighbour : graph.neighbours(tile).toIntArray()) {
+        for (int worker : before.get(neighbour)) {
+          if (replicas.get(tile).size() < NEAR_REPLICAS && hasRoom(worker, tile)) {
+            addIfAllowed(tile, worker);
+          }
+        }
+      }
+    }
+  }
+
+  /**
+   * Deals patches of tiles, along the curve, to whoever stores least: the tiles with no replica of
+   * this rank, and those that an overfull worker holds outside its halo.
+   *
+   * @param full the multiple of the mean stored weight above which a worker is overfull
+   */
+  private void scatter(int rank, List<Int2DoubleMap> shared, double full) {
+    int taker = NOBODY;
+    double patch = 0;
+    for (int tile = 0; tile < readers.length; tile++) {
+      int holder = rank < replicas.get(tile).size() ? replicas.get(tile).getInt(rank) : NOBODY;
+      if (holder != NOBODY
+          && (stored[holder] <= ofMean(full) || shared.get(tile).containsKey(holder))) {
+        continue;
+      }
+      if (taker == NOBODY || patch >= PATCH * share || !allowed(tile, rank, taker)) {
+        taker = leastStored(tile, rank);
+        patch = 0;
+      }
+      if (holder == NOBODY) {
+        add(tile, taker);
+      } else if (taker != NOBODY && stored[taker] + PATCH * share < stored[holder]) {
+        replace(tile, rank, taker);
+      }
+      patch += graph.weight(tile);
+    }
+  }
+
+  private int leastStored(int tile, int rank) {
+    int least = NOBODY;
+    for (int worker = 0; worker < stored.length; worker++) {
+      if ((least == NOBODY || stored[worker] < stored[least]) && allowed(tile, rank, worker)) {
+        least = worker;
+      }
+    }
+    return least;
+  }
+
+  private double ofMean(double multiple) {
+    return multiple * copies * share;
+  }
+
+  private boolean hasRoom(int worker, int tile) {
+    return stored[worker] + graph.weight(tile) <= ofMean(MOST_STORED);
+  }
+
+  /** Whether the constraints can still be met if the worker becomes the replica of this rank. */
+  private boolean allowed(int tile, int rank, int worker) {
+    IntList chosen = replicas.get(tile);
+    if (rank >= copies || chosen.contains(worker)) {
+      return false;
+    }
+    IntList changed = new IntArrayList(chosen);
+    changed.size(Math.max(chosen.size(), rank + 1));
+    changed.set(rank, worker);
+    long usedHosts = changed.intStream().mapToObj(hosts::get).distinct().count();
+    return usedHosts + copies - changed.size() >= hostsWanted;
+  }
+
+  private boolean addIfAllowed(int tile, int worker) {
+    boolean allowed = allowed(tile, replicas.get(tile).size(), worker);
+    if (allowed) {
+      add(tile, worker);
+    }
+    return allowed;
+  }
+
+  private void add(int tile, int worker) {
+    replicas.get(tile).add(worker);
+    stored[worker] += graph.weight(tile);
+  }
+
+  private void replace(int tile, int rank, int worker) {
+    stored[replicas.get(tile).set(rank, worker)] -= graph.weight(tile);
+    stored[worker] += graph.weight(tile);
+  }
+}

@@ -1,0 +1,87 @@
+package org.geoquilt.tiling.sampling;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.Fragment;
+import org.geoquilt.geometry.Grid;
+import org.geoquilt.geometry.Presence;
+
+/** Weighs rows as they stream by, and keeps a {@link Sample} of bounded size. One thread only. */
+public final class Sampler {
+  /** What a shape costs before its first vertex, in points. */
+  private static final double SHAPE_WEIGHT = 32;
+
+  private static final int KEYS_PER_WORKER = 1024;
+  private static final int SHAPES_PER_WORKER = 1024;
+
+  /** Keys drawn for each one kept. 8,192 draws know a worker's share to about 1%. */
+  private static final int DRAWS_PER_KEY = 8;
+
+  private static final int MOST_WORKERS = 1024;
+
+  private final int keyLimit;
+  private final WeightedReservoir<Long> keys;
+  private final WeightedReservoir<Box> shapes;
+
+  /** A sampler fine enough to divide its rows among this many workers. */
+  public Sampler(int workers) {
+    int shares = Math.clamp(workers, 1, MOST_WORKERS);
+    SplittableRandom random = new SplittableRandom(shares);
+    keyLimit = shares * KEYS_PER_WORKER;
+    keys = new WeightedReservoir<>(keyLimit * DRAWS_PER_KEY, random);
+    shapes = new WeightedReservoir<>(shares * SHAPES_PER_WORKER, random);
+  }
+
+  /** One row. Only an ordinary shape's vertices are counted from the argument. */
+  public void add(Presence row, int vertices) {
+    add(row, vertices, 1);
+  }
+
+  /** One row that stands for several like it. */
+  public void add(Presence row, int vertices, double count) {
+    double shapeWeight =
+        switch (row.form()) {
+          case PLACELESS, POINT -> {
+            addWeight(row.homeKey(), count);
+            yield 0;
+          }
+          case ORDINARY -> addWeight(row.homeKey(), count * (SHAPE_WEIGHT + vertices));
+          case GIANT -> row.fragments().stream().mapToDouble(piece -> add(piece, count)).sum();
+        };
+    if (shapeWeight > 0 && shapes.wants(shapeWeight)) {
+      shapes.keep(row.box(), shapeWeight);
+    }
+  }
+
+  /** A fragment weighs at its middle vertex, or as near to that as its cell allows. */
+  private double add(Fragment fragment, double count) {
+    double[] coordinates = fragment.coordinates();
+    long key = fragment.cell().firstKey();
+    if (coordinates.length > 0) {
+      int middle = coordinates.length / 4 * 2;
+      long vertex = Grid.key(coordinates[middle], coordinates[middle + 1]);
+      key = Math.clamp(vertex, key, fragment.cell().endKey() - 1);
+    }
+    return addWeight(key, count * (1 + coordinates.length / 2.0));
+  }
+
+  private double addWeight(long key, double weight) {
+    if (keys.wants(weight)) {
+      keys.keep(key, weight);
+    }
+    return weight;
+  }
+
+  /** Of all the rows so far. */
+  public Sample sample() {
+    double[] shapeWeights = shapes.weights();
+    List<Sample.Shape> kept =
+        IntStream.range(0, shapeWeights.length)
+            .mapToObj(shape -> new Sample.Shape(shapes.items().get(shape), shapeWeights[shape]))
+            .toList();
+    long[] drawn = keys.items().stream().mapToLong(Long::longValue).toArray();
+    return Sample.sorting(drawn, keys.weights(), kept).thinned(keyLimit);
+  }
+}

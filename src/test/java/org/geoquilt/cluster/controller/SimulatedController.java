@@ -1,0 +1,151 @@
+package org.geoquilt.cluster.controller;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.geoquilt.cluster.simulation.Timeline;
+import org.geoquilt.cluster.simulation.World;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.Lease;
+import org.geoquilt.tiling.sampling.Sample;
+
+/**
+ * A coordinator that runs the real {@link Reconciler}, {@link Repairer} and {@link Compactor}.
+ * While the faults last it also has the real {@link TileMover} go to layouts drawn at random.
+ */
+public final class SimulatedController {
+  private static final long TICK = 700;
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+  private final String name;
+  private final World world;
+  private final Timeline time;
+  private final Catalog catalog;
+
+  /** Its own connection, since a catalog's locks must not be waited for in simulated time. */
+  private final Catalog compactorCatalog;
+
+  private final Catalog repairerCatalog;
+
+  private boolean leading;
+
+  /** Calls the workers one by one. Some calls are lost, and some arrive after it has given up. */
+  private final class SimulatedFleet extends WorkerFanOut {
+    SimulatedFleet(Catalog catalog) {
+      super(catalog.members(), world);
+    }
+
+    @Override
+    <T> Map<String, T> each(Collection<String> workers, Duration limit, Function<String, T> call) {
+      List<String> order = new ArrayList<>(new TreeSet<>(workers));
+      Collections.shuffle(order, world.random());
+      Map<String, T> results = new TreeMap<>();
+      List<T> unheard = new ArrayList<>();
+      for (String worker : order) {
+        if (world.loses()) {
+          time.after(
+              world.random().nextLong(4000), () -> attempt(() -> unheard.add(call.apply(worker))));
+        } else {
+          attempt(() -> results.put(worker, call.apply(worker)));
+          time.sleep(world.latency());
+        }
+      }
+      return results;
+    }
+  }
+
+  public SimulatedController(String name, World world) {
+    this.name = name;
+    this.world = world;
+    time = world.time();
+    catalog = world.newCatalog();
+    compactorCatalog = world.newCatalog();
+    repairerCatalog = world.newCatalog();
+  }
+
+  /** Stands for election, and leads when it wins, until the run ends. */
+  public void control() {
+    while (true) {
+      attempt(catalog::maintain);
+      attempt(() -> catalog.tryLead(name).ifPresent(this::lead));
+      tick();
+    }
+  }
+
+  private void lead(Lease lease) {
+    WorkerFanOut fleet = new SimulatedFleet(catalog);
+    try (Lease term = lease) {
+      leading = true;
+      FailureDetector detector =
+          new FailureDetector(catalog.members(), fleet, PATIENCE, time::nanos);
+      Reconciler reconciler =
+          new Reconciler(
+              catalog,
+              term,
+              fleet,
+              (_, _) -> Sample.NONE,
+              detector,
+              () -> 0,
+              Runnable::run,
+              time::nanos);
+      TileMover mover = new TileMover(catalog, term, fleet);
+      while (term.isHeld()) {
+        attempt(reconciler::step);
+        if (world.isStormy() && world.random().nextBoolean()) {
+          attempt(() -> mover.move(world.shuffled(catalog.latest().layout()), CopyRate.UNLIMITED));
+        }
+        tick();
+      }
+    } finally {
+      leading = false;
+    }
+  }
+
+  /** Compacts whenever it thinks that it leads, until the run ends. */
+  public void compact() {
+    // A fast clock, so that tables count as quiet while loads are still under way.
+    LongSupplier hurried = () -> 4 * time.nanos();
+    Compactor compactor =
+        new Compactor(compactorCatalog, new SimulatedFleet(compactorCatalog), hurried);
+    while (true) {
+      attempt(compactorCatalog::maintain);
+      if (leading) {
+        attempt(compactor::step);
+      }
+      tick();
+    }
+  }
+
+  /** Repairs whenever it thinks that it leads, until the run ends. */
+  public void repair() {
+    Repairer repairer =
+        new Repairer(
+            repairerCatalog, new SimulatedFleet(repairerCatalog), Runnable::run, time::nanos);
+    while (true) {
+      if (leading) {
+        attempt(repairer::step);
+      }
+      tick();
+    }
+  }
+
+  private void tick() {
+    time.sleep(world.random().nextLong(1, 2 * TICK));
+  }
+
+  private static void attempt(Runnable chore) {
+    try {
+      chore.run();
+    } catch (SqlException _) {
+      // Whatever fails is looked at afresh on the next turn.
+    }
+  }
+}

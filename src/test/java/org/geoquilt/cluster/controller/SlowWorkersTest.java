@@ -1,0 +1,166 @@
+package org.geoquilt.cluster.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
+import org.geoquilt.catalog.Part;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.cluster.replication.Replicas;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.geometry.Cell;
+import org.geoquilt.geometry.GeometrySummary;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.CatalogChange;
+import org.geoquilt.metadata.Lease;
+import org.geoquilt.metadata.Member;
+import org.geoquilt.metadata.Registration;
+import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
+import org.geoquilt.storage.store.Inventory;
+import org.geoquilt.tiling.Layout;
+import org.geoquilt.tiling.Tile;
+import org.geoquilt.tiling.sampling.Sample;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** What holds up a move in a large cluster, where some worker is always slow. Disks are maps. */
+@Timeout(180)
+class SlowWorkersTest {
+  private static final List<String> OLD = List.of("a", "b", "c");
+
+  private final Catalog catalog = new Catalog(new MemoryEnsemble().connect());
+  private final Disks disks = new Disks();
+  private final WorkerFanOut fleet = new WorkerFanOut(catalog.members(), disks);
+  private final Lease term = catalog.tryLead("controller").orElseThrow();
+
+  private static final class Disks implements Replicas {
+    final Map<String, Map<Long, KeyRanges>> coverage = new ConcurrentHashMap<>();
+    final CountDownLatch discardsMayEnd = new CountDownLatch(1);
+    volatile Duration fetchTime = Duration.ZERO;
+
+    void add(String worker, long part, KeyRanges ranges) {
+      coverage.get(worker).merge(part, ranges, KeyRanges::union);
+    }
+
+    @Override
+    public Inventory inventory(String worker, long version) {
+      return new Inventory(1, 0, coverage.get(worker));
+    }
+
+    @Override
+    public void copy(String worker, List<Copy> copies, long bytesPerSecond) {
+      Uninterruptibles.sleepUninterruptibly(fetchTime);
+      copies.forEach(copy -> add(worker, copy.part(), copy.ranges()));
+    }
+
+    @Override
+    public Inventory merge(String worker, Merge merge) {
+      throw new AssertionError("nothing is compacted");
+    }
+
+    @Override
+    public void discard(String worker, Discard discard) {
+      Uninterruptibles.awaitUninterruptibly(discardsMayEnd);
+    }
+  }
+
+  @BeforeEach
+  void placeOneTileOnThreeOfFiveWorkers() {
+    for (String name : List.of("a", "b", "c", "d", "e")) {
+      catalog.members().join(new Registration(name, Member.Role.WORKER, name, name, 1));
+      disks.coverage.put(name, new ConcurrentHashMap<>());
+    }
+    update(empty -> empty.withLayout(on(OLD)));
+    load();
+  }
+
+  @Test
+  void aMoveThatIsSlowToCatchUpStillGetsPastSteadyLoads() {
+    disks.fetchTime = Duration.ofMillis(2500);
+    AtomicBoolean moved = new AtomicBoolean();
+    CompletableFuture<Void> loads =
+        CompletableFuture.runAsync(
+            () -> {
+              while (!moved.get()) {
+                CutoverPriority.respect(catalog);
+                load();
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
+              }
+            },
+            Thread::startVirtualThread);
+    try {
+      Layout target = on(List.of("a", "d", "e"));
+      assertThat(new TileMover(catalog, term, fleet).move(target, CopyRate.UNLIMITED)).isTrue();
+    } finally {
+      moved.set(true);
+      loads.join();
+    }
+  }
+
+  @Test
+  void aMoveDoesNotWaitForCleanUp() {
+    disks.add("d", catalog.latest().parts().getFirst().id(), KeyRanges.ALL);
+    Reconciler reconciler = reconciler((_, _) -> Sample.NONE);
+
+    reconciler.step();
+
+    assertThat(reconciler.rebalance()).isTrue();
+    disks.discardsMayEnd.countDown();
+  }
+
+  @Test
+  void aMoveDoesNotNeedEveryWorkersSurvey() {
+    Reconciler reconciler =
+        reconciler(
+            (worker, _) -> {
+              if (worker.equals("a")) {
+                throw new SqlException(SqlState.UNAVAILABLE, "a lost its link");
+              }
+              return new Sample(new long[] {0}, new double[] {500}, List.of());
+            });
+
+    assertThat(reconciler.rebalance()).isTrue();
+    assertThat(catalog.latest().layout().weight()).isEqualTo(500);
+  }
+
+  private Reconciler reconciler(BiFunction<String, WeightSurvey.Request, Sample> surveys) {
+    FailureDetector detector =
+        new FailureDetector(catalog.members(), fleet, Duration.ZERO, System::nanoTime);
+    return new Reconciler(
+        catalog,
+        term,
+        fleet,
+        surveys,
+        detector,
+        () -> 0,
+        Thread::startVirtualThread,
+        System::nanoTime);
+  }
+
+  /** Replaces the table's one part, so that each round of a move has as much to fetch. */
+  private void load() {
+    Part part = new Part(catalog.newId(), false, 1, KeyRanges.ALL, GeometrySummary.NONE);
+    OLD.forEach(worker -> disks.add(worker, part.id(), KeyRanges.ALL));
+    update(base -> base.withTable(new Table(0, "t", List.of(), List.of(part))));
+  }
+
+  private void update(UnaryOperator<Snapshot> change) {
+    catalog.update(term, base -> new CatalogChange(change.apply(base)));
+  }
+
+  private static Layout on(List<String> replicas) {
+    return new Layout(List.of(new Tile(Cell.ROOT, 1, replicas)));
+  }
+}

@@ -1,0 +1,274 @@
+package org.geoquilt.cluster.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.geoquilt.cluster.dispatch.ScriptedWorkers.CELLS;
+import static org.geoquilt.cluster.dispatch.ScriptedWorkers.PLAN;
+import static org.geoquilt.cluster.dispatch.ScriptedWorkers.WORKERS;
+import static org.geoquilt.cluster.dispatch.ScriptedWorkers.end;
+import static org.geoquilt.cluster.dispatch.ScriptedWorkers.name;
+import static org.geoquilt.cluster.dispatch.ScriptedWorkers.sendRows;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
+import org.geoquilt.cluster.dispatch.ScriptedWorkers.Script;
+import org.geoquilt.cluster.gateway.GatewayScope;
+import org.geoquilt.cluster.health.WorkerLoad;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.geometry.KeyRanges;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DispatchTest {
+  private static final List<Long> EVERY_TILE = LongStream.range(0, CELLS.size()).boxed().toList();
+
+  private static final WorkerLoad DEGRADED = new WorkerLoad(0, 1, true);
+
+  private ScriptedWorkers workers;
+  private GatewayScope query;
+
+  @BeforeEach
+  void start(@TempDir Path directory) {
+    workers = new ScriptedWorkers(directory);
+    query = workers.newQuery();
+  }
+
+  @AfterEach
+  void nothingStaysReserved() {
+    query.close();
+    workers.close();
+    assertThat(workers.memory.reserved()).isZero();
+  }
+
+  private List<Long> rows() {
+    return rows(query.delegate(KeyRanges.ALL, PLAN));
+  }
+
+  static List<Long> rows(BatchSource source) {
+    List<Long> rows = new ArrayList<>();
+    for (Batch batch = source.next(); batch != null; batch = source.next()) {
+      for (int row = 0; row < batch.size(); row++) {
+        rows.add((Long) batch.column(0).get(row));
+      }
+    }
+    return rows.stream().sorted().toList();
+  }
+
+  private void everyWorker(Script script) {
+    for (int worker = 0; worker < WORKERS; worker++) {
+      workers.scripts.put(name(worker), script);
+    }
+  }
+
+  @Test
+  void eachWorkerGetsOneTask() {
+    assertThat(rows()).isEqualTo(EVERY_TILE);
+    assertThat(workers.tasksReceived).hasValue(WORKERS);
+    assertThat(query.meter().read().retries()).isZero();
+  }
+
+  @Test
+  void rowsOfAnAttemptThatBreaksOffDoNotCount() {
+    workers.kill(name(0));
+    workers.scripts.put(name(1), (task, call) -> sendRows(task.ranges(), call));
+    assertThat(rows()).isEqualTo(EVERY_TILE);
+    assertThat(query.meter().read().retries()).isPositive();
+  }
+
+  @Test
+  void keysFollowATileThatHasMoved() {
+    workers.layout = ScriptedWorkers.layout(_ -> List.of(name(4)));
+    everyWorker((task, call) -> end(call, new TaskReply.Missing(task.ranges())));
+    workers.scripts.remove(name(4));
+    assertThat(rows()).isEqualTo(EVERY_TILE);
+  }
+
+  @Test
+  void aTileWithNoReplicaIsNamed() {
+    List.of(0, 1, 2).forEach(worker -> workers.kill(name(worker)));
+    SqlException error = catchThrowableOfType(SqlException.class, this::rows);
+    assertThat(error.state()).isEqualTo(SqlState.UNAVAILABLE);
+    assertThat(error).hasMessageMatching("tile (00|11|22|33)/2 of \"points\" has no reachable.*");
+    assertThat(error.hint()).contains("worker-0, worker-1, worker-2");
+  }
+
+  @Test
+  void theQuerysOwnErrorIsNotRetried() {
+    workers.scripts.put(
+        name(2),
+        (_, call) -> end(call, new TaskReply.Failed(SqlState.DIVISION_BY_ZERO, "oh", null)));
+    assertThatThrownBy(this::rows).hasMessage("oh");
+    assertThat(query.meter().read().retries()).isZero();
+  }
+
+  @Test
+  void aWorkerThatCannotReachItsPeersIsReplaced() {
+    workers.scripts.put(
+        name(2),
+        (_, call) -> end(call, new TaskReply.Failed(SqlState.UNAVAILABLE, "cut off", null)));
+    assertThat(rows()).isEqualTo(EVERY_TILE);
+  }
+
+  @Test
+  void aWorkerThatAnswersButHasAStalledDiskIsHedged() {
+    workers.pressures.put(name(3), DEGRADED);
+    workers.scripts.put(name(3), workers::hang);
+    assertThat(rows()).isEqualTo(EVERY_TILE);
+  }
+
+  @Test
+  void whenAllAreSickOneThatHangsIsHedgedByAnother() {
+    for (int worker = 0; worker < WORKERS; worker++) {
+      workers.pressures.put(name(worker), DEGRADED);
+    }
+    everyWorker(
+        (task, call) -> {
+          sendRows(task.ranges(), call);
+          end(call, new TaskReply.Complete(), DEGRADED);
+        });
+    assertThat(rows()).isEqualTo(EVERY_TILE);
+    workers.scripts.put(name(3), workers::hang);
+    assertThat(rows()).isEqualTo(EVERY_TILE);
+  }
+
+  @Test
+  void anyErrorOfASickWorkerIsRetried() {
+
+    workers.scripts.put(
+        name(2),
+        (_, call) -> end(call, new TaskReply.Failed(SqlState.OUT_OF_MEMORY, "oh", null), DEGRADED));
+    assertThat(rows()).isEqualTo(EVERY_TILE);
+  }
+
+  @Test
+  void aFullDiskFailsAQueryOnlyIfAllReplicasHaveOne() {
+    Script full = (_, call) -> end(call, new TaskReply.Failed(SqlState.DISK_FULL, "full", null));
+    workers.scripts.put(name(2), full);
+    assertThat(rows()).isEqualTo(EVERY_TILE);
+    everyWorker(full);
+    assertThatThrownBy(this::rows).hasMessage("full");
+  }
+
+  @Test
+  void aSilentWorkerIsHedgedAndThenAvoided() {
+    workers.silent.add(name(3));
+    workers.scripts.put(name(3), workers::hang);
+    assertThat(rows()).isEqualTo(EVERY_TILE);
+    workers.freed.acquireUninterruptibly();
+
+    int retries = query.meter().read().retries();
+    assertThat(rows()).isEqualTo(EVERY_TILE);
+    assertThat(query.meter().read().retries()).isEqualTo(retries);
+  }
+
+  @Test
+  void aSlowWorkerIsHedged() {
+    workers.pressures.put(name(3), new WorkerLoad(1, 10));
+    workers.scripts.put(name(3), workers::hang);
+    assertThat(rows()).isEqualTo(EVERY_TILE);
+  }
+
+  @Test
+  void aSlowWorkerIsWaitedForWhenItsHedgesFail() {
+    workers.layout = ScriptedWorkers.layout(_ -> List.of(name(0), name(1)));
+    query = workers.newQuery();
+    Semaphore hedgeFailed = new Semaphore(0);
+    workers.pressures.put(name(0), new WorkerLoad(1, 10));
+    workers.scripts.put(
+        name(0),
+        (task, call) -> {
+          hedgeFailed.acquireUninterruptibly();
+          workers.answer(task, call);
+        });
+    workers.scripts.put(
+        name(1),
+        (_, call) -> {
+          end(call, new TaskReply.Unable("bad disk"));
+          hedgeFailed.release();
+        });
+    assertThat(rows(query.delegate(KeyRanges.ALL, PLAN, name(0)))).isEqualTo(EVERY_TILE);
+  }
+
+  @Test
+  void aChosenWorkerThatIsDeadIsReplaced() {
+    workers.kill(name(1));
+    assertThat(rows(query.delegate(KeyRanges.ALL, PLAN, name(1)))).isEqualTo(EVERY_TILE);
+  }
+
+  @Test
+  void rowsComeBeforeAllTasksEndAndClosingStopsTheRest() {
+    workers.scripts.put(name(3), workers::hang);
+    try (BatchSource source = query.delegate(KeyRanges.ALL, PLAN)) {
+      assertThat(source.next().size()).isPositive();
+      workers.hanging.acquireUninterruptibly();
+    }
+    workers.freed.acquireUninterruptibly();
+  }
+
+  @Test
+  void cancellingStopsTheTasksWhileNobodyReads() {
+    everyWorker(workers::hang);
+    BatchSource source = query.delegate(KeyRanges.ALL, PLAN);
+    workers.hanging.acquireUninterruptibly(WORKERS);
+    query.cancel(new SqlException(SqlState.QUERY_CANCELED, "enough"));
+    workers.freed.acquireUninterruptibly(WORKERS);
+    assertThatThrownBy(source::next).hasMessage("enough");
+  }
+
+  @Test
+  void anAnswerLargerThanMemoryGoesThroughTheDisk() {
+    int batches = 100;
+    long[] values = new Random(1).longs(100_000).toArray();
+    workers.scripts.put(
+        name(0),
+        (_, call) -> {
+          for (int batch = 0; batch < batches; batch++) {
+            ScriptedWorkers.send(values, call);
+          }
+          end(call, new TaskReply.Complete());
+        });
+    BatchSource source = query.delegate(KeyRanges.ALL, PLAN, name(0));
+    for (int batch = 0; batch < batches; batch++) {
+      assertThat(source.next().column(0).get(batch)).isEqualTo(values[batch]);
+      assertThat(workers.memory.reserved()).isLessThanOrEqualTo(AttemptBuffer.MAX_MEMORY_BYTES);
+    }
+    assertThat(source.next()).isNull();
+  }
+
+  /** Two faults in each query, at any attempts, leave every tile a replica. */
+  @Test
+  void everyKeyIsAnsweredOnceWhateverFails() {
+    Random random = new Random(1);
+    AtomicInteger faultsLeft = new AtomicInteger();
+    everyWorker(
+        (task, call) -> {
+          int fault = random.nextInt(8);
+          sendRows(task.ranges(), call);
+          if (fault > 2 || faultsLeft.getAndDecrement() <= 0) {
+            end(call, new TaskReply.Complete());
+          } else if (fault == 0) {
+            end(call, new TaskReply.Unable("bad disk"));
+          } else if (fault == 1) {
+            long first = task.ranges().firstKey(0);
+            end(
+                call,
+                new TaskReply.Missing(KeyRanges.of(first, first + CELLS.getFirst().endKey())));
+          }
+        });
+    for (int round = 0; round < 300; round++) {
+      faultsLeft.set(2);
+      assertThat(rows()).isEqualTo(EVERY_TILE);
+    }
+  }
+}

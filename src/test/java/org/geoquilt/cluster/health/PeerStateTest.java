@@ -1,0 +1,51 @@
+package org.geoquilt.cluster.health;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class PeerStateTest {
+  private static final long MILLISECOND = 1_000_000;
+  private static final long SECOND = 1000 * MILLISECOND;
+
+  @Test
+  void aFewSilentWorkersGetASecondAndAnEvenlySlowClusterLonger() {
+    assertThat(AdaptiveTimeout.nanos(LongStream.of(5 * SECOND, 5 * SECOND))).isEqualTo(SECOND);
+    assertThat(AdaptiveTimeout.nanos(LongStream.of(0, 0, 5 * SECOND, 5 * SECOND, 5 * SECOND)))
+        .isEqualTo(SECOND);
+    assertThat(AdaptiveTimeout.nanos(LongStream.generate(() -> SECOND).limit(4)))
+        .isEqualTo(4 * SECOND);
+    assertThat(AdaptiveTimeout.nanos(LongStream.generate(() -> 60 * SECOND).limit(4)))
+        .isEqualTo(AdaptiveTimeout.MOST.toNanos());
+  }
+
+  @Test
+  void aSuspectStaysOneUntilItIsHeardFromAndSetsNoStandard() {
+    PeerState peer = new PeerState(0);
+    assertThat(peer.beginAsking(SECOND)).isTrue();
+    assertThat(peer.isSuspect(2 * SECOND, SECOND)).isFalse();
+    assertThat(peer.delay(2 * SECOND)).containsExactly(SECOND);
+    assertThat(peer.isSuspect(3 * SECOND, SECOND)).isTrue();
+    assertThat(peer.isSuspect(3 * SECOND, 8 * SECOND)).isTrue();
+    assertThat(peer.delay(3 * SECOND)).isEmpty();
+    assertThat(peer.endedTask(WorkerLoad.NONE, 4 * SECOND)).isTrue();
+    assertThat(peer.isSuspect(4 * SECOND, SECOND)).isFalse();
+  }
+
+  @Test
+  void aWorkerThatIsOnlyBusyIsAskedLessAndLessOften() {
+    PeerState peer = new PeerState(0);
+    int asked = 0;
+    for (long now = 0; now < 10 * SECOND; now += 100 * MILLISECOND) {
+      if (peer.beginAsking(now)) {
+        asked++;
+        peer.answered(WorkerLoad.NONE, now);
+        peer.endAsking();
+      }
+    }
+    assertThat(asked).isBetween(6, 8);
+    peer.endedTask(WorkerLoad.NONE, 10 * SECOND);
+    assertThat(peer.beginAsking(10 * SECOND + 400 * MILLISECOND)).isTrue();
+  }
+}

@@ -1,0 +1,148 @@
+package org.geoquilt.cluster.health;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.geoquilt.node.TestCluster;
+import org.geoquilt.rpc.EmptyMessage;
+import org.geoquilt.session.Analyst;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a client sees of tasks: their plans, their cost, their errors and their end. */
+class QueriesOnClusterTest {
+  private static final List<String> WORKERS = List.of("worker-1", "worker-2", "worker-3");
+
+  private static TestCluster cluster;
+  private static Analyst analyst;
+
+  @BeforeAll
+  static void start() throws SQLException {
+    cluster = new TestCluster(3, WORKERS.size());
+    analyst = new Analyst(cluster.connect());
+    analyst.run("CREATE TABLE spots (id bigint, geom geometry)");
+    analyst.copy(
+        "spots",
+        IntStream.range(0, 100_000)
+            .mapToObj(id -> "%d,POINT(%d %d)\n".formatted(id, id % 170, id % 79))
+            .collect(Collectors.joining()));
+    analyst.run("CREATE TABLE zones (name text, geom geometry)");
+    analyst.run("INSERT INTO zones VALUES ('west', 'POLYGON((0 0, 9 0, 9 9, 0 9, 0 0))')");
+  }
+
+  @AfterAll
+  static void stop() throws SQLException {
+    analyst.close();
+    cluster.close();
+  }
+
+  private static String listed(String columns, String sql) {
+    return "SELECT " + columns + " FROM system.queries WHERE sql = '" + sql + "'";
+  }
+
+  @Test
+  void anotherGatewayListsAQueryWhoseResultRowsAreNotExchangedBytes() throws SQLException {
+    String sql = "SELECT * FROM spots";
+    assertThat(analyst.run(sql)).hasSize(100_000);
+    try (Analyst other = new Analyst(cluster.connect(2))) {
+      String columns = "state, cpu_ms > 0, workers > 0, exchanged_bytes BETWEEN 1 AND 100000";
+      assertThat(other.run(listed(columns, sql))).containsExactly("finished|t|t|t");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ST_Contains(a.geom, b.geom) OR ST_Touches(b.geom, a.geom)",
+        "ST_Relate(a.geom, b.geom, 'T********')",
+        "a.geom ~ b.geom",
+        "a.geom::geography && b.geom::geography",
+        "ST_DWithin(a.geom, b.geom, (a.id + b.id) * 0.5)"
+      })
+  void aConditionThatImpliesNearnessIsSearchedByPlace(String condition) throws SQLException {
+    assertThat(analyst.run("EXPLAIN SELECT count(*) FROM spots a JOIN spots b ON " + condition))
+        .anyMatch(line -> line.contains("join by place"));
+  }
+
+  @Test
+  void operandsThatSpanSeveralTablesAreJoinedWhole() throws SQLException {
+    String keys = "(SELECT id * 10 + k AS key FROM spots, generate_series(1, 3) k)";
+    assertThat(analyst.run("SELECT count(*) FROM %s a JOIN %s b USING (key)".formatted(keys, keys)))
+        .containsExactly("300000");
+    String pieces =
+        "(SELECT ST_Intersection(z.geom, s.geom) g FROM zones z JOIN spots s ON ST_Intersects(z.geom, s.geom))";
+    assertThat(
+            analyst.run(
+                "EXPLAIN SELECT count(*) FROM %s a JOIN %s b ON ST_Intersects(a.g, b.g)"
+                    .formatted(pieces, pieces)))
+        .filteredOn(line -> line.contains(" join "))
+        .hasSize(3)
+        .allMatch(line -> line.contains("by place"));
+  }
+
+  @Test
+  void anErrorOnAWorkerReachesTheClient() throws SQLException {
+    String sql = "SELECT count(*) FROM spots WHERE 1 / (id - 7) > 0";
+    assertThat(analyst.failure(sql)).isEqualTo("22012");
+    assertThat(analyst.run(listed("state", sql))).containsExactly("failed");
+  }
+
+  @Test
+  void aRunningQueryShowsItsCostAndCancellingItFreesTheWorkers() throws SQLException {
+    String sql =
+        "SELECT count(*) FROM spots a JOIN spots b ON ST_DWithin(a.geom, b.geom, 500)"
+            + " WHERE ST_Area(ST_Buffer(a.geom, b.id)) > a.id";
+    try (Analyst other = new Analyst(cluster.connect());
+        Statement statement = other.connection().createStatement()) {
+      CompletableFuture<String> state =
+          CompletableFuture.supplyAsync(() -> failure(statement, sql), Thread::startVirtualThread);
+      TestCluster.await(() -> analyst.sees(listed("state, cpu_ms > 0", sql), "running|t"));
+      statement.cancel();
+      assertThat(state.join()).isEqualTo("57014");
+    }
+    TestCluster.await(() -> WORKERS.stream().allMatch(QueriesOnClusterTest::isIdle));
+  }
+
+  private static String failure(Statement statement, String sql) {
+    try {
+      statement.execute(sql);
+      return "none";
+    } catch (SQLException e) {
+      return e.getSQLState();
+    }
+  }
+
+  private static boolean isIdle(String worker) {
+    WorkerStatus status =
+        cluster
+            .node("coordinator-1")
+            .client()
+            .call(worker, WorkerStatus.ASK, new EmptyMessage(), Duration.ofMinutes(1));
+    return status.pressure().queue() == 0;
+  }
+
+  @Test
+  void explainShowsTheJoinOrderAndWhatMoves() throws SQLException {
+    String sql =
+        "SELECT z.name, count(*) FROM zones z JOIN spots s ON ST_Intersects(z.geom, s.geom)"
+            + " WHERE s.id > 5 GROUP BY z.name";
+    assertThat(String.join("\n", analyst.run("EXPLAIN ANALYZE " + sql)))
+        .containsSubsequence(
+            "At the gateway",
+            "Gather from the workers",
+            "Inner join by place: st_intersects(",
+            "Moves: ",
+            "Rows: 1",
+            "Exchanged: ")
+        .contains("spots (100000 rows)", "Filter: spots.id > 5");
+  }
+}

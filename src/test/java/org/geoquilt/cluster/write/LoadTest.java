@@ -1,0 +1,285 @@
+package org.geoquilt.cluster.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.geoquilt.catalog.Part;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.cluster.controller.ControlClient;
+import org.geoquilt.cluster.replication.RemoteReplicas;
+import org.geoquilt.cluster.replication.Replicas;
+import org.geoquilt.cluster.replication.SegmentService;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Geometries;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.geometry.Cell;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.CatalogChange;
+import org.geoquilt.metadata.Lease;
+import org.geoquilt.metadata.Member;
+import org.geoquilt.metadata.Registration;
+import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
+import org.geoquilt.rpc.PeerRoutes;
+import org.geoquilt.rpc.RpcClient;
+import org.geoquilt.rpc.RpcServer;
+import org.geoquilt.storage.Segment;
+import org.geoquilt.storage.TableSegments;
+import org.geoquilt.storage.disk.Volume;
+import org.geoquilt.storage.store.Inventory;
+import org.geoquilt.storage.store.PartRef;
+import org.geoquilt.storage.store.SegmentStore;
+import org.geoquilt.tiling.Layout;
+import org.geoquilt.tiling.Tile;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Loads through real sockets onto real files, with the catalog in memory. */
+class LoadTest {
+  private static final List<Column> COLUMNS =
+      List.of(new Column("id", Type.BIGINT), new Column("geom", Type.GEOMETRY));
+  private static final List<Type> TYPES = List.of(Type.BIGINT, Type.GEOMETRY);
+  private static final List<String> NAMES = List.of("w0", "w1", "w2", "w3");
+
+  private record Worker(SegmentStore store, RpcServer server, SegmentService service) {
+    void stop() {
+      server.close();
+      service.close();
+      store.close();
+    }
+  }
+
+  @TempDir Path directory;
+  private final MemoryEnsemble ensemble = new MemoryEnsemble();
+  private final Catalog catalog = new Catalog(ensemble.connect());
+  private final RpcClient client =
+      new RpcClient(name -> catalog.members().named(name).map(Member::address), Optional.empty());
+  private final Map<String, Worker> workers = new HashMap<>();
+  private long table;
+
+  @BeforeEach
+  void startWorkersAndCreateTable() {
+    NAMES.forEach(this::start);
+    List<Tile> tiles = new ArrayList<>();
+    for (Cell cell : Cell.ROOT.children()) {
+      List<String> replicas = new ArrayList<>(NAMES);
+      replicas.remove(tiles.size());
+      tiles.add(new Tile(cell, 1, replicas));
+    }
+    try (Lease lease = catalog.openWrite()) {
+      catalog.update(lease, head -> new CatalogChange(head.withLayout(new Layout(tiles))));
+    }
+    commit(load -> table = load.create("places", COLUMNS).id());
+  }
+
+  private void start(String name) {
+    SegmentStore store = SegmentStore.open(Volume.of(directory.resolve(name)), catalog.cluster());
+    RpcServer server =
+        new RpcServer(
+            name, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), Optional.empty());
+    workers.put(
+        name,
+        new Worker(
+            store,
+            server,
+            new SegmentService(
+                store, server, new PeerRoutes(client, List::of), () -> false, (_, _, _) -> {})));
+    String address = "localhost:" + server.port();
+    catalog
+        .members()
+        .join(new Registration(name, Member.Role.WORKER, address, name, store.incarnation()));
+  }
+
+  @AfterEach
+  void stopWorkers() {
+    client.close();
+    workers.values().forEach(Worker::stop);
+  }
+
+  @Test
+  void everyReplicaGetsItsRowsAndNoOthers() {
+    assertThat(commit(load -> load.append(table, points(0, 50_000))).rows()).isEqualTo(50_000);
+    assertThat(idsIn(catalog.latest())).isEqualTo(range(0, 50_000));
+    catalog
+        .latest()
+        .layout()
+        .rangesByWorker()
+        .forEach(
+            (name, keys) ->
+                assertThat(workers.get(name).store.inventory(0).coverage().values())
+                    .allMatch(keys::contains));
+  }
+
+  @Test
+  void oneWorkerMayBeDownAndCopiesWhatItMissedFromItsPeers() {
+    workers.remove("w1").stop();
+    commit(load -> load.append(table, points(0, 1000)));
+    start("w1");
+    Part part = parts().getFirst();
+    KeyRanges wanted =
+        catalog.latest().layout().rangesByWorker().get("w1").intersection(part.footprint());
+    Replicas replicas = new RemoteReplicas(new PeerRoutes(client, List::of));
+    replicas.copy(
+        "w1",
+        List.of(new Replicas.Copy(part.id(), wanted, List.of("gone", "w0", "w2"))),
+        Long.MAX_VALUE);
+    Inventory copied = replicas.inventory("w1", 0);
+    assertThat(copied.lacking(part.id(), wanted).isEmpty()).isTrue();
+    workers.remove("w0").stop();
+    workers.remove("w2").stop();
+    assertThat(idsIn(catalog.latest())).isEqualTo(range(0, 1000));
+  }
+
+  @Test
+  void aLoadReadsItsOwnWritesAndAnAbortTakesThemBack() throws InterruptedException {
+    try (Load load = begin()) {
+      load.append(table, points(0, 100));
+      assertThat(idsIn(load.snapshot())).isEqualTo(range(0, 100));
+      assertThat(idsIn(catalog.latest())).isEmpty();
+    }
+    for (Worker worker : workers.values()) {
+      while (worker.store.inventory(0).bytes() > 0) {
+        Thread.sleep(5);
+      }
+    }
+  }
+
+  @Test
+  void aLabelLoadsOnce() {
+    List<Load.Outcome> outcomes = new ArrayList<>();
+    try (Load first = begin();
+        Load second = begin()) {
+      for (Load load : List.of(first, second)) {
+        load.append(table, points(0, 10));
+        outcomes.add(load.commit("monday"));
+      }
+    }
+    assertThat(outcomes.getLast())
+        .isEqualTo(new Load.Outcome(outcomes.getFirst().version(), 10, true));
+    assertThat(idsIn(catalog.latest())).isEqualTo(range(0, 10));
+  }
+
+  @Test
+  void deletionsConflictWithEachOtherButNotWithAppends() {
+    commit(load -> load.append(table, points(0, 10)));
+    long firstRowId = parts().getFirst().id() << 28;
+    Batch firstRow =
+        new Batch(1, List.of(Vector.of(Type.BIGINT, firstRowId), points(0, 1).column(1)));
+    try (Load deleting = begin();
+        Load truncating = begin()) {
+      deleting.delete(table, firstRow);
+      truncating.truncate(table);
+      commit(load -> load.append(table, points(10, 20)));
+      deleting.commit(null);
+      assertThatThrownBy(() -> truncating.commit(null))
+          .isInstanceOfSatisfying(
+              SqlException.class,
+              e -> assertThat(e.state()).isEqualTo(SqlState.SERIALIZATION_FAILURE));
+    }
+    assertThat(idsIn(catalog.latest())).isEqualTo(range(1, 20));
+  }
+
+  @Test
+  void replacingATableSparesWhatWasAppendedMeanwhile() {
+    commit(load -> load.append(table, points(0, 10)));
+    try (Load replacing = begin()) {
+      replacing.append(table, points(100, 110));
+      replacing.truncate(table);
+      replacing.append(table, points(20, 30));
+      commit(load -> load.append(table, points(10, 20)));
+      replacing.commit(null);
+    }
+    assertThat(idsIn(catalog.latest())).isEqualTo(range(10, 30));
+  }
+
+  @Test
+  void aDroppedNameIsFreeInTheSameLoad() {
+    commit(
+        load -> {
+          assertThatThrownBy(() -> load.create("places", COLUMNS)).hasMessageContaining("exists");
+          load.append(table, points(0, 5));
+          load.drop(table);
+          table = load.create("places", COLUMNS).id();
+          load.append(table, points(5, 9));
+        });
+    assertThat(catalog.latest().tables()).hasSize(1);
+    assertThat(idsIn(catalog.latest())).isEqualTo(range(5, 9));
+  }
+
+  private Load begin() {
+    LoadPreparation control = new ControlClient(catalog, client);
+    return new LoadFactory(catalog, client, control, Volume.of(directory))
+        .begin(catalog.latest(), null);
+  }
+
+  private Load.Outcome commit(Consumer<Load> writes) {
+    try (Load load = begin()) {
+      writes.accept(load);
+      return load.commit(null);
+    }
+  }
+
+  private List<Part> parts() {
+    return catalog.latest().table(table).orElseThrow().parts();
+  }
+
+  private static Batch points(int from, int to) {
+    List<Object[]> rows = new ArrayList<>();
+    for (long id = from; id < to; id++) {
+      rows.add(new Object[] {id, Geometries.point(Math.sin((double) id), Math.cos(3.0 * id), 0)});
+    }
+    return Batch.ofRows(TYPES, rows);
+  }
+
+  private static List<Long> range(long from, long to) {
+    return LongStream.range(from, to).boxed().toList();
+  }
+
+  /** Reads each key from the first running worker that holds it. */
+  private List<Long> idsIn(Snapshot snapshot) {
+    List<PartRef> parts =
+        snapshot.table(table).orElseThrow().parts().stream().map(Part::ref).toList();
+    Map<Long, Long> byRowId = new HashMap<>();
+    KeyRanges unread = KeyRanges.ALL;
+    for (Worker worker : workers.values()) {
+      try (var refs = worker.store.lease()) {
+        TableSegments view = refs.view(parts);
+        forEachRow(
+            view.rows(),
+            (segment, row) ->
+                byRowId.put(segment.rowId(row), (Long) segment.read(0, new int[] {row}).get(0)));
+        forEachRow(view.tombstones(), (segment, row) -> byRowId.remove(segment.rowId(row)));
+        unread = unread.minus(view.held());
+      }
+    }
+    assertThat(unread).isEqualTo(KeyRanges.NONE);
+    return byRowId.values().stream().sorted().toList();
+  }
+
+  private static void forEachRow(
+      List<TableSegments.Piece> pieces, BiConsumer<Segment, Integer> action) {
+    for (TableSegments.Piece piece : pieces) {
+      IntStream.range(0, piece.segment().rows())
+          .filter(row -> piece.ranges().contains(piece.segment().homeKey(row)))
+          .forEach(row -> action.accept(piece.segment(), row));
+    }
+  }
+}

@@ -1,0 +1,144 @@
+package org.geoquilt.cluster.write;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Set;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.cluster.replication.Replicas;
+import org.geoquilt.cluster.simulation.Disk;
+import org.geoquilt.cluster.simulation.SimulatedRow;
+import org.geoquilt.cluster.simulation.SimulatedWorker;
+import org.geoquilt.cluster.simulation.Timeline;
+import org.geoquilt.cluster.simulation.World;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.storage.Segment;
+import org.geoquilt.storage.disk.Volume;
+import org.geoquilt.storage.write.PartSorter;
+import org.geoquilt.storage.write.TestSegments;
+
+/** Takes a real {@link Load}'s errands to simulated workers, late or not at all. */
+public final class SimulatedCourier implements Transport {
+  private static final SortSpace ROOM =
+      new SortSpace(Volume.of(Path.of(System.getProperty("java.io.tmpdir"))));
+
+  private final World world;
+  private final Timeline time;
+  private final Map<Long, Disk.Share> parts = new HashMap<>();
+  private final List<ReplicaRequest.Report> reports = new ArrayList<>();
+  private final PriorityQueue<Long> arrivals = new PriorityQueue<>();
+
+  private SimulatedCourier(World world) {
+    this.world = world;
+    time = world.time();
+  }
+
+  public static Load begin(
+      World world, Catalog catalog, Snapshot snapshot, LoadPreparation control) {
+    return new Load(catalog, snapshot, null, control, new SimulatedCourier(world), ROOM);
+  }
+
+  @Override
+  public void start(ReplicaRequest request) {
+    if (request instanceof ReplicaRequest.Ship ship) {
+      parts.computeIfAbsent(ship.spool().part(), _ -> read(ship.spool()));
+    }
+    long there = world.latency();
+    long back = world.latency();
+    arrivals.add(time.now() + there + back);
+    time.after(
+        there,
+        () -> {
+          ReplicaRequest.Report report = run(request);
+          time.after(back, () -> arrive(report));
+        });
+  }
+
+  private static Disk.Share read(PartSorter spool) {
+    Segment segment = TestSegments.build(out -> spool.writeSegment(KeyRanges.ALL, out));
+    boolean tombstones = segment.tiledColumn() < 0;
+    Set<SimulatedRow> rows = new HashSet<>();
+    for (int row = 0; row < segment.rows(); row++) {
+      long value = tombstones ? 0 : (Long) segment.read(0, new int[] {row}).get(0);
+      rows.add(new SimulatedRow(segment.rowId(row), segment.homeKey(row), value));
+    }
+    return new Disk.Share(KeyRanges.ALL, rows);
+  }
+
+  private ReplicaRequest.Report run(ReplicaRequest request) {
+    SimulatedWorker worker = world.worker(request.worker());
+    try {
+      travel();
+      KeyRanges keys =
+          switch (request) {
+            case ReplicaRequest.Probe probe -> worker.held(probe.parts());
+            case ReplicaRequest.Ship(_, PartSorter spool, KeyRanges ranges) -> {
+              worker.store(spool.part(), parts.get(spool.part()).within(ranges));
+              yield ranges;
+            }
+          };
+      travel();
+      return new ReplicaRequest.Done(request, worker.incarnation(), keys);
+    } catch (SqlException e) {
+      return new ReplicaRequest.Failed(request, e);
+    }
+  }
+
+  private void travel() {
+    if (world.loses()) {
+      throw new SqlException(SqlState.UNAVAILABLE, "a message was lost");
+    }
+  }
+
+  private void arrive(ReplicaRequest.Report report) {
+    arrivals.remove();
+    reports.add(report);
+  }
+
+  @Override
+  public List<ReplicaRequest.Report> await(Duration limit) {
+    if (reports.isEmpty()) {
+      long untilNext = arrivals.isEmpty() ? Long.MAX_VALUE : arrivals.peek() - time.now();
+      time.sleep(Math.clamp(untilNext, 1, limit.toMillis()));
+    }
+    List<ReplicaRequest.Report> arrived = List.copyOf(reports);
+    reports.clear();
+    return arrived;
+  }
+
+  @Override
+  public boolean hasProgressed() {
+    return false;
+  }
+
+  @Override
+  public long nanoTime() {
+    return time.nanos();
+  }
+
+  @Override
+  public void retract(String worker, Set<Long> aborted) {
+    time.after(
+        world.latency(),
+        () -> {
+          try {
+            travel();
+            world.discard(worker, Replicas.Discard.ofAborted(aborted));
+          } catch (SqlException _) {
+            // Left to clean-up.
+          }
+        });
+  }
+
+  /** Errands that are on their way still arrive, as they may in a real network. */
+  @Override
+  public void close() {}
+}

@@ -1,0 +1,172 @@
+package org.geoquilt.join;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.geoquilt.expression.Functions.call;
+import static org.geoquilt.join.RandomTable.GEOMETRY;
+import static org.geoquilt.join.RandomTable.N;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.geometry.AwkwardShapes;
+import org.geoquilt.optimizer.Optimizer;
+import org.geoquilt.optimizer.distribution.ExchangePlanner;
+import org.geoquilt.optimizer.distribution.Quilt;
+import org.geoquilt.plan.Aggregate;
+import org.geoquilt.plan.AggregateCall;
+import org.geoquilt.plan.AggregateSignature;
+import org.geoquilt.plan.Filter;
+import org.geoquilt.plan.Join;
+import org.geoquilt.plan.JoinKind;
+import org.geoquilt.plan.Limit;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PreAggregate;
+import org.geoquilt.tiling.Layout;
+import org.junit.jupiter.api.Test;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.Polygonal;
+
+/** A grouping of folded points equals that of all the joined rows, which other tests vouch for. */
+class PreAggregationTest {
+  private static final List<String> PREDICATES =
+      List.of("st_intersects", "st_intersects", "st_contains", "st_covers", "st_touches");
+  private static final List<JoinKind> KINDS =
+      List.of(JoinKind.INNER, JoinKind.INNER, JoinKind.LEFT, JoinKind.SEMI, JoinKind.ANTI);
+
+  @Test
+  void foldingChangesNoGroup() {
+    long folded =
+        LongStream.range(0, 60).parallel().filter(PreAggregationTest::agreesAndFolds).count();
+    assertThat(folded).isGreaterThan(30);
+  }
+
+  private static boolean agreesAndFolds(long seed) {
+    Random random = new Random(seed * 0x9E3779B97F4A7C15L);
+    AwkwardShapes shapes = new AwkwardShapes(random);
+    Supplier<Geometry> areas = () -> area(shapes);
+    List<RandomTable> tables =
+        List.of(
+            new RandomTable(1, random, shapes::point, 9000),
+            new RandomTable(2, random, areas, 9),
+            new RandomTable(3, random, random.nextInt(4) == 0 ? shapes::shape : areas, 5));
+    Snapshot snapshot =
+        new Snapshot(1, tables.stream().map(RandomTable::record).toList(), Layout.UNPLACED);
+    Quilt quilt = new Quilt(random, snapshot, tables);
+    Plan joined = joins(random, tables);
+    List<Integer> keys = joined.types().size() > 3 && seed % 4 > 0 ? List.of(3 + N) : List.of();
+    List<AggregateCall> calls = calls(joined);
+    Plan folding = Optimizer.plan(new Aggregate(joined, keys, calls), snapshot);
+    Plan plain =
+        Optimizer.plan(new Aggregate(new Limit(joined, 0, Long.MAX_VALUE), keys, calls), snapshot);
+    assertThat(folds(plain)).isFalse();
+    List<String> first = RandomJoinsTest.print(quilt.run(ExchangePlanner.plan(folding)));
+    assertThat(RandomJoinsTest.print(quilt.run(ExchangePlanner.plan(plain))))
+        .as("seed %d", seed)
+        .isEqualTo(first)
+        .as("seed %d, with the indexes built", seed)
+        .isEqualTo(RandomJoinsTest.print(quilt.run(ExchangePlanner.plan(folding))));
+    return folds(folding);
+  }
+
+  @Test
+  void aGroupedLeftJoinKeepsEveryLeftRow() {
+    LongStream.range(0, 40).parallel().forEach(PreAggregationTest::compareLeftJoins);
+  }
+
+  private static void compareLeftJoins(long seed) {
+    Random random = new Random(seed * 0x9E3779B97F4A7C15L);
+    AwkwardShapes shapes = new AwkwardShapes(random);
+    RandomTable points = new RandomTable(1, random, shapes::point, 9000);
+    RandomTable areas = new RandomTable(2, random, () -> area(shapes), 9);
+    Snapshot snapshot = new Snapshot(1, List.of(points.record(), areas.record()), Layout.UNPLACED);
+    Quilt quilt = new Quilt(random, snapshot, List.of(points, areas));
+    Expr meets =
+        call(
+            PREDICATES.get(random.nextInt(PREDICATES.size())),
+            new Expr.Input(GEOMETRY, Type.GEOMETRY),
+            new Expr.Input(3 + GEOMETRY, Type.GEOMETRY));
+    Plan joined = new Join(JoinKind.LEFT, areas.scan(), points.scan(), meets);
+    List<AggregateCall> calls = new ArrayList<>();
+    for (String function : List.of("count", "sum", "avg", "min")) {
+      calls.add(aggregate(joined, function, false, 3 + N));
+    }
+    calls.add(aggregate(joined, "count", false, 3 + GEOMETRY));
+    calls.add(aggregate(joined, "count", true, 0));
+    if (random.nextBoolean()) {
+      // These would count a row that was padded without need.
+      calls.add(
+          random.nextBoolean()
+              ? aggregate(joined, "count", false)
+              : aggregate(joined, "count", false, 0));
+    }
+    List<Integer> keys = List.of(random.nextBoolean() ? 0 : N);
+    Plan folding = Optimizer.plan(new Aggregate(joined, keys, calls), snapshot);
+    Plan plain =
+        Optimizer.plan(new Aggregate(new Limit(joined, 0, Long.MAX_VALUE), keys, calls), snapshot);
+    assertThat(RandomJoinsTest.print(quilt.run(ExchangePlanner.plan(plain))))
+        .as("seed %d", seed)
+        .isEqualTo(RandomJoinsTest.print(quilt.run(ExchangePlanner.plan(folding))));
+  }
+
+  private static Geometry area(AwkwardShapes shapes) {
+    return Stream.generate(shapes::shape)
+        .filter(Polygonal.class::isInstance)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** A star or a chain from the points. */
+  private static Plan joins(Random random, List<RandomTable> tables) {
+    Plan plan = tables.getFirst().scan();
+    if (random.nextBoolean()) {
+      plan = new Filter(plan, call("<", column(plan, N), new Expr.Constant(3L, Type.INTEGER)));
+    }
+    for (RandomTable table : tables.subList(1, random.nextInt(2, 4))) {
+      int width = plan.types().size();
+      Expr condition =
+          call(
+              PREDICATES.get(random.nextInt(PREDICATES.size())),
+              new Expr.Input(width + GEOMETRY, Type.GEOMETRY),
+              column(plan, 3 * random.nextInt(width / 3) + GEOMETRY));
+      plan = new Join(KINDS.get(random.nextInt(KINDS.size())), plan, table.scan(), condition);
+    }
+    return plan;
+  }
+
+  private static List<AggregateCall> calls(Plan joined) {
+    List<AggregateCall> calls = new ArrayList<>(List.of(aggregate(joined, "count", false)));
+    for (String function : List.of("count", "sum", "avg", "min", "max")) {
+      calls.add(aggregate(joined, function, false, N));
+    }
+    calls.add(aggregate(joined, "max", false, 0));
+    if (joined.types().size() > 3) {
+      int last = joined.types().size() - 3;
+      calls.add(aggregate(joined, "count", false, last + N));
+      calls.add(aggregate(joined, "count", true, last));
+      calls.add(aggregate(joined, "min", false, last));
+    }
+    return calls;
+  }
+
+  private static AggregateCall aggregate(
+      Plan input, String function, boolean distinct, Integer... columns) {
+    List<Type> types = List.of(columns).stream().map(input.types()::get).toList();
+    Type result = AggregateSignature.resolve(function, types).result();
+    return new AggregateCall(function, List.of(columns), distinct, -1, List.of(), result);
+  }
+
+  private static Expr column(Plan plan, int column) {
+    return new Expr.Input(column, plan.types().get(column));
+  }
+
+  private static boolean folds(Plan plan) {
+    return plan instanceof PreAggregate
+        || plan.inputs().stream().anyMatch(PreAggregationTest::folds);
+  }
+}

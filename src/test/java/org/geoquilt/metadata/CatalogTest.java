@@ -1,0 +1,249 @@
+package org.geoquilt.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.geoquilt.catalog.Part;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.geometry.GeometrySummary;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
+import org.geoquilt.metadata.zookeeper.MemoryEnsemble.Fault;
+import org.junit.jupiter.api.Test;
+
+class CatalogTest {
+  private final MemoryEnsemble ensemble = new MemoryEnsemble();
+  private final MemoryEnsemble.Client connection = ensemble.connect();
+  private final Catalog writer = new Catalog(connection);
+  private final Catalog other = new Catalog(ensemble.connect());
+
+  static Snapshot withPart(Snapshot base, long id) {
+    Table table = base.table("t").orElse(new Table(0, "t", List.of(), List.of()));
+    List<Part> parts = new ArrayList<>(table.parts());
+    parts.add(new Part(id, false, 1, KeyRanges.ALL, GeometrySummary.NONE));
+    return base.withTable(table.withParts(parts));
+  }
+
+  private static LoadRecord commit(Catalog catalog, Lease lease, String label) {
+    return catalog.commit(
+        lease,
+        new LoadRequest(label, LoadSignature.of("ann"), Set.of(0L), 1),
+        base -> new CatalogChange(withPart(base, lease.id())));
+  }
+
+  private static LoadRecord load(Catalog catalog, String label) {
+    try (Lease lease = catalog.openLoad(label)) {
+      return commit(catalog, lease, label);
+    }
+  }
+
+  private static List<Long> partsOf(Snapshot snapshot) {
+    return snapshot.tables().stream().flatMap(t -> t.parts().stream()).map(Part::id).toList();
+  }
+
+  private void failWith(Fault... faults) {
+    Iterator<Fault> next = List.of(faults).iterator();
+    connection.setFaults(() -> next.hasNext() ? next.next() : Fault.NONE);
+  }
+
+  @Test
+  void aLabelIsLoadedOnce() {
+    Lease slow = writer.openLoad("a/b");
+    writer.openLoad("a/b");
+    assertThat(other.loads())
+        .extracting(LoadRecord::state)
+        .containsExactly(LoadRecord.State.RUNNING);
+    LoadRecord first = load(other, "a/b");
+    assertThat(other.loads()).containsExactly(first);
+
+    assertThat(commit(writer, slow, "a/b")).isEqualTo(first);
+    slow.close();
+    assertThat(partsOf(writer.latest())).containsExactly(first.id());
+    assertThat(writer.loads()).containsExactly(first);
+  }
+
+  @Test
+  void aCommitThatLostItsAnswerLearnsThatItSucceeded() {
+    Lease lease = writer.openLoad(null);
+    failWith(Fault.LOSE_ANSWER);
+
+    assertThat(commit(writer, lease, null).version()).isEqualTo(1);
+    assertThat(partsOf(other.latest())).containsExactly(lease.id());
+  }
+
+  @Test
+  void aCommitThatCannotFindOutSaysSo() {
+    Lease lease = writer.openLoad(null);
+    failWith(Fault.LOSE_ANSWER, Fault.UNREACHABLE);
+
+    assertThatThrownBy(() -> commit(writer, lease, null))
+        .extracting("state")
+        .isEqualTo(SqlState.TRANSACTION_RESOLUTION_UNKNOWN);
+  }
+
+  @Test
+  void underAnyFaultsAnAcknowledgedLoadIsThereOnceAndAFailedOneIsAbsent() {
+    for (int seed = 0; seed < 300; seed++) {
+      new CatalogTest().loadUnderFaults(seed);
+    }
+  }
+
+  private void loadUnderFaults(int seed) {
+    Random random = new Random(seed);
+    List<Long> acknowledged = new ArrayList<>();
+    List<Long> refused = new ArrayList<>();
+    connection.setFaults(
+        () -> {
+          switch (random.nextInt(12)) {
+            case 0 -> connection.expire();
+            case 1, 2 -> acknowledged.add(load(other, null).id());
+            case 3 -> other.trim();
+            default -> {}
+          }
+          return random.nextInt(3) > 0 ? Fault.NONE : Fault.values()[random.nextInt(4)];
+        });
+    for (int attempt = 0; attempt < 20; attempt++) {
+      long id = -1;
+      try (Lease lease = writer.openLoad(null)) {
+        id = lease.id();
+        acknowledged.add(commit(writer, lease, null).id());
+      } catch (SqlException e) {
+        if (e.state() != SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
+          refused.add(id);
+        }
+      }
+    }
+    failWith();
+    writer.maintain();
+    assertThat(partsOf(other.latest()))
+        .as("seed %d", seed)
+        .doesNotHaveDuplicates()
+        .containsAll(acknowledged)
+        .noneMatch(refused::contains);
+    assertThat(other.retention().firstOpenId()).as("seed %d", seed).isEqualTo(other.newId());
+  }
+
+  @Test
+  void aDeposedControllerChangesNothing() {
+    Lease term = writer.tryLead("one").orElseThrow();
+    assertThat(other.tryLead("two")).isEmpty();
+    connection.expire();
+    assertThat(other.tryLead("two")).isPresent();
+
+    assertThatThrownBy(() -> writer.update(term, base -> new CatalogChange(withPart(base, 1))))
+        .hasMessageContaining("aborted");
+    term.close();
+    assertThat(other.latest().version()).isZero();
+    assertThat(other.controller()).contains("two");
+  }
+
+  @Test
+  void aChangeIsDecidedAgainIfAWorkerThatItCountsOnRestarts() {
+    other.members().join(new Registration("w", Member.Role.WORKER, "a:1", "a", 1));
+    List<Long> seen = new ArrayList<>();
+
+    writer.update(
+        writer.openWrite(),
+        base -> {
+          Member worker = writer.members().named("w").orElseThrow();
+          seen.add(worker.incarnation());
+          if (seen.size() == 1) {
+            other.members().join(new Registration("w", Member.Role.WORKER, "a:1", "a", 2));
+          }
+          return new CatalogChange(withPart(base, 1), List.of(worker));
+        });
+
+    assertThat(seen).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void aMemberReturnsAfterItsSessionUnlessItWasReplaced() {
+    Registration self = new Registration("w", Member.Role.WORKER, "a:1", "a", 1);
+    writer.members().join(self);
+    other.members().setDraining("w", true);
+    connection.expire();
+    assertThat(other.members().all()).extracting(Member::state).containsExactly("down");
+
+    assertThat(writer.members().mayBeShownAsDown()).isTrue();
+    assertThat(writer.members().rejoin(self)).isTrue();
+    assertThat(other.members().all()).extracting(Member::state).containsExactly("draining");
+
+    other.members().join(new Registration("w", Member.Role.WORKER, "b:1", "b", 2));
+    assertThat(writer.members().rejoin(self)).isFalse();
+  }
+
+  @Test
+  void cleanUpSparesPinsAndOpenWritesAndThenBoundsTheCatalog() {
+    load(other, null);
+    Lease open = writer.openWrite();
+    SnapshotPin pin = writer.pin();
+    Lease term = other.tryLead("other").orElseThrow();
+    for (int i = 0; i < 4 * Catalog.SPARE_VERSIONS; i++) {
+      long id = other.newId();
+      other.update(term, base -> new CatalogChange(withPart(base.withoutTable(0), id)));
+    }
+    other.trim();
+    assertThat(other.retention().snapshots()).contains(pin.snapshot());
+    assertThat(other.retention().firstOpenId()).isEqualTo(open.id());
+
+    pin.close();
+    open.close();
+    writer.maintain();
+    other.trim();
+    assertThat(other.retention().snapshots()).containsExactly(other.latest());
+    assertThat(ensemble.size()).isLessThan(4 * Catalog.SPARE_VERSIONS);
+    assertThat(new Catalog(ensemble.connect()).latest()).isEqualTo(other.latest());
+  }
+
+  @Test
+  void whatHasNotChangedIsTheSameObject() {
+    load(writer, null);
+    Snapshot before = other.latest();
+    writer.update(
+        writer.openWrite(),
+        base -> new CatalogChange(base.withTable(new Table(9, "u", List.of(), List.of()))));
+
+    assertThat(other.latest().layout()).isSameAs(before.layout());
+    assertThat(other.latest().tables().getFirst()).isSameAs(before.tables().getFirst());
+  }
+
+  @Test
+  void pinsShareWritesYetEachSeesEveryEarlierCommit() {
+    AtomicLong acknowledged = new AtomicLong();
+    AtomicInteger writes = new AtomicInteger();
+    connection.setFaults(
+        () -> {
+          writes.incrementAndGet();
+          acknowledged.set(load(other, null).version());
+          return Fault.NONE;
+        });
+    Runnable reader =
+        () -> {
+          for (int i = 0; i < 30; i++) {
+            long before = acknowledged.get();
+            try (SnapshotPin pin = writer.pin()) {
+              assertThat(pin.snapshot().version()).isGreaterThanOrEqualTo(before);
+            }
+          }
+        };
+
+    IntStream.range(0, 40)
+        .mapToObj(_ -> CompletableFuture.runAsync(reader, Thread::startVirtualThread))
+        .toList()
+        .forEach(CompletableFuture::join);
+
+    assertThat(writes.get()).isLessThan(30 * 40);
+  }
+}

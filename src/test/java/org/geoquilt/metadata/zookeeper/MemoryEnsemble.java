@@ -1,0 +1,161 @@
+package org.geoquilt.metadata.zookeeper;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.metadata.Catalog;
+
+/** A ledger in memory, for running the real catalog under faults that a test chooses. */
+public final class MemoryEnsemble {
+  private final List<Watch> watches = new ArrayList<>();
+  private TreeMap<String, MetadataStore.Entry> entries = new TreeMap<>();
+  private long sessions;
+
+  /** What happens to one transaction. */
+  public enum Fault {
+    NONE,
+    LOSE_REQUEST,
+    LOSE_ANSWER,
+    UNREACHABLE
+  }
+
+  private record Watch(String path, Consumer<String> changed) {}
+
+  /** With an empty catalog in it. */
+  public MemoryEnsemble() {
+    new Catalog(connect()).create();
+  }
+
+  /** With these entries, whose sessions never end. */
+  public MemoryEnsemble(Map<String, MetadataStore.Entry> stored) {
+    entries.putAll(stored);
+  }
+
+  /** By path. */
+  public synchronized Map<String, MetadataStore.Entry> entries() {
+    return new TreeMap<>(entries);
+  }
+
+  public synchronized Client connect() {
+    return new Client();
+  }
+
+  public synchronized int size() {
+    return entries.size();
+  }
+
+  public synchronized long bytes() {
+    return entries.values().stream().mapToLong(entry -> entry.data().length).sum();
+  }
+
+  private synchronized boolean apply(List<StoreOperation> steps, long session) {
+    TreeMap<String, MetadataStore.Entry> after = new TreeMap<>(entries);
+    for (StoreOperation step : steps) {
+      MetadataStore.Entry old = after.get(step.path());
+      boolean holds =
+          switch (step) {
+            case StoreOperation.Create(String path, byte[] data, boolean ephemeral) ->
+                after.put(path, new MetadataStore.Entry(data, 0, ephemeral ? session : 0)) == null;
+            case StoreOperation.Replace(String path, byte[] data, int revision) ->
+                matches(old, revision)
+                    && after.put(
+                            path, new MetadataStore.Entry(data, old.revision() + 1, old.owner()))
+                        != null;
+            case StoreOperation.Delete(String path, int revision) ->
+                matches(after.remove(path), revision);
+            case StoreOperation.Check check -> matches(old, check.revision());
+          };
+      if (!holds) {
+        return false;
+      }
+    }
+    entries = after;
+    steps.stream().filter(step -> !(step instanceof StoreOperation.Check)).forEach(this::report);
+    return true;
+  }
+
+  private static boolean matches(MetadataStore.Entry entry, int revision) {
+    return entry != null && (revision == StoreOperation.ANY || revision == entry.revision());
+  }
+
+  private void report(StoreOperation step) {
+    for (Watch watch : watches) {
+      if (step.path().startsWith(watch.path + "/")) {
+        watch.changed.accept(step.path().substring(watch.path.length() + 1));
+      }
+    }
+  }
+
+  /** One node's connection. */
+  public final class Client implements MetadataStore {
+    private volatile long session = ++sessions;
+    private volatile Supplier<Fault> faults = () -> Fault.NONE;
+
+    /** Asked before each transaction; it may also run another node's work just then. */
+    public void setFaults(Supplier<Fault> next) {
+      faults = next;
+    }
+
+    /** Deletes this client's ephemeral entries, and gives it a new session. */
+    public void expire() {
+      synchronized (MemoryEnsemble.this) {
+        List<StoreOperation> deletions =
+            entries.keySet().stream()
+                .filter(path -> entries.get(path).owner() == session)
+                .<StoreOperation>map(path -> new StoreOperation.Delete(path, StoreOperation.ANY))
+                .toList();
+        MemoryEnsemble.this.apply(deletions, session);
+        session = ++sessions;
+      }
+    }
+
+    @Override
+    public Optional<Entry> read(String path) {
+      synchronized (MemoryEnsemble.this) {
+        return Optional.ofNullable(entries.get(path));
+      }
+    }
+
+    @Override
+    public List<String> list(String path) {
+      synchronized (MemoryEnsemble.this) {
+        return entries.subMap(path + "/", path + (char) ('/' + 1)).keySet().stream()
+            .map(child -> child.substring(path.length() + 1))
+            .toList();
+      }
+    }
+
+    @Override
+    public Outcome apply(List<StoreOperation> steps) {
+      Fault fault = faults.get();
+      if (fault == Fault.UNREACHABLE) {
+        throw new SqlException(SqlState.UNAVAILABLE, "the catalog cannot be reached");
+      }
+      boolean applied = fault != Fault.LOSE_REQUEST && MemoryEnsemble.this.apply(steps, session);
+      return fault != Fault.NONE ? Outcome.UNKNOWN : applied ? Outcome.APPLIED : Outcome.REFUSED;
+    }
+
+    @Override
+    public void watch(String path, Consumer<String> changed, Runnable missed) {
+      synchronized (MemoryEnsemble.this) {
+        watches.add(new Watch(path, changed));
+      }
+    }
+
+    @Override
+    public long session() {
+      return session;
+    }
+
+    @Override
+    public void close() {
+      expire();
+    }
+  }
+}

@@ -1,0 +1,30 @@
+package org.geoquilt.optimizer.distribution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Join;
+import org.geoquilt.plan.JoinKind;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.Scan;
+import org.geoquilt.runtime.Checkpoint;
+import org.junit.jupiter.api.Test;
+
+class ExchangePlannerTest {
+  /** Placing the sides again after each exchange would double the work with every join. */
+  @Test
+  void eachOperatorIsPlacedOnceThoughItsJoinIsMirrored() {
+    Plan scan = new Scan(1, "t", List.of(0), List.of(Type.INTEGER), Expr.TRUE);
+    Plan joined = scan;
+    for (int joins = 0; joins < 12; joins++) {
+      joined = new Join(JoinKind.RIGHT, joined, scan, Expr.TRUE);
+    }
+    Plan whole = joined;
+    AtomicInteger steps = new AtomicInteger();
+    Checkpoint.during(steps::incrementAndGet, () -> ExchangePlanner.plan(whole));
+    assertThat(steps).hasValue(25);
+  }
+}

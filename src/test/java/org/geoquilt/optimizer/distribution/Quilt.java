@@ -1,0 +1,223 @@
+package org.geoquilt.optimizer.distribution;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.data.codec.RecordCodec;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.geometry.Cell;
+import org.geoquilt.geometry.Grid;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.join.RandomTable;
+import org.geoquilt.join.SpatialOperators;
+import org.geoquilt.join.remote.BroadcastSubjoin;
+import org.geoquilt.operator.OperatorFactory;
+import org.geoquilt.operator.TaskContext;
+import org.geoquilt.operator.exchange.ShuffleFiles;
+import org.geoquilt.operator.memory.MemoryBudget;
+import org.geoquilt.plan.Gather;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.storage.TableSegments;
+import org.geoquilt.storage.TableSegments.Piece;
+import org.geoquilt.storage.write.TestSegments;
+
+/**
+ * Workers in one thread, with tiles scattered over them at random: the worst placement, so that
+ * nearly every shape lies on a border. Plans and rows pass between them as bytes.
+ */
+public final class Quilt {
+  private static final RecordCodec<Plan> PLANS = RecordCodec.of(Plan.class);
+  private static final RecordCodec<Batch> BATCHES = RecordCodec.of(Batch.class);
+
+  private final Random random;
+  private final Snapshot snapshot;
+  private final List<Worker> workers = new ArrayList<>();
+  private final List<Cell> tiles = new ArrayList<>();
+
+  private record Worker(KeyRanges held, Map<Long, TableSegments> tables) {}
+
+  /** The budget of each task on a worker from now on. */
+  public long taskBytes = 1L << 30;
+
+  public Quilt(Random random, Snapshot snapshot, List<RandomTable> tables) {
+    this.random = random;
+    this.snapshot = snapshot;
+    long[] keys = tables.stream().flatMapToLong(RandomTable::homeKeys).toArray();
+    split(Cell.ROOT, keys, random.nextInt(2, 40), tiles);
+    List<List<Cell>> shares =
+        IntStream.range(0, random.nextInt(1, 9))
+            .<List<Cell>>mapToObj(_ -> new ArrayList<>())
+            .toList();
+    for (Cell tile : tiles) {
+      for (int replica = random.nextInt(2); replica < 2; replica++) {
+        shares.get(random.nextInt(shares.size())).add(tile);
+      }
+    }
+    shares.forEach(share -> workers.add(worker(KeyRanges.of(share), tables)));
+  }
+
+  private static void split(Cell cell, long[] keys, int mostRows, List<Cell> tiles) {
+    long[] inside =
+        Arrays.stream(keys).filter(key -> cell.firstKey() <= key && key < cell.endKey()).toArray();
+    if (inside.length <= mostRows || cell.level() == Grid.LEVELS) {
+      tiles.add(cell);
+    } else {
+      cell.children().forEach(child -> split(child, inside, mostRows, tiles));
+    }
+  }
+
+  private Worker worker(KeyRanges held, List<RandomTable> tables) {
+    Map<Long, TableSegments> views = new HashMap<>();
+    for (RandomTable table : tables) {
+      views.put(
+          table.id,
+          new TableSegments(held, pieces(table.parts, held), pieces(table.tombstones, held)));
+    }
+    return new Worker(held, views);
+  }
+
+  /** As around moves: a part may be in several segments, which may cover more than is held. */
+  private List<Piece> pieces(List<TestSegments> parts, KeyRanges held) {
+    List<Piece> pieces = new ArrayList<>();
+    for (TestSegments part : parts) {
+      KeyRanges first =
+          random.nextBoolean()
+              ? held
+              : KeyRanges.of(held.cells().stream().filter(_ -> random.nextBoolean()).toList());
+      for (KeyRanges ranges : List.of(first, held.minus(first))) {
+        if (!ranges.isEmpty()) {
+          pieces.add(new Piece(part.covering(ranges.union(surplus())), ranges));
+        }
+      }
+    }
+    return pieces;
+  }
+
+  private KeyRanges surplus() {
+    return random.nextBoolean()
+        ? KeyRanges.NONE
+        : KeyRanges.of(tiles.stream().filter(_ -> random.nextBoolean()).toList());
+  }
+
+  /** Runs a distributed plan from a gateway, which holds nothing. */
+  public BatchSource run(Plan plan) {
+    return gateway().open(plan);
+  }
+
+  public Task gateway() {
+    return new Task(new Worker(KeyRanges.NONE, Map.of()), KeyRanges.NONE);
+  }
+
+  private List<Task> tasks(KeyRanges ranges) {
+    List<Worker> shuffled = new ArrayList<>(workers);
+    Collections.shuffle(shuffled, random);
+    if (random.nextInt(8) > 0) {
+      // As a dispatcher does, unless it must retry: one task, if one worker has all the keys.
+      shuffled.sort(Comparator.comparing(worker -> !worker.held.contains(ranges)));
+    }
+    List<Task> tasks = new ArrayList<>();
+    KeyRanges left = ranges;
+    for (Worker worker : shuffled) {
+      if (left.intersects(worker.held)) {
+        tasks.add(new Task(worker, left.intersection(worker.held)));
+        left = left.minus(worker.held);
+      }
+    }
+    return tasks;
+  }
+
+  final class Task implements TaskContext {
+    private final Worker worker;
+    private final KeyRanges ranges;
+    private final MemoryBudget memory;
+
+    private Task(Worker worker, KeyRanges ranges) {
+      boolean isGateway = ranges.isEmpty();
+      memory =
+          MemoryBudget.ofNode(
+              isGateway ? Integer.MAX_VALUE : taskBytes,
+              Path.of(System.getProperty("java.io.tmpdir")));
+      this.worker = worker;
+      this.ranges = ranges;
+    }
+
+    BatchSource open(Plan plan) {
+      return OperatorFactory.open(plan, this, this::openOther);
+    }
+
+    private BatchSource openOther(
+        Plan plan, TaskContext context, Function<Plan, BatchSource> opener) {
+      return plan instanceof Gather(Plan task)
+          ? gather(task)
+          : SpatialOperators.open(plan, context, opener);
+    }
+
+    /** As if for clusters of different sizes, so that no rows are listed, or some, or all. */
+    private BatchSource gather(Plan task) {
+      int size = List.of(1, 4, 1000).get(random.nextInt(3));
+      KeyRanges wanted = PartitionPruning.ranges(task, snapshot);
+      return delegate(wanted, new BroadcastSubjoin(snapshot, this, wanted, size).addTo(task));
+    }
+
+    @Override
+    public KeyRanges ranges() {
+      return ranges;
+    }
+
+    @Override
+    public TableSegments table(long id) {
+      return worker.tables.getOrDefault(id, TableSegments.NOTHING);
+    }
+
+    @Override
+    public BatchSource delegate(KeyRanges wanted, Plan plan) {
+      List<Batch> rows = new ArrayList<>();
+      for (Task task : tasks(wanted)) {
+        try (BatchSource source = task.open(PLANS.decode(PLANS.encode(plan)))) {
+          for (Batch batch = source.next(); batch != null; batch = source.next()) {
+            rows.add(BATCHES.decode(BATCHES.encode(batch)));
+          }
+        }
+      }
+      return BatchSource.of(rows);
+    }
+
+    @Override
+    public BatchSource delegate(KeyRanges wanted, Plan plan, String preferred) {
+      return delegate(wanted, plan);
+    }
+
+    @Override
+    public List<KeyRanges> divide(KeyRanges wanted) {
+      return tasks(wanted).stream().map(Task::ranges).toList();
+    }
+
+    @Override
+    public String node() {
+      return "worker-" + workers.indexOf(worker);
+    }
+
+    @Override
+    public MemoryBudget memory() {
+      return memory;
+    }
+
+    @Override
+    public ShuffleFiles outboxes() {
+      throw new UnsupportedOperationException("nothing here is large enough to shuffle");
+    }
+
+    @Override
+    public void checkpoint() {}
+  }
+}

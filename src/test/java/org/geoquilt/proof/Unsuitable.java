@@ -1,6 +1,0 @@
-package org.geoquilt.proof;
-
-/** The query being written is too large for nested loops, or too dull, so another is written. */
-final class Unsuitable extends RuntimeException {
-  private static final long serialVersionUID = 1;
-}

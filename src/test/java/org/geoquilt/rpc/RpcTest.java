@@ -1,0 +1,184 @@
+package org.geoquilt.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.geoquilt.node.TestCluster.await;
+
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.node.FreePorts;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class RpcTest {
+  private record Count(int value) {}
+
+  private record Block(byte[] bytes) {}
+
+  private static final Duration LONG = Duration.ofMinutes(1);
+  private static final Block BLOCK = new Block(new byte[100_000]);
+  private static final RpcMethod.Unary<Count, Count> NEXT =
+      new RpcMethod.Unary<>("test/Next", Count.class, Count.class);
+  private static final RpcMethod.ServerStreaming<Count, Block> DOWNLOAD =
+      new RpcMethod.ServerStreaming<>("test/Download", Count.class, Block.class);
+  private static final RpcMethod.ClientStreaming<Block, Count> UPLOAD =
+      new RpcMethod.ClientStreaming<>("test/Upload", Block.class, Count.class);
+
+  private final InetSocketAddress address = FreePorts.onLoopback(FreePorts.take(1));
+  private final RpcClient client =
+      new RpcClient(_ -> Optional.of("127.0.0.1:" + address.getPort()), Optional.empty());
+  private RpcServer server = new RpcServer("peer", address, Optional.empty());
+
+  @AfterEach
+  void close() {
+    client.close();
+    server.close();
+  }
+
+  private Count next(String peer) {
+    return client.call(peer, NEXT, new Count(1), LONG);
+  }
+
+  private record WiderCount(long value, long more) {}
+
+  @Test
+  void aPeerWhoseAnswerHasAnotherShapeIsRefusedBeforeItsHandlerRuns() {
+    server.serve(
+        new RpcMethod.Unary<>(NEXT.name(), Count.class, WiderCount.class),
+        _ -> {
+          throw new AssertionError("it ran");
+        });
+    assertThatThrownBy(() -> next("peer"))
+        .isInstanceOf(RpcException.class)
+        .hasMessageContaining("peer runs another release");
+  }
+
+  @Test
+  void anErrorCrossesIntactAfterTheAnswersBeforeIt() {
+    server.serve(
+        DOWNLOAD,
+        (_, call) -> {
+          call.send(BLOCK);
+          throw new SqlException(SqlState.DISK_FULL, "full", "Free some.", null);
+        });
+    try (OutgoingCall<Count, Block> call = client.open("peer", DOWNLOAD, new Count(0))) {
+      assertThat(call.next().bytes()).hasSameSizeAs(BLOCK.bytes);
+      assertThatThrownBy(call::next)
+          .isInstanceOfSatisfying(
+              SqlException.class,
+              error -> {
+                assertThat(error.state()).isEqualTo(SqlState.DISK_FULL);
+                assertThat(error).hasMessage("full");
+                assertThat(error.hint()).isEqualTo("Free some.");
+              });
+    }
+  }
+
+  @Test
+  void aSlowReaderHoldsTheHandlerBackAndLosesNothing() {
+    AtomicInteger sent = new AtomicInteger();
+    server.serve(
+        DOWNLOAD,
+        (count, call) -> {
+          for (; sent.get() < count.value; sent.incrementAndGet()) {
+            call.send(BLOCK);
+          }
+        });
+    Semaphore arrivals = new Semaphore(0);
+    try (OutgoingCall<Count, Block> call =
+        client.open("peer", DOWNLOAD, new Count(500), _ -> arrivals.release())) {
+      for (int read = 0; read < 500; read++) {
+        arrivals.acquireUninterruptibly();
+        assertThat(sent.get() - read).isLessThan(30);
+        assertThat(call.next()).isNotNull();
+      }
+      arrivals.acquireUninterruptibly();
+      assertThat(call.next()).isNull();
+      assertThat(call.bytesReceived()).isBetween(50_000_000L, 50_010_000L);
+    }
+  }
+
+  @Test
+  void anUploadIsAnsweredOnlyIfItWasFinished() {
+    CompletableFuture<Throwable> abandoned = new CompletableFuture<>();
+    AtomicInteger received = new AtomicInteger();
+    server.serve(
+        UPLOAD,
+        call -> {
+          try {
+            while (call.next() != null) {
+              received.incrementAndGet();
+            }
+            return new Count(received.get());
+          } catch (RpcException e) {
+            abandoned.complete(e);
+            throw e;
+          }
+        });
+    try (OutgoingCall<Block, Count> call = client.open("peer", UPLOAD)) {
+      for (int i = 0; i < 100; i++) {
+        call.send(BLOCK);
+      }
+      assertThat(call.finish()).isEqualTo(new Count(100));
+    }
+    try (OutgoingCall<Block, Count> call = client.open("peer", UPLOAD)) {
+      call.send(BLOCK);
+      await(() -> received.get() == 101);
+    }
+    assertThat(abandoned.join()).hasMessageContaining("cancelled");
+  }
+
+  @Test
+  void aStreamThatItsServerCutsShortDoesNotLookComplete() {
+    CompletableFuture<Void> cancelled = new CompletableFuture<>();
+    server.serve(
+        DOWNLOAD,
+        (_, call) -> {
+          call.onCancel(() -> cancelled.complete(null));
+          call.send(BLOCK);
+          cancelled.join();
+        });
+    try (OutgoingCall<Count, Block> call = client.open("peer", DOWNLOAD, new Count(0))) {
+      assertThat(call.next()).isNotNull();
+      server.close();
+      assertThatThrownBy(call::next).isInstanceOf(RpcException.class);
+      cancelled.join();
+    }
+  }
+
+  @Test
+  void aCallEndsAtItsDeadline() {
+    CompletableFuture<Count> never = new CompletableFuture<>();
+    server.serve(NEXT, _ -> never.join());
+
+    assertThatThrownBy(() -> client.call("peer", NEXT, new Count(1), Duration.ofMillis(50)))
+        .hasMessageContaining("DEADLINE_EXCEEDED");
+    never.complete(new Count(0));
+  }
+
+  @Test
+  void aNodeRefusesCallsMeantForAnother() {
+    server.serve(NEXT, count -> new Count(count.value + 1));
+
+    assertThat(next("peer")).isEqualTo(new Count(2));
+    assertThatThrownBy(() -> next("stranger")).hasMessageContaining("this is peer");
+  }
+
+  @Test
+  void theFirstCallAfterARestartSucceeds() {
+    server.close();
+    for (int i = 0; i < 5; i++) {
+      assertThatThrownBy(() -> next("peer")).isInstanceOf(RpcException.class);
+    }
+    server = new RpcServer("peer", address, Optional.empty());
+    server.serve(NEXT, count -> new Count(count.value + 1));
+
+    assertThat(next("peer")).isEqualTo(new Count(2));
+  }
+}

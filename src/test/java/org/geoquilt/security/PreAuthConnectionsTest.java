@@ -1,0 +1,42 @@
+package org.geoquilt.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PreAuthConnectionsTest {
+  @Test
+  void aFloodFromElsewhereNeverEvictsTheOldestStay() {
+    PreAuthConnections preAuth = new PreAuthConnections(3, Duration.ofHours(1));
+    List<Integer> evicted = new ArrayList<>();
+    PreAuthConnections.Stay honest = preAuth.enter("office", () -> evicted.add(0));
+    List<PreAuthConnections.Stay> flood =
+        IntStream.rangeClosed(1, 5)
+            .mapToObj(k -> preAuth.enter("attacker", () -> evicted.add(k)))
+            .toList();
+    assertThat(evicted).containsExactly(1, 2, 3);
+    assertThat(honest.leave()).isTrue();
+    assertThat(flood.stream().map(PreAuthConnections.Stay::leave))
+        .containsExactly(false, false, false, true, true);
+  }
+
+  @Test
+  void ourOwnWaitIsNotCountedAgainstTheClient() throws InterruptedException {
+    CountDownLatch evicted = new CountDownLatch(1);
+    PreAuthConnections.Stay stay =
+        new PreAuthConnections(1, Duration.ofSeconds(1)).enter("a", evicted::countDown);
+
+    boolean evictedMeanwhile =
+        stay.excusing(() -> Uninterruptibles.awaitUninterruptibly(evicted, Duration.ofSeconds(2)));
+
+    assertThat(evictedMeanwhile).isFalse();
+    assertThat(stay.wasHeldUp()).isTrue();
+    evicted.await();
+  }
+}

@@ -1,0 +1,129 @@
+package org.geoquilt.storage.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.geoquilt.data.type.Geometries;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.ObjectVector;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.storage.SegmentSchema;
+import org.geoquilt.storage.buffer.BufferPool;
+import org.geoquilt.storage.disk.DiskFile;
+import org.geoquilt.storage.disk.FaultyDisk;
+import org.geoquilt.storage.disk.ScratchFile;
+import org.geoquilt.storage.disk.Volume;
+import org.geoquilt.storage.disk.WatchedDisk;
+import org.geoquilt.storage.write.PartSorter;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.locationtech.jts.geom.Coordinate;
+
+/** Nothing that comes back from a scratch file is believed unless it is what was written. */
+class ScratchFileTest {
+  private static final int ROWS = 50_000;
+  private static final SegmentSchema POINTS = new SegmentSchema(List.of(Type.GEOMETRY), 0);
+
+  @TempDir Path directory;
+  private final FaultyDisk disk = new FaultyDisk();
+
+  private Volume volume() {
+    return new Volume(new WatchedDisk(disk), directory);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void damageFailsOnlyTheEntryThatHasIt(FaultyDisk.Damage damage) {
+    try (ScratchFile file = new ScratchFile(volume())) {
+      int good = file.append(new byte[] {1, 2, 3});
+      disk.damageScratchFiles(damage);
+      int inTheMiddle = file.append(new byte[] {4, 5, 6});
+      int last = file.append(new byte[] {7, 8, 9});
+      assertThat(file.read(good)).containsExactly(1, 2, 3);
+      assertCorrupt(() -> file.read(inTheMiddle));
+      assertCorrupt(() -> file.read(last));
+      assertThat(directory).isEmptyDirectory();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aMergeWhoseOrderIsDamagedStoresNothing(FaultyDisk.Damage damage) {
+    try (SegmentStore store = SegmentStore.open(volume(), BufferPool.COMMON);
+        PartSorter spool = spool()) {
+      store.add(1, out -> spool.writeSegment(KeyRanges.ALL, out));
+      List<PartRef> parts = List.of(new PartRef(1, false, KeyRanges.ALL));
+      disk.damageScratchFiles(damage);
+      assertCorrupt(() -> store.merge(parts, 2, KeyRanges.ALL, () -> {}));
+      assertThat(store.inventory(0).coverage()).containsOnlyKeys(1L);
+
+      disk.heal();
+      store.merge(parts, 2, KeyRanges.ALL, () -> {});
+      assertThat(store.inventory(0).coverage()).containsOnlyKeys(1L, 2L);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aLoadWhoseRunIsDamagedIsLost(FaultyDisk.Damage damage) {
+    disk.damageScratchFiles(damage);
+    assertCorrupt(
+        () -> {
+          try (PartSorter spool = spool()) {
+            disk.heal();
+            spool.writeSegment(KeyRanges.ALL, OutputStream.nullOutputStream());
+          }
+        });
+  }
+
+  @Test
+  void aRunThatIsDamagedAfterItsBlockWasCheckedIsNotBelieved() {
+    try (PartSorter spool = spool()) {
+      DiskFile runs = disk.lastScratchFile();
+      OutputStream damaging =
+          new OutputStream() {
+            @Override
+            public void write(int value) {}
+
+            @Override
+            public void write(byte[] bytes, int offset, int length) throws IOException {
+              runs.write(100_000, ByteBuffer.wrap(new byte[] {1, 2, 3, 4}));
+            }
+          };
+      assertCorrupt(() -> spool.writeSegment(KeyRanges.ALL, damaging));
+      assertCorrupt(spool::requireIntact);
+    }
+  }
+
+  private PartSorter spool() {
+    Random random = new Random(1);
+    Object[] points = new Object[ROWS];
+    Arrays.setAll(
+        points,
+        _ ->
+            Geometries.factory(0)
+                .createPoint(new Coordinate(random.nextDouble(), random.nextDouble())));
+    PartSorter spool = new PartSorter(1, POINTS, volume(), (_, _) -> {});
+    spool.append(new Batch(ROWS, List.of(new ObjectVector(points))));
+    spool.finish();
+    return spool;
+  }
+
+  private static void assertCorrupt(Runnable action) {
+    assertThatThrownBy(action::run)
+        .isInstanceOfSatisfying(
+            SqlException.class, e -> assertThat(e.state()).isEqualTo(SqlState.DATA_CORRUPTED));
+  }
+}

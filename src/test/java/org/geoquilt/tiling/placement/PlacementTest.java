@@ -1,0 +1,185 @@
+package org.geoquilt.tiling.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.Grid;
+import org.geoquilt.tiling.Layout;
+import org.geoquilt.tiling.Tile;
+import org.geoquilt.tiling.sampling.Clouds;
+import org.geoquilt.tiling.sampling.Sample;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PlacementTest {
+  private static final Sample SKEWED = Clouds.skewed();
+
+  private static double busiest(Layout layout, int replicas) {
+    Map<String, Double> loads = new HashMap<>();
+    for (Tile tile : layout.tiles()) {
+      tile.replicas()
+          .subList(0, replicas)
+          .forEach(worker -> loads.merge(worker, tile.weight(), Double::sum));
+    }
+    return Collections.max(loads.values()) * layout.workers().size() / replicas / layout.weight();
+  }
+
+  private static void assertSound(Layout layout, Map<String, String> hosts) {
+    int copies = Math.min(3, hosts.size());
+    int distinctHosts = Math.min(copies, Set.copyOf(hosts.values()).size());
+    assertThat(layout.workers()).isEqualTo(hosts.keySet());
+    for (Tile tile : layout.tiles()) {
+      assertThat(tile.replicas()).hasSize(copies).doesNotHaveDuplicates();
+      assertThat(tile.replicas().stream().map(hosts::get).distinct()).hasSize(distinctHosts);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 8, 32})
+  void skewedRowsAreSharedEqually(int workers) {
+    Layout layout = Clouds.placed(SKEWED, workers);
+    assertThat(busiest(layout, 1)).isLessThan(1.035);
+    assertThat(busiest(layout, 3)).isLessThan(1.07);
+    assertThat(LayoutDrift.of(layout, SKEWED, Clouds.hosts(workers, 1), 0))
+        .isEqualTo(LayoutDrift.NONE);
+  }
+
+  @Test
+  void oneHotCoordinateIsSlicedAmongWorkers() {
+    Layout layout =
+        Clouds.placed(
+            Sample.merge(List.of(Clouds.square(0, 0, 10, 2e6), Clouds.square(5, 5, 0, 1e6))), 32);
+    List<Tile> slices =
+        layout.tiles().stream().filter(tile -> tile.cell().level() > Grid.SPATIAL_LEVELS).toList();
+    assertThat(
+            slices.stream()
+                .collect(Collectors.groupingBy(tile -> tile.replicas().getFirst()))
+                .values())
+        .hasSize(32)
+        .allSatisfy(read -> assertThat(read).hasSize(slices.size() / 32));
+    assertThat(busiest(layout, 1)).isLessThan(1.1);
+  }
+
+  @Test
+  void replicasStayApartThroughAnyChangeOfWorkersAndRows() {
+    SplittableRandom random = new SplittableRandom(1);
+    Layout layout = Layout.UNPLACED;
+    Sample stored = Sample.NONE;
+    for (int round = 0; round < 40; round++) {
+      Map<String, String> hosts = new HashMap<>();
+      random
+          .ints(1 + random.nextInt(12), 0, 12)
+          .forEach(worker -> hosts.put("w" + worker, "h" + Math.min(worker, 3)));
+      double side = random.nextBoolean() ? 0 : random.nextDouble(50);
+      Sample incoming =
+          round % 5 == 0
+              ? Sample.NONE
+              : Clouds.square(
+                  random.nextDouble(-100, 1e3), 0, side, Math.pow(10, random.nextDouble(7)));
+      layout =
+          Placement.plan(layout, stored, incoming.thinned(500), hosts, random.nextInt(2) * 300);
+      assertSound(layout, hosts);
+      stored = round % 8 == 7 ? Sample.NONE : Sample.merge(List.of(stored, incoming.thinned(500)));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,1", "2,2", "3,1", "8,2", "8,3", "9,9"})
+  void anEmptyClusterHasTilesOnEveryWorker(int workers, int hostCount) {
+    Map<String, String> hosts = Clouds.hosts(workers, hostCount);
+    Layout layout = Placement.plan(Layout.UNPLACED, Sample.NONE, Sample.NONE, hosts, 500);
+    assertSound(layout, hosts);
+    assertThat(layout.touching(new Box(-180, -90, 180, 90)).length).isGreaterThan(400);
+    assertThat(LayoutDrift.of(layout, Sample.NONE, hosts, 500)).isEqualTo(LayoutDrift.NONE);
+  }
+
+  /**
+   * Among many workers, none is too busy even if the new one gets nothing, so the lower bounds are
+   * what show that it is used.
+   */
+  @ParameterizedTest
+  @CsvSource({"8,9,1", "8,9,3", "8,9,9", "3,4,1", "32,33,1"})
+  void aNewWorkerCostsAtMostTwiceItsShare(int before, int after, int hostCount) {
+    Layout old =
+        Placement.plan(Layout.UNPLACED, Sample.NONE, SKEWED, Clouds.hosts(before, hostCount), 0);
+    Layout grown = Placement.plan(old, SKEWED, Sample.NONE, Clouds.hosts(after, hostCount), 0);
+    double share = 3 * grown.weight() / after;
+    assertSound(grown, Clouds.hosts(after, hostCount));
+    assertThat(busiest(grown, 1)).isLessThan(1.05);
+    assertThat(busiest(grown, 3)).isLessThanOrEqualTo(1.05);
+    assertThat(grown.weightCopiedFrom(old)).isBetween(0.6 * share, 2 * share);
+    double readByNewWorker =
+        grown.tiles().stream()
+            .filter(tile -> !old.workers().contains(tile.replicas().getFirst()))
+            .mapToDouble(Tile::weight)
+            .sum();
+    assertThat(readByNewWorker).isGreaterThan(0.8 * grown.weight() / after);
+  }
+
+  @Test
+  void aLeavingWorkerCostsAtMostTwiceItsShare() {
+    Layout old = Clouds.placed(SKEWED, 9);
+    Layout shrunk = Placement.plan(old, SKEWED, Sample.NONE, Clouds.hosts(8, 1), 0);
+    assertThat(busiest(shrunk, 1)).isLessThan(1.05);
+    assertThat(shrunk.weightCopiedFrom(old)).isLessThan(2 * 3 * old.weight() / 9);
+  }
+
+  @Test
+  void placingAgainMovesAlmostNothing() {
+    Layout old = Clouds.placed(SKEWED, 8);
+    Layout again = Placement.plan(old, SKEWED, Sample.NONE, Clouds.hosts(8, 1), 0);
+    assertThat(again.weightCopiedFrom(old)).isLessThan(0.03 * 3 * old.weight());
+  }
+
+  @Test
+  void aHotSpotThatMovesIsFollowedAndItsOldTilesMerge() {
+    Sample country = Clouds.square(0, 0, 10, 6e6);
+    Layout layout = Clouds.placed(country, 32);
+    for (int spot = 1; spot <= 4; spot++) {
+      Sample city = Clouds.square(2 * spot, 9 - 2 * spot, 0.3, 4e6);
+      Sample all = Sample.merge(List.of(country, city));
+      assertThat(LayoutDrift.of(layout, all, Clouds.hosts(32, 1), 0))
+          .isEqualTo(LayoutDrift.PLACEMENT);
+      layout = Placement.plan(layout, country, city, Clouds.hosts(32, 1), 0);
+      assertThat(busiest(layout, 1)).isLessThan(1.05);
+      assertThat(layout.tiles().size()).isLessThan(32 * 4 * TileSplitter.TILES_PER_WORKER);
+    }
+  }
+
+  @Test
+  void aWorkersTilesHaveTheirOtherReplicasOnManyWorkers() {
+    Map<String, Set<String>> partners =
+        Clouds.placed(SKEWED, 32).tiles().stream()
+            .collect(
+                Collectors.groupingBy(
+                    tile -> tile.replicas().getFirst(),
+                    Collectors.flatMapping(
+                        tile -> tile.replicas().stream().skip(1), Collectors.toSet())));
+    assertThat(partners.values()).allSatisfy(others -> assertThat(others.size()).isGreaterThan(4));
+  }
+
+  @Test
+  void replicasThatShareAHostAreNoticed() {
+    assertThat(LayoutDrift.of(Clouds.placed(SKEWED, 8), SKEWED, Clouds.hosts(8, 3), 0))
+        .isEqualTo(LayoutDrift.PLACEMENT);
+  }
+
+  @Test
+  void moreOfTheSameRowsOnlyChangesTheWeights() {
+    Layout layout = Clouds.placed(SKEWED, 8);
+    Sample doubled = Sample.merge(List.of(SKEWED, SKEWED));
+    assertThat(LayoutDrift.of(layout, doubled, Clouds.hosts(8, 1), 0))
+        .isEqualTo(LayoutDrift.WEIGHTS);
+    assertThat(LayoutDrift.of(layout.reweighed(doubled), doubled, Clouds.hosts(8, 1), 0))
+        .isEqualTo(LayoutDrift.NONE);
+  }
+}

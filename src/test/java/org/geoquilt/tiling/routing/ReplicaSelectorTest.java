@@ -1,0 +1,112 @@
+package org.geoquilt.tiling.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.Cell;
+import org.geoquilt.geometry.Grid;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.tiling.Layout;
+import org.geoquilt.tiling.Tile;
+import org.geoquilt.tiling.routing.ReplicaSelector.Division;
+import org.geoquilt.tiling.sampling.Clouds;
+import org.junit.jupiter.api.Test;
+
+class ReplicaSelectorTest {
+  private static final Layout LAYOUT = Clouds.placed(Clouds.skewed(), 16);
+  private static final Map<String, KeyRanges> HELD = LAYOUT.rangesByWorker();
+
+  private static KeyRanges window(SplittableRandom random) {
+    double x = random.nextDouble(10);
+    double y = random.nextDouble(10);
+    double side = Math.pow(10, random.nextDouble(-3, 1));
+    return cellsAround(x, y, side);
+  }
+
+  /** The cells, of about this side, at the corners of a square. */
+  private static KeyRanges cellsAround(double x, double y, double side) {
+    int level = Cell.around(new Box(0, 0, side, side)).level();
+    return KeyRanges.of(
+        IntStream.range(0, 4)
+            .mapToObj(
+                corner ->
+                    Cell.around(Grid.key(x + (corner & 1) * side, y + (corner >> 1) * side), level))
+            .toList());
+  }
+
+  private static double busiest(Division division) {
+    return division.shares().values().stream()
+        .mapToDouble(share -> LAYOUT.touching(share).stream().mapToDouble(Tile::weight).sum())
+        .max()
+        .orElseThrow();
+  }
+
+  @Test
+  void everyKeyGoesToOneReplicaThatMayReadItUnlessThereIsNone() {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int round = 0; round < 300; round++) {
+      Set<String> usable = new HashSet<>(HELD.keySet());
+      random.ints(random.nextInt(8), 0, 16).forEach(worker -> usable.remove("w" + worker));
+      Map<String, KeyRanges> excluded = new HashMap<>();
+      random
+          .ints(random.nextInt(8), 0, 16)
+          .forEach(worker -> excluded.put("w" + worker, window(random)));
+      KeyRanges asked = round % 10 == 0 ? KeyRanges.ALL : window(random).union(window(random));
+      Division division = ReplicaSelector.divide(LAYOUT, asked, usable, excluded);
+
+      KeyRanges left = asked;
+      KeyRanges unreadable = asked;
+      for (String worker : usable) {
+        KeyRanges readable = HELD.get(worker).minus(excluded.getOrDefault(worker, KeyRanges.NONE));
+        KeyRanges share = division.shares().getOrDefault(worker, KeyRanges.NONE);
+        assertThat(readable.intersection(left).contains(share)).isTrue();
+        left = left.minus(share);
+        unreadable = unreadable.minus(readable);
+      }
+      assertThat(usable).containsAll(division.shares().keySet());
+      assertThat(left).isEqualTo(unreadable);
+      assertThat(division.stranded()).isEqualTo(LAYOUT.touching(unreadable));
+    }
+  }
+
+  @Test
+  void aQueryOverEverythingReadsThePreferredReplicas() {
+    Division division = ReplicaSelector.divide(LAYOUT, KeyRanges.ALL, HELD.keySet(), Map.of());
+    assertThat(LAYOUT.tiles())
+        .allMatch(tile -> division.shares().get(tile.replicas().getFirst()).contains(tile.cell()));
+  }
+
+  @Test
+  void aDeadWorkersTilesAreShared() {
+    for (String dead : HELD.keySet()) {
+      Set<String> alive = new HashSet<>(HELD.keySet());
+      alive.remove(dead);
+      Division division = ReplicaSelector.divide(LAYOUT, KeyRanges.ALL, alive, Map.of());
+      assertThat(busiest(division)).isLessThan(1.1 * LAYOUT.weight() / alive.size());
+    }
+  }
+
+  @Test
+  void aHeavyWindowIsSharedAndALightOneIsNot() {
+    KeyRanges heavy =
+        KeyRanges.of(
+            LAYOUT.tiles().stream()
+                .filter(tile -> tile.replicas().getFirst().equals("w3"))
+                .map(Tile::cell)
+                .toList());
+    assertThat(busiest(ReplicaSelector.divide(LAYOUT, heavy, HELD.keySet(), Map.of())))
+        .isLessThan(LAYOUT.weight() / 16 / 3);
+    int tasks = 0;
+    for (int step = 0; step < 100; step++) {
+      KeyRanges light = cellsAround(step * 0.09, 8, 0.1);
+      tasks += ReplicaSelector.divide(LAYOUT, light, HELD.keySet(), Map.of()).shares().size();
+    }
+    assertThat(tasks).isLessThan(105);
+  }
+}
