@@ -1,0 +1,25 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>org.geoquilt</groupId>
+    <artifactId>geoquilt</artifactId>
+    <version>0.2.0</version>
+  </parent>
+  <artifactId>geoquilt-bench</artifactId>
+  <description>The benchmarks and their data</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.geoquilt</groupId>
+      <artifactId>geoquilt-engine</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.geoquilt</groupId>
+      <artifactId>geoquilt-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

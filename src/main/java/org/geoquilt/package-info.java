@@ -1,2 +1,0 @@
-/** Geoquilt. docs/architecture.md says what each package is for and which it may depend on. */
-package org.geoquilt;

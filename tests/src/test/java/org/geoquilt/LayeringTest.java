@@ -1,0 +1,86 @@
+package org.geoquilt;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Maven keeps the modules in order. This does the same for the packages within them. */
+class LayeringTest {
+  private static final List<String> MODULES =
+      List.of("core", "engine", "server", "client", "bench", "cli");
+
+  /** Each package, with its subpackages, may depend only on those before it. */
+  private static final List<String> LAYERS =
+      Stream.of(
+              "error runtime geometry data crs tiling expression",
+              "plan storage catalog operator scan join optimizer sql",
+              "security metadata rpc cluster session pgwire console monitoring node",
+              "client",
+              "bench",
+              "cli")
+          .flatMap(module -> Stream.of(module.split(" ")))
+          .toList();
+
+  private static final JavaClasses CODE =
+      new ClassFileImporter()
+          .importPaths(MODULES.stream().map(module -> Path.of(module, "target/classes")).toList());
+
+  @Test
+  void noLayerDependsOnALaterOne() {
+    for (int layer = 1; layer < LAYERS.size(); layer++) {
+      noClasses()
+          .that()
+          .resideInAnyPackage(packages(LAYERS.subList(0, layer)))
+          .should()
+          .dependOnClassesThat()
+          .resideInAnyPackage(packages(LAYERS.subList(layer, layer + 1)))
+          .check(CODE);
+    }
+  }
+
+  @Test
+  void everyClassIsInALayer() {
+    classes().should().resideInAnyPackage(packages(LAYERS)).check(CODE);
+  }
+
+  @Test
+  void noPackagesOrSubpackagesFormACycle() {
+    slices().matching("org.geoquilt.(**)").should().beFreeOfCycles().check(CODE);
+  }
+
+  @Test
+  void noClassNameIsUsedTwice() throws IOException {
+    List<Path> files = sources("src");
+    files.removeIf(file -> file.endsWith("package-info.java"));
+    assertThat(files.stream().collect(groupingBy(Path::getFileName)).values())
+        .allSatisfy(namesakes -> assertThat(namesakes).hasSize(1));
+  }
+
+  private static List<Path> sources(String under) throws IOException {
+    List<Path> sources = new ArrayList<>();
+    for (String module : Stream.concat(MODULES.stream(), Stream.of("tests")).toList()) {
+      if (Files.exists(Path.of(module, under))) {
+        try (Stream<Path> files = Files.walk(Path.of(module, under))) {
+          files.filter(file -> file.toString().endsWith(".java")).forEach(sources::add);
+        }
+      }
+    }
+    return sources;
+  }
+
+  private static String[] packages(List<String> layers) {
+    return layers.stream().map(layer -> "org.geoquilt." + layer + "..").toArray(String[]::new);
+  }
+}
