@@ -30,7 +30,7 @@ public final class BroadcastSideIndex implements SideIndex {
   private final Batch outputs;
 
   BroadcastSideIndex(
-      JoinSide.Computed partner, Reach reach, BatchSource source, MemoryReservation memory) {
+      JoinSide.BroadcastSide partner, Reach reach, BatchSource source, MemoryReservation memory) {
     this.memory = memory;
     List<Batch> batches = new ArrayList<>();
     try (source) {

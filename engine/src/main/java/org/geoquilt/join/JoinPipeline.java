@@ -98,13 +98,13 @@ final class JoinPipeline implements BatchSource {
     boolean points = pieces.stream().allMatch(piece -> piece.segment.onlyPoints());
     List<RuntimeFilter> covers = new ArrayList<>();
     for (SpatialJoinOperator link : links) {
-      boolean computed = link.plan.partner() instanceof JoinSide.Computed;
-      if (link.plan.needsPartner()
+      boolean computed = link.plan.side() instanceof JoinSide.BroadcastSide;
+      if (link.plan.needsMatch()
           && link.plan.probesWith(tiled)
           && pieces.stream().allMatch(piece -> link.isLocalForPoints(piece.segment))
           && pieces.stream().allMatch(piece -> link.srids().accepts(piece.segment.srids()))
           && (points
-              ? !isDense(link.plan.partner())
+              ? !isDense(link.plan.side())
               : computed && link.plan.predicate().reach() != Reach.GEODESIC)) {
         covers.add(new RuntimeFilter(link, points ? task.context.ranges() : KeyRanges.ALL));
       }
@@ -113,8 +113,8 @@ final class JoinPipeline implements BatchSource {
   }
 
   private static boolean isDense(JoinSide partner) {
-    return partner instanceof JoinSide.Stored stored
-        && stored.links().isEmpty()
+    return partner instanceof JoinSide.IndexedSide stored
+        && stored.edges().isEmpty()
         && stored.scan().filter().equals(Expr.TRUE)
         && stored.geometry().cover() > DENSE;
   }
@@ -127,7 +127,7 @@ final class JoinPipeline implements BatchSource {
       KeyRanges mine = piece.ranges.intersection(task.context.ranges());
       KeyRanges read = readByPart.getOrDefault(piece.segment.part(), KeyRanges.NONE);
       readByPart.put(piece.segment.part(), read.union(mine));
-      FilteredSegmentIndex layer = new FilteredSegmentIndex(piece, Reach.CONTACT);
+      FilteredSegmentIndex layer = new FilteredSegmentIndex(piece, Reach.INTERSECTION);
       int[] rows =
           Arrays.stream(layer.near(mine))
               .filter(

@@ -32,13 +32,13 @@ public final class JoinSideState implements AutoCloseable {
   JoinSideState(JoinEdge edge, JoinContext task) {
     this.task = task;
     Reach reach = edge.predicate().reach();
-    switch (edge.partner()) {
-      case JoinSide.Computed computed -> {
+    switch (edge.side()) {
+      case JoinSide.BroadcastSide computed -> {
         BatchIndex layer = open(computed, reach);
         srids = new SridCheck(reach, layer.srids());
         extent = layer.extent();
       }
-      case JoinSide.Stored stored -> {
+      case JoinSide.IndexedSide stored -> {
         open(stored, reach);
         srids = new SridCheck(reach, stored.geometry().srids());
         extent = stored.geometry().extent();
@@ -46,7 +46,7 @@ public final class JoinSideState implements AutoCloseable {
     }
   }
 
-  private BatchIndex open(JoinSide.Computed computed, Reach reach) {
+  private BatchIndex open(JoinSide.BroadcastSide computed, Reach reach) {
     MemoryReservation memory = reserve();
     try {
       BroadcastSideIndex partner =
@@ -59,8 +59,8 @@ public final class JoinSideState implements AutoCloseable {
     }
   }
 
-  private void open(JoinSide.Stored stored, Reach reach) {
-    stored.links().forEach(edge -> links.add(new SpatialJoinOperator(edge, task)));
+  private void open(JoinSide.IndexedSide stored, Reach reach) {
+    stored.edges().forEach(edge -> links.add(new SpatialJoinOperator(edge, task)));
     Projection outputs = new Projection(stored.outputs());
     for (SegmentScan piece : task.pieces(stored.scan())) {
       FilteredSegmentIndex layer = new FilteredSegmentIndex(piece, reach);
@@ -69,7 +69,8 @@ public final class JoinSideState implements AutoCloseable {
               ? new LeafSide(layer, outputs)
               : new SubjoinSide(
                   layer,
-                  new SubjoinRows(piece, stored.listed(), rows -> follow(rows, stored.filter())),
+                  new SubjoinRows(
+                      piece, stored.materialized(), rows -> follow(rows, stored.filter())),
                   outputs,
                   stored.types(),
                   reserve()));

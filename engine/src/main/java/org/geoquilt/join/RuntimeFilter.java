@@ -31,7 +31,7 @@ public final class RuntimeFilter {
     this.link = link;
     this.ranges = ranges;
     layers = link.partners().stream().map(Near::new).toList();
-    if (link.stored != null && !link.stored.links().isEmpty()) {
+    if (link.stored != null && !link.stored.edges().isEmpty()) {
       // All at once, so that a branch asks each neighbour once and its dead rows are known.
       layers.forEach(Near::rows);
     }

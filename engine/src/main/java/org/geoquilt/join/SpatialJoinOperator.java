@@ -35,7 +35,7 @@ public final class SpatialJoinOperator implements AutoCloseable {
   public final TaskContext context;
 
   /** Null if the partner is computed. */
-  final JoinSide.Stored stored;
+  final JoinSide.IndexedSide stored;
 
   private final JoinContext task;
   private final ProbeDispatcher probing;
@@ -52,9 +52,8 @@ public final class SpatialJoinOperator implements AutoCloseable {
     context = task.context;
     test = new Refinement(plan.predicate());
     probing = new ProbeDispatcher(this);
-    join =
-        new JoinOutput(plan.kind(), plan.partner().types(), plan.residual(), context::checkpoint);
-    stored = plan.partner() instanceof JoinSide.Stored table ? table : null;
+    join = new JoinOutput(plan.kind(), plan.side().types(), plan.residual(), context::checkpoint);
+    stored = plan.side() instanceof JoinSide.IndexedSide table ? table : null;
   }
 
   public JoinSideState partner() {
@@ -79,7 +78,7 @@ public final class SpatialJoinOperator implements AutoCloseable {
   /** Whether a stored point in the task's ranges has all its possible partners at its own key. */
   boolean isLocalForPoints(Segment points) {
     if (stored != null) {
-      return plan.findsStoredPartnersAtPoints();
+      return plan.findsIndexedMatchesAtPoints();
     }
     return plan.probe().distance() == null
         && EnvelopeExpansion.isFaithful(

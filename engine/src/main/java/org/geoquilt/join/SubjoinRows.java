@@ -27,7 +27,8 @@ final class SubjoinRows {
    *
    * @param links joins and filters the scan's batches, keeping their first column
    */
-  SubjoinRows(SegmentScan piece, JoinSide.Listed known, UnaryOperator<BatchSource> links) {
+  SubjoinRows(
+      SegmentScan piece, JoinSide.MaterializedSubjoin known, UnaryOperator<BatchSource> links) {
     this.piece = piece;
     this.lists = known.rows();
     this.links = links;

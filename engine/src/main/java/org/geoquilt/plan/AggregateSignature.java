@@ -54,7 +54,7 @@ public record AggregateSignature(List<Type> parameters, Type result) {
   }
 
   /** Whether its result is sure to be the same in whatever order the rows come. */
-  public static boolean isBlindToOrder(String name) {
+  public static boolean isOrderInsensitive(String name) {
     return switch (name) {
       case "count",
           PreAggregate.WEIGHTED_COUNT,
@@ -78,7 +78,7 @@ public record AggregateSignature(List<Type> parameters, Type result) {
   }
 
   /** Whether its result is sure to be the same however often each row comes. */
-  public static boolean isBlindToRepeats(String name) {
+  public static boolean isDuplicateInsensitive(String name) {
     return switch (name) {
       case "min", "max", "bool_and", "bool_or", "every", "st_extent", "any_value" -> true;
       default -> false;

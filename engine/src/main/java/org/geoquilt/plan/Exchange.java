@@ -23,7 +23,7 @@ public record Exchange(String id, Plan source, List<Expr> keys) {
   public static final int PARTITIONS = 64;
 
   /** Where the outbox for some ranges was made. */
-  public record Receipt(String worker, KeyRanges ranges) {}
+  public record OutputLocation(String worker, KeyRanges ranges) {}
 
   /** The plan nodes of an exchange, which the gateway makes while a query runs. */
   public sealed interface Step extends DistributedPlan {
@@ -37,7 +37,7 @@ public record Exchange(String id, Plan source, List<Expr> keys) {
     return new Exchange(id, rewrite.apply(source), keys);
   }
 
-  /** Makes the outbox for the task's ranges. Its one row is an encoded {@link Receipt}. */
+  /** Makes the outbox for the task's ranges. Its one row is an encoded {@link OutputLocation}. */
   public record Write(Exchange exchange) implements Step {
     @Override
     public List<Type> types() {
@@ -74,7 +74,8 @@ public record Exchange(String id, Plan source, List<Expr> keys) {
   }
 
   /** One partition of every outbox. It is a leaf: the source runs in other tasks. */
-  public record Pull(Exchange exchange, List<Receipt> receipts, int partition) implements Step {
+  public record Pull(Exchange exchange, List<OutputLocation> locations, int partition)
+      implements Step {
     @Override
     public List<Type> types() {
       return exchange.source.types();

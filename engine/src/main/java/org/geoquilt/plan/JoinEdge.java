@@ -19,17 +19,17 @@ public record JoinEdge(
     JoinKind kind,
     JoinOperand probe,
     SpatialPredicate predicate,
-    JoinSide partner,
+    JoinSide side,
     Expr residual,
     boolean atReferencePoint) {
 
   /** The types of the columns that this adds to its input's. */
   public List<Type> addedTypes() {
-    return kind.outputsRight() ? partner.types() : List.of();
+    return kind.outputsRight() ? side.types() : List.of();
   }
 
   /** Whether a row with no partner is dropped. */
-  public boolean needsPartner() {
+  public boolean needsMatch() {
     return kind == JoinKind.INNER || kind == JoinKind.SEMI;
   }
 
@@ -39,9 +39,9 @@ public record JoinEdge(
   }
 
   /** Whether the partner is stored, and all that a point can find of it is at the point's key. */
-  public boolean findsStoredPartnersAtPoints() {
-    return partner instanceof JoinSide.Stored stored
-        && predicate.reach() == SpatialPredicate.Reach.CONTACT
+  public boolean findsIndexedMatchesAtPoints() {
+    return side instanceof JoinSide.IndexedSide stored
+        && predicate.reach() == SpatialPredicate.Reach.INTERSECTION
         && !stored.geometry().hasPoints();
   }
 
@@ -50,14 +50,14 @@ public record JoinEdge(
     Expr distance = probe.distance() == null ? null : probe.distance().renumber(position);
     JoinOperand moved = new JoinOperand(probe.geometry().renumber(position), distance);
     return new JoinEdge(
-        kind, moved, predicate, partner, residual.renumber(position), atReferencePoint);
+        kind, moved, predicate, side, residual.renumber(position), atReferencePoint);
   }
 
-  public JoinEdge withPartner(JoinSide other) {
+  public JoinEdge withSide(JoinSide other) {
     return new JoinEdge(kind, probe, predicate, other, residual, atReferencePoint);
   }
 
-  JoinEdge mapComputed(UnaryOperator<Plan> rewrite) {
-    return withPartner(partner.mapComputed(rewrite));
+  JoinEdge mapBroadcastSides(UnaryOperator<Plan> rewrite) {
+    return withSide(side.mapBroadcastSides(rewrite));
   }
 }

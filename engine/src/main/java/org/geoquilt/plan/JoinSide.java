@@ -26,7 +26,7 @@ public sealed interface JoinSide {
   Stream<JoinSide> withNested();
 
   /** This partner with every computed relation in it rewritten. */
-  JoinSide mapComputed(UnaryOperator<Plan> rewrite);
+  JoinSide mapBroadcastSides(UnaryOperator<Plan> rewrite);
 
   /**
    * A table, searched by its tiled column where it lies. Its own links are followed once for each
@@ -35,30 +35,30 @@ public sealed interface JoinSide {
    * @param scan whose first column is the tiled one
    * @param filter reads, as the outputs do, the scan's columns and those that the links add
    */
-  record Stored(
+  record IndexedSide(
       Scan scan,
       GeometrySummary geometry,
-      List<JoinEdge> links,
+      List<JoinEdge> edges,
       Expr filter,
       List<Expr> outputs,
-      Listed listed)
+      MaterializedSubjoin materialized)
       implements JoinSide {
-    public Stored withLinks(List<JoinEdge> others) {
-      return new Stored(scan, geometry, others, filter, outputs, listed);
+    public IndexedSide withEdges(List<JoinEdge> others) {
+      return new IndexedSide(scan, geometry, others, filter, outputs, materialized);
     }
 
-    public Stored withSrids(Set<Integer> srids) {
-      return new Stored(scan, geometry.withSrids(srids), links, filter, outputs, listed);
+    public IndexedSide withSrids(Set<Integer> srids) {
+      return new IndexedSide(scan, geometry.withSrids(srids), edges, filter, outputs, materialized);
     }
 
-    public Stored withListed(Listed other) {
-      return new Stored(scan, geometry, links, filter, outputs, other);
+    public IndexedSide withMaterialized(MaterializedSubjoin other) {
+      return new IndexedSide(scan, geometry, edges, filter, outputs, other);
     }
 
     @Override
     public Plan asPlan() {
       Plan joined = scan;
-      for (JoinEdge edge : links) {
+      for (JoinEdge edge : edges) {
         joined = new SpatialJoin(joined, edge);
       }
       return new Project(new Filter(joined, filter), outputs);
@@ -67,12 +67,12 @@ public sealed interface JoinSide {
     @Override
     public Stream<JoinSide> withNested() {
       return Stream.concat(
-          Stream.of(this), links.stream().flatMap(edge -> edge.partner().withNested()));
+          Stream.of(this), edges.stream().flatMap(edge -> edge.side().withNested()));
     }
 
     @Override
-    public JoinSide mapComputed(UnaryOperator<Plan> rewrite) {
-      return withLinks(links.stream().map(edge -> edge.mapComputed(rewrite)).toList());
+    public JoinSide mapBroadcastSides(UnaryOperator<Plan> rewrite) {
+      return withEdges(edges.stream().map(edge -> edge.mapBroadcastSides(rewrite)).toList());
     }
   }
 
@@ -82,12 +82,13 @@ public sealed interface JoinSide {
    * @param homes the rows are all that have these home keys
    * @param rows a row's id and the columns that the links add, as often as it has output
    */
-  record Listed(KeyRanges homes, Batch rows) {
-    public static final Listed NONE = new Listed(KeyRanges.NONE, new Batch(0, List.of()));
+  record MaterializedSubjoin(KeyRanges homes, Batch rows) {
+    public static final MaterializedSubjoin NONE =
+        new MaterializedSubjoin(KeyRanges.NONE, new Batch(0, List.of()));
   }
 
   /** Any relation, which each task needs whole and indexes in memory. */
-  record Computed(Plan rows, JoinOperand operand, List<Expr> outputs) implements JoinSide {
+  record BroadcastSide(Plan rows, JoinOperand operand, List<Expr> outputs) implements JoinSide {
     @Override
     public Plan asPlan() {
       return new Project(rows, outputs);
@@ -99,8 +100,8 @@ public sealed interface JoinSide {
     }
 
     @Override
-    public JoinSide mapComputed(UnaryOperator<Plan> rewrite) {
-      return new Computed(rewrite.apply(rows), operand, outputs);
+    public JoinSide mapBroadcastSides(UnaryOperator<Plan> rewrite) {
+      return new BroadcastSide(rewrite.apply(rows), operand, outputs);
     }
   }
 }

@@ -17,7 +17,7 @@ import org.geoquilt.expression.ir.Expr;
  * @param edge INNER, on the condition and on the distance being within the radius
  * @param keys the distance, then what breaks ties
  * @param order of the keys
- * @param partnerRows an estimate, from which the first radius is guessed
+ * @param sideRows an estimate, from which the first radius is guessed
  */
 public record NearestSearch(
     Plan input,
@@ -27,17 +27,17 @@ public record NearestSearch(
     List<Expr> keys,
     List<SortKey> order,
     long count,
-    double partnerRows)
+    double sideRows)
     implements Plan {
   public static final List<Type> ADDED_COLUMNS = List.of(Type.INTEGER, Type.DOUBLE);
 
-  public NearestSearch withLink(JoinEdge other) {
-    return new NearestSearch(input, kind, other, condition, keys, order, count, partnerRows);
+  public NearestSearch withEdge(JoinEdge other) {
+    return new NearestSearch(input, kind, other, condition, keys, order, count, sideRows);
   }
 
   @Override
   public List<Type> types() {
-    return Stream.concat(input.types().stream(), edge.partner().types().stream()).toList();
+    return Stream.concat(input.types().stream(), edge.side().types().stream()).toList();
   }
 
   @Override
@@ -50,11 +50,11 @@ public record NearestSearch(
     return new NearestSearch(
         rewrite.apply(input),
         kind,
-        edge.mapComputed(rewrite),
+        edge.mapBroadcastSides(rewrite),
         condition,
         keys,
         order,
         count,
-        partnerRows);
+        sideRows);
   }
 }

@@ -33,8 +33,8 @@ public final class ReferencedTables {
   }
 
   private static void collect(JoinEdge edge, Set<Long> tables) {
-    for (JoinSide partner : edge.partner().withNested().toList()) {
-      if (partner instanceof JoinSide.Stored stored) {
+    for (JoinSide partner : edge.side().withNested().toList()) {
+      if (partner instanceof JoinSide.IndexedSide stored) {
         tables.add(stored.scan().table());
       }
     }

@@ -23,12 +23,12 @@ public record RemoteProbe(JoinEdge edge, long table, Batch probes, boolean skipO
   public static final int POSITION = 0;
   public static final int WITNESSED = 1;
   public static final int WITNESS = 2;
-  public static final int PARTNER_COLUMNS = 3;
+  public static final int SIDE_COLUMNS = 3;
 
   @Override
   public List<Type> types() {
     return Stream.concat(
-            Stream.of(Type.INTEGER, Type.BIGINT, Type.BIGINT), edge.partner().types().stream())
+            Stream.of(Type.INTEGER, Type.BIGINT, Type.BIGINT), edge.side().types().stream())
         .toList();
   }
 

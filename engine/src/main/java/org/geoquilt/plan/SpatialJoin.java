@@ -18,11 +18,11 @@ public record SpatialJoin(Plan input, JoinEdge edge) implements Plan {
   @Override
   public List<Plan> inputs() {
     Stream<Plan> computed =
-        edge.partner()
+        edge.side()
             .withNested()
             .flatMap(
                 partner ->
-                    partner instanceof JoinSide.Computed relation
+                    partner instanceof JoinSide.BroadcastSide relation
                         ? Stream.of(relation.rows())
                         : Stream.empty());
     return Stream.concat(Stream.of(input), computed).toList();
@@ -30,6 +30,6 @@ public record SpatialJoin(Plan input, JoinEdge edge) implements Plan {
 
   @Override
   public Plan mapInputs(UnaryOperator<Plan> rewrite) {
-    return new SpatialJoin(rewrite.apply(input), edge.mapComputed(rewrite));
+    return new SpatialJoin(rewrite.apply(input), edge.mapBroadcastSides(rewrite));
   }
 }

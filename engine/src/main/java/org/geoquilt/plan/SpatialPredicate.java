@@ -10,13 +10,13 @@ import org.geoquilt.expression.ir.Expr;
  */
 public record SpatialPredicate(Expr.Call test, Reach reach) {
   public static final int PROBE = 0;
-  public static final int PARTNER = 1;
+  public static final int SIDE = 1;
   public static final int DISTANCE = 2;
 
   /** How close the two must be. */
   public enum Reach {
     /** They share a point. */
-    CONTACT,
+    INTERSECTION,
     /** Their boxes, rounded outwards to floats, do. */
     BOXES,
     /** They are within the distance, on the plane. */

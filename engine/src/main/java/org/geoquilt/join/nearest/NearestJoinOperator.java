@@ -171,9 +171,7 @@ public final class NearestJoinOperator implements BatchSource {
       Vector distances =
           distance.evaluate(
               beside(
-                  probes(new int[] {row}),
-                  0,
-                  Batch.ofRows(plan.edge().partner().types(), partners)));
+                  probes(new int[] {row}), 0, Batch.ofRows(plan.edge().side().types(), partners)));
       return IntStream.range(0, partners.size())
           .mapToDouble(
               at -> distances.get(at) instanceof Double known ? known : Double.POSITIVE_INFINITY)
@@ -200,7 +198,7 @@ public final class NearestJoinOperator implements BatchSource {
 
   private double firstRadius(Box extent) {
     double even =
-        diagonal(extent) * Math.sqrt((double) plan.count() / Math.max(1, plan.partnerRows()));
+        diagonal(extent) * Math.sqrt((double) plan.count() / Math.max(1, plan.sideRows()));
     return FIRST_SHARE * even * (isGeodesic() ? METRES_PER_DEGREE : 1);
   }
 
@@ -230,10 +228,10 @@ public final class NearestJoinOperator implements BatchSource {
   }
 
   private void compareWithAll(Batch probes, NearestHeaps best) {
-    JoinSide partner = plan.edge().partner();
+    JoinSide partner = plan.edge().side();
     Plan whole = partner.asPlan();
     try (BatchSource all =
-        partner instanceof JoinSide.Stored
+        partner instanceof JoinSide.IndexedSide
             ? task.context.delegate(KeyRanges.ALL, whole)
             : task.opener.apply(whole)) {
       for (Batch partners = all.next(); partners != null; partners = all.next()) {
@@ -247,7 +245,7 @@ public final class NearestJoinOperator implements BatchSource {
   }
 
   private Batch output(Batch batch, NearestHeaps best) {
-    List<Type> types = plan.edge().partner().types();
+    List<Type> types = plan.edge().side().types();
     List<Integer> rows = new ArrayList<>();
     List<Object[]> partners = new ArrayList<>();
     for (int row = 0; row < batch.size(); row++) {

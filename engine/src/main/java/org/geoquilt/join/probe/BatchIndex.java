@@ -54,7 +54,7 @@ public final class BatchIndex implements GeometryIndex {
     stored = StoredColumn.tiledBehind(geometry);
     this.geometry = stored == null ? geometry.flat() : stored;
     this.distance = distance;
-    this.byFragments = byFragments && stored != null && expansion.reach() == Reach.CONTACT;
+    this.byFragments = byFragments && stored != null && expansion.reach() == Reach.INTERSECTION;
     this.expansion = expansion;
     boxes = new Box[geometry.size()];
     reaches = new Box[boxes.length];
@@ -165,7 +165,7 @@ public final class BatchIndex implements GeometryIndex {
 
   @Override
   public boolean mayReach(int row, Box box) {
-    if (expansion.reach() == Reach.CONTACT && !large.get(row)) {
+    if (expansion.reach() == Reach.INTERSECTION && !large.get(row)) {
       return true;
     }
     Box own = boxes[row];

@@ -44,7 +44,7 @@ public record EnvelopeExpansion(Reach reach, GeometrySummary partners) {
       return box;
     }
     return switch (reach) {
-      case CONTACT -> box;
+      case INTERSECTION -> box;
       // A giant is not present in all of its box, but its home is in it.
       case BOXES -> widen(box, partners.giants() > 0 ? partners.span() : 0, FLOAT_ERROR);
       case PLANAR ->

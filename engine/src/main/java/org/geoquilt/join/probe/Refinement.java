@@ -32,7 +32,7 @@ public final class Refinement {
   }
 
   public boolean needsContact() {
-    return predicate.reach() == Reach.CONTACT;
+    return predicate.reach() == Reach.INTERSECTION;
   }
 
   boolean isPlanarDistance() {

@@ -59,7 +59,7 @@ public record SridCheck(Reach reach, Set<Integer> partner) {
   private boolean clash(int one, int other) {
     return switch (reach) {
       case BOXES -> false;
-      case CONTACT, PLANAR -> one != other;
+      case INTERSECTION, PLANAR -> one != other;
       case GEODESIC -> Geometries.geographySrid(one) != Geometries.geographySrid(other);
     };
   }

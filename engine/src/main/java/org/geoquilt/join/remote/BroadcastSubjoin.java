@@ -72,17 +72,19 @@ public final class BroadcastSubjoin {
 
   /** From the far end of a chain inwards, so that each list is made from those before it. */
   private JoinEdge addTo(JoinEdge edge) {
-    if (!(edge.partner() instanceof JoinSide.Stored stored) || stored.links().isEmpty()) {
+    if (!(edge.side() instanceof JoinSide.IndexedSide stored) || stored.edges().isEmpty()) {
       return edge;
     }
-    JoinSide.Stored branch = stored.withLinks(stored.links().stream().map(this::addTo).toList());
+    JoinSide.IndexedSide branch =
+        stored.withEdges(stored.edges().stream().map(this::addTo).toList());
     KeyRanges homes = homesToList(branch);
     Optional<Batch> rows = homes.isEmpty() ? Optional.empty() : collect(listing(branch), homes);
-    return edge.withPartner(
-        rows.map(found -> branch.withListed(new JoinSide.Listed(homes, found))).orElse(branch));
+    return edge.withSide(
+        rows.map(found -> branch.withMaterialized(new JoinSide.MaterializedSubjoin(homes, found)))
+            .orElse(branch));
   }
 
-  private KeyRanges homesToList(JoinSide.Stored branch) {
+  private KeyRanges homesToList(JoinSide.IndexedSide branch) {
     long rows = snapshot.table(branch.scan().table()).orElseThrow().rows();
     boolean few = branch.geometry().shapes() > 0 && rows <= (long) FEW_ROWS_A_WORKER * workers;
     KeyRanges near =
@@ -96,12 +98,12 @@ public final class BroadcastSubjoin {
         .reduce(near, KeyRanges::union);
   }
 
-  /** The plan of {@link JoinSide.Listed#rows}. */
-  private static Plan listing(JoinSide.Stored branch) {
+  /** The plan of {@link JoinSide.MaterializedSubjoin#rows}. */
+  private static Plan listing(JoinSide.IndexedSide branch) {
     int width = branch.scan().columns().size();
     IntUnaryOperator afterId = column -> column < width ? column : column + 1;
     Plan joined = withRowId(branch.scan());
-    for (JoinEdge edge : branch.links()) {
+    for (JoinEdge edge : branch.edges()) {
       joined = new SpatialJoin(joined, edge.renumber(afterId));
     }
     List<Type> types = joined.types();

@@ -221,7 +221,7 @@ public final class RemoteProber {
         }
       }
       List<Vector> partners =
-          batch.columns().subList(RemoteProbe.PARTNER_COLUMNS, batch.columns().size());
+          batch.columns().subList(RemoteProbe.SIDE_COLUMNS, batch.columns().size());
       int[] right = counted.toIntArray();
       return new CandidatePairs(
           RowNumbers.take(left, right), new Batch(batch.size(), partners), right);

@@ -23,7 +23,8 @@ import org.geoquilt.plan.Plan;
 
 /** Runs the steps of an {@link Exchange} in a task. */
 public record ExchangeOperators(TaskContext context, Function<Plan, BatchSource> opener) {
-  static final RecordCodec<Exchange.Receipt> RECEIPTS = RecordCodec.of(Exchange.Receipt.class);
+  static final RecordCodec<Exchange.OutputLocation> RECEIPTS =
+      RecordCodec.of(Exchange.OutputLocation.class);
 
   /** Rows are gathered up to these limits before they are cut, or partitions would get crumbs. */
   private static final int WRITE_ROWS = Exchange.PARTITIONS * 1024;
@@ -41,7 +42,9 @@ public record ExchangeOperators(TaskContext context, Function<Plan, BatchSource>
 
   private BatchSource write(Exchange exchange) {
     outbox(exchange).close();
-    Object[] receipt = {RECEIPTS.encode(new Exchange.Receipt(context.node(), context.ranges()))};
+    Object[] receipt = {
+      RECEIPTS.encode(new Exchange.OutputLocation(context.node(), context.ranges()))
+    };
     return BatchSource.inSlices(new Batch(1, List.of(new ObjectVector(receipt))));
   }
 
@@ -77,7 +80,7 @@ public record ExchangeOperators(TaskContext context, Function<Plan, BatchSource>
 
   /** Each partition starts at another outbox, so that they do not all ask one worker at once. */
   private BatchSource pull(Exchange.Pull pull) {
-    List<Exchange.Receipt> receipts = new ArrayList<>(pull.receipts());
+    List<Exchange.OutputLocation> receipts = new ArrayList<>(pull.locations());
     Collections.rotate(receipts, pull.partition());
     Plan read = new Exchange.Read(pull.exchange(), pull.partition());
     return ConcatenatedSource.each(
@@ -96,7 +99,7 @@ public record ExchangeOperators(TaskContext context, Function<Plan, BatchSource>
 
   private static Plan pulling(Plan plan, int partition) {
     return plan instanceof Exchange.Pull pull
-        ? new Exchange.Pull(pull.exchange(), pull.receipts(), partition)
+        ? new Exchange.Pull(pull.exchange(), pull.locations(), partition)
         : plan.mapInputs(input -> pulling(input, partition));
   }
 }

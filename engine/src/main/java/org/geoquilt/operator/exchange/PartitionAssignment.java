@@ -19,9 +19,9 @@ import org.geoquilt.plan.Plan;
  * keys, by which the work moves to another replica if it fails.
  */
 record PartitionAssignment(Map<String, Long> keyOfWorker) {
-  static PartitionAssignment among(List<Exchange.Receipt> receipts) {
+  static PartitionAssignment among(List<Exchange.OutputLocation> receipts) {
     Map<String, Long> keys = new LinkedHashMap<>();
-    for (Exchange.Receipt receipt : receipts) {
+    for (Exchange.OutputLocation receipt : receipts) {
       if (keys.size() < Exchange.PARTITIONS) {
         keys.putIfAbsent(receipt.worker(), receipt.ranges().firstKey(0));
       }

@@ -164,7 +164,7 @@ public final class StageRunner extends ConcatenatedSource {
   /** Has the workers keep a plan's rows, and returns the leaf that pulls a partition of them. */
   private Plan exchange(Plan source, List<Expr> keys) {
     Exchange exchange = new Exchange(UUID.randomUUID().toString(), asTask(source), keys);
-    List<Exchange.Receipt> receipts = new ArrayList<>();
+    List<Exchange.OutputLocation> receipts = new ArrayList<>();
     try (BatchSource rows = runTasks(new Exchange.Write(exchange), site(source))) {
       for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
         for (int row = 0; row < batch.size(); row++) {

@@ -55,7 +55,7 @@ public final class PartitionPruning {
             .reduce(KeyRanges.NONE, KeyRanges::union);
     int tiled = scan.columns().indexOf(Column.tiledAmong(table.columns()));
     for (JoinEdge edge : links) {
-      if (edge.needsPartner() && edge.probe().distance() == null && edge.probesWith(tiled)) {
+      if (edge.needsMatch() && edge.probe().distance() == null && edge.probesWith(tiled)) {
         ranges = ranges.intersection(near(edge, table.geometry()));
       }
     }
@@ -65,7 +65,7 @@ public final class PartitionPruning {
   /** Every key at which a row that has a partner by this link can be present. */
   private static KeyRanges near(JoinEdge edge, GeometrySummary probes) {
     Reach reach = edge.predicate().reach();
-    if (!(edge.partner() instanceof JoinSide.Computed partner
+    if (!(edge.side() instanceof JoinSide.BroadcastSide partner
             && partner.rows() instanceof Values values
             && values.rows().size() <= MOST_WINDOWS)
         || !EnvelopeExpansion.isFaithful(reach, probes.extent())

@@ -52,16 +52,16 @@ public final class Repeatability {
       case SpatialJoin join -> holdsOf(join.edge());
       case FinalAggregate groups ->
           groups.calls().stream()
-              .allMatch(call -> AggregateSignature.isBlindToOrder(call.function()));
+              .allMatch(call -> AggregateSignature.isOrderInsensitive(call.function()));
       default -> false;
     };
   }
 
   private static boolean holdsOf(JoinEdge edge) {
-    JoinSide partner = edge.partner();
+    JoinSide partner = edge.side();
     return areStable(Stream.of(edge.residual(), edge.probe().geometry(), edge.probe().distance()))
         && holds(partner.asPlan())
-        && (!(partner instanceof JoinSide.Computed computed)
+        && (!(partner instanceof JoinSide.BroadcastSide computed)
             || areStable(Stream.of(computed.operand().geometry(), computed.operand().distance())));
   }
 

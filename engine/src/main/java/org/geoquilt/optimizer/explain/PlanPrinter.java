@@ -119,7 +119,7 @@ public record PlanPrinter(Snapshot snapshot) {
   }
 
   private ExplainNode link(ExplainNode input, JoinEdge edge, boolean points) {
-    ExplainNode partner = partner(edge.partner());
+    ExplainNode partner = partner(edge.side());
     List<String> both = concat(input.columns(), partner.columns());
     String distance =
         edge.probe().distance() == null
@@ -128,7 +128,7 @@ public record PlanPrinter(Snapshot snapshot) {
     List<String> operands =
         List.of(
             ExpressionPrinter.of(edge.probe().geometry(), input.columns()),
-            geometry(edge.partner()),
+            geometry(edge.side()),
             distance);
     return new ExplainNode(
         kind(edge.kind()) + " by place: " + ExpressionPrinter.of(edge.predicate().test(), operands),
@@ -166,10 +166,10 @@ public record PlanPrinter(Snapshot snapshot) {
   }
 
   private static String movement(JoinEdge edge, boolean points) {
-    if (edge.partner() instanceof JoinSide.Computed) {
+    if (edge.side() instanceof JoinSide.BroadcastSide) {
       return "the second input, to every task";
     }
-    if (points && edge.findsStoredPartnersAtPoints()) {
+    if (points && edge.findsIndexedMatchesAtPoints()) {
       return "nothing; a point's partners are all in its tile";
     }
     return edge.atReferencePoint()
@@ -180,19 +180,19 @@ public record PlanPrinter(Snapshot snapshot) {
   private ExplainNode partner(JoinSide partner) {
     ExplainNode rows =
         switch (partner) {
-          case JoinSide.Computed computed -> step(computed.rows());
-          case JoinSide.Stored stored -> stored(stored);
+          case JoinSide.BroadcastSide computed -> step(computed.rows());
+          case JoinSide.IndexedSide stored -> stored(stored);
         };
     List<String> outputs = ExpressionPrinter.of(partner.outputs(), rows.columns());
     return new ExplainNode(rows.title(), rows.details(), rows.inputs(), outputs);
   }
 
-  private ExplainNode stored(JoinSide.Stored stored) {
+  private ExplainNode stored(JoinSide.IndexedSide stored) {
     ExplainNode scan = step(stored.scan());
     ExplainNode rows =
         new ExplainNode(
             scan.title().replaceFirst("Scan", "Search"), scan.details(), List.of(), scan.columns());
-    for (JoinEdge edge : stored.links()) {
+    for (JoinEdge edge : stored.edges()) {
       rows = link(rows, edge, false);
     }
     List<String> filter = condition("Then", stored.filter(), rows.columns());
@@ -202,8 +202,8 @@ public record PlanPrinter(Snapshot snapshot) {
 
   private String geometry(JoinSide partner) {
     return switch (partner) {
-      case JoinSide.Stored stored -> column(stored.scan(), stored.scan().columns().getFirst());
-      case JoinSide.Computed computed ->
+      case JoinSide.IndexedSide stored -> column(stored.scan(), stored.scan().columns().getFirst());
+      case JoinSide.BroadcastSide computed ->
           ExpressionPrinter.of(computed.operand().geometry(), step(computed.rows()).columns());
     };
   }

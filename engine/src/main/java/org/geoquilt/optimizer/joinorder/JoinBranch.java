@@ -49,7 +49,7 @@ final class JoinBranch {
   /** The depth of a stored partner. Points find the shapes that they touch without asking. */
   int depthOf(SpatialCondition condition, BaseRelation partner) {
     boolean local =
-        condition.reach() == Reach.CONTACT
+        condition.reach() == Reach.INTERSECTION
             && anchor.isPoints()
             && anchor.isTiledBy(condition.probe())
             && !partner.isPoints();
@@ -110,7 +110,7 @@ final class JoinBranch {
       BitSet payload,
       List<Expr> residual) {
     boolean partnerWidens =
-        partner instanceof JoinSide.Computed computed && computed.operand().distance() != null;
+        partner instanceof JoinSide.BroadcastSide computed && computed.operand().distance() != null;
     Expr distance = partnerWidens ? condition.distanceFrom(ids()) : condition.distance();
     JoinOperand probe = new JoinOperand(bind(condition.probe()), bind(distance));
     JoinEdge edge =
@@ -131,16 +131,16 @@ final class JoinBranch {
   }
 
   /** As a partner whose rows are computed first, and sent to the probes. */
-  JoinSide.Computed asComputedPartner(SpatialCondition condition, List<Expr> outputs) {
+  JoinSide.BroadcastSide asComputedPartner(SpatialCondition condition, List<Expr> outputs) {
     List<Expr> sent = new ArrayList<>(outputs);
     JoinOperand operand = condition.appendOperand(ids(), sent);
     Plan rows = project(sent);
-    return new JoinSide.Computed(
+    return new JoinSide.BroadcastSide(
         rows, operand, PlanBuilder.columns(rows.types().subList(0, outputs.size()), 0));
   }
 
   /** As a partner, for a branch that is a stored table with only links and filters after it. */
-  JoinSide.Stored asStoredPartner(List<Expr> outputs) {
+  JoinSide.IndexedSide asStoredPartner(List<Expr> outputs) {
     List<JoinEdge> links = new ArrayList<>();
     List<Expr> filters = new ArrayList<>();
     Plan below = plan;
@@ -152,13 +152,13 @@ final class JoinBranch {
       }
       below = below.inputs().getFirst();
     }
-    return new JoinSide.Stored(
+    return new JoinSide.IndexedSide(
         scan,
         anchor.geometry(),
         links,
         Expr.and(filters),
         outputs.stream().map(this::bind).toList(),
-        JoinSide.Listed.NONE);
+        JoinSide.MaterializedSubjoin.NONE);
   }
 
   /**
@@ -178,7 +178,7 @@ final class JoinBranch {
       return new SpatialJoin(
           input,
           new JoinEdge(
-              edge.kind(), edge.probe(), edge.predicate(), edge.partner(), edge.residual(), true));
+              edge.kind(), edge.probe(), edge.predicate(), edge.side(), edge.residual(), true));
     }
     if (plan instanceof SpatialJoin(Plan input, JoinEdge edge)) {
       return new SpatialJoin(withOwnedPairs(input), edge);
@@ -188,9 +188,9 @@ final class JoinBranch {
 
   private static boolean canBeOwned(JoinEdge edge) {
     return edge.kind() == JoinKind.INNER
-        && edge.predicate().reach() == Reach.CONTACT
+        && edge.predicate().reach() == Reach.INTERSECTION
         && edge.probesWith(0)
-        && edge.partner() instanceof JoinSide.Stored partner
+        && edge.side() instanceof JoinSide.IndexedSide partner
         && partner.geometry().shapes() > 0;
   }
 

@@ -72,7 +72,7 @@ public final class JoinTree {
     branch.filter(own.stream().filter(condition -> window(condition, anchor).isEmpty()).toList());
     for (SpatialCondition window : windows) {
       JoinSide constant =
-          new JoinSide.Computed(
+          new JoinSide.BroadcastSide(
               ONE_ROW, new JoinOperand(window.partner(), window.distance()), List.of());
       branch.link(JoinKind.SEMI, window, constant, new BitSet(), List.of());
     }
@@ -177,7 +177,7 @@ public final class JoinTree {
             : storedPartner(rows, payload.cardinality(), branch, condition);
     if (partner == null) {
       List<Expr> outputs = PlanBuilder.columns(rows.types().subList(0, payload.cardinality()), 0);
-      partner = new JoinSide.Computed(planner.order(rows), operand, outputs);
+      partner = new JoinSide.BroadcastSide(planner.order(rows), operand, outputs);
       cost += NetworkCost.ofBroadcast(planner.estimates.rows(rows));
     }
     branch.link(attachment.kind(), condition, partner, payload, residual);

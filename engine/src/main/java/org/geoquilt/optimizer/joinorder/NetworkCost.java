@@ -27,7 +27,7 @@ final class NetworkCost {
 
   /** Of searching a stored partner where it lies. */
   static double ofSearch(BaseRelation probes, SpatialCondition condition, BaseRelation partner) {
-    if (condition.reach() != Reach.CONTACT) {
+    if (condition.reach() != Reach.INTERSECTION) {
       // All the partners of a giant would have to come to its home.
       boolean giants = probes.geometry() != null && probes.geometry().giants() > 0;
       double gathered = giants ? partner.rows() * Math.min(1, probes.cover()) : 0;
@@ -64,7 +64,7 @@ final class NetworkCost {
       BaseRelation probes, SpatialCondition condition, BaseRelation partner) {
     boolean strays =
         strayPairs(probes, condition, partner) > STRAYS_BORNE * ofBroadcast(partner.rows());
-    return condition.reach() != Reach.CONTACT
+    return condition.reach() != Reach.INTERSECTION
         && partner.rows() <= (strays ? MOST_ROWS_OF_NEED : MOST_ROWS_BY_CHOICE)
         && ofBroadcast(partner.rows()) < ofSearch(probes, condition, partner);
   }

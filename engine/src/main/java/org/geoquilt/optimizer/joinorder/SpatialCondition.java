@@ -97,7 +97,7 @@ public record SpatialCondition(
         && arguments.stream().skip(3).allMatch(Expr.Constant.class::isInstance)) {
       return planar ? Reach.PLANAR : Reach.GEODESIC;
     } else if (IMPLY_CONTACT.contains(call.function()) && arguments.size() == 2) {
-      return planar ? Reach.CONTACT : Reach.GEODESIC;
+      return planar ? Reach.INTERSECTION : Reach.GEODESIC;
     }
     return planar && call.function().equals("&&") ? Reach.BOXES : null;
   }
@@ -107,7 +107,7 @@ public record SpatialCondition(
     List<Expr> given = call.arguments();
     List<Expr> arguments = new ArrayList<>();
     for (int argument = 0; argument < 2; argument++) {
-      int column = argument == probeArgument ? SpatialPredicate.PROBE : SpatialPredicate.PARTNER;
+      int column = argument == probeArgument ? SpatialPredicate.PROBE : SpatialPredicate.SIDE;
       Expr shape = given.get(argument);
       Expr input = new Expr.Input(column, uncast(shape).type());
       arguments.add(

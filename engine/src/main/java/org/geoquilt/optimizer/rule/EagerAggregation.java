@@ -156,7 +156,7 @@ public final class EagerAggregation {
     return ignoresPoints(edge.residual())
         && !edge.atReferencePoint()
         && (edge.probesWith(geometry)
-            ? edge.findsStoredPartnersAtPoints()
+            ? edge.findsIndexedMatchesAtPoints()
             : ignoresPoints(probe.geometry()))
         && (probe.distance() == null || ignoresPoints(probe.distance()));
   }
@@ -176,7 +176,7 @@ public final class EagerAggregation {
       return List.of();
     } else if (!call.arguments().stream().allMatch(this::ignoresPoints)) {
       return ofPointColumn(call);
-    } else if (call.distinct() || AggregateSignature.isBlindToRepeats(call.function())) {
+    } else if (call.distinct() || AggregateSignature.isDuplicateInsensitive(call.function())) {
       return List.of(call);
     }
     return call.function().equals("count")
@@ -228,7 +228,7 @@ public final class EagerAggregation {
   private boolean isNeverNull(int column) {
     return scan.columns().get(column) == Scan.ROW_ID
         || (column == geometry
-            && links.stream().anyMatch(edge -> edge.needsPartner() && edge.probesWith(geometry)));
+            && links.stream().anyMatch(edge -> edge.needsMatch() && edge.probesWith(geometry)));
   }
 
   private static String combiner(Kind kind) {

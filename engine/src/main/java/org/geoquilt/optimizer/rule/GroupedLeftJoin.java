@@ -34,7 +34,7 @@ record GroupedLeftJoin(List<Expr> columns, BitSet left) {
 
   /** A padded row repeats what the row's pairs gave. */
   private boolean hasSeenIt(AggregateCall call) {
-    return (call.distinct() || AggregateSignature.isBlindToRepeats(call.function()))
+    return (call.distinct() || AggregateSignature.isDuplicateInsensitive(call.function()))
         && call.arguments().stream().allMatch(this::isOfLeft)
         && (call.filter() < 0 || isOfLeft(call.filter()));
   }

@@ -54,7 +54,7 @@ public final class NearestJoinRewrite {
         planner.order(join.left()),
         join.kind(),
         new JoinEdge(
-            JoinKind.INNER, edge.probe(), edge.predicate(), edge.partner(), edge.residual(), false),
+            JoinKind.INNER, edge.probe(), edge.predicate(), edge.side(), edge.residual(), false),
         condition,
         keys,
         order,

@@ -62,7 +62,7 @@ public record OuterJoinRewrite(CardinalityEstimator estimates) {
 
   private boolean isWorthSplitting(Join join) {
     return estimates.largestTable(join.right()) > LOPSIDED * estimates.largestTable(join.left())
-        && searchable(join).stream().anyMatch(condition -> condition.reach() == Reach.CONTACT)
+        && searchable(join).stream().anyMatch(condition -> condition.reach() == Reach.INTERSECTION)
         && isRepeatable(join);
   }
 

@@ -33,21 +33,22 @@ public record SridCensus(Function<Plan, BatchSource> gateway) {
   public Plan applyTo(Plan plan) {
     return switch (plan.mapInputs(this::applyTo)) {
       case SpatialJoin(Plan input, JoinEdge edge) -> new SpatialJoin(input, applyTo(edge));
-      case NearestSearch search -> search.withLink(applyTo(search.edge()));
+      case NearestSearch search -> search.withEdge(applyTo(search.edge()));
       case Plan other -> other;
     };
   }
 
   private JoinEdge applyTo(JoinEdge edge) {
-    if (!(edge.partner() instanceof JoinSide.Stored stored)) {
+    if (!(edge.side() instanceof JoinSide.IndexedSide stored)) {
       return edge;
     }
-    JoinSide.Stored branch = stored.withLinks(stored.links().stream().map(this::applyTo).toList());
+    JoinSide.IndexedSide branch =
+        stored.withEdges(stored.edges().stream().map(this::applyTo).toList());
     boolean inDoubt =
         stored.geometry().srids().size() > 1
             && edge.predicate().reach() != Reach.BOXES
             && Determinism.canMove(stored.scan().filter());
-    return edge.withPartner(inDoubt ? branch.withSrids(sridsOf(stored.scan())) : branch);
+    return edge.withSide(inDoubt ? branch.withSrids(sridsOf(stored.scan())) : branch);
   }
 
   private Set<Integer> sridsOf(Scan scan) {
