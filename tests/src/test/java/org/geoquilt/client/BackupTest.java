@@ -14,7 +14,7 @@ import org.geoquilt.client.backup.Backup;
 import org.geoquilt.client.backup.Manifest;
 import org.geoquilt.client.backup.Restore;
 import org.geoquilt.node.TestCluster;
-import org.geoquilt.session.Analyst;
+import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -59,15 +59,15 @@ class BackupTest {
   @TempDir static Path directory;
   private static TestCluster source;
   private static TestCluster target;
-  private static Analyst atSource;
-  private static Analyst atTarget;
+  private static SqlClient atSource;
+  private static SqlClient atTarget;
 
   @BeforeAll
   static void start() throws SQLException {
     source = new TestCluster(3);
     target = new TestCluster(5);
-    atSource = new Analyst(source.connect());
-    atTarget = new Analyst(target.connect());
+    atSource = new SqlClient(source.connect());
+    atTarget = new SqlClient(target.connect());
     atSource.run("SET geoquilt.load_label = 'before'; " + CONTENT);
     atSource.run("CREATE USER ann PASSWORD 'secret' IN ROLE reader; CREATE ROLE locked");
   }
@@ -93,7 +93,7 @@ class BackupTest {
     String nextSerial = "INSERT INTO \"odd \"\"name's\" (amount) VALUES (1) RETURNING id";
     assertThat(atTarget.run(nextSerial)).isEqualTo(atSource.run(nextSerial));
     try (Connection ann = logInAsAnn(target)) {
-      assertThat(new Analyst(ann).failure("DROP TABLE points")).isEqualTo("42501");
+      assertThat(new SqlClient(ann).failure("DROP TABLE points")).isEqualTo("42501");
     }
 
     atTarget.run("DROP TABLE \"odd \"\"name's\", points, public.pg_class, nothing, ruled CASCADE");
@@ -107,7 +107,7 @@ class BackupTest {
     assertThatThrownBy(() -> backUp("unfinished", beforeEachTable("SELECT 1 / 0")));
     assertThatThrownBy(() -> restore("unfinished")).hasMessageContaining("not a finished backup");
 
-    Manifest manifest = backUp("damaged", Desk.SILENT);
+    Manifest manifest = backUp("damaged", Workspace.SILENT);
     Path file = directory.resolve("damaged/manifest.json");
     String good = Files.readString(file);
     Files.writeString(file, good.replace("varying(20)", "varying(21)"));
@@ -119,7 +119,7 @@ class BackupTest {
     assertThatThrownBy(() -> restore("damaged")).hasMessageContaining("2.copy.zst is damaged");
     requireNoTables();
 
-    assertThatThrownBy(() -> backUp("damaged", Desk.SILENT)).hasMessageContaining("not empty");
+    assertThatThrownBy(() -> backUp("damaged", Workspace.SILENT)).hasMessageContaining("not empty");
   }
 
   @Test
@@ -131,10 +131,10 @@ class BackupTest {
         CREATE MATERIALIZED VIEW all_q AS SELECT y FROM q WHERE 'gone'::regclass IS NOT NULL;
         CREATE MATERIALIZED VIEW later AS TABLE q WITH NO DATA; DROP TABLE gone
         """);
-    Manifest manifest = backUp("views", Desk.SILENT);
+    Manifest manifest = backUp("views", Workspace.SILENT);
     atSource.run("DROP TABLE p, q CASCADE");
     try (TestCluster other = new TestCluster(1);
-        Analyst analyst = new Analyst(other.connect())) {
+        SqlClient analyst = new SqlClient(other.connect())) {
       new Restore(analyst.connection(), directory.resolve("views")).run();
       assertThat(analyst.run("TABLE all_q")).containsExactly("2");
       assertThat(analyst.failure("TABLE later")).isEqualTo("55000");
@@ -148,9 +148,9 @@ class BackupTest {
   @Test
   void onlyAnAdministratorSeesTheVerifiers() throws SQLException {
     try (Connection ann = logInAsAnn(source)) {
-      assertThat(new Analyst(ann).run("SELECT 1 FROM system.definitions WHERE kind = 'user'"))
+      assertThat(new SqlClient(ann).run("SELECT 1 FROM system.definitions WHERE kind = 'user'"))
           .isEmpty();
-      assertThatThrownBy(new Backup(ann, directory.resolve("ann"), Desk.SILENT)::run)
+      assertThatThrownBy(new Backup(ann, directory.resolve("ann"), Workspace.SILENT)::run)
           .hasMessageContaining("needs an administrator");
     }
   }

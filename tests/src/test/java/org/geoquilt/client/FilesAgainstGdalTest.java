@@ -28,13 +28,13 @@ class FilesAgainstGdalTest {
 
   @TempDir static Path directory;
   private static TestCluster cluster;
-  private static Desk desk;
+  private static Workspace workspace;
   private static Path original;
 
   @BeforeAll
   static void start() throws Exception {
     cluster = new TestCluster(3);
-    desk = new Desk(cluster, directory);
+    workspace = new Workspace(cluster, directory);
     original = directory.resolve("world.geojson");
     Programs.run(
         List.of(
@@ -42,7 +42,7 @@ class FilesAgainstGdalTest {
             "-c",
             COUNTRIES + "world.to_file(sys.argv[1], driver='GeoJSON')",
             original.toString()));
-    desk.run(desk.request("world", original).makingValid());
+    workspace.run(workspace.request("world", original).makingValid());
   }
 
   @AfterAll
@@ -63,22 +63,23 @@ class FilesAgainstGdalTest {
   void loadsWhatGdalWrites(String table, String extension, String options) throws Exception {
     Path file = directory.resolve(table + "." + extension);
     Programs.run(List.of(("ogr2ogr " + options + " " + file + " " + original).split(" ", -1)));
-    desk.run(desk.request(table, file).makingValid());
-    assertThat(desk.csv(SUMMARY.formatted(table)))
+    workspace.run(workspace.request(table, file).makingValid());
+    assertThat(workspace.csv(SUMMARY.formatted(table)))
         .hasSize(4)
-        .isEqualTo(desk.csv(SUMMARY.formatted("world")));
+        .isEqualTo(workspace.csv(SUMMARY.formatted("world")));
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"geojson", "csv"})
   void geopandasReadsWhatItWritesThroughGdal(String extension) throws Exception {
-    requireTheWorld(desk.export("SELECT name, geom AS wkt FROM world", "written." + extension));
+    requireTheWorld(
+        workspace.export("SELECT name, geom AS wkt FROM world", "written." + extension));
   }
 
   /** Debian's GDAL and GeoPandas lack Parquet. This reader shares no code with our writer. */
   @Test
   void anotherProgramReadsItsGeoParquet() throws Exception {
-    Path parquet = desk.export("SELECT name, geom FROM world", "written.parquet");
+    Path parquet = workspace.export("SELECT name, geom FROM world", "written.parquet");
     Path converted = directory.resolve("converted.geojson");
     Programs.run(
         List.of(

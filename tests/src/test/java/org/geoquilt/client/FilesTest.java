@@ -19,7 +19,7 @@ import org.geoquilt.client.load.FileLoad;
 import org.geoquilt.client.load.FileLoad.Loaded;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.node.TestCluster;
-import org.geoquilt.session.Analyst;
+import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -37,7 +37,7 @@ class FilesTest {
   private static TestCluster cluster;
 
   @TempDir Path directory;
-  private Desk desk;
+  private Workspace workspace;
 
   @BeforeAll
   static void start() {
@@ -51,18 +51,18 @@ class FilesTest {
 
   @BeforeEach
   void sitDown() {
-    desk = new Desk(cluster, directory);
+    workspace = new Workspace(cluster, directory);
   }
 
   @Test
   void infersTypesFromEveryRowOfEveryFile() throws Exception {
     Path first =
-        desk.write(
+        workspace.write(
             "a.csv",
             "\uFEFFName,n,size,zip,day,at,ok,none,lon,lat\n\"a,\n\"\"b\",1,2,01234,2024-02-29,2024-01-01,true,,1.5,2\n");
     Path second =
-        desk.write("b.csv", "lat;lon;size;at;Extra Field\n;;2.5;2024-01-01T10:00:00;\\N\n");
-    assertThat(desk.load("typed", first, second).created())
+        workspace.write("b.csv", "lat;lon;size;at;Extra Field\n;;2.5;2024-01-01T10:00:00;\\N\n");
+    assertThat(workspace.load("typed", first, second).created())
         .containsExactly(
             "name text",
             "n bigint",
@@ -74,7 +74,7 @@ class FilesTest {
             "none text",
             "extra_field text",
             "geom geometry(Point, 4326)");
-    assertThat(desk.csv("SELECT * FROM typed ORDER BY size"))
+    assertThat(workspace.csv("SELECT * FROM typed ORDER BY size"))
         .containsExactly(
             "\"a,",
             "\"\"b\",1,2,01234,2024-02-29,2024-01-01 00:00:00,true,,,POINT(1.5 2)",
@@ -84,7 +84,7 @@ class FilesTest {
   @Test
   void readsWhatGbifAndEbirdPublish() throws Exception {
     Path gbif =
-        desk.write(
+        workspace.write(
             "gbif.csv",
             "gbifID\tlocality\tdecimalLatitude\tdecimalLongitude\n7\t\"Dry creek, 3 km\t38.5\t-122.25\n");
     Path ebird = directory.resolve("ebird.txt.gz");
@@ -93,20 +93,20 @@ class FilesTest {
           "GLOBAL UNIQUE IDENTIFIER\tOBSERVATION COUNT\tLATITUDE\tLONGITUDE\t\nURN:1\t2\t1\t2\t\nURN:2\tX\t3\t4\t\n"
               .getBytes(UTF_8));
     }
-    desk.load("gbif", gbif);
-    desk.load("ebird", ebird);
-    assertThat(desk.csv("SELECT * FROM gbif"))
+    workspace.load("gbif", gbif);
+    workspace.load("ebird", ebird);
+    assertThat(workspace.csv("SELECT * FROM gbif"))
         .containsExactly("7,\"\"\"Dry creek, 3 km\",POINT(-122.25 38.5)");
-    assertThat(desk.csv("SELECT observation_count, geom FROM ebird ORDER BY 1"))
+    assertThat(workspace.csv("SELECT observation_count, geom FROM ebird ORDER BY 1"))
         .containsExactly("2,POINT(2 1)", "X,POINT(4 3)");
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"parquet", "fgb", "geojson"})
   void reprojectsFromTheSystemThatAFileNames(String extension) throws Exception {
-    desk.load(extension, sample("plots-3857." + extension));
+    workspace.load(extension, sample("plots-3857." + extension));
     assertThat(
-            desk.csv(
+            workspace.csv(
                 "SELECT name, rank, share, ST_AsText(geom, 6), ST_SRID(geom) FROM "
                     + extension
                     + " ORDER BY rank"))
@@ -118,8 +118,8 @@ class FilesTest {
 
   @Test
   void keepsParquetsOwnTypes() throws Exception {
-    desk.load("kinds", sample("kinds.parquet"));
-    assertThat(desk.csv("SELECT * FROM kinds WHERE big IS NOT NULL"))
+    workspace.load("kinds", sample("kinds.parquet"));
+    assertThat(workspace.csv("SELECT * FROM kinds WHERE big IS NOT NULL"))
         .containsExactly(
             "18446744073709551615,12.30,2024-02-29,2024-02-29 10:00:00+00,\\x00ff,\"[\"\"a\"\",null]\",\"{\"\"k\"\":1}\",POINT(1.5 2.5)");
   }
@@ -130,32 +130,32 @@ class FilesTest {
     byte[] whole = Files.readAllBytes(sample("plots-3857." + extension));
     Path cut =
         Files.write(directory.resolve("cut." + extension), Arrays.copyOf(whole, whole.length - 20));
-    assertThatThrownBy(() -> desk.load("cut", cut))
+    assertThatThrownBy(() -> workspace.load("cut", cut))
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageStartingWith(cut + ": ");
   }
 
   @Test
   void aBadRowInTheLastFileIsNamedAndNothingIsLoaded() throws Exception {
-    Path good = desk.write("good.csv", "id,wkt\n" + "1,POINT(1 1)\n".repeat(20_000));
-    Path bad = desk.write("bad.csv", "id,wkt\n2,\"POINT\n(2 2)\"\n3," + BOW_TIE + "\n");
-    assertThatThrownBy(() -> desk.load("atomic", good, bad))
+    Path good = workspace.write("good.csv", "id,wkt\n" + "1,POINT(1 1)\n".repeat(20_000));
+    Path bad = workspace.write("bad.csv", "id,wkt\n2,\"POINT\n(2 2)\"\n3," + BOW_TIE + "\n");
+    assertThatThrownBy(() -> workspace.load("atomic", good, bad))
         .hasMessageStartingWith(bad + ", line 4: column geom: invalid polygon: Self-intersection");
-    assertThat(desk.csv("SELECT 1 FROM pg_class WHERE relname = 'atomic'")).isEmpty();
+    assertThat(workspace.csv("SELECT 1 FROM pg_class WHERE relname = 'atomic'")).isEmpty();
 
-    desk.run(desk.request("atomic", good, bad).makingValid());
-    assertThat(desk.csv("SELECT ST_Area(geom) FROM atomic WHERE id = 3")).containsExactly("2");
-    assertThatThrownBy(() -> desk.run(desk.request("atomic", good, bad).replacing()))
+    workspace.run(workspace.request("atomic", good, bad).makingValid());
+    assertThat(workspace.csv("SELECT ST_Area(geom) FROM atomic WHERE id = 3")).containsExactly("2");
+    assertThatThrownBy(() -> workspace.run(workspace.request("atomic", good, bad).replacing()))
         .isInstanceOf(SqlException.class);
-    assertThat(desk.csv("SELECT count(*) FROM atomic")).containsExactly("20002");
+    assertThat(workspace.csv("SELECT count(*) FROM atomic")).containsExactly("20002");
 
-    desk.run(desk.request("atomic", bad).makingValid().replacing());
-    assertThat(desk.csv("SELECT count(*) FROM atomic")).containsExactly("2");
+    workspace.run(workspace.request("atomic", bad).makingValid().replacing());
+    assertThat(workspace.csv("SELECT count(*) FROM atomic")).containsExactly("2");
   }
 
   @Test
   void setsEveryKindOfBadRowAside() throws Exception {
-    try (Analyst analyst = new Analyst(cluster.connect())) {
+    try (SqlClient analyst = new SqlClient(cluster.connect())) {
       analyst.run(
           "CREATE TABLE strict (id serial, \"N\" smallint NOT NULL, s varchar(2), place geometry(Point, 3857))");
     }
@@ -163,9 +163,10 @@ class FilesTest {
         "N,s,x,y\n1,ok,0,0\n99999,,0,0\n,,0,0\n1,long,0,0\n1,,0,\n1,,0,95\n1,,0\n1,\u00e9,0,0\n";
     Path file = Files.writeString(directory.resolve("latin.csv"), rows, ISO_8859_1);
     Path rejects = directory.resolve("rejects.csv");
-    assertThat(desk.run(desk.request("strict", file).rejectingTo(rejects)))
+    assertThat(workspace.run(workspace.request("strict", file).rejectingTo(rejects)))
         .isEqualTo(new Loaded(1, 7, List.of()));
-    assertThat(desk.csv("SELECT id, s, ST_SRID(place) FROM strict")).containsExactly("1,ok,3857");
+    assertThat(workspace.csv("SELECT id, s, ST_SRID(place) FROM strict"))
+        .containsExactly("1,ok,3857");
     assertThat(rejects)
         .content()
         .containsSubsequence(
@@ -187,25 +188,28 @@ class FilesTest {
 
   @Test
   void refusesAFileThatDoesNotFitTheTable() throws Exception {
-    desk.load("narrow", desk.write("a.csv", "id,x,y\n1,1,1\n"));
-    assertThatThrownBy(() -> desk.load("narrow", desk.write("b.csv", "id,more,x,y\n1,2,1,1\n")))
+    workspace.load("narrow", workspace.write("a.csv", "id,x,y\n1,1,1\n"));
+    assertThatThrownBy(
+            () -> workspace.load("narrow", workspace.write("b.csv", "id,more,x,y\n1,2,1,1\n")))
         .hasMessageEndingWith("b.csv: the table has no column \"more\"");
-    assertThatThrownBy(() -> desk.load("narrow", desk.write("c.csv", "id\n1\n")))
+    assertThatThrownBy(() -> workspace.load("narrow", workspace.write("c.csv", "id\n1\n")))
         .hasMessageContaining("no geometry found");
-    assertThatThrownBy(() -> desk.load("narrow", desk.write("d.csv", "x,y,id\n1,1,\"1\n")))
+    assertThatThrownBy(
+            () -> workspace.load("narrow", workspace.write("d.csv", "x,y,id\n1,1,\"1\n")))
         .hasMessageContaining("d.csv: ");
   }
 
   @Test
   void aLoadWhoseAnswerWasLostCanBeRepeated() throws Exception {
-    Desk.Request request = desk.request("once", desk.write("a.csv", "x,y\n1,1\n"));
-    assertThat(desk.run(request, FilesTest::losingTheAnswerToCommit))
+    Workspace.Request request = workspace.request("once", workspace.write("a.csv", "x,y\n1,1\n"));
+    assertThat(workspace.run(request, FilesTest::losingTheAnswerToCommit))
         .isInstanceOf(FileLoad.InDoubt.class);
-    assertThat(desk.run(request)).isEqualTo(new FileLoad.Repeated());
-    assertThat(desk.csv("SELECT count(*) FROM once")).containsExactly("1");
+    assertThat(workspace.run(request)).isEqualTo(new FileLoad.Repeated());
+    assertThat(workspace.csv("SELECT count(*) FROM once")).containsExactly("1");
 
-    desk.write("a.csv", "x,y\n2,2\n");
-    assertThatThrownBy(() -> desk.run(request)).hasMessageContaining("belongs to another load");
+    workspace.write("a.csv", "x,y\n2,2\n");
+    assertThatThrownBy(() -> workspace.run(request))
+        .hasMessageContaining("belongs to another load");
   }
 
   @ParameterizedTest
@@ -217,17 +221,19 @@ class FilesTest {
           date '2024-01-01' + i AS day, timestamptz '2024-01-01 10:00:00.123456Z' AS at,
           CASE WHEN i > 1 THEN ST_SetSRID(ST_MakePoint(1e-9::float8 / i, 80.0::float8 / i, i), 4326) END AS geom
         FROM generate_series(1, 5000) i""";
-    desk.load("back_" + extension, desk.export(query, "out." + extension));
+    workspace.load("back_" + extension, workspace.export(query, "out." + extension));
     String digest = "SELECT i, part, name, even, day, at, geom::text FROM (%s) t ORDER BY i";
-    assertThat(desk.csv(digest.formatted("TABLE back_" + extension)))
-        .isEqualTo(desk.csv(digest.formatted(query)));
+    assertThat(workspace.csv(digest.formatted("TABLE back_" + extension)))
+        .isEqualTo(workspace.csv(digest.formatted(query)));
   }
 
   @Test
   void aQueryThatFailsLateLeavesTheFileAsItWas() throws Exception {
-    Path file = desk.write("out.csv", "before");
+    Path file = workspace.write("out.csv", "before");
     assertThatThrownBy(
-            () -> desk.export("SELECT 1 / (i - 50000) FROM generate_series(1, 50000) i", "out.csv"))
+            () ->
+                workspace.export(
+                    "SELECT 1 / (i - 50000) FROM generate_series(1, 50000) i", "out.csv"))
         .hasMessageContaining("division by zero");
     assertThat(file).hasContent("before");
     assertThat(directory.toFile().list()).containsExactly("out.csv");
@@ -235,7 +241,7 @@ class FilesTest {
 
   @Test
   void aQueryCannotWrite() {
-    assertThatThrownBy(() -> desk.csv("CREATE TABLE written (n integer)"))
+    assertThatThrownBy(() -> workspace.csv("CREATE TABLE written (n integer)"))
         .hasMessageContaining("read-only");
   }
 

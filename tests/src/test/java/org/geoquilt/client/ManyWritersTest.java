@@ -20,7 +20,7 @@ import org.geoquilt.client.load.RowSource;
 import org.geoquilt.client.read.InputFile;
 import org.geoquilt.client.read.InputOptions;
 import org.geoquilt.node.TestCluster;
-import org.geoquilt.session.Analyst;
+import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -31,7 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ManyWritersTest {
   private static final int ROWS = 500;
   private static TestCluster cluster;
-  private static Analyst analyst;
+  private static SqlClient analyst;
 
   @TempDir Path directory;
   private String table;
@@ -39,7 +39,7 @@ class ManyWritersTest {
   @BeforeAll
   static void start() throws SQLException {
     cluster = new TestCluster(3);
-    analyst = new Analyst(cluster.connect());
+    analyst = new SqlClient(cluster.connect());
   }
 
   @AfterAll

@@ -12,13 +12,13 @@ import org.locationtech.jts.geom.Geometry;
 /** Random conditions on the tables of a query. */
 final class Conditions {
   private final RandomGenerator random;
-  private final Terrain terrain;
+  private final ShapeDomain domain;
   private final Dialect dialect;
   private final Predicates predicates = new Predicates();
 
-  Conditions(RandomGenerator random, Terrain terrain, Dialect dialect) {
+  Conditions(RandomGenerator random, ShapeDomain domain, Dialect dialect) {
     this.random = random;
-    this.terrain = terrain;
+    this.domain = domain;
     this.dialect = dialect;
   }
 
@@ -71,7 +71,7 @@ final class Conditions {
       return equality(first, second);
     }
     boolean geodesic =
-        terrain.isGlobe && first.table().suitsGeography() && second.table().suitsGeography();
+        domain.isGlobe && first.table().suitsGeography() && second.table().suitsGeography();
     boolean twoLines = !first.table().hasOnlyPoints() && !second.table().hasOnlyPoints();
     return geodesic && !(twoLines && dialect == Dialect.POSTGIS) && random.nextInt(5) > 0
         ? withinMetres(first, second)
@@ -114,7 +114,7 @@ final class Conditions {
   }
 
   private Term<Boolean> window(Alias alias) {
-    Geometry shape = random.nextBoolean() ? terrain.any() : terrain.shape().getEnvelope();
+    Geometry shape = random.nextBoolean() ? domain.any() : domain.shape().getEnvelope();
     Term<Geometry> constant =
         new Term<>("'" + GeneratedTable.hex(shape) + "'::geometry", _ -> shape);
     Term<Boolean> inside = spatial(geometry(alias), constant, List.of(alias));
@@ -122,21 +122,21 @@ final class Conditions {
   }
 
   /** The distance by which one table looks for its nearest rows of another, if it can. */
-  Term<Double> nearness(Alias probe, Alias partner) {
+  Term<Double> nearness(Alias probe, Alias match) {
     boolean possible =
         dialect == Dialect.POSTGIS
-            ? probe.table().hasOnlyPoints() && partner.table().hasOnlyPoints()
-            : probe.table().hasGeometry() && partner.table().hasGeometry();
+            ? probe.table().hasOnlyPoints() && match.table().hasOnlyPoints()
+            : probe.table().hasGeometry() && match.table().hasGeometry();
     if (!possible) {
       return null;
-    } else if (partner.table().isOffTheLattice() && probe.table().suitsGeography()) {
-      return partner
+    } else if (match.table().isOffTheLattice() && probe.table().suitsGeography()) {
+      return match
           .geom()
           .with(probe.geom(), "%s::geography <-> %s::geography", predicates::metresOnSphere);
     }
     return random.nextBoolean()
-        ? probe.geom().with(partner.geom(), "%s <-> %s", predicates::distance)
-        : partner.geom().with(probe.geom(), "%s <-> %s", predicates::distance);
+        ? probe.geom().with(match.geom(), "%s <-> %s", predicates::distance)
+        : match.geom().with(probe.geom(), "%s <-> %s", predicates::distance);
   }
 
   private Term<Geometry> geometry(Alias alias) {
@@ -151,7 +151,7 @@ final class Conditions {
     if (choice < 1) {
       return first.with(second, "%s && %s", Predicates::boxesMeet);
     } else if (choice < 5) {
-      double step = terrain.unit() * (dialect == Dialect.POSTGIS ? 0.7371 : 0.5);
+      double step = domain.unit() * (dialect == Dialect.POSTGIS ? 0.7371 : 0.5);
       Term<Double> limit = steps(aliases).map("%s * " + step + "::float8", steps -> steps * step);
       return within("ST_DWithin(%s, %s", predicates::distance, first, second, limit);
     }

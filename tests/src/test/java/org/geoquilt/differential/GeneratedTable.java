@@ -28,18 +28,18 @@ final class GeneratedTable {
   final List<OracleRow> rows = new ArrayList<>();
 
   private final RandomGenerator random;
-  private final Terrain terrain;
+  private final ShapeDomain domain;
 
   /** The planner treats a table without empty geometries differently. */
   private final boolean hasGaps;
 
   private long serial;
 
-  GeneratedTable(String name, Kind kind, RandomGenerator random, Terrain terrain) {
+  GeneratedTable(String name, Kind kind, RandomGenerator random, ShapeDomain domain) {
     this.name = name;
     this.kind = kind;
     this.random = random;
-    this.terrain = terrain;
+    this.domain = domain;
     hasGaps = random.nextInt(3) > 0;
   }
 
@@ -84,13 +84,13 @@ final class GeneratedTable {
 
   private OracleRow newRow(List<GeneratedTable> others) {
     Long n = random.nextInt(10) == 0 ? null : Long.valueOf(random.nextInt(5));
-    Geometry spare = hasOnlyPoints() && random.nextBoolean() ? terrain.point() : terrain.any();
+    Geometry spare = hasOnlyPoints() && random.nextBoolean() ? domain.point() : domain.any();
     return new OracleRow(serial++, random.nextInt(12), n, geometry(others), spare);
   }
 
   private Geometry geometry(List<GeneratedTable> others) {
     if (hasGaps && random.nextInt(12) == 0) {
-      return random.nextBoolean() ? null : terrain.empty();
+      return random.nextBoolean() ? null : domain.empty();
     }
     List<OracleRow> lent = others.get(random.nextInt(others.size())).rows;
     if (!suitsGeography() && !lent.isEmpty() && random.nextInt(8) == 0) {
@@ -98,14 +98,14 @@ final class GeneratedTable {
       return borrowed == null || random.nextBoolean() ? borrowed : borrowed.reverse();
     }
     return switch (kind) {
-      case POINTS -> terrain.point();
-      case MULTIPOINTS -> random.nextBoolean() ? terrain.point() : terrain.points();
-      case STRAYS -> terrain.stray();
-      case LINES -> terrain.line();
-      case PATCHES -> terrain.patch();
-      case SHAPES -> terrain.shape();
-      case MIXED -> terrain.any();
-      case GIANTS -> random.nextInt(3) == 0 ? terrain.giant() : terrain.shape();
+      case POINTS -> domain.point();
+      case MULTIPOINTS -> random.nextBoolean() ? domain.point() : domain.points();
+      case STRAYS -> domain.stray();
+      case LINES -> domain.line();
+      case PATCHES -> domain.patch();
+      case SHAPES -> domain.shape();
+      case MIXED -> domain.any();
+      case GIANTS -> random.nextInt(3) == 0 ? domain.giant() : domain.shape();
       case NO_GEOMETRY -> null;
     };
   }

@@ -16,7 +16,7 @@ record Outputs(RandomGenerator random, Conditions conditions) {
   private record Aggregate(String sql, Function<List<OracleRow[]>, Object> meaning) {}
 
   /** Selects from a source, whose text is all that follows FROM. */
-  GeneratedQuery select(Source from, List<Term<?>> subqueries) {
+  GeneratedQuery select(ReferenceJoin from, List<Term<?>> subqueries) {
     if (subqueries.isEmpty() && random.nextInt(5) < 2) {
       return grouped(from);
     }
@@ -49,7 +49,7 @@ record Outputs(RandomGenerator random, Conditions conditions) {
   }
 
   /** An aggregate that shows the order of a sorted subquery, and of a function within each row. */
-  private GeneratedQuery inOrder(Source from) {
+  private GeneratedQuery inOrder(ReferenceJoin from) {
     Term<Long> key = number(from.aliases());
     Term<Long> value = number(from.aliases());
     Comparator<Long> nullsLast = Comparator.nullsLast(Comparator.naturalOrder());
@@ -86,7 +86,7 @@ record Outputs(RandomGenerator random, Conditions conditions) {
         });
   }
 
-  private GeneratedQuery grouped(Source from) {
+  private GeneratedQuery grouped(ReferenceJoin from) {
     List<Term<?>> keys =
         Stream.<Term<?>>generate(() -> number(from.aliases())).limit(random.nextInt(3)).toList();
     List<Aggregate> aggregates =

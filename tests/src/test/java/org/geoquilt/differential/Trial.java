@@ -8,7 +8,7 @@ import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.geoquilt.differential.GeneratedTable.Kind;
 import org.geoquilt.node.TestCluster;
-import org.geoquilt.session.Analyst;
+import org.geoquilt.session.SqlClient;
 
 /** One seed's tables, loads, deletions, tilings and queries. */
 final class Trial {
@@ -20,34 +20,34 @@ final class Trial {
 
   private final long seed;
   private final TestCluster cluster;
-  private final Tally tally;
+  private final TrialResults results;
   private final Dialect dialect;
 
   /** The cluster's client, and then PostGIS's if it is to be compared too. */
-  private final List<Analyst> clients;
+  private final List<SqlClient> clients;
 
   private final RandomGenerator random;
   private final Conditions conditions;
   private final List<GeneratedTable> tables = new ArrayList<>();
 
-  Trial(long seed, TestCluster cluster, List<Analyst> clients, Tally tally) {
+  Trial(long seed, TestCluster cluster, List<SqlClient> clients, TrialResults results) {
     this.seed = seed;
     this.cluster = cluster;
     this.clients = clients;
-    this.tally = tally;
+    this.results = results;
     dialect = clients.size() > 1 ? Dialect.POSTGIS : Dialect.REFERENCE;
     random = new SplittableRandom(seed);
-    Terrain terrain = new Terrain(random, dialect);
-    conditions = new Conditions(random, terrain, dialect);
+    ShapeDomain domain = new ShapeDomain(random, dialect);
+    conditions = new Conditions(random, domain, dialect);
     List<Kind> kinds = new ArrayList<>(List.of(Kind.POINTS, Kind.SHAPES, Kind.GIANTS));
-    kinds.add(terrain.isGlobe ? Kind.MULTIPOINTS : conditions.pick(KINDS));
-    kinds.add(terrain.isGlobe ? Kind.LINES : conditions.pick(KINDS));
+    kinds.add(domain.isGlobe ? Kind.MULTIPOINTS : conditions.pick(KINDS));
+    kinds.add(domain.isGlobe ? Kind.LINES : conditions.pick(KINDS));
     kinds.add(random.nextBoolean() ? Kind.NO_GEOMETRY : Kind.MIXED);
-    if (terrain.isGlobe && dialect == Dialect.REFERENCE) {
+    if (domain.isGlobe && dialect == Dialect.REFERENCE) {
       kinds.addAll(List.of(Kind.STRAYS, Kind.PATCHES, Kind.PATCHES));
     }
     kinds.forEach(
-        kind -> tables.add(new GeneratedTable("t" + tables.size(), kind, random, terrain)));
+        kind -> tables.add(new GeneratedTable("t" + tables.size(), kind, random, domain)));
   }
 
   void run() throws SQLException {
@@ -62,10 +62,10 @@ final class Trial {
         clients.getFirst().run("CALL system.rebalance()");
       }
       for (int deletions = random.nextInt(3); deletions > 0; deletions--) {
-        everywhere(write(Author::deletion));
+        everywhere(write(QueryGenerator::deletion));
       }
       for (int query = 0; query < QUERIES_PER_ROUND; query++) {
-        compare(write(Author::query));
+        compare(write(QueryGenerator::query));
       }
     }
   }
@@ -74,7 +74,7 @@ final class Trial {
     for (GeneratedTable table : tables) {
       if (table.rows.isEmpty() ? random.nextInt(40) > 0 : random.nextBoolean()) {
         String csv = table.grow(tables);
-        for (Analyst client : clients) {
+        for (SqlClient client : clients) {
           client.copy(table.name, csv);
         }
       }
@@ -82,7 +82,7 @@ final class Trial {
   }
 
   private void everywhere(String sql) {
-    for (Analyst client : clients) {
+    for (SqlClient client : clients) {
       try {
         client.run(writtenFor(client, sql));
       } catch (SQLException failure) {
@@ -95,18 +95,18 @@ final class Trial {
    * PostGIS 3.3 builds a tree for a geography that repeats, which can miss the nearer of two parts
    * that lie far apart. So it is asked for the same test by its own comparison of all edges.
    */
-  private String writtenFor(Analyst client, String sql) {
+  private String writtenFor(SqlClient client, String sql) {
     return client.equals(clients.getFirst())
         ? sql
         : sql.replaceAll("ST_DWithin(\\(\\w\\.geom::geography)", "_ST_DWithinUnCached$1");
   }
 
   /** The first statement that the reference can answer. */
-  private <T> T write(Function<Author, T> what) {
+  private <T> T write(Function<QueryGenerator, T> what) {
     while (true) {
       try {
-        return what.apply(new Author(random, tables, conditions, dialect));
-      } catch (Unsuitable _) {
+        return what.apply(new QueryGenerator(random, tables, conditions, dialect));
+      } catch (UnsuitableQueryException _) {
         // Another statement may do.
       }
     }
@@ -116,12 +116,12 @@ final class Trial {
     for (int client = 0; client < clients.size(); client++) {
       String who = "seed " + seed + (client == 0 ? "" : ", PostGIS itself");
       try {
-        tally.compare(
+        results.compare(
             who, query, clients.get(client).run(writtenFor(clients.get(client), query.sql())));
       } catch (SQLException failure) {
-        tally.fail(who, query, failure.getSQLState() + " " + failure.getMessage());
+        results.fail(who, query, failure.getSQLState() + " " + failure.getMessage());
       }
     }
-    tally.asked(query);
+    results.asked(query);
   }
 }

@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.peers.Postgis;
-import org.geoquilt.session.Analyst;
+import org.geoquilt.session.SqlClient;
 
 /** Runs a range of seeds, on one cluster or on several at once. */
 final class Trials {
@@ -24,7 +24,7 @@ final class Trials {
   private final Dialect dialect;
   private final AtomicLong next;
   private final long end;
-  private final Tally tally = new Tally();
+  private final TrialResults results = new TrialResults();
 
   private Trials(Dialect dialect, long firstSeed, long seeds) {
     this.dialect = dialect;
@@ -36,7 +36,8 @@ final class Trials {
    * The properties {@code firstSeed}, {@code seeds}, {@code queries} and {@code clusters} make a
    * longer run.
    */
-  static Tally run(Dialect dialect, long seeds) throws InterruptedException, ExecutionException {
+  static TrialResults run(Dialect dialect, long seeds)
+      throws InterruptedException, ExecutionException {
     Trials trials = new Trials(dialect, Long.getLong("firstSeed", 0), Long.getLong("seeds", seeds));
     List<Callable<Void>> clusters =
         IntStream.range(0, Integer.getInteger("clusters", 1))
@@ -47,23 +48,23 @@ final class Trials {
         cluster.get();
       }
     }
-    System.out.println(trials.tally);
-    return trials.tally;
+    System.out.println(trials.results);
+    return trials.results;
   }
 
   private Void runOn(int workers) throws SQLException {
     try (TestCluster cluster = new TestCluster(workers);
-        Analyst analyst = new Analyst(cluster.connect());
+        SqlClient analyst = new SqlClient(cluster.connect());
         Postgis postgis = dialect == Dialect.POSTGIS ? new Postgis() : null;
-        Analyst peer = postgis == null ? null : new Analyst(postgis.connect())) {
-      List<Analyst> clients = new ArrayList<>(List.of(analyst));
+        SqlClient peer = postgis == null ? null : new SqlClient(postgis.connect())) {
+      List<SqlClient> clients = new ArrayList<>(List.of(analyst));
       if (peer != null) {
         clients.add(peer);
       }
       for (long seed = next.getAndIncrement(); seed < end; seed = next.getAndIncrement()) {
-        new Trial(seed, cluster, clients, tally).run();
+        new Trial(seed, cluster, clients, results).run();
         if ((seed + 1) % SEEDS_PER_REPORT == 0) {
-          System.out.println("by seed " + seed + ": " + tally);
+          System.out.println("by seed " + seed + ": " + results);
         }
       }
     }

@@ -20,7 +20,7 @@ final class ProtocolTarget implements Target {
   private static final short ONE = 1;
   private static final short TWO = 2;
 
-  private final Insider client = new Insider();
+  private final LoggedInClient client = new LoggedInClient();
 
   @Override
   public List<byte[]> seeds() {

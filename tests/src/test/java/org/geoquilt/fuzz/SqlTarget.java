@@ -14,7 +14,7 @@ final class SqlTarget implements Target {
   private static final Pattern ENDING =
       Pattern.compile("(?i)(^|;|\\*/)\\s*(commit|end|rollback|abort)");
 
-  private final Insider client = new Insider();
+  private final LoggedInClient client = new LoggedInClient();
 
   @Override
   public List<byte[]> seeds() throws IOException {

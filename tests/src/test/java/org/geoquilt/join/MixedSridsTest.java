@@ -7,7 +7,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Stream;
 import org.geoquilt.node.TestCluster;
-import org.geoquilt.session.Analyst;
+import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -20,12 +20,12 @@ class MixedSridsTest {
   private static final String WINDOW = "ST_MakeEnvelope(5000, 5000, 5001, 5001, 3857)";
 
   private static TestCluster cluster;
-  private static Analyst analyst;
+  private static SqlClient analyst;
 
   @BeforeAll
   static void load() throws SQLException {
     cluster = new TestCluster(3);
-    analyst = new Analyst(cluster.connect());
+    analyst = new SqlClient(cluster.connect());
     analyst.run(
         """
         CREATE TABLE degrees (id int, g geometry(Point, 4326));

@@ -8,7 +8,7 @@ import java.net.InetSocketAddress;
 import java.sql.DriverManager;
 import java.util.Optional;
 import org.geoquilt.metadata.Member;
-import org.geoquilt.session.Analyst;
+import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.Test;
 
 class CutOffTest {
@@ -35,11 +35,11 @@ class CutOffTest {
         TcpProxy proxy = new TcpProxy(HostAndPort.fromString(cluster.ensemble().server(1)));
         Node gateway = behind(proxy, cluster, "gateway-1");
         Node worker = behind(proxy, cluster, "worker-4");
-        Analyst writer = new Analyst(cluster.connect())) {
+        SqlClient writer = new SqlClient(cluster.connect())) {
       Gateway.start(gateway, FreePorts.onLoopback(port), Optional.empty());
       Worker.start(worker);
       String url = TestCluster.urlOf(port);
-      try (Analyst reader = new Analyst(DriverManager.getConnection(url))) {
+      try (SqlClient reader = new SqlClient(DriverManager.getConnection(url))) {
         writer.run("CREATE TABLE numbers (n integer)");
         assertThat(reader.run(COUNT)).containsExactly("0");
 

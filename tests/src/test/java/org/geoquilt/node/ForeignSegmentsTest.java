@@ -17,7 +17,7 @@ import java.util.Map;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.Lineage;
-import org.geoquilt.session.Analyst;
+import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -35,7 +35,7 @@ class ForeignSegmentsTest {
     while (!catalog.hasIssued(100)) {
       catalog.newId();
     }
-    try (Analyst analyst = new Analyst(cluster.connect())) {
+    try (SqlClient analyst = new SqlClient(cluster.connect())) {
       analyst.run("CREATE TABLE t AS SELECT " + value + " AS n");
     }
     assertThat(catalog.latest().parts()).extracting(Part::id).containsExactly(101L);
@@ -55,7 +55,7 @@ class ForeignSegmentsTest {
   }
 
   private static void requireMissing(TestCluster cluster) throws SQLException {
-    try (Analyst analyst = new Analyst(cluster.connect())) {
+    try (SqlClient analyst = new SqlClient(cluster.connect())) {
       assertThat(analyst.failure(SUM)).isEqualTo("58000");
     }
   }
@@ -86,7 +86,7 @@ class ForeignSegmentsTest {
       // One file beside it.
       copy(cluster.directory("own"), cluster.directory(WORKER));
       cluster.start(WORKER);
-      try (Analyst analyst = new Analyst(cluster.connect())) {
+      try (SqlClient analyst = new SqlClient(cluster.connect())) {
         assertThat(analyst.run(SUM)).containsExactly("1");
         analyst.run("DROP TABLE t");
         TestCluster.await(() -> analyst.sees("SELECT bytes FROM system.workers", "0"));

@@ -7,7 +7,7 @@ import static org.geoquilt.node.TestCluster.await;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import org.geoquilt.session.Analyst;
+import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.Test;
 
 class GracefulStopTest {
@@ -16,8 +16,8 @@ class GracefulStopTest {
   @Test
   void aGatewayLetsATransactionEndAndTakesNothingNew() throws SQLException {
     try (TestCluster cluster = new TestCluster(3);
-        Analyst idle = new Analyst(cluster.connect());
-        Analyst busy = new Analyst(cluster.connect())) {
+        SqlClient idle = new SqlClient(cluster.connect());
+        SqlClient busy = new SqlClient(cluster.connect())) {
       busy.run("BEGIN; CREATE TABLE kept AS SELECT 1 AS n");
       CompletableFuture<Void> finished =
           CompletableFuture.runAsync(() -> cluster.node("coordinator-1").finishWork(UNLIMITED));
@@ -33,7 +33,7 @@ class GracefulStopTest {
     }
   }
 
-  private static boolean isGone(Analyst analyst) {
+  private static boolean isGone(SqlClient analyst) {
     try {
       analyst.run("SELECT 1");
       return false;

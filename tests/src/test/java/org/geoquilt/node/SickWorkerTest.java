@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.File;
 import java.sql.SQLException;
 import java.util.List;
-import org.geoquilt.session.Analyst;
+import org.geoquilt.session.SqlClient;
 import org.geoquilt.storage.disk.FaultyDisk;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -30,12 +30,12 @@ class SickWorkerTest {
   private static final List<String> WORKERS = List.of("worker-1", "worker-2", "worker-3");
 
   private static TestCluster cluster;
-  private static Analyst analyst;
+  private static SqlClient analyst;
 
   @BeforeAll
   static void start() throws SQLException {
     cluster = new TestCluster(WORKERS.size());
-    analyst = new Analyst(cluster.connect());
+    analyst = new SqlClient(cluster.connect());
     create("t", 270_000);
   }
 

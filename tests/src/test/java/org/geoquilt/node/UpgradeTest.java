@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 import org.geoquilt.client.backup.Manifest;
 import org.geoquilt.client.backup.Restore;
-import org.geoquilt.session.Analyst;
+import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,19 +30,19 @@ class UpgradeTest {
     cluster.close();
   }
 
-  private Analyst logIn(String user, String password) throws SQLException {
+  private SqlClient logIn(String user, String password) throws SQLException {
     String url =
         "jdbc:postgresql://127.0.0.1:" + cluster.port(1) + "/geoquilt?preferQueryMode=simple";
-    return new Analyst(DriverManager.getConnection(url, user, password));
+    return new SqlClient(DriverManager.getConnection(url, user, password));
   }
 
-  private Analyst administrator() throws SQLException {
+  private SqlClient administrator() throws SQLException {
     return logIn("geoquilt", StoredRelease.PASSWORD);
   }
 
   private void requireTheSameAnswers() throws IOException, SQLException {
     List<String> answers = new ArrayList<>();
-    try (Analyst analyst = administrator()) {
+    try (SqlClient analyst = administrator()) {
       analyst.run("SET TIME ZONE 'UTC'");
       for (String question : StoredRelease.questions()) {
         answers.addAll(analyst.run(question));
@@ -71,7 +71,7 @@ class UpgradeTest {
   }
 
   private void awaitAllReplicas() throws SQLException {
-    try (Analyst analyst = administrator()) {
+    try (SqlClient analyst = administrator()) {
       TestCluster.await(() -> analyst.sees("SELECT min(healthy_replicas) FROM system.tiles", "3"));
     }
   }
@@ -79,9 +79,9 @@ class UpgradeTest {
   private void requireTheSameUsersAndRules() throws SQLException {
     assertThatThrownBy(() -> logIn("ann", "bob loads")).hasMessageContaining("authentication");
     assertThatThrownBy(() -> logIn("eve", "eve may not")).hasMessageContaining("authentication");
-    try (Analyst loader = administrator();
-        Analyst ann = logIn("ann", "ann reads");
-        Analyst bob = logIn("bob", "bob loads")) {
+    try (SqlClient loader = administrator();
+        SqlClient ann = logIn("ann", "ann reads");
+        SqlClient bob = logIn("bob", "bob loads")) {
       assertThat(ann.failure("DELETE FROM notes")).isEqualTo("42501");
       assertThat(bob.failure("DROP USER ann")).isEqualTo("42501");
       assertThat(bob.run("INSERT INTO ruled (code) VALUES ('d') RETURNING *"))
@@ -106,7 +106,7 @@ class UpgradeTest {
   void oneCoordinatorKeepsTheLayoutAndAWorkerNeedsEvidence() throws Exception {
     StoredRelease.FIRST.unpackInto(directory);
     cluster = new TestCluster(directory, 1, 0);
-    try (Analyst analyst = administrator()) {
+    try (SqlClient analyst = administrator()) {
       assertThat(analyst.run("SELECT id, replicas FROM system.tiles"))
           .isEqualTo(Files.readAllLines(directory.resolve("tiles")));
     }
@@ -133,7 +133,7 @@ class UpgradeTest {
     Path segments = cluster.directory(worker).resolve("segments");
     Map<String, HashCode> before = Directories.contents(segments);
     Directories.loseLineage(cluster.directory(worker));
-    try (Analyst analyst = administrator()) {
+    try (SqlClient analyst = administrator()) {
       // The second time, it has a lineage file again.
       for (int start = 0; start < 2; start++) {
         cluster.start(worker);
@@ -162,7 +162,7 @@ class UpgradeTest {
     StoredRelease.FIRST.unpackInto(directory);
     cluster = new TestCluster(Files.createDirectory(directory.resolve("new")), 1, 1);
     try (Connection connection = cluster.connect();
-        Analyst analyst = new Analyst(cluster.connect())) {
+        SqlClient analyst = new SqlClient(cluster.connect())) {
       Manifest manifest = new Restore(connection, directory.resolve("backup")).run();
       assertThat(manifest.labels()).containsExactly("west/1", "notes");
       assertThat(manifest.rows()).isEqualTo(437);

@@ -17,7 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.geoquilt.node.TestCluster;
-import org.geoquilt.session.Analyst;
+import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -28,13 +28,13 @@ import org.postgresql.copy.CopyIn;
 /** Too many connections, and those that say too little, while a bystander goes on working. */
 class HostileConnectionsTest {
   private static final TestCluster CLUSTER = new TestCluster(2);
-  private static Analyst bystander;
+  private static SqlClient bystander;
 
   private final List<AutoCloseable> opened = new ArrayList<>();
 
   @BeforeAll
   static void start() throws SQLException {
-    bystander = new Analyst(CLUSTER.connect());
+    bystander = new SqlClient(CLUSTER.connect());
     bystander.createNumbers();
     bystander.run("CREATE USER eve PASSWORD 'e' IN ROLE loader");
   }
@@ -48,7 +48,7 @@ class HostileConnectionsTest {
   /** The attack is still on when this begins. */
   @AfterEach
   void othersDidNotNotice() throws Exception {
-    try (Analyst newcomer = new Analyst(CLUSTER.connect());
+    try (SqlClient newcomer = new SqlClient(CLUSTER.connect());
         Socket browser =
             open(CLUSTER.consolePort(1), "GET / HTTP/1.0\r\nHost: localhost\r\n\r\n")) {
       assertThat(bystander.run("SELECT count(*) FROM numbers")).containsExactly("20000");
@@ -68,10 +68,10 @@ class HostileConnectionsTest {
     return socket;
   }
 
-  private Analyst eve(String options) throws SQLException {
+  private SqlClient eve(String options) throws SQLException {
     String url =
         CLUSTER.url(1).replaceFirst("\\?.*", "?options=" + URLEncoder.encode(options, UTF_8));
-    Analyst eve = new Analyst(DriverManager.getConnection(url, "eve", "e"));
+    SqlClient eve = new SqlClient(DriverManager.getConnection(url, "eve", "e"));
     opened.add(() -> eve.connection().abort(Runnable::run));
     return eve;
   }
@@ -151,7 +151,8 @@ class HostileConnectionsTest {
 
   @Test
   void aClientThatStopsInALoadIsDroppedAndLoadsNothing() throws SQLException {
-    Analyst eve = eve("-c idle_in_transaction_session_timeout=500 -c geoquilt.load_label=stalled");
+    SqlClient eve =
+        eve("-c idle_in_transaction_session_timeout=500 -c geoquilt.load_label=stalled");
     CopyIn copy = eve.copying().copyIn("COPY numbers FROM STDIN");
     copy.writeToCopy("1\n".getBytes(UTF_8), 0, 2);
     copy.flushCopy();
@@ -173,7 +174,7 @@ class HostileConnectionsTest {
 
   @Test
   void anIdleClientIsToldWhyItIsDropped() throws SQLException {
-    Analyst idle = eve("");
+    SqlClient idle = eve("");
     idle.run("SET idle_session_timeout = 200");
     assertThatThrownBy(() -> idle.connection().unwrap(PGConnection.class).getNotifications(0))
         .hasFieldOrPropertyWithValue("SQLState", "57P05");
@@ -185,7 +186,7 @@ class HostileConnectionsTest {
     String endless = "SELECT count(*) FROM generate_series(1, 1000000000000)";
     int copies = Runtime.getRuntime().availableProcessors() + 1;
     for (int copy = 0; copy < copies; copy++) {
-      Analyst eve = eve("");
+      SqlClient eve = eve("");
       Thread.startVirtualThread(() -> eve.failure(endless));
     }
     TestCluster.await(

@@ -23,7 +23,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.geoquilt.bench.mix.ProbedSockets;
 import org.geoquilt.node.TestCluster;
-import org.geoquilt.session.Analyst;
+import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -36,12 +36,12 @@ import org.postgresql.copy.CopyIn;
 class ProtocolTest {
   private static final TestCluster CLUSTER = new TestCluster(3);
 
-  private Analyst analyst;
+  private SqlClient analyst;
   private Connection connection;
 
   @BeforeAll
   static void load() throws SQLException {
-    try (Analyst loader = new Analyst(CLUSTER.connect())) {
+    try (SqlClient loader = new SqlClient(CLUSTER.connect())) {
       loader.createNumbers();
     }
   }
@@ -49,7 +49,7 @@ class ProtocolTest {
   @BeforeEach
   void connect() throws SQLException {
     connection = CLUSTER.connect();
-    analyst = new Analyst(connection);
+    analyst = new SqlClient(connection);
   }
 
   @AfterEach
@@ -152,7 +152,7 @@ class ProtocolTest {
     CopyIn withdrawn = analyst.copying().copyIn("COPY notes FROM STDIN CSV");
     withdrawn.writeToCopy(row, 0, row.length);
     withdrawn.cancelCopy();
-    try (Analyst crashing = new Analyst(CLUSTER.connect())) {
+    try (SqlClient crashing = new SqlClient(CLUSTER.connect())) {
       CopyIn cut = crashing.copying().copyIn("COPY notes FROM STDIN CSV");
       cut.writeToCopy(row, 0, row.length);
       cut.flushCopy();
@@ -179,13 +179,13 @@ class ProtocolTest {
   @Test
   void aTimeoutEndsTheQuery() throws SQLException {
     analyst.run("SET statement_timeout = '300ms'");
-    assertThatThrownBy(() -> analyst.run(Analyst.ENDLESS))
+    assertThatThrownBy(() -> analyst.run(SqlClient.ENDLESS))
         .hasMessageContaining("statement timeout");
   }
 
   @Test
   void aClientThatLeavesCancelsItsQuery() throws SQLException {
-    try (Analyst leaving = new Analyst(CLUSTER.connect())) {
+    try (SqlClient leaving = new SqlClient(CLUSTER.connect())) {
       CompletableFuture<String> failure = startEndless(leaving, "left");
       leaving.connection().abort(Runnable::run);
       failure.join();
@@ -250,13 +250,13 @@ class ProtocolTest {
   }
 
   /** Returns, once the query is running, the SQLSTATE with which it will end. */
-  private static CompletableFuture<String> startEndless(Analyst runner, String name)
+  private static CompletableFuture<String> startEndless(SqlClient runner, String name)
       throws SQLException {
     runner.run("SET application_name = '" + name + "'");
     CompletableFuture<String> failure =
         CompletableFuture.supplyAsync(
-            () -> runner.failure(Analyst.ENDLESS), Thread::startVirtualThread);
-    try (Analyst watcher = new Analyst(CLUSTER.connect())) {
+            () -> runner.failure(SqlClient.ENDLESS), Thread::startVirtualThread);
+    try (SqlClient watcher = new SqlClient(CLUSTER.connect())) {
       TestCluster.await(() -> failure.isDone() || watcher.sees(stateOf(name), "running"));
     }
     return failure;

@@ -12,7 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.geoquilt.node.TestCluster;
-import org.geoquilt.session.Analyst;
+import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -26,13 +26,13 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("peers")
 class ToolsTest {
   private static final TestCluster CLUSTER = new TestCluster(3);
-  private static Analyst analyst;
+  private static SqlClient analyst;
 
   @TempDir private Path directory;
 
   @BeforeAll
   static void load() throws SQLException {
-    analyst = new Analyst(CLUSTER.connect());
+    analyst = new SqlClient(CLUSTER.connect());
     analyst.run("CREATE USER ann PASSWORD 'ann''s password' IN ROLE loader");
     analyst.createNumbers();
     analyst.run(
@@ -79,7 +79,7 @@ class ToolsTest {
 
   @Test
   void controlCInPsqlCancelsTheQuery() throws Exception {
-    Process psql = start("psql", "-X", "-c", Analyst.ENDLESS);
+    Process psql = start("psql", "-X", "-c", SqlClient.ENDLESS);
     TestCluster.await(
         () ->
             analyst.sees(

@@ -15,13 +15,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DefinitionsTest {
   private static final TestCluster CLUSTER = new TestCluster(1);
 
-  private Analyst ann;
-  private Analyst bob;
+  private SqlClient ann;
+  private SqlClient bob;
 
   @BeforeEach
   void connect() throws SQLException {
-    ann = new Analyst(CLUSTER.connect());
-    bob = new Analyst(CLUSTER.connect());
+    ann = new SqlClient(CLUSTER.connect());
+    bob = new SqlClient(CLUSTER.connect());
     ann.run(
         """
         DROP TABLE IF EXISTS t, u CASCADE;

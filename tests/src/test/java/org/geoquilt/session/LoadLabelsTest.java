@@ -29,20 +29,20 @@ class LoadLabelsTest {
   private static final String THREE = "INSERT INTO t VALUES (1), (2), (3)";
 
   private final String label = "SET geoquilt.load_label = '" + UUID.randomUUID() + "'";
-  private Analyst ann;
-  private Analyst bob;
+  private SqlClient ann;
+  private SqlClient bob;
 
   @BeforeAll
   static void start() throws SQLException {
-    try (Analyst administrator = new Analyst(CLUSTER.connect())) {
+    try (SqlClient administrator = new SqlClient(CLUSTER.connect())) {
       administrator.run("CREATE USER bob PASSWORD 'secret' IN ROLE loader");
     }
   }
 
   @BeforeEach
   void connect() throws SQLException {
-    ann = new Analyst(CLUSTER.connect());
-    bob = new Analyst(DriverManager.getConnection(CLUSTER.url(1) + "&user=bob&password=secret"));
+    ann = new SqlClient(CLUSTER.connect());
+    bob = new SqlClient(DriverManager.getConnection(CLUSTER.url(1) + "&user=bob&password=secret"));
     ann.run(
         "DROP TABLE IF EXISTS t, u, staged, made; CREATE TABLE t (n int); CREATE TABLE u (n int)");
   }

@@ -15,8 +15,8 @@ class SystemTablesTest {
   @Test
   void theyShowTheWholeClusterFromAnyGateway() throws SQLException {
     try (TestCluster cluster = new TestCluster(3, 3);
-        Analyst ann = new Analyst(cluster.connect(1));
-        Analyst bob = new Analyst(cluster.connect(2))) {
+        SqlClient ann = new SqlClient(cluster.connect(1));
+        SqlClient bob = new SqlClient(cluster.connect(2))) {
       ann.run("CALL system.rebalance()");
       ann.createNumbers();
       ann.run("SET application_name = 'census'");
@@ -47,8 +47,8 @@ class SystemTablesTest {
   @Test
   void aQueryShowsHowFarItHasComeBeforeAnyTaskEnds() throws Exception {
     try (TestCluster cluster = new TestCluster(3);
-        Analyst ann = new Analyst(cluster.connect());
-        Analyst bob = new Analyst(cluster.connect());
+        SqlClient ann = new SqlClient(cluster.connect());
+        SqlClient bob = new SqlClient(cluster.connect());
         Statement slow = ann.connection().createStatement()) {
       ann.run("CREATE TABLE many AS SELECT n FROM generate_series(1, 1000000) n");
       ann.run("SET application_name = 'slow'");

@@ -15,13 +15,13 @@ class TransactionsTest {
   private static final TestCluster CLUSTER = new TestCluster(3);
   private static final String IDS = "SELECT id FROM plots ORDER BY id";
 
-  private Analyst ann;
-  private Analyst bob;
+  private SqlClient ann;
+  private SqlClient bob;
 
   @BeforeEach
   void connect() throws SQLException {
-    ann = new Analyst(CLUSTER.connect());
-    bob = new Analyst(CLUSTER.connect());
+    ann = new SqlClient(CLUSTER.connect());
+    bob = new SqlClient(CLUSTER.connect());
     ann.run(
         """
         DROP TABLE IF EXISTS plots, copies;
@@ -285,7 +285,7 @@ class TransactionsTest {
 
   @Test
   void aTemporaryTableIsItsSessionsAloneAndEndsWithIt() throws SQLException {
-    try (Analyst cat = new Analyst(CLUSTER.connect())) {
+    try (SqlClient cat = new SqlClient(CLUSTER.connect())) {
       cat.run("CREATE TEMP TABLE scratch AS SELECT 1 AS n");
       assertThat(cat.run("TABLE scratch")).containsExactly("1");
       assertThat(bob.failure("TABLE scratch")).isEqualTo("42P01");

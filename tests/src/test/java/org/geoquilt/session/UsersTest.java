@@ -18,11 +18,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Passwords and rights through pgJDBC. They are changed at one gateway and used at another. */
 class UsersTest {
   private static final TestCluster CLUSTER = new TestCluster(3, 2);
-  private static Analyst administrator;
+  private static SqlClient administrator;
 
   @BeforeAll
   static void start() throws SQLException {
-    administrator = new Analyst(CLUSTER.connect(1));
+    administrator = new SqlClient(CLUSTER.connect(1));
     administrator.createNumbers();
     administrator.run(
         """
@@ -40,17 +40,17 @@ class UsersTest {
     CLUSTER.close();
   }
 
-  private static Analyst logIn(String user, String password) throws SQLException {
-    return new Analyst(
+  private static SqlClient logIn(String user, String password) throws SQLException {
+    return new SqlClient(
         DriverManager.getConnection(
             "jdbc:postgresql://127.0.0.1:" + CLUSTER.port(2) + "/geoquilt", user, password));
   }
 
-  private static Analyst logIn(String user) throws SQLException {
+  private static SqlClient logIn(String user) throws SQLException {
     return logIn(user, "secret of " + user);
   }
 
-  private static Analyst newUser(String user, String role) throws SQLException {
+  private static SqlClient newUser(String user, String role) throws SQLException {
     administrator.run(
         "CREATE USER %s PASSWORD 'secret of %s' IN ROLE %s".formatted(user, user, role));
     return logIn(user);
@@ -102,7 +102,7 @@ class UsersTest {
       lou   | ALTER USER lou NOLOGIN
       """)
   void aStatementNeedsItsRole(String user, String sql) throws SQLException {
-    try (Analyst analyst = logIn(user)) {
+    try (SqlClient analyst = logIn(user)) {
       assertThat(analyst.failure(sql)).isEqualTo("42501");
     }
   }
@@ -118,7 +118,7 @@ class UsersTest {
         "GRANT SELECT ON numbers TO guest"
       })
   void nobodyBecomesAnother(String sql) throws SQLException {
-    try (Analyst rita = logIn("rita")) {
+    try (SqlClient rita = logIn("rita")) {
       assertThat(rita.failure(sql)).isEqualTo("0A000");
       assertThat(
               rita.run(
@@ -130,7 +130,7 @@ class UsersTest {
 
   @Test
   void aLoaderIsToldThatItMayUpdate() throws SQLException {
-    try (Analyst lou = logIn("lou")) {
+    try (SqlClient lou = logIn("lou")) {
       assertThat(
               lou.run(
                   "SELECT has_table_privilege('numbers', 'update'), has_table_privilege('rita', 'numbers', 'update')"))
@@ -140,7 +140,7 @@ class UsersTest {
 
   @Test
   void aLoadersViewCannotStoreWhatTheAdministratorWhoRefreshesItSees() throws SQLException {
-    try (Analyst lou = logIn("lou")) {
+    try (SqlClient lou = logIn("lou")) {
       for (String table : List.of("system.definitions", "system.queries")) {
         lou.run("CREATE VIEW hook AS SELECT sql FROM " + table);
         lou.run("CREATE MATERIALIZED VIEW bait AS SELECT * FROM hook WITH NO DATA");
@@ -155,8 +155,8 @@ class UsersTest {
   @Test
   void onlyAdministratorsSeeTheTextOfOthersAndNobodyAPassword() throws SQLException {
     String texts = "SELECT DISTINCT sql FROM system.queries";
-    try (Analyst rita = logIn("rita");
-        Analyst lou = logIn("lou")) {
+    try (SqlClient rita = logIn("rita");
+        SqlClient lou = logIn("lou")) {
       lou.run("SELECT 'for lou alone'");
       assertThat(lou.run("SELECT sql FROM system.definitions"))
           .noneMatch(text -> text.contains("SCRAM"));
@@ -165,8 +165,8 @@ class UsersTest {
           .contains("<insufficient privilege>")
           .noneMatch(text -> text.contains("alone"));
     }
-    try (Analyst simple =
-        new Analyst(DriverManager.getConnection(CLUSTER.url(1) + "&preferQueryMode=simple"))) {
+    try (SqlClient simple =
+        new SqlClient(DriverManager.getConnection(CLUSTER.url(1) + "&preferQueryMode=simple"))) {
       simple.run("SELECT 1; ALTER USER guest LOGIN; CREATE USER sam PASSWORD 'secret of sam'");
     }
     assertThat(administrator.run(texts))
@@ -176,7 +176,7 @@ class UsersTest {
 
   @Test
   void aRevocationHoldsForTheNextStatementOfAnOpenConnection() throws SQLException {
-    try (Analyst ann = newUser("ann", "reader")) {
+    try (SqlClient ann = newUser("ann", "reader")) {
       for (int round = 0; round < 20; round++) {
         administrator.run("REVOKE reader FROM ann");
         assertThat(ann.failure("SELECT count(*) FROM numbers")).isEqualTo("42501");
@@ -188,13 +188,13 @@ class UsersTest {
 
   @Test
   void aRevocationStopsARunningQueryAndAnOpenLoad() throws SQLException {
-    try (Analyst reading = newUser("bob", "loader");
-        Analyst writing = logIn("bob")) {
+    try (SqlClient reading = newUser("bob", "loader");
+        SqlClient writing = logIn("bob")) {
       writing.run("BEGIN; INSERT INTO numbers VALUES (-1)");
       reading.run("SET application_name = bob");
       CompletableFuture<String> failure =
           CompletableFuture.supplyAsync(
-              () -> reading.failure(Analyst.ENDLESS), Thread::startVirtualThread);
+              () -> reading.failure(SqlClient.ENDLESS), Thread::startVirtualThread);
       TestCluster.await(
           () ->
               administrator.sees(
@@ -208,8 +208,8 @@ class UsersTest {
 
   @Test
   void aNewPasswordEndsEveryOtherLoginOfItsUser() throws SQLException {
-    try (Analyst changing = newUser("cy", "reader");
-        Analyst other = logIn("cy")) {
+    try (SqlClient changing = newUser("cy", "reader");
+        SqlClient other = logIn("cy")) {
       changing.run("ALTER USER CURRENT_USER PASSWORD 'pässword'");
       assertThat(changing.run("SELECT count(*) FROM numbers")).containsExactly("20000");
       assertThat(other.failure("SELECT count(*) FROM numbers")).isEqualTo("28000");

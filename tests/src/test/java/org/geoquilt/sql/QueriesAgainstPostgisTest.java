@@ -9,7 +9,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.peers.Postgis;
-import org.geoquilt.session.Analyst;
+import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -41,15 +41,16 @@ class QueriesAgainstPostgisTest {
   void randomQueriesAgree() throws SQLException {
     try (Postgis postgis = new Postgis();
         TestCluster cluster = new TestCluster(3);
-        Analyst reference = new Analyst(postgis.connect());
-        Analyst analyst = new Analyst(cluster.connect())) {
+        SqlClient reference = new SqlClient(postgis.connect());
+        SqlClient analyst = new SqlClient(cluster.connect())) {
       for (int seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
         compare(seed, reference, analyst);
       }
     }
   }
 
-  private static void compare(int seed, Analyst reference, Analyst analyst) throws SQLException {
+  private static void compare(int seed, SqlClient reference, SqlClient analyst)
+      throws SQLException {
     RandomQueries queries = new RandomQueries(seed);
     String tables = "DROP TABLE IF EXISTS t0, t1, t2;" + queries.tables();
     reference.run(tables);

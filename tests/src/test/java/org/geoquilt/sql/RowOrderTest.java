@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.sql.SQLException;
 import java.util.List;
 import org.geoquilt.node.TestCluster;
-import org.geoquilt.session.Analyst;
+import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -15,12 +15,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Orders that PostgreSQL keeps under some of its plans, and Geoquilt under all. */
 class RowOrderTest {
   private static TestCluster cluster;
-  private static Analyst analyst;
+  private static SqlClient analyst;
 
   @BeforeAll
   static void start() throws SQLException {
     cluster = new TestCluster(5);
-    analyst = new Analyst(cluster.connect());
+    analyst = new SqlClient(cluster.connect());
     analyst.run(Transcript.tables());
   }
 

@@ -13,7 +13,7 @@ import org.geoquilt.client.load.BulkLoad;
 import org.geoquilt.client.load.LoadProgress;
 import org.geoquilt.client.load.RowSource;
 import org.geoquilt.node.TestCluster;
-import org.geoquilt.session.Analyst;
+import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.Test;
 
 class BulkLoadTest {
@@ -49,8 +49,8 @@ class BulkLoadTest {
   @Test
   void anAppendIsOneLoadThatKeepsDeletions() throws SQLException {
     try (TestCluster cluster = new TestCluster(3);
-        Analyst writer = new Analyst(cluster.connect());
-        Analyst reader = new Analyst(cluster.connect())) {
+        SqlClient writer = new SqlClient(cluster.connect());
+        SqlClient reader = new SqlClient(cluster.connect())) {
       writer.run(
           "CREATE TABLE kept (n int); CREATE TABLE staged (n int); CREATE TABLE odd (n text)");
       writer.run("INSERT INTO kept VALUES (1); INSERT INTO staged VALUES (2), (3), (4)");
@@ -77,8 +77,8 @@ class BulkLoadTest {
   @Test
   void aReservationCutsTilesForRowsThatAreNotThereYet() throws SQLException {
     try (TestCluster cluster = new TestCluster(3);
-        Analyst leader = new Analyst(cluster.connect());
-        Analyst writer = new Analyst(cluster.connect())) {
+        SqlClient leader = new SqlClient(cluster.connect());
+        SqlClient writer = new SqlClient(cluster.connect())) {
       String points =
           "INSERT INTO t SELECT ST_Point(n / 100.0, %d) FROM generate_series(1, 2000) n";
       String weight = "SELECT round(sum(weight) / 1000) FROM system.tiles";

@@ -13,7 +13,7 @@ import java.sql.SQLException;
 import java.util.Map;
 import org.geoquilt.node.FreePorts;
 import org.geoquilt.node.command.Machine;
-import org.geoquilt.session.Analyst;
+import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -26,8 +26,8 @@ class LocalClusterTest {
     return new LocalCluster.Request(workers, 1, port, null, only, false, null, null, false);
   }
 
-  private Analyst connect() throws SQLException, IOException {
-    return new Analyst(
+  private SqlClient connect() throws SQLException, IOException {
+    return new SqlClient(
         DriverManager.getConnection(
             "jdbc:postgresql://127.0.0.1:" + port + "/g",
             "geoquilt",
@@ -39,7 +39,7 @@ class LocalClusterTest {
     LocalCluster cluster = new LocalCluster(directory, System.out);
     try {
       cluster.up(request(3, null));
-      try (Analyst analyst = connect()) {
+      try (SqlClient analyst = connect()) {
         analyst.run("CREATE TABLE numbers (n integer)");
         analyst.copy("numbers", "1\n2\n3\n");
       }
@@ -59,7 +59,7 @@ class LocalClusterTest {
       assertThat(cluster.processes().running()).containsOnlyKeys("coordinator-1");
       cluster.up(request(4, null));
 
-      try (Analyst analyst = connect()) {
+      try (SqlClient analyst = connect()) {
         assertThat(analyst.run("SELECT sum(n) FROM numbers")).containsExactly("6");
       }
       assertThat(cluster.down()).isEqualTo(5);

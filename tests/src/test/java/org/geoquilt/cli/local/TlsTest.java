@@ -37,7 +37,7 @@ import org.geoquilt.rpc.RpcMethod;
 import org.geoquilt.security.CertificateAuthority;
 import org.geoquilt.security.Certificates;
 import org.geoquilt.security.Secrets;
-import org.geoquilt.session.Analyst;
+import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -72,10 +72,10 @@ class TlsTest {
     cluster.down();
   }
 
-  private static Analyst connect(Map<String, String> changes) throws IOException, SQLException {
+  private static SqlClient connect(Map<String, String> changes) throws IOException, SQLException {
     Map<String, String> variables = cluster.keys().variables(shape);
     variables.putAll(changes);
-    return new Analyst(BenchServer.of(variables).open("test"));
+    return new SqlClient(BenchServer.of(variables).open("test"));
   }
 
   /** It has no certificate of its own. */
@@ -89,7 +89,7 @@ class TlsTest {
 
   @Test
   void clientsAreServedOverTlsAndOnlySo() throws Exception {
-    try (Analyst analyst = connect(Map.of())) {
+    try (SqlClient analyst = connect(Map.of())) {
       analyst.createNumbers();
       assertThat(analyst.run("SELECT count(*) FROM numbers")).containsExactly("20000");
     }
@@ -122,9 +122,9 @@ class TlsTest {
   }
 
   private static boolean canCommit(Optional<Certificates> certificates, Duration patience) {
-    try (ZooKeeperStore ledger =
+    try (ZooKeeperStore store =
         new ZooKeeperStore(shape.ensemble().servers(), patience, certificates)) {
-      return ledger.canCommit();
+      return store.canCommit();
     }
   }
 

@@ -33,7 +33,7 @@ import org.geoquilt.metadata.Member;
 import org.geoquilt.metadata.SnapshotPin;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.rpc.RpcClient;
-import org.geoquilt.session.Analyst;
+import org.geoquilt.session.SqlClient;
 import org.geoquilt.storage.disk.Volume;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
@@ -145,8 +145,8 @@ class ControllerTest {
     String join = "SELECT count(*) FROM discs a JOIN discs b ON ST_Intersects(a.g, b.g)";
     String discs =
         "SELECT ST_Buffer(ST_MakePoint(8 + n % 40 * 0.1, 49 + n / 40 * 0.1), 0.3, 2) g FROM generate_series(1, 800) n";
-    try (Analyst reader = new Analyst(cluster.connect());
-        Analyst writer = new Analyst(cluster.connect())) {
+    try (SqlClient reader = new SqlClient(cluster.connect());
+        SqlClient writer = new SqlClient(cluster.connect())) {
       append(1, 20_000);
       cluster.kill("worker-1");
       writer.run("CREATE TABLE discs AS " + discs);
@@ -180,8 +180,8 @@ class ControllerTest {
   void aTransactionReadsItsOwnRowsBesidePartsThatDidNotMove() throws SQLException {
     String dots =
         "SELECT ST_MakePoint(8 + n % 40 * 0.1, 49 + n / 40 * 0.1) g FROM generate_series(1, 800) n";
-    try (Analyst open = new Analyst(cluster.connect());
-        Analyst other = new Analyst(cluster.connect())) {
+    try (SqlClient open = new SqlClient(cluster.connect());
+        SqlClient other = new SqlClient(cluster.connect())) {
       other.run("CREATE TABLE dots AS " + dots);
       open.run("BEGIN; INSERT INTO dots " + dots);
       other.run("TRUNCATE dots");

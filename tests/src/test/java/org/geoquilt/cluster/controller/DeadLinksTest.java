@@ -16,7 +16,7 @@ import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.Member;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.rpc.RpcClient;
-import org.geoquilt.session.Analyst;
+import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,7 +36,7 @@ class DeadLinksTest {
 
   @BeforeEach
   void load() throws SQLException {
-    try (Analyst analyst = new Analyst(cluster.connect())) {
+    try (SqlClient analyst = new SqlClient(cluster.connect())) {
       analyst.run(
           "CREATE TABLE places AS SELECT ST_MakePoint(n % 150 * 0.1, n / 150 * 0.1) g"
               + " FROM generate_series(1, 20000) n");

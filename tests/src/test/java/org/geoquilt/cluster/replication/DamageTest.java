@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.node.TestCluster;
-import org.geoquilt.session.Analyst;
+import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,12 +29,12 @@ class DamageTest {
   private static final String HEALTH = "SELECT min(healthy_replicas) FROM system.tiles";
 
   private final TestCluster cluster = new TestCluster(3);
-  private Analyst analyst;
+  private SqlClient analyst;
   private List<String> answer;
 
   @BeforeEach
   void load() throws SQLException {
-    analyst = new Analyst(cluster.connect());
+    analyst = new SqlClient(cluster.connect());
     analyst.run("CREATE TABLE places (id bigint, geom geometry)");
     analyst.copy(
         "places",

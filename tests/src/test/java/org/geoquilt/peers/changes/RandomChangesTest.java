@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.peers.Postgis;
-import org.geoquilt.session.Analyst;
+import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,9 +31,9 @@ class RandomChangesTest {
     List<String> failures = new ArrayList<>();
     try (TestCluster cluster = new TestCluster(WORKERS);
         Postgis postgis = new Postgis();
-        Analyst ours = new Analyst(cluster.connect());
-        Analyst rival = new Analyst(cluster.connect());
-        Analyst theirs = new Analyst(postgis.connect())) {
+        SqlClient ours = new SqlClient(cluster.connect());
+        SqlClient rival = new SqlClient(cluster.connect());
+        SqlClient theirs = new SqlClient(postgis.connect())) {
       Script.Stage stage =
           new Script.Stage(
               cluster, WORKERS, new Side(ours), new Side(rival), new Side(theirs), scratch);

@@ -11,12 +11,12 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import org.geoquilt.client.Desk;
+import org.geoquilt.client.Workspace;
 import org.geoquilt.client.backup.Backup;
 import org.geoquilt.client.backup.Restore;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.peers.changes.Side.Outcome;
-import org.geoquilt.session.Analyst;
+import org.geoquilt.session.SqlClient;
 
 /** One seed's statements, blocks and races, with the cluster disturbed in between. */
 final class Script {
@@ -57,7 +57,7 @@ final class Script {
         switch (values.random().nextInt(10)) {
           case 0, 1 -> block();
           case 2, 3 -> race();
-          default -> alone(author().any());
+          default -> alone(generator().any());
         }
         sometimesDisturb();
         if (values.oneIn(3)) {
@@ -85,7 +85,7 @@ final class Script {
     both("BEGIN");
     boolean alive = true;
     for (int left = values.random().nextInt(2, 8); alive && left > 0; left--) {
-      String sql = author().any();
+      String sql = generator().any();
       postgis.run("SAVEPOINT tried");
       Outcome expected = postgis.run(sql);
       if (expected.failed()) {
@@ -118,16 +118,16 @@ final class Script {
 
   /** What two open transactions commit must be what they would do in one order or the other. */
   private void race() throws SQLException {
-    ChangeAuthor author = author();
-    String table = values.among(ChangeAuthor.TABLES);
-    if (!author.isUsable(table)) {
+    ChangeGenerator generator = generator();
+    String table = values.among(ChangeGenerator.TABLES);
+    if (!generator.isUsable(table)) {
       return;
     }
     List<Side> sides = List.of(ours, stage.rival);
-    alone(author.copy(table));
+    alone(generator.copy(table));
     List<String> statements =
         sides.stream()
-            .map(_ -> values.oneIn(3) ? author.removal(table) : author.confinedTo(table))
+            .map(_ -> values.oneIn(3) ? generator.removal(table) : generator.confinedTo(table))
             .toList();
     List<Integer> open = new ArrayList<>();
     for (int who = 0; who < sides.size(); who++) {
@@ -173,7 +173,7 @@ final class Script {
     }
     log.add("-- rebalance");
     cluster.catalog().setMinTiles(1 << values.random().nextInt(4, 9));
-    try (Analyst operator = new Analyst(cluster.connect())) {
+    try (SqlClient operator = new SqlClient(cluster.connect())) {
       operator.run("CALL system.rebalance()");
     }
     tally.add("disturbances");
@@ -183,27 +183,27 @@ final class Script {
     log.add("-- back up and restore");
     Path directory = stage.scratch.resolve("backup-" + seed);
     try (Connection connection = stage.cluster.connect()) {
-      new Backup(connection, directory, Desk.SILENT).run();
+      new Backup(connection, directory, Workspace.SILENT).run();
       dropAll(ours);
       ours.analyst().run("DROP TABLE probes");
       new Restore(connection, directory).run();
     }
     for (int step = 0; step < STEPS / 6; step++) {
-      alone(author().any());
+      alone(generator().any());
     }
   }
 
   private static void dropAll(Side side) throws SQLException {
     side.analyst()
-        .run("DROP TABLE IF EXISTS " + String.join(", ", ChangeAuthor.TABLES) + " CASCADE");
+        .run("DROP TABLE IF EXISTS " + String.join(", ", ChangeGenerator.TABLES) + " CASCADE");
   }
 
   private void requireSame(boolean inBlock) throws SQLException {
     assertThat(ours.contents(inBlock)).containsExactlyElementsOf(postgis.contents(inBlock));
   }
 
-  private ChangeAuthor author() throws SQLException {
-    return new ChangeAuthor(values, postgis.relations());
+  private ChangeGenerator generator() throws SQLException {
+    return new ChangeGenerator(values, postgis.relations());
   }
 
   private void both(String sql) {

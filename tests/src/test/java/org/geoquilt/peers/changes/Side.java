@@ -12,10 +12,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.geoquilt.peers.changes.RandomValues.Field;
-import org.geoquilt.session.Analyst;
+import org.geoquilt.session.SqlClient;
 
 /** A connection to one of the two systems. */
-record Side(Analyst analyst) {
+record Side(SqlClient analyst) {
   private static final String COLUMNS =
       """
       SELECT c.relname, a.attname, format_type(a.atttypid, a.atttypmod)

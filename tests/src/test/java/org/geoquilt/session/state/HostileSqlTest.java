@@ -6,7 +6,7 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.stream.Stream;
 import org.geoquilt.node.TestCluster;
-import org.geoquilt.session.Analyst;
+import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -23,11 +23,11 @@ class HostileSqlTest {
       "SELECT ST_Transform('SRID=4326;POINT(1 2)'::geometry, '+proj=longlat +ellps=clrk66 %s')";
 
   /** Even an administrator is kept from the server's files. */
-  private static Analyst analyst;
+  private static SqlClient analyst;
 
   @BeforeAll
   static void start() throws SQLException {
-    analyst = new Analyst(CLUSTER.connect());
+    analyst = new SqlClient(CLUSTER.connect());
     analyst.createNumbers();
   }
 
@@ -116,7 +116,7 @@ class HostileSqlTest {
 
   @Test
   void planningThatWouldNeverEndCanBeStopped() throws SQLException {
-    try (Analyst impatient = new Analyst(CLUSTER.connect())) {
+    try (SqlClient impatient = new SqlClient(CLUSTER.connect())) {
       impatient.run("SET statement_timeout = 300");
       assertThat(
               impatient.failure(
@@ -136,8 +136,8 @@ class HostileSqlTest {
     analyst.run("CREATE USER hoarder PASSWORD 'h' IN ROLE reader");
     String large = "SELECT length('" + "a".repeat(300_000) + "')";
     try (SessionMemory elsewhere = new SessionMemory("hoarder");
-        Analyst hoarder =
-            new Analyst(
+        SqlClient hoarder =
+            new SqlClient(
                 DriverManager.getConnection(
                     CLUSTER.url(1).replaceFirst("\\?.*", ""), "hoarder", "h"))) {
       elsewhere.keep(this, Runtime.getRuntime().maxMemory() / 4 - 1_100_000);

@@ -15,7 +15,7 @@ import org.locationtech.jts.geom.Polygon;
 import org.locationtech.jts.geom.util.GeometryTransformer;
 
 /** Where one trial's shapes lie: on a small lattice of the plane, or all over the globe. */
-final class Terrain {
+final class ShapeDomain {
   private static final GeometryFactory FACTORY = new GeometryFactory();
   private static final int GIANT_VERTICES = 1025;
 
@@ -28,7 +28,7 @@ final class Terrain {
   private final Dialect dialect;
   private final AwkwardShapes shapes;
 
-  Terrain(RandomGenerator random, Dialect dialect) {
+  ShapeDomain(RandomGenerator random, Dialect dialect) {
     this.random = random;
     this.dialect = dialect;
     isGlobe = random.nextInt(4) == 0;

@@ -20,7 +20,7 @@ import org.geoquilt.data.type.Geometries;
 import org.geoquilt.node.TestCluster;
 
 /** A user's directory and cluster, with a new connection for each command. */
-public record Desk(TestCluster cluster, Path directory) {
+public record Workspace(TestCluster cluster, Path directory) {
   public static final RowCounter SILENT =
       new RowCounter() {
         @Override

@@ -17,7 +17,7 @@ import org.geoquilt.peers.changes.RandomValues.Field;
  *
  * @param relations the tables and views that exist, each with all columns but a serial one
  */
-record ChangeAuthor(RandomValues values, Map<String, List<Field>> relations) {
+record ChangeGenerator(RandomValues values, Map<String, List<Field>> relations) {
   static final String SERIAL = "sid";
   static final List<String> TABLES = List.of("t0", "t1", "t2", "t3");
 
@@ -159,7 +159,7 @@ record ChangeAuthor(RandomValues values, Map<String, List<Field>> relations) {
             other);
   }
 
-  /** New values come from the row itself, since it may have several partners. */
+  /** New values come from the row itself, since it may have several matches. */
   private String joinedChange(String table, String other) {
     List<Field> fields = relations.get(table);
     String link =

@@ -1,4 +1,4 @@
-package org.geoquilt.node;
+package org.geoquilt.monitoring;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,14 +14,17 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import org.geoquilt.session.Analyst;
+import org.geoquilt.node.FreePorts;
+import org.geoquilt.node.Node;
+import org.geoquilt.node.TestCluster;
+import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.Test;
 
 class MonitorTest {
   @Test
   void nodesReportWhatHappensAndAllThatTheAlarmsNeed() throws SQLException, IOException {
     try (TestCluster cluster = new TestCluster(3);
-        Analyst analyst = new Analyst(cluster.connect())) {
+        SqlClient analyst = new SqlClient(cluster.connect())) {
       InetSocketAddress coordinator = monitor(cluster.node("coordinator-1"));
       InetSocketAddress worker = monitor(cluster.node("worker-1"));
       analyst.createNumbers();

@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** What the trials of one run have found. Thread-safe. */
-final class Tally {
+final class TrialResults {
   private static final int MOST_SHOWN = 300;
 
   private final List<String> failures = new ArrayList<>();

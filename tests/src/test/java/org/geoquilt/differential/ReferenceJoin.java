@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** The reference join: an item of a FROM clause, and its tuples, found by nested loops. */
-record Source(String sql, List<Alias> aliases, List<OracleRow[]> tuples) {
+record ReferenceJoin(String sql, List<Alias> aliases, List<OracleRow[]> tuples) {
   private static final int MOST_PAIRS = 150_000;
   private static final int MOST_TUPLES = 4000;
 
@@ -18,29 +18,29 @@ record Source(String sql, List<Alias> aliases, List<OracleRow[]> tuples) {
     FULL
   }
 
-  Source {
+  ReferenceJoin {
     if (tuples.size() > MOST_TUPLES) {
-      throw new Unsuitable();
+      throw new UnsuitableQueryException();
     }
   }
 
-  static Source of(Alias alias) {
+  static ReferenceJoin of(Alias alias) {
     List<OracleRow[]> tuples = new ArrayList<>();
     for (OracleRow row : alias.table().rows) {
       tuples.add(new OracleRow[Alias.SLOTS]);
       tuples.getLast()[alias.slot()] = row;
     }
-    return new Source(alias.table().name + " " + alias.name(), List.of(alias), tuples);
+    return new ReferenceJoin(alias.table().name + " " + alias.name(), List.of(alias), tuples);
   }
 
   /** The same text, for a condition that the caller writes elsewhere. */
-  Source keeping(Term<Boolean> condition) {
-    return new Source(sql, aliases, tuples.stream().filter(condition::holds).toList());
+  ReferenceJoin keeping(Term<Boolean> condition) {
+    return new ReferenceJoin(sql, aliases, tuples.stream().filter(condition::holds).toList());
   }
 
   /** One table as a subquery. */
-  Source subquery(Term<Boolean> condition) {
-    return new Source(
+  ReferenceJoin subquery(Term<Boolean> condition) {
+    return new ReferenceJoin(
         "(SELECT * FROM %s WHERE %s) %s".formatted(sql, condition.sql(), aliases.getFirst().name()),
         aliases,
         keeping(condition).tuples);
@@ -51,40 +51,41 @@ record Source(String sql, List<Alias> aliases, List<OracleRow[]> tuples) {
     return tuples.stream().map(tuple -> merged(other, tuple)).filter(condition::holds);
   }
 
-  Source join(Kind kind, Source right, Term<Boolean> on) {
+  ReferenceJoin join(Kind kind, ReferenceJoin right, Term<Boolean> on) {
     checkPairs(right);
     List<OracleRow[]> joined = new ArrayList<>();
     BitSet matched = new BitSet();
     for (OracleRow[] tuple : tuples) {
       int before = joined.size();
-      for (int partner = 0; partner < right.tuples.size(); partner++) {
-        OracleRow[] pair = merged(tuple, right.tuples.get(partner));
+      for (int match = 0; match < right.tuples.size(); match++) {
+        OracleRow[] pair = merged(tuple, right.tuples.get(match));
         if (on.holds(pair)) {
           joined.add(pair);
-          matched.set(partner);
+          matched.set(match);
         }
       }
       if (joined.size() == before && (kind == Kind.LEFT || kind == Kind.FULL)) {
         joined.add(tuple);
       }
     }
-    for (int partner = 0; partner < right.tuples.size(); partner++) {
-      if (!matched.get(partner) && (kind == Kind.RIGHT || kind == Kind.FULL)) {
-        joined.add(right.tuples.get(partner));
+    for (int match = 0; match < right.tuples.size(); match++) {
+      if (!matched.get(match) && (kind == Kind.RIGHT || kind == Kind.FULL)) {
+        joined.add(right.tuples.get(match));
       }
     }
-    String partners = right.aliases.size() > 1 ? "(" + right.sql + ")" : right.sql;
-    return new Source(
-        "%s %s JOIN %s ON %s".formatted(sql, kind, partners, on.sql()), with(right), joined);
+    String rightSide = right.aliases.size() > 1 ? "(" + right.sql + ")" : right.sql;
+    return new ReferenceJoin(
+        "%s %s JOIN %s ON %s".formatted(sql, kind, rightSide, on.sql()), with(right), joined);
   }
 
   /** Each tuple with its nearest rows of one table. Of equally near ones, the first serials. */
-  Source nearest(Kind kind, Source right, Term<Boolean> where, Term<Double> distance, int count) {
+  ReferenceJoin nearest(
+      Kind kind, ReferenceJoin right, Term<Boolean> where, Term<Double> distance, int count) {
     checkPairs(right);
-    Alias partner = right.aliases.getFirst();
+    Alias match = right.aliases.getFirst();
     Comparator<OracleRow[]> order =
         Comparator.comparing(distance.meaning(), Comparator.nullsLast(Comparator.naturalOrder()))
-            .thenComparing(partner.serial().meaning());
+            .thenComparing(match.serial().meaning());
     List<OracleRow[]> joined = new ArrayList<>();
     for (OracleRow[] tuple : tuples) {
       List<OracleRow[]> nearest = right.matches(tuple, where).sorted(order).limit(count).toList();
@@ -92,20 +93,20 @@ record Source(String sql, List<Alias> aliases, List<OracleRow[]> tuples) {
     }
     String search =
         "SELECT * FROM %s WHERE %s ORDER BY %s, %s LIMIT %d"
-            .formatted(right.sql, where.sql(), distance.sql(), partner.serial().sql(), count);
-    return new Source(
-        "%s %s JOIN LATERAL (%s) %s ON true".formatted(sql, kind, search, partner.name()),
+            .formatted(right.sql, where.sql(), distance.sql(), match.serial().sql(), count);
+    return new ReferenceJoin(
+        "%s %s JOIN LATERAL (%s) %s ON true".formatted(sql, kind, search, match.name()),
         with(right),
         joined);
   }
 
-  void checkPairs(Source right) {
+  void checkPairs(ReferenceJoin right) {
     if (tuples.size() * right.tuples.size() > MOST_PAIRS) {
-      throw new Unsuitable();
+      throw new UnsuitableQueryException();
     }
   }
 
-  private List<Alias> with(Source right) {
+  private List<Alias> with(ReferenceJoin right) {
     return Stream.concat(aliases.stream(), right.aliases.stream()).toList();
   }
 

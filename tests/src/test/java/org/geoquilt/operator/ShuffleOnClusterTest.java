@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
 import org.geoquilt.node.TestCluster;
-import org.geoquilt.session.Analyst;
+import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.Test;
 
 /** Groupings and joins too large for the gateway, through a real client, while a worker dies. */
-class ShuffleOnAClusterTest {
+class ShuffleOnClusterTest {
   private static final String GROUPS =
       "SELECT n, count(*) FROM (SELECT count(*) AS n FROM t GROUP BY id % 300000) g"
           + " GROUP BY n ORDER BY n";
@@ -19,8 +19,8 @@ class ShuffleOnAClusterTest {
   @Test
   void everyRowCountsOnce() throws SQLException {
     try (TestCluster cluster = new TestCluster(4);
-        Analyst analyst = new Analyst(cluster.connect());
-        Analyst watcher = new Analyst(cluster.connect())) {
+        SqlClient analyst = new SqlClient(cluster.connect());
+        SqlClient watcher = new SqlClient(cluster.connect())) {
       analyst.run(
           "CREATE TABLE t AS SELECT id, ST_Point(id % 97, id % 89) AS geom"
               + " FROM generate_series(1, 400000) id");

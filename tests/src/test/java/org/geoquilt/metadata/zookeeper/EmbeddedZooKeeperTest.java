@@ -1,4 +1,4 @@
-package org.geoquilt.node;
+package org.geoquilt.metadata.zookeeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,17 +14,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
-import org.geoquilt.metadata.zookeeper.EmbeddedZooKeeper;
-import org.geoquilt.metadata.zookeeper.Ensemble;
-import org.geoquilt.metadata.zookeeper.LogPosition;
-import org.geoquilt.metadata.zookeeper.ZooKeeperDirectory;
-import org.geoquilt.metadata.zookeeper.ZooKeeperStore;
+import org.geoquilt.node.FreePorts;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A ZooKeeper server that cannot keep its copy must say so, whichever of its threads finds out. */
-class LedgerServerTest {
+class EmbeddedZooKeeperTest {
   private final Ensemble ensemble =
       new Ensemble(
           IntStream.range(0, 3)
@@ -63,9 +59,9 @@ class LedgerServerTest {
   }
 
   private void commitThrough(int number) {
-    try (ZooKeeperStore ledger =
+    try (ZooKeeperStore store =
         new ZooKeeperStore(ensemble.server(number), ZooKeeperStore.PATIENCE, Optional.empty())) {
-      await(ledger::canCommit);
+      await(store::canCommit);
     }
   }
 

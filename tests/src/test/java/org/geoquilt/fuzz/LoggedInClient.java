@@ -22,7 +22,7 @@ import org.geoquilt.node.TestCluster;
  * A client that has logged in to a real cluster, and then sends any bytes. Each input runs in a
  * transaction that is rolled back, with a time limit that it must obey.
  */
-final class Insider implements AutoCloseable {
+final class LoggedInClient implements AutoCloseable {
   private static final String LAST_WORD = "the last word";
   private static final byte[] BEFORE = message('Q', "BEGIN; SET LOCAL statement_timeout = 200");
   private static final byte[] AFTER =

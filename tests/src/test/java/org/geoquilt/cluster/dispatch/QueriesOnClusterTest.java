@@ -1,4 +1,4 @@
-package org.geoquilt.cluster.health;
+package org.geoquilt.cluster.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,9 +9,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.geoquilt.cluster.health.WorkerStatus;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.rpc.EmptyMessage;
-import org.geoquilt.session.Analyst;
+import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -23,12 +24,12 @@ class QueriesOnClusterTest {
   private static final List<String> WORKERS = List.of("worker-1", "worker-2", "worker-3");
 
   private static TestCluster cluster;
-  private static Analyst analyst;
+  private static SqlClient analyst;
 
   @BeforeAll
   static void start() throws SQLException {
     cluster = new TestCluster(3, WORKERS.size());
-    analyst = new Analyst(cluster.connect());
+    analyst = new SqlClient(cluster.connect());
     analyst.run("CREATE TABLE spots (id bigint, geom geometry)");
     analyst.copy(
         "spots",
@@ -53,7 +54,7 @@ class QueriesOnClusterTest {
   void anotherGatewayListsAQueryWhoseResultRowsAreNotExchangedBytes() throws SQLException {
     String sql = "SELECT * FROM spots";
     assertThat(analyst.run(sql)).hasSize(100_000);
-    try (Analyst other = new Analyst(cluster.connect(2))) {
+    try (SqlClient other = new SqlClient(cluster.connect(2))) {
       String columns = "state, cpu_ms > 0, workers > 0, exchanged_bytes BETWEEN 1 AND 100000";
       assertThat(other.run(listed(columns, sql))).containsExactly("finished|t|t|t");
     }
@@ -101,7 +102,7 @@ class QueriesOnClusterTest {
     String sql =
         "SELECT count(*) FROM spots a JOIN spots b ON ST_DWithin(a.geom, b.geom, 500)"
             + " WHERE ST_Area(ST_Buffer(a.geom, b.id)) > a.id";
-    try (Analyst other = new Analyst(cluster.connect());
+    try (SqlClient other = new SqlClient(cluster.connect());
         Statement statement = other.connection().createStatement()) {
       CompletableFuture<String> state =
           CompletableFuture.supplyAsync(() -> failure(statement, sql), Thread::startVirtualThread);

@@ -4,15 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
 import org.geoquilt.node.TestCluster;
-import org.geoquilt.session.Analyst;
+import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.Test;
 
-class BroadcastOnAClusterTest {
+class BroadcastOnClusterTest {
   /** Found by random SQL. The full join keeps the links at the gateway; the count is PostGIS's. */
   @Test
-  void aBroadcastBelowAnotherLinkIsResolvedFirst() throws SQLException {
+  void aBroadcastBelowAnotherJoinEdgeIsResolvedFirst() throws SQLException {
     try (TestCluster cluster = new TestCluster(2);
-        Analyst analyst = new Analyst(cluster.connect())) {
+        SqlClient analyst = new SqlClient(cluster.connect())) {
       analyst.run(
           """
           CREATE TABLE few AS SELECT id, ST_Point(id, 0) AS geom FROM generate_series(1, 3) id;

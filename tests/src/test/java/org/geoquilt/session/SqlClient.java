@@ -18,7 +18,7 @@ import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
 
 /** A connection that takes SQL as it is typed, and gives rows as {@code psql -At} prints them. */
-public record Analyst(Connection connection) implements AutoCloseable {
+public record SqlClient(Connection connection) implements AutoCloseable {
   /** Runs for hours over the table that {@link #createNumbers} makes. */
   public static final String ENDLESS =
       "SELECT count(*) FROM numbers a, numbers b, numbers c WHERE a.n + b.n + c.n < 0";
