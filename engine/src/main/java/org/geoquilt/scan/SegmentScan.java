@@ -22,7 +22,7 @@ import org.geoquilt.join.index.SegmentIndex;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.storage.Segment;
-import org.geoquilt.storage.TableSegments.Piece;
+import org.geoquilt.storage.TableSegments.Split;
 
 /** A scan applied to one piece of its table: which rows pass, and their columns. */
 public final class SegmentScan {
@@ -54,7 +54,7 @@ public final class SegmentScan {
       ScanFilter filter,
       Evaluator rest,
       StoredTable table,
-      Piece piece,
+      Split piece,
       TaskContext context) {
     this.scan = scan;
     this.bounds = filter.bounds();

@@ -21,7 +21,7 @@ import org.geoquilt.operator.TaskContext;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.storage.Segment;
 import org.geoquilt.storage.TableSegments;
-import org.geoquilt.storage.TableSegments.Piece;
+import org.geoquilt.storage.TableSegments.Split;
 import org.locationtech.jts.geom.Geometry;
 
 /** What one task sees of one table, across its segments: deleted rows, and giants. */
@@ -48,7 +48,7 @@ public final class StoredTable {
     if (!segment.onlyPoints() && !view.held().contains(segment.coverage())) {
       deleted.or(SegmentIndex.of(segment).absentFrom(segment, view.held()));
     }
-    for (Piece tombstones : view.tombstones()) {
+    for (Split tombstones : view.tombstones()) {
       deleted.or(SegmentIndex.of(segment).deletedBy(segment, tombstones.segment()));
     }
     return deleted;
@@ -64,7 +64,7 @@ public final class StoredTable {
   /** The segments here of the same part as this one. */
   List<Segment> piecesOf(Segment segment) {
     return view.rows().stream()
-        .map(Piece::segment)
+        .map(Split::segment)
         .filter(other -> other.part() == segment.part())
         .toList();
   }

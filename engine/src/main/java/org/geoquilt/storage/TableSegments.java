@@ -13,7 +13,7 @@ import org.geoquilt.geometry.KeyRanges;
  * @param tombstones likewise, the segments with the ids of deleted rows, each present wherever the
  *     row that it deletes is, and with the same home key
  */
-public record TableSegments(KeyRanges held, List<Piece> rows, List<Piece> tombstones) {
+public record TableSegments(KeyRanges held, List<Split> rows, List<Split> tombstones) {
   public static final TableSegments NOTHING =
       new TableSegments(KeyRanges.NONE, List.of(), List.of());
 
@@ -21,5 +21,5 @@ public record TableSegments(KeyRanges held, List<Piece> rows, List<Piece> tombst
    * A segment, and the share of its coverage for which it speaks. A row of it that is not present
    * anywhere in {@code held} must not be used: it may have been deleted, with no tombstone here.
    */
-  public record Piece(Segment segment, KeyRanges ranges) {}
+  public record Split(Segment segment, KeyRanges ranges) {}
 }

@@ -46,7 +46,7 @@ public final class StorageBenchmark {
     try (SegmentStore store = SegmentStore.open(directory)) {
       List<PartRef> parts =
           List.of(load(new Atlas(Double.parseDouble(arguments[1]), 1), store, directory));
-      try (var refs = store.lease()) {
+      try (var refs = store.newRefs()) {
         timeReading(store, parts, refs.view(parts).rows().getFirst().segment());
       }
       store.trim(1, KeyRanges.NONE, 0, () -> {});
@@ -139,7 +139,7 @@ public final class StorageBenchmark {
         "lease and view, once a batch",
         rows,
         (_, _) -> {
-          try (var refs = store.lease()) {
+          try (var refs = store.newRefs()) {
             int pieces = refs.view(parts).rows().size();
             return pieces;
           }

@@ -24,7 +24,7 @@ import org.geoquilt.plan.RemoteProbe;
 import org.geoquilt.scan.StoredColumn;
 import org.geoquilt.scan.StoredTable;
 import org.geoquilt.storage.Segment;
-import org.geoquilt.storage.TableSegments.Piece;
+import org.geoquilt.storage.TableSegments.Split;
 
 /** Answers another worker's {@link RemoteProber}, for the ranges of this task alone. */
 public final class RemoteProbeHandler implements BatchSource {
@@ -57,7 +57,7 @@ public final class RemoteProbeHandler implements BatchSource {
     long[] ids = ((LongVector) question.probes().column(1).flat()).values();
     BitSet located = new BitSet();
     List<Iterator<Batch>> bySegment = new ArrayList<>();
-    for (Piece piece : table.view.rows()) {
+    for (Split piece : table.view.rows()) {
       Segment segment = piece.segment();
       IntArrayList positions = new IntArrayList();
       IntArrayList rows = new IntArrayList();

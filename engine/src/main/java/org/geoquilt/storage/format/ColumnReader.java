@@ -29,16 +29,16 @@ final class ColumnReader {
 
   /** See {@code Segment.read}. */
   Vector read(int[] rows) {
-    RowSelection picked = RowSelection.of(rows);
-    boolean[] isNull = readNulls(picked);
+    RowSelection selection = RowSelection.of(rows);
+    boolean[] isNull = readNulls(selection);
     return switch (type.storage()) {
-      case LONG -> new LongVector(values.read(picked), isNull);
+      case LONG -> new LongVector(values.read(selection), isNull);
       case DOUBLE -> {
         double[] doubles = new double[rows.length];
-        values.readDoubles(picked, doubles);
+        values.readDoubles(selection, doubles);
         yield new DoubleVector(doubles, isNull);
       }
-      case OBJECT -> objects.ids() == null ? readObjects(rows, isNull) : readIds(picked, isNull);
+      case OBJECT -> objects.ids() == null ? readObjects(rows, isNull) : readIds(selection, isNull);
     };
   }
 
@@ -48,12 +48,12 @@ final class ColumnReader {
   }
 
   /** Null if no row can be NULL. */
-  private boolean[] readNulls(RowSelection picked) {
-    if (!picked.padded() && nulls.greatest() == 0) {
+  private boolean[] readNulls(RowSelection selection) {
+    if (!selection.padded() && nulls.greatest() == 0) {
       return null;
     }
-    int[] rows = picked.rows();
-    long[] flags = nulls.read(picked);
+    int[] rows = selection.rows();
+    long[] flags = nulls.read(selection);
     boolean[] isNull = new boolean[rows.length];
     for (int i = 0; i < rows.length; i++) {
       isNull[i] = rows[i] < 0 || flags[i] != 0;
@@ -73,8 +73,8 @@ final class ColumnReader {
     return new ObjectVector(read);
   }
 
-  private Vector readIds(RowSelection picked, boolean[] isNull) {
-    long[] stored = objects.ids().read(picked);
+  private Vector readIds(RowSelection selection, boolean[] isNull) {
+    long[] stored = objects.ids().read(selection);
     int[] ids = new int[stored.length];
     for (int i = 0; i < ids.length; i++) {
       ids[i] = isNull != null && isNull[i] ? -1 : objects.requireEntry(stored[i]);

@@ -93,10 +93,11 @@ final class PackedNumbers implements Numbers {
   }
 
   /** The numbers of these rows; any number for row -1. */
-  long[] read(RowSelection picked) {
-    long[] values = new long[picked.rows().length];
-    if (picked.highest() >= 0) {
-      read(picked.existing(), values.length, picked.lowest(), picked.highest() + 1, values);
+  long[] read(RowSelection selection) {
+    long[] values = new long[selection.rows().length];
+    if (selection.highest() >= 0) {
+      read(
+          selection.existing(), values.length, selection.lowest(), selection.highest() + 1, values);
     }
     return values;
   }
@@ -173,18 +174,18 @@ final class PackedNumbers implements Numbers {
   }
 
   /** The doubles of these rows; any number for row -1. */
-  void readDoubles(RowSelection picked, double[] values) {
-    int count = picked.rows().length;
-    if (bits == Long.SIZE && picked.consecutive()) {
-      Objects.checkFromIndexSize(picked.lowest(), count, size);
+  void readDoubles(RowSelection selection, double[] values) {
+    int count = selection.rows().length;
+    if (bits == Long.SIZE && selection.consecutive()) {
+      Objects.checkFromIndexSize(selection.lowest(), count, size);
       blocks.copy(
-          position(picked.lowest()),
+          position(selection.lowest()),
           Double.BYTES,
           count,
           (page, start, at, n) -> MemorySegment.copy(page, DOUBLE, start, values, at, n));
       return;
     }
-    long[] read = read(picked);
+    long[] read = read(selection);
     for (int i = 0; i < count; i++) {
       values[i] = Double.longBitsToDouble(read[i]);
     }

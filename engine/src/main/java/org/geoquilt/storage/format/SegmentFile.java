@@ -282,9 +282,9 @@ public final class SegmentFile implements Segment {
 
   @Override
   public void readPoints(int[] rows, double[] x, double[] y) {
-    RowSelection picked = RowSelection.of(rows);
-    numbers[MIN_X].readDoubles(picked, x);
-    numbers[MIN_Y].readDoubles(picked, y);
+    RowSelection selection = RowSelection.of(rows);
+    numbers[MIN_X].readDoubles(selection, x);
+    numbers[MIN_Y].readDoubles(selection, y);
   }
 
   @Override

@@ -30,7 +30,7 @@ public final class SegmentRefs implements AutoCloseable {
   private synchronized <T> T retainIntact(
       Supplier<T> retain, Function<T, List<StoredSegment>> retained) {
     if (closed) {
-      throw new IllegalStateException("the lease is closed");
+      throw new IllegalStateException("the references are closed");
     }
     while (true) {
       T result = retain.get();

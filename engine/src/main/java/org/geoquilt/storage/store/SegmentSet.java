@@ -102,8 +102,8 @@ final class SegmentSet {
 
   private Held build(List<PartRef> parts) {
     KeyRanges held = PartRef.held(parts, part -> coverage(of(part)));
-    List<TableSegments.Piece> rows = new ArrayList<>();
-    List<TableSegments.Piece> tombstones = new ArrayList<>();
+    List<TableSegments.Split> rows = new ArrayList<>();
+    List<TableSegments.Split> tombstones = new ArrayList<>();
     List<StoredSegment> used = new ArrayList<>();
     for (PartRef part : parts) {
       KeyRanges unclaimed = held;
@@ -112,7 +112,7 @@ final class SegmentSet {
         unclaimed = unclaimed.minus(share);
         if (!share.isEmpty() && stored.segment().rows() > 0) {
           (part.tombstones() ? tombstones : rows)
-              .add(new TableSegments.Piece(stored.segment(), share));
+              .add(new TableSegments.Split(stored.segment(), share));
           used.add(stored);
         }
       }

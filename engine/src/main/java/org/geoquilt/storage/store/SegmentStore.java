@@ -39,7 +39,7 @@ public final class SegmentStore implements AutoCloseable {
 
   private final SegmentDirectory directory;
   private final long incarnation = new SecureRandom().nextLong();
-  private final SegmentSet holdings = new SegmentSet();
+  private final SegmentSet segmentSet = new SegmentSet();
   private final AtomicInteger writing = new AtomicInteger();
 
   /** Discards that were decided before this catalog version are ignored. */
@@ -50,7 +50,7 @@ public final class SegmentStore implements AutoCloseable {
 
   private SegmentStore(SegmentDirectory directory) {
     this.directory = directory;
-    directory.recover().forEach(holdings::add);
+    directory.recover().forEach(segmentSet::add);
   }
 
   /** Recovers the cluster's segments in a directory, which may be empty, old or absent. */
@@ -76,7 +76,7 @@ public final class SegmentStore implements AutoCloseable {
   public void setAsideStrays(List<PartRef> parts) {
     List<StoredSegment> strays = new ArrayList<>();
     synchronized (this) {
-      parts.forEach(part -> strays.addAll(holdings.removeStrays(part.id(), part.nonce())));
+      parts.forEach(part -> strays.addAll(segmentSet.removeStrays(part.id(), part.nonce())));
     }
     setAside(strays);
   }
@@ -103,7 +103,7 @@ public final class SegmentStore implements AutoCloseable {
 
   private synchronized void tellIfLarge() {
     if (awaiting != null
-        && holdings.all().stream().mapToLong(StoredSegment::bytes).sum() >= awaitedBytes) {
+        && segmentSet.all().stream().mapToLong(StoredSegment::bytes).sum() >= awaitedBytes) {
       awaiting.run();
       awaiting = null;
     }
@@ -113,7 +113,7 @@ public final class SegmentStore implements AutoCloseable {
     return directory.scratch().disk();
   }
 
-  public SegmentRefs lease() {
+  public SegmentRefs newRefs() {
     return new SegmentRefs(this);
   }
 
@@ -127,27 +127,27 @@ public final class SegmentStore implements AutoCloseable {
     List<StoredSegment> all;
     synchronized (this) {
       promise(version);
-      all = retained(holdings.all());
+      all = retained(segmentSet.all());
     }
     quarantineUnless(StoredSegment::isIntact, all);
     all.forEach(StoredSegment::release);
     synchronized (this) {
-      return holdings.inventory(incarnation, directory.quarantinedParts());
+      return segmentSet.inventory(incarnation, directory.quarantinedParts());
     }
   }
 
   /** The keys at which all these parts are held, as far as is known without reading a file. */
   public synchronized KeyRanges held(List<PartRef> parts) {
-    return PartRef.held(parts, part -> SegmentSet.coverage(holdings.of(part)));
+    return PartRef.held(parts, part -> SegmentSet.coverage(segmentSet.of(part)));
   }
 
   /** The highest id of any part here. */
   public synchronized OptionalLong newestPart() {
-    return holdings.all().stream().mapToLong(stored -> stored.segment().part()).max();
+    return segmentSet.all().stream().mapToLong(stored -> stored.segment().part()).max();
   }
 
   public synchronized long bytes() {
-    return holdings.all().stream().mapToLong(StoredSegment::bytes).sum();
+    return segmentSet.all().stream().mapToLong(StoredSegment::bytes).sum();
   }
 
   /** How many segments were found damaged, foreign or of an unknown version since it was opened. */
@@ -157,7 +157,7 @@ public final class SegmentStore implements AutoCloseable {
 
   /** What is here of one part. */
   public Inventory inventoryOf(long part) {
-    try (SegmentRefs refs = lease()) {
+    try (SegmentRefs refs = newRefs()) {
       List<StoredSegment> segments = refs.segments(part);
       long bytes = segments.stream().mapToLong(StoredSegment::bytes).sum();
       return new Inventory(incarnation, bytes, Map.of(part, SegmentSet.coverage(segments)));
@@ -184,13 +184,13 @@ public final class SegmentStore implements AutoCloseable {
     List<StoredSegment> replaced = new ArrayList<>();
     List<StoredSegment> strays;
     synchronized (this) {
-      strays = holdings.removeStrays(added.segment().part(), added.segment().identity().nonce());
-      for (StoredSegment old : holdings.of(added.segment().part())) {
-        if (coverage.contains(old.segment().coverage()) && holdings.remove(old)) {
+      strays = segmentSet.removeStrays(added.segment().part(), added.segment().identity().nonce());
+      for (StoredSegment old : segmentSet.of(added.segment().part())) {
+        if (coverage.contains(old.segment().coverage()) && segmentSet.remove(old)) {
           replaced.add(old);
         }
       }
-      holdings.add(added);
+      segmentSet.add(added);
       tellIfLarge();
     }
     setAside(strays);
@@ -207,7 +207,7 @@ public final class SegmentStore implements AutoCloseable {
   }
 
   private void export(long part, KeyRanges ranges, OutputStream out, Runnable pause) {
-    try (SegmentRefs refs = lease()) {
+    try (SegmentRefs refs = newRefs()) {
       List<StoredSegment> segments = SegmentSet.alike(refs.segments(part));
       KeyRanges coverage = ranges.intersection(SegmentSet.coverage(segments));
       if (!coverage.isEmpty()) {
@@ -232,7 +232,7 @@ public final class SegmentStore implements AutoCloseable {
    * rows.
    */
   public void merge(List<PartRef> parts, long into, KeyRanges ranges, Runnable pause) {
-    try (SegmentRefs refs = lease()) {
+    try (SegmentRefs refs = newRefs()) {
       TableSegments view = refs.view(parts);
       KeyRanges coverage = ranges.intersection(view.held());
       boolean onlyTombstones = parts.stream().allMatch(PartRef::tombstones);
@@ -249,8 +249,8 @@ public final class SegmentStore implements AutoCloseable {
     }
   }
 
-  private static List<SegmentFile> files(List<TableSegments.Piece> pieces) {
-    return pieces.stream().map(piece -> (SegmentFile) piece.segment()).toList();
+  private static List<SegmentFile> files(List<TableSegments.Split> splits) {
+    return splits.stream().map(split -> (SegmentFile) split.segment()).toList();
   }
 
   /**
@@ -259,14 +259,14 @@ public final class SegmentStore implements AutoCloseable {
    * on which this was decided. Calls {@code pause} every few thousand rows.
    */
   public void trim(long part, KeyRanges kept, long version, Runnable pause) {
-    try (SegmentRefs refs = lease()) {
+    try (SegmentRefs refs = newRefs()) {
       List<StoredSegment> excess = RewritePolicy.worthRemoving(refs.segments(part), kept);
       if (kept.intersects(SegmentSet.coverage(excess)) && !isVoid(version)) {
         add(part, out -> export(part, kept, out, pause));
       }
       List<StoredSegment> removed;
       synchronized (this) {
-        removed = isVoid(version) ? List.of() : excess.stream().filter(holdings::remove).toList();
+        removed = isVoid(version) ? List.of() : excess.stream().filter(segmentSet::remove).toList();
       }
       removed.forEach(SegmentStore::retire);
     }
@@ -281,26 +281,26 @@ public final class SegmentStore implements AutoCloseable {
   public void scrub(Runnable pause) {
     List<Long> parts;
     synchronized (this) {
-      parts = holdings.all().stream().map(stored -> stored.segment().part()).distinct().toList();
+      parts = segmentSet.all().stream().map(stored -> stored.segment().part()).distinct().toList();
     }
     for (long part : parts) {
-      try (SegmentRefs refs = lease()) {
+      try (SegmentRefs refs = newRefs()) {
         refs.segments(part).forEach(stored -> stored.verifyAll(pause));
       } catch (SqlException corrupt) {
-        // Closing the lease has set the segment aside.
+        // Closing the references has set the segment aside.
         LOG.warn("scrub: {}", corrupt.getMessage());
       }
     }
   }
 
   synchronized SegmentSet.Held retainView(List<PartRef> parts) {
-    SegmentSet.Held held = holdings.view(parts);
+    SegmentSet.Held held = segmentSet.view(parts);
     held.segments().forEach(StoredSegment::retain);
     return held;
   }
 
   synchronized List<StoredSegment> retainPart(long part) {
-    return retained(holdings.of(part));
+    return retained(segmentSet.of(part));
   }
 
   private static List<StoredSegment> retained(List<StoredSegment> segments) {
@@ -317,7 +317,7 @@ public final class SegmentStore implements AutoCloseable {
 
   void quarantine(StoredSegment stored) {
     synchronized (this) {
-      if (!holdings.remove(stored)) {
+      if (!segmentSet.remove(stored)) {
         return;
       }
     }
@@ -330,13 +330,13 @@ public final class SegmentStore implements AutoCloseable {
     stored.release();
   }
 
-  /** Closes the segments, each once no lease has it. */
+  /** Closes the segments, each once nothing refers to it. */
   @Override
   public void close() {
     List<StoredSegment> all;
     synchronized (this) {
-      all = holdings.all();
-      all.forEach(holdings::remove);
+      all = segmentSet.all();
+      all.forEach(segmentSet::remove);
     }
     all.forEach(StoredSegment::release);
   }

@@ -22,8 +22,8 @@ import org.locationtech.jts.geom.Geometry;
 
 /**
  * One part's rows on their way to the workers, in bounded memory: whenever the buffer is full it is
- * sorted into a <em>run</em>, which is a segment in a {@link Spill}. A worker's segment is the
- * runs, merged within its ranges.
+ * sorted into a <em>run</em>, which is a segment in a {@link SpillStream}. A worker's segment is
+ * the runs, merged within its ranges.
  *
  * <p>One thread adds rows and calls {@link #finish}; after that any number may write segments.
  */
@@ -45,7 +45,7 @@ public final class PartSorter implements AutoCloseable {
   private final Observer observer;
   private final ScratchFile file;
 
-  private final List<Spill> runs = new ArrayList<>();
+  private final List<SpillStream> runs = new ArrayList<>();
   private final FootprintBuilder footprint = new FootprintBuilder();
   private RowBuffer buffer;
   private GeometrySummary summary = GeometrySummary.NONE;
@@ -130,7 +130,7 @@ public final class PartSorter implements AutoCloseable {
     if (buffer.rows() == 0) {
       return;
     }
-    Spill run = new Spill(file);
+    SpillStream run = new SpillStream(file);
     try {
       buffer.writeSorted(part, run);
       run.finish();
@@ -166,8 +166,8 @@ public final class PartSorter implements AutoCloseable {
 
   /** Writes the segment of this part for some ranges. The bytes count only if this returns. */
   public void writeSegment(KeyRanges coverage, OutputStream out) {
-    Spill.BlockBuffer block = new Spill.BlockBuffer();
-    List<Spill.Reader> readers = runs.stream().map(run -> run.reader(block)).toList();
+    SpillStream.BlockBuffer block = new SpillStream.BlockBuffer();
+    List<SpillStream.Reader> readers = runs.stream().map(run -> run.reader(block)).toList();
     try {
       List<SegmentFile> sources =
           readers.stream().map(run -> new SegmentFile(run, "a run of part " + part())).toList();
@@ -182,9 +182,9 @@ public final class PartSorter implements AutoCloseable {
     validate(readers);
   }
 
-  private void validate(List<Spill.Reader> readers) {
+  private void validate(List<SpillStream.Reader> readers) {
     try {
-      readers.forEach(Spill.Reader::validate);
+      readers.forEach(SpillStream.Reader::validate);
     } catch (SqlException e) {
       damage = e;
       throw e;

@@ -75,12 +75,12 @@ public final class SegmentMerger {
     SegmentSchema schema = filled.isEmpty() ? SegmentSchema.TOMBSTONES : filled.getFirst().schema();
     try (ScratchFile file = new ScratchFile(scratch)) {
       RowReferences selection =
-          new SegmentMerger(filled, tombstones, coverage).select(new Spill(file), pause);
+          new SegmentMerger(filled, tombstones, coverage).select(new SpillStream(file), pause);
       SegmentWriter.write(part, schema, coverage, selection, new BlockOutput(out, pause));
     }
   }
 
-  private RowReferences select(Spill order, Runnable pause) {
+  private RowReferences select(SpillStream order, Runnable pause) {
     int selected = 0;
     while (!queue.isEmpty()) {
       int source = queue.firstInt();
@@ -106,7 +106,7 @@ public final class SegmentMerger {
     }
     order.finish();
     MergeOrder ordering =
-        new MergeOrder(selected, order.reader(new Spill.BlockBuffer())::copyLongs);
+        new MergeOrder(selected, order.reader(new SpillStream.BlockBuffer())::copyLongs);
     return new RowReferences(
         sources.stream().map(SegmentFile::fields).toList(), ordering, otherCopies);
   }

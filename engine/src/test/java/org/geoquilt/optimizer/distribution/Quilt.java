@@ -28,7 +28,7 @@ import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.plan.Gather;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.storage.TableSegments;
-import org.geoquilt.storage.TableSegments.Piece;
+import org.geoquilt.storage.TableSegments.Split;
 import org.geoquilt.storage.write.TestSegments;
 
 /**
@@ -87,8 +87,8 @@ public final class Quilt {
   }
 
   /** As around moves: a part may be in several segments, which may cover more than is held. */
-  private List<Piece> pieces(List<TestSegments> parts, KeyRanges held) {
-    List<Piece> pieces = new ArrayList<>();
+  private List<Split> pieces(List<TestSegments> parts, KeyRanges held) {
+    List<Split> pieces = new ArrayList<>();
     for (TestSegments part : parts) {
       KeyRanges first =
           random.nextBoolean()
@@ -96,7 +96,7 @@ public final class Quilt {
               : KeyRanges.of(held.cells().stream().filter(_ -> random.nextBoolean()).toList());
       for (KeyRanges ranges : List.of(first, held.minus(first))) {
         if (!ranges.isEmpty()) {
-          pieces.add(new Piece(part.covering(ranges.union(surplus())), ranges));
+          pieces.add(new Split(part.covering(ranges.union(surplus())), ranges));
         }
       }
     }

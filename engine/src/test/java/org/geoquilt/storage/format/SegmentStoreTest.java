@@ -124,7 +124,7 @@ class SegmentStoreTest {
   void aTrimmedSegmentStaysReadableUnderItsLease() throws IOException {
     add(rows, 1, KeyRanges.ALL);
     KeyRanges kept = RandomRows.ranges(random);
-    try (SegmentRefs refs = store.lease()) {
+    try (SegmentRefs refs = store.newRefs()) {
       TableSegments before = refs.view(List.of(FIRST));
       store.trim(1, kept, 0, () -> {});
       rows.check(before.rows().getFirst().segment());
@@ -194,7 +194,7 @@ class SegmentStoreTest {
   void aWriteThatHidesItsTimeNeverReachesATaskAndIsFoundByTheNext() throws IOException {
     add(rows, 1, KeyRanges.ALL);
     Path file = files().getFirst();
-    try (SegmentRefs refs = store.lease()) {
+    try (SegmentRefs refs = store.newRefs()) {
       Segment segment = refs.view(List.of(FIRST)).rows().getFirst().segment();
       rows.check(segment);
       FileTime modified = Files.getLastModifiedTime(file);
@@ -212,7 +212,7 @@ class SegmentStoreTest {
   void aBlockThatGoesBadAfterItWasCheckedAndEvictedIsNeverServed() throws IOException {
     restart(new BufferPool(2));
     add(rows, 1, KeyRanges.ALL);
-    try (SegmentRefs refs = store.lease()) {
+    try (SegmentRefs refs = store.newRefs()) {
       Segment segment = refs.view(List.of(FIRST)).rows().getFirst().segment();
       rows.check(segment);
       flip(files().getFirst(), 3L * Blocks.BLOCK_BYTES);
@@ -243,7 +243,7 @@ class SegmentStoreTest {
   @Test
   void aFileThatIsCutWhileItIsReadFailsTheTaskAndNotTheProcess() throws IOException {
     add(rows, 1, KeyRanges.ALL);
-    try (SegmentRefs refs = store.lease();
+    try (SegmentRefs refs = store.newRefs();
         FileChannel file = FileChannel.open(files().getFirst(), WRITE)) {
       Segment segment = refs.view(List.of(FIRST)).rows().getFirst().segment();
       file.truncate(100);
@@ -298,14 +298,14 @@ class SegmentStoreTest {
   }
 
   private KeyRanges held(PartRef... parts) {
-    try (SegmentRefs refs = store.lease()) {
+    try (SegmentRefs refs = store.newRefs()) {
       return refs.view(List.of(parts)).held();
     }
   }
 
   private void checkOnlySegment(RandomRows expected, PartRef part) {
-    try (SegmentRefs refs = store.lease()) {
-      List<TableSegments.Piece> pieces = refs.view(List.of(part)).rows();
+    try (SegmentRefs refs = store.newRefs()) {
+      List<TableSegments.Split> pieces = refs.view(List.of(part)).rows();
       assertThat(pieces).hasSize(1);
       expected.check(pieces.getFirst().segment());
     }

@@ -12,7 +12,7 @@ import org.geoquilt.geometry.SpatialForm;
 import org.geoquilt.rpc.RpcMethod;
 import org.geoquilt.rpc.RpcServer;
 import org.geoquilt.storage.Segment;
-import org.geoquilt.storage.TableSegments.Piece;
+import org.geoquilt.storage.TableSegments.Split;
 import org.geoquilt.storage.store.PartRef;
 import org.geoquilt.storage.store.SegmentRefs;
 import org.geoquilt.storage.store.SegmentStore;
@@ -64,7 +64,7 @@ public final class WeightSurvey {
 
   static Sample answer(SegmentStore store, Request request) {
     WeightSurvey survey = new WeightSurvey(request);
-    try (SegmentRefs refs = store.lease()) {
+    try (SegmentRefs refs = store.newRefs()) {
       for (List<PartRef> parts : request.tables) {
         survey.weigh(refs.view(parts).rows(), ROWS * request.detail);
       }
@@ -74,7 +74,7 @@ public final class WeightSurvey {
 
   private record Run(Segment segment, int from, int to) {}
 
-  private void weigh(List<Piece> pieces, int reads) {
+  private void weigh(List<Split> pieces, int reads) {
     List<Run> runs = pieces.stream().flatMap(piece -> runs(piece).stream()).toList();
     long stride = Math.max(1, runs.stream().mapToLong(run -> run.to - run.from).sum() / reads);
     long skip = stride / 2;
@@ -88,7 +88,7 @@ public final class WeightSurvey {
   }
 
   /** The rows whose home is in the ranges. */
-  private List<Run> runs(Piece piece) {
+  private List<Run> runs(Split piece) {
     KeyRanges keys = piece.ranges().intersection(ranges);
     Segment segment = piece.segment();
     return IntStream.range(0, keys.size())
@@ -111,7 +111,7 @@ public final class WeightSurvey {
   }
 
   /** Giants are too few and too heavy to be sampled. */
-  private void weighGiants(Piece piece) {
+  private void weighGiants(Split piece) {
     Segment segment = piece.segment();
     KeyRanges keys = piece.ranges().intersection(ranges);
     for (int row = 0; row < segment.rows(); row++) {

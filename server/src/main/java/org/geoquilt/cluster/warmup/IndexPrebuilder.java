@@ -113,7 +113,7 @@ public final class IndexPrebuilder {
   private void build(
       LikelyJoins joins, BiPredicate<Part, Part> wanted, KeyRanges homes, Runnable checkpoint) {
     long started = System.nanoTime();
-    try (SegmentRefs refs = store.lease()) {
+    try (SegmentRefs refs = store.newRefs()) {
       for (Part part : joins.parts()) {
         List<Segment> partners =
             joins.shapes().stream()
@@ -135,14 +135,14 @@ public final class IndexPrebuilder {
   }
 
   private long rowsHere(Part part) {
-    try (SegmentRefs refs = store.lease()) {
+    try (SegmentRefs refs = store.newRefs()) {
       return segments(refs, part).stream().mapToLong(Segment::rows).sum();
     }
   }
 
   private static List<Segment> segments(SegmentRefs refs, Part part) {
     return refs.view(List.of(part.ref())).rows().stream()
-        .map(TableSegments.Piece::segment)
+        .map(TableSegments.Split::segment)
         .toList();
   }
 }

@@ -119,7 +119,7 @@ public final class TaskService {
     TaskScheduler.Turn turn = stage.scheduler.newTurn(task.queryAgeNanos(), task.narrow());
     WorkerScope scope =
         new WorkerScope(
-            dispatcher, task, call::send, turn, stage.store.lease(), moveIn(task.query()));
+            dispatcher, task, call::send, turn, stage.store.newRefs(), moveIn(task.query()));
     if (!turn.submit(() -> run(task, turn, scope, call), task.depth() > 0 || task.narrow())) {
       scope.close();
       finish(task, scope, call, List.of(), new TaskReply.Unable("it has too many tasks"));

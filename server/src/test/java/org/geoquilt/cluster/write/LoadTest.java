@@ -260,7 +260,7 @@ class LoadTest {
     Map<Long, Long> byRowId = new HashMap<>();
     KeyRanges unread = KeyRanges.ALL;
     for (Worker worker : workers.values()) {
-      try (var refs = worker.store.lease()) {
+      try (var refs = worker.store.newRefs()) {
         TableSegments view = refs.view(parts);
         forEachRow(
             view.rows(),
@@ -275,8 +275,8 @@ class LoadTest {
   }
 
   private static void forEachRow(
-      List<TableSegments.Piece> pieces, BiConsumer<Segment, Integer> action) {
-    for (TableSegments.Piece piece : pieces) {
+      List<TableSegments.Split> pieces, BiConsumer<Segment, Integer> action) {
+    for (TableSegments.Split piece : pieces) {
       IntStream.range(0, piece.segment().rows())
           .filter(row -> piece.ranges().contains(piece.segment().homeKey(row)))
           .forEach(row -> action.accept(piece.segment(), row));

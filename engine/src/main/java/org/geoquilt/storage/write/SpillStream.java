@@ -19,7 +19,7 @@ import org.geoquilt.storage.format.Blocks;
  * Bytes that are written once and then read: on the heap while they are few, and beyond that as
  * blocks of a {@link ScratchFile}, to which nothing else is appended meanwhile.
  */
-final class Spill extends OutputStream {
+final class SpillStream extends OutputStream {
   private static final int HEAP_BYTES = 4 * BLOCK_BYTES;
 
   private final ScratchFile file;
@@ -31,7 +31,7 @@ final class Spill extends OutputStream {
   /** On the heap, or mapped. */
   private MemorySegment whole;
 
-  Spill(ScratchFile file) {
+  SpillStream(ScratchFile file) {
     this.file = file;
   }
 
