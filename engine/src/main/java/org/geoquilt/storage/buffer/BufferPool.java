@@ -7,11 +7,11 @@ import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
-import org.geoquilt.storage.format.Blocks;
 
 /**
- * A bounded number of <em>frames</em> outside the heap, each of which holds one block. They are
- * allocated when first needed, and kept. Thread-safe; no lock is held while a block is read.
+ * A scan-resistant buffer pool: a bounded number of <em>frames</em> outside the heap, each of which
+ * holds one block. They are allocated when first needed, and kept. Thread-safe; no lock is held
+ * while a block is read.
  *
  * <p>Queries scan the same columns over and over. If those do not fit, evicting the least recently
  * used block would always evict the one that is needed soonest. So a new block is a <em>guest</em>,
@@ -22,12 +22,15 @@ public final class BufferPool {
   /** The system property with the size of a process's pool, in MiB. */
   public static final String SIZE_PROPERTY = "geoquilt.buffers";
 
+  /** Also the size of a block in a segment file, so it is part of the stored format. */
+  public static final int FRAME_BYTES = 1 << 16;
+
   private static final int USUAL_MEBIBYTES = 64;
 
   /** Shared by all the stores of this process. */
   public static final BufferPool COMMON =
       new BufferPool(
-          Integer.getInteger(SIZE_PROPERTY, USUAL_MEBIBYTES) * ((1 << 20) / Blocks.BLOCK_BYTES));
+          Integer.getInteger(SIZE_PROPERTY, USUAL_MEBIBYTES) * ((1 << 20) / FRAME_BYTES));
 
   private static final int FRAMES_A_GUEST = 4;
 
@@ -63,7 +66,7 @@ public final class BufferPool {
 
   private MemorySegment takeFrame() {
     MemorySegment frame = reuseFrame();
-    return frame != null ? frame : Arena.global().allocate(Blocks.BLOCK_BYTES, Long.BYTES);
+    return frame != null ? frame : Arena.global().allocate(FRAME_BYTES, Long.BYTES);
   }
 
   /**

@@ -4,7 +4,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
 
 /**
- * One stay in memory of a block that has passed its checksum.
+ * A page that is read optimistically: one stay in memory of a block that has passed its checksum.
  *
  * <p>Nobody pins a page. A reader reads first, and then asks {@link #wasPresent}; if not, the
  * memory may have held another block, and it must read again from a new page. So reading takes no

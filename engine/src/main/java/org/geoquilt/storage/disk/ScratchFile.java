@@ -20,12 +20,11 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.zip.CRC32C;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.storage.store.SegmentDirectory;
 
 /**
- * Numbered strings of bytes in a temporary file, for any number of threads. All that a node spills
- * goes through here. The file is made at the first write and has no name from then on, so not even
- * a crash leaves it behind.
+ * A checksummed spill file: numbered strings of bytes in a temporary file, for any number of
+ * threads. All that a node spills goes through here. The file is made at the first write and has no
+ * name from then on, so not even a crash leaves it behind.
  *
  * <p>As in ZFS, an entry's checksum is kept with the pointer to it, which is in memory. So damage,
  * zeros, a lost write and bytes from another place all fail the read, with XX001. No lock is held
@@ -94,7 +93,7 @@ public final class ScratchFile implements AutoCloseable {
       if (file == null && !closed) {
         Path directory = volume.disk().timed(() -> Files.createDirectories(volume.path()));
         String name = "spill-" + Long.toHexString(ThreadLocalRandom.current().nextLong());
-        Path path = directory.resolve(name + SegmentDirectory.PARTIAL);
+        Path path = directory.resolve(name + Volume.PARTIAL);
         file = volume.disk().open(path, CREATE_NEW, READ, WRITE);
         try {
           mapper = mappable ? FileChannel.open(path) : null;
@@ -170,9 +169,8 @@ public final class ScratchFile implements AutoCloseable {
    * The entries [first, last], unchecked, until this is closed. The caller must {@link #read} those
    * that it uses. For the thread that closes it.
    */
-  @SuppressWarnings("MustBeClosedChecker")
-  public // The arena is closed with this.
-  MemorySegment map(int first, int last) throws IOException {
+  @SuppressWarnings("MustBeClosedChecker") // The arena is closed with this.
+  public MemorySegment map(int first, int last) throws IOException {
     long from = extent(first).position;
     long to = extent(last).position + extent(last).length;
     if (mapper.size() < to) {

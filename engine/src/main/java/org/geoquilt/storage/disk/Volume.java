@@ -4,6 +4,9 @@ import java.nio.file.Path;
 
 /** A directory, which need not exist yet, and the disk through which its files are reached. */
 public record Volume(WatchedDisk disk, Path path) {
+  /** The end of the name of a file that is of no use after a crash. */
+  public static final String PARTIAL = ".partial";
+
   /** On a disk of its own, which nobody checks. */
   public static Volume of(Path path) {
     return new Volume(new WatchedDisk(LocalFile::new), path);

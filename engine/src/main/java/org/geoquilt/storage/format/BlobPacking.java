@@ -11,7 +11,7 @@ import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 
 /**
- * Where strings of bytes lie in a file: entries, end to end.
+ * Offset and dictionary encoding: where strings of bytes lie in a file: entries, end to end.
  *
  * @param dictionary whether rows name their entry in {@code ids}; otherwise each has its own
  * @param starts for each entry, and one past the last, its distance from the offset

@@ -11,9 +11,8 @@ import java.nio.ByteOrder;
 import java.util.zip.CRC32C;
 
 /** Writes the file that {@link Blocks} reads, front to back, so that it can go to a socket. */
-@SuppressWarnings("ByteBufferBackingArray")
-public // Every buffer here is allocated here.
-final class BlockOutput {
+@SuppressWarnings("ByteBufferBackingArray") // Every buffer here is allocated here.
+public final class BlockOutput {
   private final OutputStream out;
   private final Runnable afterBlock;
   private final ByteBuffer block = littleEndian(Blocks.BLOCK_BYTES);

@@ -23,10 +23,11 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.runtime.HeapGuard;
 import org.geoquilt.storage.buffer.BlockSource;
+import org.geoquilt.storage.buffer.BufferPool;
 import org.geoquilt.storage.buffer.Page;
 
 /**
- * The bytes of a segment file, with the checks that make them safe to read.
+ * Block checksums: the bytes of a segment file, with the checks that make them safe to read.
  *
  * <pre>
  * File    := Body Footer Trailer                      little-endian throughout
@@ -51,7 +52,7 @@ public final class Blocks {
   static final int MAGIC = 0x47535147;
 
   static final int VERSION = 2;
-  public static final int BLOCK_BYTES = 1 << 16;
+  public static final int BLOCK_BYTES = BufferPool.FRAME_BYTES;
   private static final int IN_BLOCK = BLOCK_BYTES - 1;
   static final int TRAILER_BYTES = 16;
   private static final int BLOCK_SHIFT = Integer.numberOfTrailingZeros(BLOCK_BYTES);

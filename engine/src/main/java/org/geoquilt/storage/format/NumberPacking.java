@@ -4,8 +4,9 @@ import java.io.IOException;
 import java.util.function.IntToLongFunction;
 
 /**
- * Where and how numbers lie in a file: each as its distance from the least, in a lane of 0, 1, 4,
- * 8, 16 or 32 bits, or else whole in 64. Lanes fill 64-bit words from the low end.
+ * Frame-of-reference bit packing: where and how numbers lie in a file: each as its distance from
+ * the least, in a lane of 0, 1, 4, 8, 16 or 32 bits, or else whole in 64. Lanes fill 64-bit words
+ * from the low end.
  *
  * <p>In lanes of 4 to 32 bits the top bit is always clear. That guard bit lets one subtraction
  * compare all the lanes of a word.

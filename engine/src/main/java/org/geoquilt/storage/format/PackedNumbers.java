@@ -10,8 +10,9 @@ import java.util.Objects;
 import org.geoquilt.storage.buffer.Page;
 
 /**
- * Numbers in a segment file. These are the hot loops of every query: each copies the lanes that it
- * needs to an array, and then runs without a branch on the data. {@link #get} is their plain twin.
+ * Scans of bit-packed values, a word at a time: numbers in a segment file. These are the hot loops
+ * of every query: each copies the lanes that it needs to an array, and then runs without a branch
+ * on the data. {@link #get} is their plain twin.
  */
 final class PackedNumbers implements Numbers {
   /** Copying this much for each wanted row costs less than reading the rows one by one. */

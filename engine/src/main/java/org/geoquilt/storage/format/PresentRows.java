@@ -6,7 +6,7 @@ import java.lang.foreign.MemorySegment;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.KeyRanges;
 
-/** Walks, in order, the rows of a segment that are present in some key ranges. */
+/** A cursor: walks, in order, the rows of a segment that are present in some key ranges. */
 public final class PresentRows {
   private static final int AHEAD = 256;
 

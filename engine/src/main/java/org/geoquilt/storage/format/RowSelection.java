@@ -3,7 +3,7 @@ package org.geoquilt.storage.format;
 import java.util.Arrays;
 
 /**
- * Rows that are about to be read, and what one pass over them shows.
+ * A selection vector: rows that are about to be read, and what one pass over them shows.
  *
  * @param lowest of the rows that are not -1
  * @param highest -1 if there is no such row

@@ -4,8 +4,9 @@ import java.util.List;
 import org.geoquilt.geometry.SpatialForm;
 
 /**
- * Rows as they are stored: a fixed set of fields for identity and place, then three fields for each
- * column. A field that a table does not use is constant or blank, and takes no room.
+ * The columnar layout: rows as they are stored: a fixed set of fields for identity and place, then
+ * three fields for each column. A field that a table does not use is constant or blank, and takes
+ * no room.
  */
 public record SegmentFields(List<? extends Numbers> numbers, List<? extends Blobs> blobs) {
   public static final int ROW_ID = 0;

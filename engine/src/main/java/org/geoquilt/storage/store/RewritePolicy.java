@@ -5,10 +5,10 @@ import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.storage.Segment;
 
 /**
- * Decides whether rows that have moved away are worth a rewrite. In a large cluster any move takes
- * a tile or two from nearly every worker. If each then rewrote all that it has, and lost its join
- * indexes, a move would cost as much as a load. So a large segment keeps a small surplus, until
- * more has gone or its part is merged.
+ * A garbage threshold: decides whether rows that have moved away are worth a rewrite. In a large
+ * cluster any move takes a tile or two from nearly every worker. If each then rewrote all that it
+ * has, and lost its join indexes, a move would cost as much as a load. So a large segment keeps a
+ * small surplus, until more has gone or its part is merged.
  */
 final class RewritePolicy {
   /** Rewriting this much takes about half a second. */

@@ -34,9 +34,8 @@ import org.slf4j.LoggerFactory;
  * that is not of the part with its id becomes {@code *.stray}. That, and a file of another cluster,
  * format version or name, is never touched.
  */
-public final class SegmentDirectory {
+final class SegmentDirectory {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentDirectory.class);
-  public static final String PARTIAL = ".partial";
   private static final String SEGMENT = ".segment";
   private static final String CORRUPT = ".corrupt";
   private static final String STRAY = ".stray";
@@ -89,7 +88,7 @@ public final class SegmentDirectory {
       for (Path file : files.sorted().toList()) {
         if (file.toString().endsWith(SEGMENT)) {
           segments.add(file);
-        } else if (file.toString().endsWith(PARTIAL)) {
+        } else if (file.toString().endsWith(Volume.PARTIAL)) {
           disk.delete(file);
         } else if (file.toString().endsWith(CORRUPT)) {
           quarantined.add(file);
@@ -157,7 +156,7 @@ public final class SegmentDirectory {
   /** Makes or replaces the file, unless the content writes nothing or the check throws. */
   boolean write(Path finished, SegmentStore.Content content, Consumer<SegmentFile> check)
       throws IOException {
-    Path partial = withExtension(finished, PARTIAL);
+    Path partial = withExtension(finished, Volume.PARTIAL);
     try {
       try (SyncingOutput out = new SyncingOutput(disk, partial)) {
         content.writeTo(out);

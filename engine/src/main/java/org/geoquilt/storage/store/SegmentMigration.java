@@ -24,10 +24,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Adopts the segments of release 0.1, which do not say whose they are. The caller must have
- * evidence that the directory is this cluster's, and each file must agree with what the catalog
- * knows of its part, and with that part's other files. One is replaced at a time, by a rename, so
- * this may be killed and begun again at any point.
+ * An in-place migration: adopts the segments of release 0.1, which do not say whose they are. The
+ * caller must have evidence that the directory is this cluster's, and each file must agree with
+ * what the catalog knows of its part, and with that part's other files. One is replaced at a time,
+ * by a rename, so this may be killed and begun again at any point.
  */
 public final class SegmentMigration {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentMigration.class);

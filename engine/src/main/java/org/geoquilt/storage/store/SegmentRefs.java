@@ -6,7 +6,10 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.geoquilt.storage.TableSegments;
 
-/** Keeps the segments that a task reads open, even if they are deleted meanwhile. Thread-safe. */
+/**
+ * Reference counting: keeps the segments that a task reads open, even if they are deleted
+ * meanwhile. Thread-safe.
+ */
 public final class SegmentRefs implements AutoCloseable {
   private final SegmentStore store;
   private final List<StoredSegment> segments = new ArrayList<>();

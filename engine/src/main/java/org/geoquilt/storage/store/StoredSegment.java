@@ -16,7 +16,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A segment file that is open for as long as its store or any lease refers to it.
+ * A reference-counted segment file: open for as long as its store or any {@link SegmentRefs} has
+ * it.
  *
  * <p>No answer depends on noticing that the file has changed, since {@link PooledFile} serves only
  * checked copies. Its status is looked at before every task all the same, so that a file that was

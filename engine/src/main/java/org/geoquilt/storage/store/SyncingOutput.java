@@ -11,8 +11,9 @@ import org.geoquilt.storage.disk.DiskFile;
 import org.geoquilt.storage.disk.WatchedDisk;
 
 /**
- * Writes a new file, and syncs it every so often. A slow disk then slows the sender down as it
- * goes, rather than keeping it waiting at the end for so long that the disk seems to hang.
+ * Incremental fsync: writes a new file, and syncs it every so often. A slow disk then slows the
+ * sender down as it goes, rather than keeping it waiting at the end for so long that the disk seems
+ * to hang.
  */
 final class SyncingOutput extends OutputStream {
   private static final long SYNC_BYTES = 1 << 25;

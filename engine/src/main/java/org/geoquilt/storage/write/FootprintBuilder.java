@@ -8,7 +8,10 @@ import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.Presence;
 
-/** Collects keys into a few ranges that hold them all, by closing the narrowest gaps. */
+/**
+ * Range coalescing: collects keys into a few ranges that hold them all, by closing the narrowest
+ * gaps.
+ */
 public final class FootprintBuilder {
   /** Every part's footprint is in the catalog, and travels with tasks. */
   private static final int MAX_RANGES = 8;

@@ -1,8 +1,8 @@
 package org.geoquilt.storage.write;
 
 /**
- * For each row of a {@link RowReferences}, its {@linkplain Selection#entry entry}. They are fetched
- * a chunk at a time, since every field is written in one pass over them. For one thread.
+ * For each row of a {@link RowReferences}, its {@linkplain RowReferences#entry entry}. They are
+ * fetched a chunk at a time, since every field is written in one pass over them. For one thread.
  */
 final class MergeOrder {
   /** Writes the entries [from, to) to an array, from this place on. */

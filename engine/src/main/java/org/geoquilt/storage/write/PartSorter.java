@@ -21,9 +21,9 @@ import org.geoquilt.storage.format.SegmentFile;
 import org.locationtech.jts.geom.Geometry;
 
 /**
- * One part's rows on their way to the workers, in bounded memory: whenever the buffer is full it is
- * sorted into a <em>run</em>, which is a segment in a {@link SpillStream}. A worker's segment is
- * the runs, merged within its ranges.
+ * An external merge sort: one part's rows on their way to the workers, in bounded memory: whenever
+ * the buffer is full it is sorted into a <em>run</em>, which is a segment in a {@link SpillStream}.
+ * A worker's segment is the runs, merged within its ranges.
  *
  * <p>One thread adds rows and calls {@link #finish}; after that any number may write segments.
  */

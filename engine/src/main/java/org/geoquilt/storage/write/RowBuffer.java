@@ -38,7 +38,10 @@ import org.geoquilt.storage.format.FragmentCodec;
 import org.geoquilt.storage.format.SegmentFields;
 import org.locationtech.jts.geom.Geometry;
 
-/** Rows on the heap, in the order of their arrival, until they are sorted into a segment. */
+/**
+ * A sort buffer: rows on the heap, in the order of their arrival, until they are sorted into a
+ * segment.
+ */
 final class RowBuffer {
   private final SegmentSchema schema;
   private final NumberBuffer[] numbers;

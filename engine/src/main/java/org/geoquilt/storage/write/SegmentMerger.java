@@ -21,8 +21,8 @@ import org.geoquilt.storage.format.PresentRows;
 import org.geoquilt.storage.format.SegmentFile;
 
 /**
- * Makes one segment of several: every row that is present in the new coverage, once, unless a
- * tombstone names it. The heap that this takes does not grow with the rows.
+ * A k-way merge: makes one segment of several: every row that is present in the new coverage, once,
+ * unless a tombstone names it. The heap that this takes does not grow with the rows.
  */
 public final class SegmentMerger {
   private final List<SegmentFile> sources;

@@ -16,8 +16,8 @@ import org.geoquilt.storage.disk.ScratchFile;
 import org.geoquilt.storage.format.Blocks;
 
 /**
- * Bytes that are written once and then read: on the heap while they are few, and beyond that as
- * blocks of a {@link ScratchFile}, to which nothing else is appended meanwhile.
+ * A spilling buffer: bytes that are written once and then read: on the heap while they are few, and
+ * beyond that as blocks of a {@link ScratchFile}, to which nothing else is appended meanwhile.
  */
 final class SpillStream extends OutputStream {
   private static final int HEAP_BYTES = 4 * BLOCK_BYTES;
