@@ -9,17 +9,18 @@ import org.geoquilt.geometry.PackedRTree;
 import org.geoquilt.geometry.SpatialForm;
 import org.geoquilt.join.index.BlockSummary;
 import org.geoquilt.join.index.JoinIndex;
-import org.geoquilt.join.index.SegmentIndex;
 import org.geoquilt.join.probe.FilteredSegmentIndex;
 import org.geoquilt.join.probe.GeometryIndex;
 import org.geoquilt.join.probe.SideIndex;
+import org.geoquilt.scan.BlockFilter;
+import org.geoquilt.scan.SegmentIndex;
 import org.geoquilt.scan.SegmentScan;
 
 /**
  * Tells which groups of a scan's rows may have a partner by one link, before any of them is read.
  * Where a join index has been built it knows exactly. Elsewhere the partners' boxes decide.
  */
-public final class RuntimeFilter {
+public final class RuntimeFilter implements BlockFilter {
   private static final int BLOCKS_A_WORD = Long.SIZE / BlockSummary.GROUPS;
 
   private final SpatialJoinOperator link;
@@ -38,6 +39,7 @@ public final class RuntimeFilter {
   }
 
   /** Clears most of the groups of a piece's rows that have no partner, and no other. */
+  @Override
   public void narrow(SegmentScan piece, BitSet groups) {
     List<JoinIndex.Lookup> indexes = link.pointIndexes(piece.geometry(new int[0]));
     BitSet missed = (BitSet) groups.clone();
@@ -83,7 +85,8 @@ public final class RuntimeFilter {
         int end = (block + 1) * BlockSummary.GROUPS;
         BlockSummary known = index.touched(block);
         if (known != null) {
-          long live = Integer.toUnsignedLong(known.byLive((FilteredSegmentIndex) partner.layer()));
+          long live =
+              Integer.toUnsignedLong(known.byLive(((FilteredSegmentIndex) partner.layer()).live));
           touched[block / BLOCKS_A_WORD] |= live << (block % BLOCKS_A_WORD * BlockSummary.GROUPS);
           unindexed.clear(group, end);
         }

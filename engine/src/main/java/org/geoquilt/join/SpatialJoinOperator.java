@@ -12,10 +12,9 @@ import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.PointTree.Where;
 import org.geoquilt.join.index.JoinIndex;
-import org.geoquilt.join.index.SegmentIndex;
+import org.geoquilt.join.index.PairList;
 import org.geoquilt.join.probe.BatchIndex;
 import org.geoquilt.join.probe.EnvelopeExpansion;
-import org.geoquilt.join.probe.PairList;
 import org.geoquilt.join.probe.Refinement;
 import org.geoquilt.join.probe.SideIndex;
 import org.geoquilt.join.probe.SridCheck;
@@ -25,6 +24,7 @@ import org.geoquilt.operator.hashjoin.JoinOutput;
 import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.JoinSide;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.scan.SegmentIndex;
 import org.geoquilt.scan.StoredColumn;
 import org.geoquilt.storage.Segment;
 
@@ -149,11 +149,7 @@ public final class SpatialJoinOperator implements AutoCloseable {
         segment ->
             partners().stream()
                 .map(layer -> layer.piece().segment)
-                .map(
-                    shapes ->
-                        SegmentIndex.of(segment)
-                            .joinIndex(segment, shapes, where)
-                            .use(probes, shapes, context))
+                .map(shapes -> JoinIndex.of(segment, shapes, where).use(probes, shapes, context))
                 .toList());
   }
 

@@ -89,7 +89,7 @@ final class SubjoinSide implements SideIndex {
     }
     IntArrayList alive = new IntArrayList();
     for (int row : rows) {
-      if (layer.isLive(row)) {
+      if (layer.live.contains(row)) {
         alive.add(row);
       }
     }
@@ -107,7 +107,9 @@ final class SubjoinSide implements SideIndex {
   private int[] unknownAmong(int[] rows) {
     IntArrayList unknown = new IntArrayList();
     for (int i = 0; i < rows.length; i++) {
-      if ((i == 0 || rows[i] != rows[i - 1]) && layer.isLive(rows[i]) && !placed.get(rows[i])) {
+      if ((i == 0 || rows[i] != rows[i - 1])
+          && layer.live.contains(rows[i])
+          && !placed.get(rows[i])) {
         unknown.add(rows[i]);
       }
     }
@@ -124,7 +126,7 @@ final class SubjoinSide implements SideIndex {
     }
     for (int row : rows) {
       if (!placed.get(row)) {
-        layer.drop(row);
+        layer.live.remove(row);
       }
     }
   }

@@ -17,8 +17,6 @@ import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.PackedRTree;
-import org.geoquilt.join.RuntimeFilter;
-import org.geoquilt.join.index.SegmentIndex;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.storage.Segment;
@@ -149,14 +147,14 @@ public final class SegmentScan {
         : RowNumbers.take(rows, rest.select(batch(rows)));
   }
 
-  /** The rows whose home is in the ranges, less most of those that miss any of the covers. */
-  public RowRanges atHome(KeyRanges homes, List<RuntimeFilter> covers) {
+  /** The rows whose home is in the ranges, less most of those that any of the filters rules out. */
+  public RowRanges atHome(KeyRanges homes, List<? extends BlockFilter> filters) {
     RowRanges spans = atHome(homes);
-    if (covers.isEmpty()) {
+    if (filters.isEmpty()) {
       return spans;
     }
     BitSet groups = spans.groups(GROUP_ROWS);
-    covers.forEach(cover -> cover.narrow(this, groups));
+    filters.forEach(filter -> filter.narrow(this, groups));
     return spans.within(groups, GROUP_ROWS);
   }
 

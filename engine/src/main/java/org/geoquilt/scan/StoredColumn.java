@@ -14,7 +14,6 @@ import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.PackedRTree;
 import org.geoquilt.geometry.PointTree;
 import org.geoquilt.geometry.SpatialForm;
-import org.geoquilt.join.index.SegmentIndex;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.storage.Segment;
 

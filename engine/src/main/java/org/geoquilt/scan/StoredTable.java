@@ -16,7 +16,6 @@ import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.PreparedFragment;
 import org.geoquilt.geometry.PreparedShape;
 import org.geoquilt.geometry.SpatialForm;
-import org.geoquilt.join.index.SegmentIndex;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.storage.Segment;

@@ -2,7 +2,7 @@ package org.geoquilt.join.index;
 
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import java.util.Arrays;
-import org.geoquilt.join.probe.FilteredSegmentIndex;
+import org.geoquilt.scan.LiveRows;
 import org.geoquilt.scan.SegmentScan;
 
 /**
@@ -25,10 +25,10 @@ public final class BlockSummary {
   }
 
   /** A bit for each group in which some row touches a live shape. */
-  public int byLive(FilteredSegmentIndex layer) {
+  public int byLive(LiveRows liveShapes) {
     int live = 0;
     for (int i = 0; i < shapes.length; i++) {
-      live |= groups[i] & -layer.liveBit(shapes[i]);
+      live |= groups[i] & -liveShapes.bit(shapes[i]);
     }
     return live;
   }

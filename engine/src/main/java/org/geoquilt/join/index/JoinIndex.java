@@ -1,6 +1,9 @@
 package org.geoquilt.join.index;
 
+import com.google.common.collect.MapMaker;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.geoquilt.data.vector.RowNumbers;
@@ -8,6 +11,7 @@ import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.PointTree.Where;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.operator.memory.MemoryBudget;
+import org.geoquilt.scan.SegmentIndex;
 import org.geoquilt.scan.StoredColumn;
 import org.geoquilt.storage.Segment;
 
@@ -29,6 +33,10 @@ public final class JoinIndex {
 
   private static final int UNSEEN = 0;
   private static final int UNAVAILABLE = -1;
+
+  /** By the segment of probes, and then that of shapes. An index goes when either does. */
+  private static final Map<Segment, Map<Segment, Map<Where, JoinIndex>>> ALL =
+      new MapMaker().weakKeys().makeMap();
 
   /** Rows that are the same above this bit are in one block. */
   public final int blockShift;
@@ -58,6 +66,12 @@ public final class JoinIndex {
     blocks = new JoinIndexBlock[accounts.length];
     touched = new BlockSummary[accounts.length];
     space.add(this);
+  }
+
+  public static JoinIndex of(Segment probes, Segment shapes, Where where) {
+    return ALL.computeIfAbsent(probes, _ -> new MapMaker().weakKeys().makeMap())
+        .computeIfAbsent(shapes, _ -> new ConcurrentHashMap<>())
+        .computeIfAbsent(where, _ -> new JoinIndex(probes, where, IndexSpace.COMMON));
   }
 
   /** An index at work in one task. */

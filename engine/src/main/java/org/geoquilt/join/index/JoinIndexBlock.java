@@ -7,8 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.IntBuffer;
 import java.util.Arrays;
-import org.geoquilt.join.probe.FilteredSegmentIndex;
-import org.geoquilt.join.probe.PairList;
+import org.geoquilt.scan.LiveRows;
 import org.geoquilt.scan.SegmentScan;
 
 /**
@@ -124,15 +123,15 @@ public final class JoinIndexBlock {
    * row.
    */
   public void addPairs(
-      int[] rows, int from, int to, int firstRow, FilteredSegmentIndex layer, PairList pairs) {
+      int[] rows, int from, int to, int firstRow, LiveRows liveShapes, PairList pairs) {
     // Looking through the lists first pays when there are fewer of them than probes.
     if (lists() > to - from) {
-      addEach(rows, from, to, firstRow, layer, pairs);
+      addEach(rows, from, to, firstRow, liveShapes, pairs);
       return;
     }
     int[] liveStarts = new int[starts.length];
     int[] live = new int[shapes.length + 1];
-    int longest = keepLive(layer, liveStarts, live);
+    int longest = keepLive(liveShapes, liveStarts, live);
     if (longest == 1) {
       addSingles(rows, from, to, firstRow, singles(liveStarts, live), pairs);
     } else if (longest > 1) {
@@ -141,7 +140,7 @@ public final class JoinIndexBlock {
   }
 
   private void addEach(
-      int[] rows, int from, int to, int firstRow, FilteredSegmentIndex layer, PairList pairs) {
+      int[] rows, int from, int to, int firstRow, LiveRows liveShapes, PairList pairs) {
     for (int probe = from; probe < to; probe++) {
       int list = listOf(rows[probe] - firstRow);
       pairs.reserve(starts[list + 1] - starts[list]);
@@ -149,7 +148,7 @@ public final class JoinIndexBlock {
       for (int i = starts[list]; i < starts[list + 1]; i++) {
         pairs.probes[size] = probe;
         pairs.rows[size] = shapes[i];
-        size += layer.liveBit(shapes[i]);
+        size += liveShapes.bit(shapes[i]);
       }
       pairs.size = size;
     }
@@ -162,13 +161,13 @@ public final class JoinIndexBlock {
   }
 
   /** Copies the lists without their dead shapes, and returns the length of the longest. */
-  private int keepLive(FilteredSegmentIndex layer, int[] liveStarts, int[] live) {
+  private int keepLive(LiveRows liveShapes, int[] liveStarts, int[] live) {
     int count = 0;
     int longest = 0;
     for (int list = 0; list < lists(); list++) {
       for (int i = starts[list]; i < starts[list + 1]; i++) {
         live[count] = shapes[i];
-        count += layer.liveBit(shapes[i]);
+        count += liveShapes.bit(shapes[i]);
       }
       liveStarts[list + 1] = count;
       longest = Math.max(longest, count - liveStarts[list]);

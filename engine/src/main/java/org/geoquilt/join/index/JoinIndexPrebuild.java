@@ -23,9 +23,7 @@ public final class JoinIndexPrebuild {
             .filter(each -> probes.srids().size() == 1 && each.srids().equals(probes.srids()))
             .toList();
     List<JoinIndex> indexes =
-        shapes.stream()
-            .map(each -> SegmentIndex.of(probes).joinIndex(probes, each, Where.ANYWHERE))
-            .toList();
+        shapes.stream().map(each -> JoinIndex.of(probes, each, Where.ANYWHERE)).toList();
     for (int range = 0; range < homes.size() && !shapes.isEmpty(); range++) {
       int shift = indexes.getFirst().blockShift;
       int last = (probes.firstRowFrom(homes.endKey(range)) - 1) >> shift;

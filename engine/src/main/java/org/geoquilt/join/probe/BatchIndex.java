@@ -16,8 +16,8 @@ import org.geoquilt.geometry.PackedRTree;
 import org.geoquilt.geometry.PreparedShape;
 import org.geoquilt.geometry.Presence;
 import org.geoquilt.geometry.SpatialForm;
-import org.geoquilt.join.index.SegmentIndex;
 import org.geoquilt.plan.SpatialPredicate.Reach;
+import org.geoquilt.scan.SegmentIndex;
 import org.geoquilt.scan.StoredColumn;
 import org.locationtech.jts.geom.Geometry;
 

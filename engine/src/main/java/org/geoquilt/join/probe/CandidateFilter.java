@@ -17,6 +17,7 @@ import org.geoquilt.geometry.PointTree;
 import org.geoquilt.geometry.PointTree.Where;
 import org.geoquilt.geometry.PreparedShape;
 import org.geoquilt.geometry.SpatialForm;
+import org.geoquilt.join.index.PairList;
 import org.geoquilt.operator.TaskContext;
 
 /**
@@ -192,7 +193,7 @@ final class CandidateFilter {
 
   private Matches drain() {
     if (doubtful.size() > 0) {
-      Matches unsure = doubtful.drain(partner);
+      Matches unsure = Matches.drain(doubtful, partner);
       Vector distance =
           sum(probes.distance.apply(unsure.probes()), partner.layer().distance(unsure.rows()));
       for (int pair :
@@ -203,6 +204,6 @@ final class CandidateFilter {
         certain.add(unsure.probes()[pair], unsure.rows()[pair]);
       }
     }
-    return certain.drain(partner);
+    return Matches.drain(certain, partner);
   }
 }

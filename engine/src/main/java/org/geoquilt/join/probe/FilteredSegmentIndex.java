@@ -1,78 +1,35 @@
 package org.geoquilt.join.probe;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
 import java.util.function.Predicate;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.PreparedShape;
 import org.geoquilt.geometry.SpatialForm;
-import org.geoquilt.join.index.SegmentIndex;
 import org.geoquilt.plan.SpatialPredicate.Reach;
+import org.geoquilt.scan.LiveRows;
+import org.geoquilt.scan.SegmentIndex;
 import org.geoquilt.scan.SegmentScan;
 import org.geoquilt.storage.Segment;
 
 /** The rows of one piece that pass a scan's filter, which is tested only where somebody looks. */
 public final class FilteredSegmentIndex implements GeometryIndex {
-  private static final int FILTERED_TOGETHER = 512;
-
   public final SegmentScan piece;
+
+  /** A row that is removed from these is left out of all later searches. */
+  public final LiveRows live;
 
   private final Segment segment;
   private final SegmentIndex index;
   private final Reach reach;
-
-  /** For each block that has been filtered, a word for each run and a bit for each live row. */
-  private final int[][] live;
-
-  private boolean allLive;
 
   public FilteredSegmentIndex(SegmentScan piece, Reach reach) {
     this.piece = piece;
     this.reach = reach;
     segment = piece.segment;
     index = SegmentIndex.of(segment);
-    live = new int[Math.ceilDiv(segment.rows(), FILTERED_TOGETHER)][];
-    allLive = piece.passesAll();
-  }
-
-  public boolean isLive(int row) {
-    return liveBit(row) == 1;
-  }
-
-  /** 1 or 0, for loops that must not branch on it. */
-  public int liveBit(int row) {
-    return allLive ? 1 : block(row)[runInBlock(row)] >>> row & 1;
-  }
-
-  /** Leaves a row out of all later searches. */
-  public void drop(int row) {
-    allLive = false;
-    block(row)[runInBlock(row)] &= ~(1 << row % Segment.RUN_ROWS);
-  }
-
-  private static int runInBlock(int row) {
-    return (row & FILTERED_TOGETHER - 1) / Segment.RUN_ROWS;
-  }
-
-  private int[] block(int row) {
-    int[] bits = live[row / FILTERED_TOGETHER];
-    return bits != null ? bits : filter(row / FILTERED_TOGETHER);
-  }
-
-  private int[] filter(int block) {
-    int[] bits = new int[FILTERED_TOGETHER / Segment.RUN_ROWS];
-    int from = block * FILTERED_TOGETHER;
-    if (piece.passesAll()) {
-      Arrays.fill(bits, -1);
-    } else {
-      for (int row : piece.select(from, Math.min(segment.rows(), from + FILTERED_TOGETHER))) {
-        bits[runInBlock(row)] |= 1 << row % Segment.RUN_ROWS;
-      }
-    }
-    live[block] = bits;
-    return bits;
+    live = new LiveRows(piece);
   }
 
   @Override
@@ -102,15 +59,14 @@ public final class FilteredSegmentIndex implements GeometryIndex {
   private void addPlaced(int run, IntArrayList rows) {
     int end = Math.min(segment.rows(), (run + 1) * Segment.RUN_ROWS);
     for (int row = run * Segment.RUN_ROWS; row < end; row++) {
-      if (isLive(row) && segment.form(row) != SpatialForm.PLACELESS) {
+      if (live.contains(row) && segment.form(row) != SpatialForm.PLACELESS) {
         rows.add(row);
       }
     }
   }
 
   private void addPassing(int run, Predicate<Box> test, IntArrayList rows) {
-    int first = run * Segment.RUN_ROWS;
-    int among = block(first)[runInBlock(first)];
+    int among = live.ofRun(run);
     if (among != 0) {
       SegmentIndex.searchRun(segment, run, among, test, (row, _) -> rows.add(row));
     }

@@ -16,8 +16,9 @@ import org.geoquilt.geometry.SpatialForm;
 import org.geoquilt.join.SpatialJoinOperator;
 import org.geoquilt.join.index.JoinIndex;
 import org.geoquilt.join.index.JoinIndexBlock;
-import org.geoquilt.join.index.SegmentIndex;
+import org.geoquilt.join.index.PairList;
 import org.geoquilt.join.probe.ShapeSearch.Witnessed;
+import org.geoquilt.scan.SegmentIndex;
 import org.geoquilt.scan.StoredColumn;
 import org.geoquilt.storage.Segment;
 
@@ -100,7 +101,7 @@ public final class JoinIndexLookup {
               run.from,
               run.to,
               run.firstRow,
-              (FilteredSegmentIndex) partners.get(layer).layer(),
+              ((FilteredSegmentIndex) partners.get(layer).layer()).live,
               pairs);
         }
         return finish(pairs, partners.get(layer));
@@ -111,7 +112,7 @@ public final class JoinIndexLookup {
   private Matches finish(PairList pairs, SideIndex partner) {
     FilteredSegmentIndex layer = (FilteredSegmentIndex) partner.layer();
 
-    Matches found = pairs.drain(partner);
+    Matches found = Matches.drain(pairs, partner);
     if (layer.piece.isAllOfItsPart) {
       return found;
     }

@@ -1,13 +1,22 @@
 package org.geoquilt.join.probe;
 
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.geoquilt.data.vector.RowNumbers;
+import org.geoquilt.join.index.PairList;
 import org.geoquilt.operator.hashjoin.CandidatePairs;
 
 /** Pairs that satisfy a link's predicate: {@code probes[i]} with the partner's {@code rows[i]}. */
 public record Matches(SideIndex partner, int[] probes, int[] rows) {
+  /** Takes the pairs out of a list, which starts again with none. */
+  static Matches drain(PairList pairs, SideIndex partner) {
+    int size = pairs.size;
+    pairs.size = 0;
+    return new Matches(partner, Arrays.copyOf(pairs.probes, size), Arrays.copyOf(pairs.rows, size));
+  }
+
   /** Each probe with the output rows that its partners stand for. */
   public Iterator<CandidatePairs> expand() {
     return partner.expand(probes, rows);

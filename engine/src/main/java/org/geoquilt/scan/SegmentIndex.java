@@ -1,4 +1,4 @@
-package org.geoquilt.join.index;
+package org.geoquilt.scan;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -6,7 +6,6 @@ import com.google.common.collect.MapMaker;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -15,7 +14,6 @@ import org.geoquilt.geometry.EdgeChains;
 import org.geoquilt.geometry.Fragment;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.PackedRTree;
-import org.geoquilt.geometry.PointTree.Where;
 import org.geoquilt.geometry.PreparedShape;
 import org.geoquilt.geometry.SpatialForm;
 import org.geoquilt.storage.Segment;
@@ -40,9 +38,6 @@ public final class SegmentIndex {
   private final Cache<Integer, PreparedShape> wholeShapes = soft();
   private final Cache<KeyRanges, BitSet> absent = CacheBuilder.newBuilder().maximumSize(4).build();
   private final Map<Segment, BitSet> deletedBy = new MapMaker().weakKeys().makeMap();
-
-  private final Map<Segment, Map<Where, JoinIndex>> joinIndexes =
-      new MapMaker().weakKeys().makeMap();
 
   private SegmentIndex(Segment segment) {
     runs = new PackedRTree(segment.runBounds());
@@ -89,7 +84,7 @@ public final class SegmentIndex {
   }
 
   /** Visits the rows whose box passes a test that also holds of any larger box. */
-  void search(Segment segment, Predicate<Box> test, RowVisitor visitor) {
+  public void search(Segment segment, Predicate<Box> test, RowVisitor visitor) {
     searchRuns(segment, test, run -> searchRun(segment, run, test, visitor));
   }
 
@@ -103,7 +98,8 @@ public final class SegmentIndex {
   }
 
   /** Visits the rows of one run whose box passes the test, and says whether there were any. */
-  static boolean searchRun(Segment segment, int run, Predicate<Box> test, RowVisitor visitor) {
+  public static boolean searchRun(
+      Segment segment, int run, Predicate<Box> test, RowVisitor visitor) {
     return searchRun(segment, run, -1, test, visitor);
   }
 
@@ -145,13 +141,6 @@ public final class SegmentIndex {
       }
     }
     return shape;
-  }
-
-  /** Of this segment's rows with the shapes of another. */
-  public JoinIndex joinIndex(Segment probes, Segment others, Where where) {
-    return joinIndexes
-        .computeIfAbsent(others, _ -> new ConcurrentHashMap<>())
-        .computeIfAbsent(where, _ -> new JoinIndex(probes, where, IndexSpace.COMMON));
   }
 
   public Geometry whole(int row, Supplier<Geometry> fetch) {

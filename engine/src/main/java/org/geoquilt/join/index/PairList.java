@@ -1,4 +1,4 @@
-package org.geoquilt.join.probe;
+package org.geoquilt.join.index;
 
 import java.util.Arrays;
 
@@ -9,7 +9,7 @@ public final class PairList {
   public int[] rows = {};
   public int size;
 
-  int size() {
+  public int size() {
     return size;
   }
 
@@ -20,16 +20,9 @@ public final class PairList {
     }
   }
 
-  void add(int probe, int row) {
+  public void add(int probe, int row) {
     reserve(1);
     probes[size] = probe;
     rows[size++] = row;
-  }
-
-  /** Hands the pairs over, and starts again with none. */
-  Matches drain(SideIndex partner) {
-    Matches found = new Matches(partner, Arrays.copyOf(probes, size), Arrays.copyOf(rows, size));
-    size = 0;
-    return found;
   }
 }
