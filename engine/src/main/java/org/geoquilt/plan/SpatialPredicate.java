@@ -5,7 +5,7 @@ import org.geoquilt.expression.ir.Expr;
 /**
  * A condition on two geometries that can only hold when they are close.
  *
- * @param test the condition itself, on the columns {@link #PROBE}, {@link #PARTNER} and, if it has
+ * @param test the condition itself, on the columns {@link #PROBE}, {@link #SIDE} and, if it has
  *     one, {@link #DISTANCE}
  */
 public record SpatialPredicate(Expr.Call test, Reach reach) {
