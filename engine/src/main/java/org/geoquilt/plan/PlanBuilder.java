@@ -1,5 +1,6 @@
 package org.geoquilt.plan;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
@@ -12,12 +13,15 @@ public final class PlanBuilder {
   private PlanBuilder() {}
 
   public static Plan filter(Plan input, List<Expr> conditions) {
-    Expr condition = Expr.and(conditions);
+    return filter(input, Expr.and(conditions));
+  }
+
+  public static Plan filter(Plan input, Expr condition) {
     return condition.equals(Expr.TRUE) ? input : new Filter(input, condition);
   }
 
   public static Plan project(Plan input, List<Expr> expressions) {
-    return expressions.equals(columns(input.types(), 0)) ? input : new Project(input, expressions);
+    return expressions.equals(columns(input)) ? input : new Project(input, expressions);
   }
 
   /** References to columns of these types, numbered from {@code first}. */
@@ -25,6 +29,64 @@ public final class PlanBuilder {
     return IntStream.range(0, types.size())
         .<Expr>mapToObj(column -> new Expr.Input(first + column, types.get(column)))
         .toList();
+  }
+
+  public static List<Expr> columns(Plan plan) {
+    return columns(plan.types(), 0);
+  }
+
+  public static Expr lastColumn(Plan plan) {
+    return columns(plan).getLast();
+  }
+
+  public static int width(Plan plan) {
+    return plan.types().size();
+  }
+
+  public static List<Integer> positions(int from, int to) {
+    return IntStream.range(from, to).boxed().toList();
+  }
+
+  public static <T> List<T> concat(List<? extends T> first, List<? extends T> second) {
+    List<T> both = new ArrayList<>(first);
+    both.addAll(second);
+    return List.copyOf(both);
+  }
+
+  public static Plan append(Plan input, List<Expr> expressions) {
+    return project(input, concat(columns(input), expressions));
+  }
+
+  /** Appends each row's number within its partition, from 1. */
+  public static Plan numbered(Plan input, List<Integer> partition, List<SortKey> order) {
+    return new Window(
+        input, partition, order, List.of(new WindowCall(call("row_number", Type.BIGINT))));
+  }
+
+  public static AggregateCall call(String function, Type type, Integer... arguments) {
+    return new AggregateCall(function, List.of(arguments), false, -1, List.of(), type);
+  }
+
+  public static List<Integer> shift(List<Integer> columns, int by) {
+    return columns.stream().map(column -> column + by).toList();
+  }
+
+  public static AggregateCall shift(AggregateCall call, int by) {
+    return new AggregateCall(
+        call.function(),
+        shift(call.arguments(), by),
+        call.distinct(),
+        call.filter() < 0 ? -1 : call.filter() + by,
+        shiftOrder(call.order(), by),
+        call.type());
+  }
+
+  public static List<SortKey> shiftOrder(List<SortKey> order, int by) {
+    return order.stream().map(key -> key.on(key.column() + by)).toList();
+  }
+
+  public static Expr bigint(long value) {
+    return new Expr.Constant(value, Type.BIGINT);
   }
 
   /** The expression, over the input of a projection instead of its output. */

@@ -11,10 +11,10 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.Functions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Sort;
 import org.geoquilt.plan.SortKey;
 import org.geoquilt.sql.analyzer.RelationalAlgebra;
-import org.geoquilt.sql.decorrelation.Plans;
 import org.geoquilt.sql.parser.ColumnNames;
 import org.geoquilt.sql.planner.RelationTranslator;
 import org.geoquilt.sql.statement.SchemaStatements;
@@ -37,16 +37,19 @@ record DmlPlanner(StatementPlanner planning) {
     List<Column> targets = targets(table, update.columns(), update.columns().size());
     targets.forEach(column -> requireTakesValues(table, column));
     List<Column> selected =
-        Plans.concat(Plans.concat(List.of(new Column("", Type.BIGINT)), table.columns()), targets);
+        PlanBuilder.concat(
+            PlanBuilder.concat(List.of(new Column("", Type.BIGINT)), table.columns()), targets);
     RelationalAlgebra algebra = planning.algebra(update.query());
     if (RelationTranslator.selectsSets(algebra.root())) {
       throw SqlException.unsupported("a set-returning function in UPDATE");
     }
     Plan rows = planning.converted(algebra, selected, Functions::assign);
     if (update.joined()) {
-      Plan numbered = Plans.numbered(rows, List.of(0), List.of());
+      Plan numbered = PlanBuilder.numbered(rows, List.of(0), List.of());
       rows =
-          Plans.filter(numbered, Functions.call("=", Plans.lastColumn(numbered), Plans.bigint(1)));
+          PlanBuilder.filter(
+              numbered,
+              Functions.call("=", PlanBuilder.lastColumn(numbered), PlanBuilder.bigint(1)));
     }
     // The rows get new ids, which must keep the order in which they were loaded.
     rows = new Sort(rows, SortKey.ascending(List.of(0)), Long.MAX_VALUE);
@@ -77,7 +80,7 @@ record DmlPlanner(StatementPlanner planning) {
             .converted(
                 algebra.root(),
                 (i, value) -> i < width ? Functions.assign(value, targets.get(i)) : value);
-    List<Expr> given = Plans.columns(rows);
+    List<Expr> given = PlanBuilder.columns(rows);
     List<Expr> values = new ArrayList<>();
     List<Column> columns = new ArrayList<>();
     for (Column column : table.columns()) {
@@ -86,7 +89,7 @@ record DmlPlanner(StatementPlanner planning) {
       boolean supplied = position >= 0 && !defaults.inEveryRow(column.name());
       columns.add(supplied ? supplied(table, column, defaults) : column);
     }
-    return new PlannedQuery(Plans.project(rows, values), columns);
+    return new PlannedQuery(PlanBuilder.project(rows, values), columns);
   }
 
   private static Column supplied(Table table, Column column, DefaultValues defaults) {

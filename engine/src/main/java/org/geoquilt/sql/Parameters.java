@@ -6,7 +6,8 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.ir.Expr;
-import org.geoquilt.sql.decorrelation.Plans;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.sql.decorrelation.ExpressionExtractor;
 
 /**
  * The values of $1, $2... When a statement is described there are placeholders in their stead. One
@@ -27,7 +28,7 @@ final class Parameters {
     List<Expr> placeholders = new ArrayList<>();
     for (int i = 0; i < Math.max(count, declared.size()); i++) {
       Type type = i < declared.size() ? declared.get(i) : Type.UNKNOWN;
-      placeholders.add(new Expr.Call(PLACEHOLDER, List.of(Plans.bigint(i)), type));
+      placeholders.add(new Expr.Call(PLACEHOLDER, List.of(PlanBuilder.bigint(i)), type));
     }
     return new Parameters(placeholders);
   }
@@ -40,11 +41,11 @@ final class Parameters {
   }
 
   static boolean occurIn(Expr expression) {
-    return Plans.parts(expression).anyMatch(part -> indexOf(part) >= 0);
+    return ExpressionExtractor.parts(expression).anyMatch(part -> indexOf(part) >= 0);
   }
 
   void inferFrom(Expr expression) {
-    for (Expr part : Plans.parts(expression).toList()) {
+    for (Expr part : ExpressionExtractor.parts(expression).toList()) {
       if (part instanceof Expr.Call cast && cast.function().equals("cast")) {
         int index = indexOf(cast.arguments().getFirst());
         if (index >= 0 && types.get(index) == Type.UNKNOWN) {

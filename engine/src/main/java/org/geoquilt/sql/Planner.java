@@ -9,9 +9,10 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Project;
 import org.geoquilt.runtime.HeapGuard;
-import org.geoquilt.sql.decorrelation.Plans;
+import org.geoquilt.sql.decorrelation.ExpressionExtractor;
 import org.geoquilt.sql.parser.ColumnNames;
 import org.geoquilt.sql.parser.Lexer;
 import org.geoquilt.sql.parser.NodeFactory;
@@ -56,7 +57,7 @@ public final class Planner {
       Statement.Plannable statement, NameEnvironment environment, List<Type> declared) {
     Parameters parameters = Parameters.placeholders(statement.query().parameterCount(), declared);
     PlannedQuery query = run(statement, environment, parameters, false);
-    Plans.expressions(query.plan()).forEach(parameters::inferFrom);
+    ExpressionExtractor.expressions(query.plan()).forEach(parameters::inferFrom);
     return new StatementDescription(parameters.types(), query.columns());
   }
 
@@ -83,7 +84,7 @@ public final class Planner {
     StatementBindings bindings =
         new StatementBindings(environment, new Parameters(List.of()), false, ColumnNames.ROW_ID);
     List<Column> row =
-        Plans.concat(columns, List.of(new Column(ColumnNames.PLACEHOLDER, Type.BOOLEAN)));
+        PlanBuilder.concat(columns, List.of(new Column(ColumnNames.PLACEHOLDER, Type.BOOLEAN)));
     Plan source = bindings.bind("row", row, List.of());
     Statement.Query query = new Statement.Query(Lexer.tokens("SELECT " + sql + " FROM \"row\""));
     if (new StatementPlanner(environment, bindings).untyped(query) instanceof Project project

@@ -15,7 +15,7 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.Functions;
 import org.geoquilt.plan.Plan;
-import org.geoquilt.sql.decorrelation.Plans;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.sql.parser.Lexer;
 import org.geoquilt.sql.parser.NodeFactory;
 import org.geoquilt.sql.parser.QueryGrammar;
@@ -83,8 +83,9 @@ final class RecursiveQuery {
     return new Statement.Query(
         ordinary.isEmpty()
             ? query
-            : Plans.concat(
-                Plans.concat(Lexer.tokens("WITH"), ordinary.subList(1, ordinary.size())), query));
+            : PlanBuilder.concat(
+                PlanBuilder.concat(Lexer.tokens("WITH"), ordinary.subList(1, ordinary.size())),
+                query));
   }
 
   /** The step follows the last UNION. */

@@ -19,9 +19,9 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.Values;
-import org.geoquilt.sql.decorrelation.Plans;
 import org.geoquilt.sql.parser.ColumnNames;
 import org.geoquilt.sql.parser.Lexer;
 import org.geoquilt.sql.parser.TableName;
@@ -133,7 +133,7 @@ final class StatementBindings implements Bindings {
   }
 
   private static List<Column> withRowId(List<Column> columns, String name) {
-    return Plans.concat(columns, List.of(new Column(name, Type.BIGINT)));
+    return PlanBuilder.concat(columns, List.of(new Column(name, Type.BIGINT)));
   }
 
   private static List<Type> typesOf(List<Column> columns) {
@@ -157,7 +157,7 @@ final class StatementBindings implements Bindings {
         .forEach(key -> keys.put(name, key.columns()));
     List<Column> columns = withRowId(table.columns(), rowId);
     List<Integer> positions =
-        Plans.concat(Plans.range(0, table.columns().size()), List.of(Scan.ROW_ID));
+        PlanBuilder.concat(PlanBuilder.positions(0, table.columns().size()), List.of(Scan.ROW_ID));
     Plan scan = new Scan(table.id(), table.name(), positions, typesOf(columns), Expr.TRUE);
     return new Relation(columns, () -> scan);
   }

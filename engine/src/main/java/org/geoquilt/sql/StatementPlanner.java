@@ -13,8 +13,8 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.sql.analyzer.RelationalAlgebra;
-import org.geoquilt.sql.decorrelation.Plans;
 import org.geoquilt.sql.parser.ColumnNames;
 import org.geoquilt.sql.parser.NodeFactory;
 import org.geoquilt.sql.parser.QueryGrammar;
@@ -37,7 +37,7 @@ record StatementPlanner(NameEnvironment environment, StatementBindings bindings)
         PlannedQuery all = select(statement.query());
         yield keep(
             all,
-            Plans.range(0, all.columns().size()).stream()
+            PlanBuilder.positions(0, all.columns().size()).stream()
                 .filter(i -> isShown(all.columns().get(i), statement))
                 .toList());
       }
@@ -76,7 +76,7 @@ record StatementPlanner(NameEnvironment environment, StatementBindings bindings)
     RelationalAlgebra algebra = algebra(query);
     Plan plan = new RelationTranslator(bindings).result(algebra.root());
     List<Column> columns = new ArrayList<>();
-    for (Expr column : Plans.columns(plan)) {
+    for (Expr column : PlanBuilder.columns(plan)) {
       String name = ColumnNames.shown(algebra.names().get(columns.size()));
       List<String> modifiers = new ColumnModifiers(bindings).of(algebra.root(), columns.size());
       columns.add(new Column(name, column.type(), modifiers, false));
@@ -106,9 +106,10 @@ record StatementPlanner(NameEnvironment environment, StatementBindings bindings)
   }
 
   static PlannedQuery keep(PlannedQuery query, List<Integer> positions) {
-    List<Expr> values = positions.stream().map(Plans.columns(query.plan())::get).toList();
+    List<Expr> values = positions.stream().map(PlanBuilder.columns(query.plan())::get).toList();
     return new PlannedQuery(
-        Plans.project(query.plan(), values), positions.stream().map(query.columns()::get).toList());
+        PlanBuilder.project(query.plan(), values),
+        positions.stream().map(query.columns()::get).toList());
   }
 
   static PlannedQuery renamed(PlannedQuery query, List<String> names) {

@@ -1,5 +1,7 @@
 package org.geoquilt.optimizer.explain;
 
+import static org.geoquilt.plan.PlanBuilder.concat;
+
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
@@ -253,9 +255,5 @@ public record PlanPrinter(Snapshot snapshot) {
     return IntStream.range(0, count)
         .mapToObj(column -> column < names.size() ? names.get(column) : "column" + (column + 1))
         .toList();
-  }
-
-  private static List<String> concat(List<String> first, List<String> second) {
-    return Stream.concat(first.stream(), second.stream()).toList();
   }
 }

@@ -1,11 +1,12 @@
 package org.geoquilt.optimizer.joinorder;
 
+import static org.geoquilt.plan.PlanBuilder.concat;
+
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
@@ -155,9 +156,5 @@ public final class JoinGraph {
   private static List<Expr> where(List<Expr> columns, Expr condition, List<Expr> conditions) {
     conditions.addAll(PlanBuilder.through(columns, condition).conjuncts());
     return columns;
-  }
-
-  private static List<Expr> concat(List<Expr> left, List<Expr> right) {
-    return Stream.concat(left.stream(), right.stream()).toList();
   }
 }

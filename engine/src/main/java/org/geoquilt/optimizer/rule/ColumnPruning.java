@@ -70,7 +70,7 @@ public final class ColumnPruning {
             yield plan.mapInputs(ColumnPruning::apply);
           }
         };
-    List<Expr> columns = PlanBuilder.columns(pruned.types(), 0);
+    List<Expr> columns = PlanBuilder.columns(pruned);
     return PlanBuilder.project(
         pruned, wanted.stream().map(among(read)).mapToObj(columns::get).toList());
   }

@@ -141,7 +141,7 @@ public final class EagerAggregation {
 
   /** A call in two parts is a mean: a sum and a count. */
   private static Plan withMeans(Aggregate grouping, List<List<AggregateCall>> parts) {
-    Deque<Expr> given = new ArrayDeque<>(PlanBuilder.columns(grouping.types(), 0));
+    Deque<Expr> given = new ArrayDeque<>(PlanBuilder.columns(grouping));
     List<Expr> results = new ArrayList<>();
     grouping.keys().forEach(_ -> results.add(given.remove()));
     for (List<AggregateCall> part : parts) {
@@ -251,7 +251,7 @@ public final class EagerAggregation {
   }
 
   private Plan withTotals(Plan unfolded) {
-    List<Expr> row = PlanBuilder.columns(unfolded.types(), 0);
+    List<Expr> row = PlanBuilder.columns(unfolded);
     return new Project(
         unfolded,
         Stream.concat(row.stream(), totals.stream().map(total -> total.ofOne(row))).toList());
@@ -270,7 +270,7 @@ public final class EagerAggregation {
         PlanBuilder.filter(joined, List.of(condition.renumber(moved))),
         Stream.concat(
                 columns.stream().map(column -> column.renumber(moved)),
-                PlanBuilder.columns(preAggregate.types(), 0).stream().skip(width))
+                PlanBuilder.columns(preAggregate).stream().skip(width))
             .toList());
   }
 }

@@ -14,6 +14,7 @@ import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Project;
 
 /** A correlated aggregate. Without GROUP BY it has a row even where nothing matches. */
@@ -52,24 +53,24 @@ record CorrelatedAggregate(LateralDecorrelator lateral, Aggregate aggregate) {
       Expr key = new Expr.Input(equalities.size(), inner.type());
       equalities.add(Functions.call("=", sides.get(1 - innerSide(term)), key));
     }
-    List<Integer> keys = Plans.range(flat.columns().size(), columns.size());
+    List<Integer> keys = PlanBuilder.positions(flat.columns().size(), columns.size());
     List<AggregateCall> calls = new ArrayList<>(aggregate.calls());
     if (!errors.isEmpty()) {
-      calls.add(Plans.call("min", Type.TEXT, columns.size()));
+      calls.add(PlanBuilder.call("min", Type.TEXT, columns.size()));
       columns.add(errors.size() == 1 ? errors.getFirst() : Functions.call("coalesce", errors));
     }
     Plan groups = new Aggregate(new Project(flat.plan(), columns), keys, calls);
     Expr condition = lateral.overJoin(Expr.and(equalities), groups);
     Plan join = new Join(JoinKind.LEFT, lateral.outer(), groups, condition);
     List<Expr> results = new ArrayList<>();
-    int next = Plans.width(lateral.outer()) + keys.size();
+    int next = PlanBuilder.width(lateral.outer()) + keys.size();
     for (AggregateCall call : aggregate.calls()) {
       Expr result = new Expr.Input(next++, call.type());
       boolean counts = call.function().equals("count");
-      results.add(counts ? Functions.call("coalesce", result, Plans.bigint(0)) : result);
+      results.add(counts ? Functions.call("coalesce", result, PlanBuilder.bigint(0)) : result);
     }
     if (!errors.isEmpty()) {
-      results.replaceAll(result -> DeferredErrors.unless(Plans.lastColumn(join), result));
+      results.replaceAll(result -> DeferredErrors.unless(PlanBuilder.lastColumn(join), result));
     }
     return new JoinedSubquery(join, results, Expr.TRUE);
   }
@@ -97,30 +98,33 @@ record CorrelatedAggregate(LateralDecorrelator lateral, Aggregate aggregate) {
     LateralDecorrelator join = new LateralDecorrelator(kind, outer.plan(), lateral.captures());
     JoinedSubquery pairs =
         grouped ? join.attach(aggregate.input()) : pairs(join, aggregate.input());
-    int start = Plans.width(pairs.plan());
-    List<Expr> inner = Plans.concat(pairs.columns(), List.of(pairs.marker(), pairs.isPresent()));
+    int start = PlanBuilder.width(pairs.plan());
+    List<Expr> inner =
+        PlanBuilder.concat(pairs.columns(), List.of(pairs.marker(), pairs.isPresent()));
     int marker = start + pairs.columns().size();
 
-    List<Integer> keys = Plans.concat(outer.key(), Plans.shift(aggregate.keys(), start));
+    List<Integer> keys =
+        PlanBuilder.concat(outer.key(), PlanBuilder.shift(aggregate.keys(), start));
     List<AggregateCall> calls = new ArrayList<>();
     for (Type type : lateral.outer().types()) {
-      calls.add(Plans.call("any_value", type, calls.size()));
+      calls.add(PlanBuilder.call("any_value", type, calls.size()));
     }
     int outerEnd = keys.size() + calls.size();
     aggregate.calls().forEach(call -> calls.add(overPairs(call, start, marker)));
-    calls.add(Plans.call("count", Type.BIGINT, marker));
-    Plan groups = new Aggregate(Plans.append(pairs.plan(), inner), keys, calls);
+    calls.add(PlanBuilder.call("count", Type.BIGINT, marker));
+    Plan groups = new Aggregate(PlanBuilder.append(pairs.plan(), inner), keys, calls);
 
-    List<Expr> all = Plans.columns(groups);
+    List<Expr> all = PlanBuilder.columns(groups);
     List<Expr> reordered = new ArrayList<>(all.subList(keys.size(), outerEnd));
     reordered.addAll(all.subList(outer.key().size(), keys.size()));
     reordered.addAll(all.subList(outerEnd, all.size()));
     Plan rows = new Project(groups, reordered);
     List<Expr> columns =
-        Plans.columns(rows).subList(Plans.width(lateral.outer()), reordered.size() - 1);
+        PlanBuilder.columns(rows).subList(PlanBuilder.width(lateral.outer()), reordered.size() - 1);
     JoinedSubquery attached = new JoinedSubquery(rows, columns, Expr.TRUE);
     return grouped && kind == JoinKind.LEFT
-        ? attached.maskedUnless(Functions.call(">", Plans.lastColumn(rows), Plans.bigint(0)))
+        ? attached.maskedUnless(
+            Functions.call(">", PlanBuilder.lastColumn(rows), PlanBuilder.bigint(0)))
         : attached;
   }
 
@@ -145,7 +149,7 @@ record CorrelatedAggregate(LateralDecorrelator lateral, Aggregate aggregate) {
 
   /** The call, made blind to the row of NULLs that stands for no match. */
   private static AggregateCall overPairs(AggregateCall call, int start, int marker) {
-    AggregateCall moved = Plans.shift(call, start);
+    AggregateCall moved = PlanBuilder.shift(call, start);
     int present = call.function().equals("array_agg") ? marker + 1 : -1;
     return new AggregateCall(
         call.function(),

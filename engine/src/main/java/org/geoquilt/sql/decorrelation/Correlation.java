@@ -27,7 +27,7 @@ public record Correlation(List<Expr> values) {
    */
   public Correlation guardedBy(Expr guard, Plan subquery) {
     if (guard.equals(Expr.TRUE)
-        || Plans.expressions(subquery)
+        || ExpressionExtractor.expressions(subquery)
             .flatMap(each -> each.conjuncts().stream())
             .noneMatch(term -> Functions.mayFail(term) && !relatesShapes(term))) {
       return this;
@@ -40,7 +40,7 @@ public record Correlation(List<Expr> values) {
   private static boolean relatesShapes(Expr term) {
     return term instanceof Expr.Call call
         && call.type() == Type.BOOLEAN
-        && Plans.parts(call)
+        && ExpressionExtractor.parts(call)
             .skip(1)
             .noneMatch(part -> Functions.mayFail(part) && !isCastOfShape(part))
         && call.arguments().stream().filter(each -> each.type().isSpatial()).count() == 2;
@@ -60,7 +60,7 @@ public record Correlation(List<Expr> values) {
 
   /** The positions of the captured values that a plan reads. */
   static List<Integer> readBy(Plan plan) {
-    return Plans.expressions(plan)
+    return ExpressionExtractor.expressions(plan)
         .flatMap(Correlation::indexes)
         .filter(index -> index < 0)
         .map(index -> -1 - index)
@@ -69,7 +69,7 @@ public record Correlation(List<Expr> values) {
   }
 
   static boolean isCorrelated(Plan plan) {
-    return Plans.expressions(plan).anyMatch(Correlation::readsOuter);
+    return ExpressionExtractor.expressions(plan).anyMatch(Correlation::readsOuter);
   }
 
   public static boolean readsOuter(Expr expression) {
@@ -81,7 +81,7 @@ public record Correlation(List<Expr> values) {
   }
 
   static Stream<Integer> indexes(Expr expression) {
-    return Plans.parts(expression)
+    return ExpressionExtractor.parts(expression)
         .filter(Expr.Input.class::isInstance)
         .map(input -> ((Expr.Input) input).index());
   }

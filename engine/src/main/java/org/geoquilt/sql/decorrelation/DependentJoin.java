@@ -17,6 +17,7 @@ import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.Limit;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.PlanLimits;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Sort;
@@ -49,7 +50,7 @@ final class DependentJoin {
     if (!Determinism.canRepeat(inner) || !Determinism.canRepeat(source)) {
       throw SqlException.unsupported("this kind of correlated subquery beside random()");
     }
-    Plan distinct = new Aggregate(source, Plans.range(0, width), List.of());
+    Plan distinct = new Aggregate(source, PlanBuilder.positions(0, width), List.of());
     List<Expr> captures = new ArrayList<>(original.captures().values());
     for (int i = 0; i < width; i++) {
       Type type = captures.get(read.get(i)).type();
@@ -70,7 +71,7 @@ final class DependentJoin {
       Plan input = plan.inputs().getFirst();
       if (values.stream()
           .flatMap(Correlation::indexes)
-          .allMatch(index -> index < Plans.width(input))) {
+          .allMatch(index -> index < PlanBuilder.width(input))) {
         return source(input, values);
       }
     }
@@ -85,7 +86,8 @@ final class DependentJoin {
     return switch (plan) {
       case Limit _, Sort _ -> repeatable(plan.inputs().getFirst());
       case Fence _, Project _, Union _ -> plan.mapInputs(DependentJoin::repeatable);
-      case Filter filter -> Plans.filter(repeatable(filter.input()), certain(filter.condition()));
+      case Filter filter ->
+          PlanBuilder.filter(repeatable(filter.input()), certain(filter.condition()));
       case Join(JoinKind kind, Plan left, Plan right, Expr on) when kind == JoinKind.INNER ->
           new Join(kind, repeatable(left), repeatable(right), certain(on));
       case Join join when LateralDecorrelator.followsLeft(join) ->
@@ -100,15 +102,16 @@ final class DependentJoin {
 
   JoinedSubquery attach() {
     Plan right = original.markedIfOuter(evaluated());
-    int start = Plans.width(original.outer());
+    int start = PlanBuilder.width(original.outer());
     Plan join = new Join(original.kind(), original.outer(), right, sameValues(values, start));
     JoinedSubquery all = JoinedSubquery.ofJoin(original.kind(), join, start + width);
-    return new JoinedSubquery(join, all.columns().subList(0, Plans.width(inner)), all.marker());
+    return new JoinedSubquery(
+        join, all.columns().subList(0, PlanBuilder.width(inner)), all.marker());
   }
 
   /** The outer rows for which the subquery has a row, or has none. */
   Plan filter(JoinKind semiOrAnti) {
-    Expr condition = sameValues(values, Plans.width(original.outer()));
+    Expr condition = sameValues(values, PlanBuilder.width(original.outer()));
     return new Join(semiOrAnti, original.outer(), evaluated(inner), condition);
   }
 
@@ -131,10 +134,10 @@ final class DependentJoin {
   private Plan outerJoin(Join join) {
     Plan left = evaluated(join.left());
     Plan right = evaluated(join.right());
-    int start = Plans.width(left);
-    List<Expr> pair = Plans.columns(new Join(JoinKind.INNER, left, right, Expr.TRUE));
+    int start = PlanBuilder.width(left);
+    List<Expr> pair = PlanBuilder.columns(new Join(JoinKind.INNER, left, right, Expr.TRUE));
     List<Expr> columns =
-        Plans.concat(pair.subList(width, start), pair.subList(start + width, pair.size()));
+        PlanBuilder.concat(pair.subList(width, start), pair.subList(start + width, pair.size()));
     Expr condition =
         Expr.and(
             List.of(
@@ -143,23 +146,24 @@ final class DependentJoin {
     Plan joined = new Join(join.kind(), left, right, condition);
 
     List<Expr> either =
-        Plans.range(0, width).stream()
+        PlanBuilder.positions(0, width).stream()
             .map(i -> Functions.call("coalesce", pair.get(i), pair.get(start + i)))
             .toList();
-    return new Project(joined, Plans.concat(either, columns));
+    return new Project(joined, PlanBuilder.concat(either, columns));
   }
 
   private Plan window(Window window) {
     return new Window(
         evaluated(window.input()),
-        Plans.concat(Plans.range(0, width), Plans.shift(window.partition(), width)),
-        Plans.shiftOrder(window.order(), width),
-        Plans.shiftOrder(window.tieBreaks(), width),
+        PlanBuilder.concat(
+            PlanBuilder.positions(0, width), PlanBuilder.shift(window.partition(), width)),
+        PlanBuilder.shiftOrder(window.order(), width),
+        PlanBuilder.shiftOrder(window.tieBreaks(), width),
         window.calls().stream().map(this::shifted).toList());
   }
 
   private WindowCall shifted(WindowCall call) {
-    AggregateCall function = Plans.shift(call.function(), width);
+    AggregateCall function = PlanBuilder.shift(call.function(), width);
     return new WindowCall(function, call.unit(), call.start(), call.end());
   }
 

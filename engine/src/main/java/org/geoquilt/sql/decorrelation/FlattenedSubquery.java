@@ -8,6 +8,7 @@ import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.PlanLimits;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Sort;
@@ -20,7 +21,7 @@ record FlattenedSubquery(Plan plan, Expr condition, List<Expr> columns) {
   /** Empty if something correlated lies under an aggregate, a limit or the like. */
   static Optional<FlattenedSubquery> of(Plan query) {
     if (!Correlation.isCorrelated(query) && !LateralDecorrelator.projectsAfterJoin(query)) {
-      return Optional.of(new FlattenedSubquery(query, Expr.TRUE, Plans.columns(query)));
+      return Optional.of(new FlattenedSubquery(query, Expr.TRUE, PlanBuilder.columns(query)));
     }
     return switch (query) {
       case Project project when Determinism.canMerge(project) ->
@@ -40,15 +41,15 @@ record FlattenedSubquery(Plan plan, Expr condition, List<Expr> columns) {
   private FlattenedSubquery filter(Expr predicate) {
     List<Expr> terms = inline(predicate).conjuncts();
     return new FlattenedSubquery(
-        Plans.filter(plan, terms(terms, false)),
+        PlanBuilder.filter(plan, terms(terms, false)),
         Expr.and(List.of(condition, terms(terms, true))),
         columns);
   }
 
   private Optional<FlattenedSubquery> join(Join join, FlattenedSubquery right) {
-    int width = Plans.width(plan);
+    int width = PlanBuilder.width(plan);
     List<Expr> both =
-        Plans.concat(columns, right.columns.stream().map(e -> shift(e, width)).toList());
+        PlanBuilder.concat(columns, right.columns.stream().map(e -> shift(e, width)).toList());
     List<Expr> terms =
         Expr.and(List.of(inline(join.condition(), both), shift(right.condition, width)))
             .conjuncts();

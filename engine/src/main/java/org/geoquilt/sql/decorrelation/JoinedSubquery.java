@@ -7,6 +7,7 @@ import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
 
 /**
  * A subquery joined to the query around it.
@@ -19,7 +20,7 @@ import org.geoquilt.plan.Plan;
 public record JoinedSubquery(Plan plan, List<Expr> columns, Expr marker) {
   /** A join whose right side starts at a column and, if it is an outer join, is marked. */
   static JoinedSubquery ofJoin(JoinKind kind, Plan join, int rightStart) {
-    List<Expr> all = Plans.columns(join);
+    List<Expr> all = PlanBuilder.columns(join);
     return new JoinedSubquery(
         join,
         all.subList(rightStart, all.size()),
@@ -28,7 +29,8 @@ public record JoinedSubquery(Plan plan, List<Expr> columns, Expr marker) {
 
   /** The enclosing query's first columns, then the subquery's, and no others. */
   public Plan beside(int outerWidth) {
-    return Plans.project(plan, Plans.concat(Plans.columns(plan).subList(0, outerWidth), columns));
+    return PlanBuilder.project(
+        plan, PlanBuilder.concat(PlanBuilder.columns(plan).subList(0, outerWidth), columns));
   }
 
   /** With other columns, computed from these and from captured values. */
@@ -52,11 +54,11 @@ public record JoinedSubquery(Plan plan, List<Expr> columns, Expr marker) {
       if (Determinism.canMove(value)) {
         movable.add(value);
       } else {
-        movable.add(new Expr.Input(Plans.width(plan) + added.size(), value.type()));
+        movable.add(new Expr.Input(PlanBuilder.width(plan) + added.size(), value.type()));
         added.add(value);
       }
     }
-    return new JoinedSubquery(Plans.append(plan, added), movable, marker);
+    return new JoinedSubquery(PlanBuilder.append(plan, added), movable, marker);
   }
 
   /** As if the rows that fail a condition had found no partner. */

@@ -10,6 +10,7 @@ import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.Limit;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.Sort;
@@ -29,8 +30,8 @@ record KeyedPlan(Plan plan, List<Integer> key) {
       case Project project -> of(project.input()).project(project.expressions());
       case Join join -> ofJoin(join);
       case Aggregate groups when !groups.keys().isEmpty() ->
-          new KeyedPlan(plan, Plans.range(0, groups.keys().size()));
-      default -> byLastColumn(Plans.numbered(plan, List.of(), List.of()));
+          new KeyedPlan(plan, PlanBuilder.positions(0, groups.keys().size()));
+      default -> byLastColumn(PlanBuilder.numbered(plan, List.of(), List.of()));
     };
   }
 
@@ -41,14 +42,14 @@ record KeyedPlan(Plan plan, List<Integer> key) {
       case Filter _ -> plan.mapInputs(KeyedPlan::marked);
       case Join join when join.kind() == JoinKind.INNER ->
           new Join(JoinKind.INNER, join.left(), marked(join.right()), join.condition());
-      default -> Plans.append(plan, List.of(Expr.TRUE));
+      default -> PlanBuilder.append(plan, List.of(Expr.TRUE));
     };
   }
 
   private static KeyedPlan ofJoin(Join join) {
-    int width = Plans.width(join.left());
+    int width = PlanBuilder.width(join.left());
     KeyedPlan left = of(join.left());
-    int added = Plans.width(left.plan) - width;
+    int added = PlanBuilder.width(left.plan) - width;
     Expr condition = join.condition().renumber(index -> index < width ? index : index + added);
     if (!join.kind().outputsRight()) {
       return new KeyedPlan(new Join(join.kind(), left.plan, join.right(), condition), left.key);
@@ -56,30 +57,30 @@ record KeyedPlan(Plan plan, List<Integer> key) {
     KeyedPlan right = of(join.right());
     List<Integer> rightKey = right.key.stream().map(index -> index + width + added).toList();
     List<Expr> columns =
-        Plans.columns(join).stream()
+        PlanBuilder.columns(join).stream()
             .map(column -> column.renumber(index -> index < width ? index : index + added))
             .toList();
     Plan both = new Join(join.kind(), left.plan, right.plan, condition);
-    return new KeyedPlan(both, Plans.concat(left.key, rightKey)).project(columns);
+    return new KeyedPlan(both, PlanBuilder.concat(left.key, rightKey)).project(columns);
   }
 
   private KeyedPlan project(List<Expr> expressions) {
-    List<Expr> keyColumns = key.stream().map(Plans.columns(plan)::get).toList();
+    List<Expr> keyColumns = key.stream().map(PlanBuilder.columns(plan)::get).toList();
     return new KeyedPlan(
-        new Project(plan, Plans.concat(expressions, keyColumns)),
-        Plans.range(expressions.size(), expressions.size() + key.size()));
+        new Project(plan, PlanBuilder.concat(expressions, keyColumns)),
+        PlanBuilder.positions(expressions.size(), expressions.size() + key.size()));
   }
 
   private static KeyedPlan byLastColumn(Plan plan) {
-    return new KeyedPlan(plan, List.of(Plans.width(plan) - 1));
+    return new KeyedPlan(plan, List.of(PlanBuilder.width(plan) - 1));
   }
 
   private static Plan withRowId(Scan scan) {
     return new Scan(
         scan.table(),
         scan.name(),
-        Plans.concat(scan.columns(), List.of(Scan.ROW_ID)),
-        Plans.concat(scan.types(), List.of(Type.BIGINT)),
+        PlanBuilder.concat(scan.columns(), List.of(Scan.ROW_ID)),
+        PlanBuilder.concat(scan.types(), List.of(Type.BIGINT)),
         scan.filter());
   }
 }

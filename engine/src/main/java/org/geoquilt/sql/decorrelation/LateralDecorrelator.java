@@ -15,6 +15,7 @@ import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.Limit;
 import org.geoquilt.plan.NearestJoin;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Sort;
 import org.geoquilt.plan.SortKey;
@@ -63,7 +64,7 @@ public record LateralDecorrelator(JoinKind kind, Plan outer, Correlation capture
         && values.stream().allMatch(Determinism::canMove)
         && values.stream()
             .filter(Expr.Call.class::isInstance)
-            .flatMap(Plans::parts)
+            .flatMap(ExpressionExtractor::parts)
             .noneMatch(part -> part.type().isSpatial());
   }
 
@@ -89,12 +90,13 @@ public record LateralDecorrelator(JoinKind kind, Plan outer, Correlation capture
         && flat.plan() instanceof Values values
         && values.rows().size() == 1
         && values.types().isEmpty()) {
-      Plan rows = Plans.filter(outer, captures.lift(flat.condition(), List.of()));
+      Plan rows = PlanBuilder.filter(outer, captures.lift(flat.condition(), List.of()));
       return new JoinedSubquery(rows, captures.lift(flat.columns(), List.of()), Expr.TRUE);
     }
     Plan right = markedIfOuter(flat.plan());
     Plan join = new Join(kind, outer, right, overJoin(flat.condition(), right));
-    return JoinedSubquery.ofJoin(kind, join, Plans.width(outer)).project(flat.columns(), captures);
+    return JoinedSubquery.ofJoin(kind, join, PlanBuilder.width(outer))
+        .project(flat.columns(), captures);
   }
 
   Plan markedIfOuter(Plan right) {
@@ -103,9 +105,10 @@ public record LateralDecorrelator(JoinKind kind, Plan outer, Correlation capture
 
   /** An expression of the subquery, over a pair of an outer row and a row of an inner plan. */
   Expr overJoin(Expr expression, Plan right) {
-    int width = Plans.width(outer);
+    int width = PlanBuilder.width(outer);
     return captures.lift(
-        expression, Plans.columns(right).stream().map(c -> c.renumber(i -> i + width)).toList());
+        expression,
+        PlanBuilder.columns(right).stream().map(c -> c.renumber(i -> i + width)).toList());
   }
 
   private JoinedSubquery filter(Filter filter) {
@@ -114,7 +117,7 @@ public record LateralDecorrelator(JoinKind kind, Plan outer, Correlation capture
     return kind == JoinKind.LEFT
         ? input.maskedUnless(condition)
         : new JoinedSubquery(
-            Plans.filter(input.plan(), condition), input.columns(), input.marker());
+            PlanBuilder.filter(input.plan(), condition), input.columns(), input.marker());
   }
 
   /** Whether each of its rows comes from a row of its left side. */
@@ -127,10 +130,10 @@ public record LateralDecorrelator(JoinKind kind, Plan outer, Correlation capture
     JoinedSubquery left = attach(join.left());
     int known = captures.values().size();
     int width = left.columns().size();
-    Correlation wider = new Correlation(Plans.concat(captures.values(), left.columns()));
+    Correlation wider = new Correlation(PlanBuilder.concat(captures.values(), left.columns()));
     Expr condition =
         join.condition().renumber(i -> i < 0 ? i : i < width ? -1 - known - i : i - width);
-    Plan partners = Plans.filter(join.right(), condition);
+    Plan partners = PlanBuilder.filter(join.right(), condition);
     if (!join.kind().outputsRight()) {
       Plan kept =
           new SubqueryDecorrelator(left.plan(), partners, wider)
@@ -140,25 +143,26 @@ public record LateralDecorrelator(JoinKind kind, Plan outer, Correlation capture
     JoinedSubquery right =
         new LateralDecorrelator(join.kind(), left.plan(), wider).attach(partners);
     return new JoinedSubquery(
-        right.plan(), Plans.concat(left.columns(), right.columns()), Expr.TRUE);
+        right.plan(), PlanBuilder.concat(left.columns(), right.columns()), Expr.TRUE);
   }
 
   /** In an outer join, the ordinal shows whether there was a value. */
   private JoinedSubquery generate(Generate generate) {
     JoinedSubquery input = attach(generate.input());
-    int start = Plans.width(input.plan());
+    int start = PlanBuilder.width(input.plan());
     boolean pads = kind == JoinKind.LEFT;
     Plan rows =
         new Generate(
-            Plans.append(input.plan(), input.columns()),
+            PlanBuilder.append(input.plan(), input.columns()),
             generate.function(),
-            Plans.shift(generate.arguments(), start),
+            PlanBuilder.shift(generate.arguments(), start),
             generate.type(),
             generate.withOrdinality() || pads,
             generate.outer() || pads);
-    List<Expr> columns = Plans.columns(rows).subList(start, start + Plans.width(generate));
+    List<Expr> columns =
+        PlanBuilder.columns(rows).subList(start, start + PlanBuilder.width(generate));
     JoinedSubquery values =
-        new JoinedSubquery(rows, columns, pads ? Plans.lastColumn(rows) : Expr.TRUE);
+        new JoinedSubquery(rows, columns, pads ? PlanBuilder.lastColumn(rows) : Expr.TRUE);
     return values.maskedUnless(values.isPresent());
   }
 
@@ -190,7 +194,8 @@ public record LateralDecorrelator(JoinKind kind, Plan outer, Correlation capture
     Plan join =
         new NearestJoin(
             kind, outer, right, overJoin(flat.condition(), right), distance, tieBreaks, count);
-    return JoinedSubquery.ofJoin(kind, join, Plans.width(outer)).project(flat.columns(), captures);
+    return JoinedSubquery.ofJoin(kind, join, PlanBuilder.width(outer))
+        .project(flat.columns(), captures);
   }
 
   private static boolean isDistance(Expr key) {
@@ -207,14 +212,16 @@ public record LateralDecorrelator(JoinKind kind, Plan outer, Correlation capture
     List<SortKey> keys = limit.input() instanceof Sort sort ? sort.keys() : List.of();
     JoinedSubquery all =
         new LateralDecorrelator(kind, keyed.plan(), captures).attach(limit.input());
-    List<SortKey> order = Plans.shiftOrder(keys, Plans.width(all.plan()));
-    Plan numbered = Plans.numbered(Plans.append(all.plan(), all.columns()), keyed.key(), order);
-    Expr place = Functions.call("-", Plans.lastColumn(numbered), Plans.bigint(limit.offset()));
+    List<SortKey> order = PlanBuilder.shiftOrder(keys, PlanBuilder.width(all.plan()));
+    Plan numbered =
+        PlanBuilder.numbered(PlanBuilder.append(all.plan(), all.columns()), keyed.key(), order);
+    Expr place =
+        Functions.call("-", PlanBuilder.lastColumn(numbered), PlanBuilder.bigint(limit.offset()));
     Expr within =
         Functions.call(
             "and",
-            Functions.call(">", place, Plans.bigint(0)),
-            Functions.call("<=", place, Plans.bigint(limit.count())));
+            Functions.call(">", place, PlanBuilder.bigint(0)),
+            Functions.call("<=", place, PlanBuilder.bigint(limit.count())));
     return new JoinedSubquery(new Filter(numbered, within), all.columns(), all.marker());
   }
 }

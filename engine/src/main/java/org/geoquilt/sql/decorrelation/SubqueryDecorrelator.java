@@ -12,6 +12,7 @@ import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.Limit;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Sort;
 import org.geoquilt.plan.SortKey;
@@ -36,13 +37,13 @@ public record SubqueryDecorrelator(Plan outer, Plan inner, Correlation captures)
     }
     if (LateralDecorrelator.hasAtMostOneRow(rows)) {
       JoinedSubquery row = lateral().attach(rows);
-      return Plans.filter(
+      return PlanBuilder.filter(
           row.plan(), exists ? row.isPresent() : Functions.call("not", row.isPresent()));
     }
     if (rows instanceof Filter filter && filter.input() instanceof Aggregate) {
       JoinedSubquery found = exists();
       Expr value = found.columns().getFirst();
-      return Plans.filter(found.plan(), exists ? value : Functions.call("not", value));
+      return PlanBuilder.filter(found.plan(), exists ? value : Functions.call("not", value));
     }
     return new DependentJoin(lateral(), rows).filter(kind);
   }
@@ -60,15 +61,15 @@ public record SubqueryDecorrelator(Plan outer, Plan inner, Correlation captures)
     // Apart from the NULLs this is an equi-join, and they are decided by two counts.
     Plan unequal = over(outer, new Filter(inner, comparison)).whereExists(false);
     Plan counts = counts(side(comparison, 1));
-    Expr unknown = isUnknown(side(comparison, 0), Plans.columns(counts));
+    Expr unknown = isUnknown(side(comparison, 0), PlanBuilder.columns(counts));
     return over(unequal, new Filter(counts, unknown)).whereExists(false);
   }
 
   public JoinedSubquery exists() {
     Plan rows = existence(inner);
     Plan some = Correlation.isCorrelated(rows) ? rows : new Limit(rows, 0, 1);
-    Plan count = new Aggregate(some, List.of(), List.of(Plans.call("count", Type.BIGINT)));
-    return value(count, isPositive(Plans.lastColumn(count)));
+    Plan count = new Aggregate(some, List.of(), List.of(PlanBuilder.call("count", Type.BIGINT)));
+    return value(count, isPositive(PlanBuilder.lastColumn(count)));
   }
 
   /** True if the comparison is true for some row; else NULL if it is for some row; else false. */
@@ -77,17 +78,17 @@ public record SubqueryDecorrelator(Plan outer, Plan inner, Correlation captures)
       return anyEqual(side(comparison, 0), side(comparison, 1));
     }
     Plan counts = over(outer, notFalse(comparison)).counts(comparison);
-    List<Expr> columns = Plans.columns(counts);
+    List<Expr> columns = PlanBuilder.columns(counts);
     return value(counts, verdict(isPositive(columns.get(1)), isPositive(columns.get(0))));
   }
 
   private JoinedSubquery anyEqual(Expr sought, Expr offered) {
     Plan distinct = new Aggregate(new Project(inner, List.of(offered)), List.of(0), List.of());
-    Expr equal = Functions.call("=", sought, Plans.lastColumn(distinct));
+    Expr equal = Functions.call("=", sought, PlanBuilder.lastColumn(distinct));
     JoinedSubquery match = lateral().attach(new Filter(distinct, equal));
     Plan counts = counts(offered);
     JoinedSubquery unknown =
-        over(match.plan(), inner).value(counts, isUnknown(sought, Plans.columns(counts)));
+        over(match.plan(), inner).value(counts, isUnknown(sought, PlanBuilder.columns(counts)));
     Expr found = Functions.call("is_not_null", match.columns().getFirst());
     return new JoinedSubquery(
         unknown.plan(), List.of(verdict(found, unknown.columns().getFirst())), Expr.TRUE);
@@ -98,9 +99,10 @@ public record SubqueryDecorrelator(Plan outer, Plan inner, Correlation captures)
       return lateral().attach(inner);
     }
     // The count is checked where the value is used, which an untaken branch of a CASE is not.
-    AggregateCall any = Plans.call("any_value", inner.types().getFirst(), 0);
-    Plan summary = new Aggregate(inner, List.of(), List.of(any, Plans.call("count", Type.BIGINT)));
-    List<Expr> columns = Plans.columns(summary);
+    AggregateCall any = PlanBuilder.call("any_value", inner.types().getFirst(), 0);
+    Plan summary =
+        new Aggregate(inner, List.of(), List.of(any, PlanBuilder.call("count", Type.BIGINT)));
+    List<Expr> columns = PlanBuilder.columns(summary);
     Expr single = Functions.call("is_single_row", columns.getLast());
     return value(summary, Functions.call("case", single, columns.getFirst()));
   }
@@ -112,7 +114,7 @@ public record SubqueryDecorrelator(Plan outer, Plan inner, Correlation captures)
     AggregateCall all = new AggregateCall("array_agg", List.of(0), false, -1, order, type);
     Plan array = new Aggregate(inner, List.of(), List.of(all));
     Expr empty = new Expr.Constant(List.of(), type);
-    return value(array, Functions.call("coalesce", Plans.lastColumn(array), empty));
+    return value(array, Functions.call("coalesce", PlanBuilder.lastColumn(array), empty));
   }
 
   /** A plan that has a row exactly if this one has. */
@@ -147,7 +149,7 @@ public record SubqueryDecorrelator(Plan outer, Plan inner, Correlation captures)
     return new Aggregate(
         new Project(inner, List.of(value)),
         List.of(),
-        List.of(Plans.call("count", Type.BIGINT), Plans.call("count", Type.BIGINT, 0)));
+        List.of(PlanBuilder.call("count", Type.BIGINT), PlanBuilder.call("count", Type.BIGINT, 0)));
   }
 
   /** Whether comparing a value with those that were counted gives NULL for some of them. */
@@ -165,7 +167,7 @@ public record SubqueryDecorrelator(Plan outer, Plan inner, Correlation captures)
   }
 
   private static Expr isPositive(Expr count) {
-    return Functions.call(">", count, Plans.bigint(0));
+    return Functions.call(">", count, PlanBuilder.bigint(0));
   }
 
   private JoinedSubquery value(Plan oneRow, Expr value) {

@@ -19,11 +19,11 @@ import org.geoquilt.plan.AggregateCall;
 import org.geoquilt.plan.AggregateSignature;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.SortKey;
 import org.geoquilt.plan.Union;
 import org.geoquilt.sql.analyzer.GroupingSets;
-import org.geoquilt.sql.decorrelation.Plans;
 import org.geoquilt.sql.parser.CallMeaning;
 import org.geoquilt.sql.parser.OpaqueOperator;
 
@@ -52,12 +52,14 @@ record AggregateTranslator(RowScope row) {
       Plan groups = groupedBy(keys, node, new Aggregate(row.plan(), keys.asList(), calls));
       sets.add(
           ordered && readsTwice
-              ? Plans.append(groups, List.of(Plans.bigint(sets.size())))
+              ? PlanBuilder.append(groups, List.of(PlanBuilder.bigint(sets.size())))
               : groups);
     }
     int width = node.getRowType().getFieldCount();
     List<Integer> order =
-        Plans.concat(Plans.range(0, node.getGroupCount()), readsTwice ? List.of(width) : List.of());
+        PlanBuilder.concat(
+            PlanBuilder.positions(0, node.getGroupCount()),
+            readsTwice ? List.of(width) : List.of());
     return new OrderedPlan(
         readsTwice ? new Union(sets) : sets.getFirst(),
         width,
@@ -108,7 +110,7 @@ record AggregateTranslator(RowScope row) {
 
   /** The input's columns; but a literal as itself, so that the aggregate decides its type. */
   private static List<Expr> arguments(Plan input) {
-    return Plans.columns(input).stream()
+    return PlanBuilder.columns(input).stream()
         .map(
             column ->
                 column.type() == Type.UNKNOWN
@@ -121,7 +123,7 @@ record AggregateTranslator(RowScope row) {
    * The columns of one grouping set. The keys that it lacks are NULL, and GROUPING() says which.
    */
   private static Plan groupedBy(ImmutableBitSet keys, GroupingSets node, Aggregate groups) {
-    Iterator<Expr> present = Plans.columns(groups).iterator();
+    Iterator<Expr> present = PlanBuilder.columns(groups).iterator();
     List<Expr> columns = new ArrayList<>();
     for (int key : node.getGroupSet()) {
       columns.add(
@@ -135,7 +137,7 @@ record AggregateTranslator(RowScope row) {
               ? present.next()
               : absent(call.getArgList(), keys));
     }
-    return Plans.project(groups, columns);
+    return PlanBuilder.project(groups, columns);
   }
 
   private static Expr absent(List<Integer> asked, ImmutableBitSet keys) {
@@ -159,7 +161,7 @@ record AggregateTranslator(RowScope row) {
             ? row.column(ExpressionTranslator.asCondition(operands.get(given.size()), "FILTER"))
             : -1;
     List<SortKey> order =
-        Plans.concat(order(how.order(), operands), seesOrder(how) ? inputOrder : List.of());
+        PlanBuilder.concat(order(how.order(), operands), seesOrder(how) ? inputOrder : List.of());
     return new AggregateCall(
         how.name(), arguments, how.distinct(), filter, order, signature.result());
   }

@@ -14,8 +14,9 @@ import org.geoquilt.expression.Functions;
 import org.geoquilt.expression.function.RecordFields;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Determinism;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.PlanLimits;
-import org.geoquilt.sql.decorrelation.Plans;
+import org.geoquilt.sql.decorrelation.ExpressionExtractor;
 import org.geoquilt.sql.parser.CallMeaning;
 import org.geoquilt.sql.parser.TypeName;
 
@@ -58,7 +59,7 @@ record ExpressionTranslator(RelationTranslator relations, RowScope row, Expr gua
 
   /** A parameter must stay as it is until its use has given it a type. */
   private Expr guarded(Expr value, Expr condition) {
-    return value.type() != Type.UNKNOWN && Plans.mayFail(row.plan(), value)
+    return value.type() != Type.UNKNOWN && ExpressionExtractor.mayFail(row.plan(), value)
         ? Functions.call("case", condition, value)
         : value;
   }
@@ -160,7 +161,7 @@ record ExpressionTranslator(RelationTranslator relations, RowScope row, Expr gua
     List<Expr> values = new ArrayList<>();
     operands.subList(0, count).forEach(argument -> values.add(all.onlyIf(filter, argument)));
     values.add(filter);
-    return Plans.concat(values, all.translate(operands.subList(count + 1, operands.size())));
+    return PlanBuilder.concat(values, all.translate(operands.subList(count + 1, operands.size())));
   }
 
   /** The values of a row, or the one value of anything else. */

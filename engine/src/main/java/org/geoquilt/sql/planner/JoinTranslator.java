@@ -11,10 +11,10 @@ import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.SortKey;
 import org.geoquilt.sql.decorrelation.Correlation;
 import org.geoquilt.sql.decorrelation.LateralDecorrelator;
-import org.geoquilt.sql.decorrelation.Plans;
 import org.geoquilt.sql.parser.CallMeaning;
 import org.geoquilt.sql.parser.OpaqueOperator;
 
@@ -92,11 +92,12 @@ record JoinTranslator(RelationTranslator relations, LogicalJoin node) {
             || (kind() != JoinKind.INNER && OpaqueCalls.hasSubquery(on()))
             || (kind() == JoinKind.LEFT && LateralDecorrelator.projectsAfterJoin(right.plan()));
     Plan pairs = lateral ? lateral(left, right, read) : plain(left, right);
-    List<SortKey> rightOrder = Plans.shiftOrder(right.order(), Plans.width(left.plan()));
+    List<SortKey> rightOrder =
+        PlanBuilder.shiftOrder(right.order(), PlanBuilder.width(left.plan()));
     List<SortKey> order =
         ordered && rightLeads()
-            ? Plans.concat(rightOrder, left.order())
-            : Plans.concat(left.order(), rightOrder);
+            ? PlanBuilder.concat(rightOrder, left.order())
+            : PlanBuilder.concat(left.order(), rightOrder);
     return OrderedPlan.project(pairs, columns(left, right), order);
   }
 
@@ -121,8 +122,8 @@ record JoinTranslator(RelationTranslator relations, LogicalJoin node) {
 
   /** The two relations' own columns, in a pair of their plans' rows. */
   private static List<Expr> columns(OrderedPlan left, OrderedPlan right) {
-    int start = Plans.width(left.plan());
-    return Plans.concat(
+    int start = PlanBuilder.width(left.plan());
+    return PlanBuilder.concat(
         left.columns(),
         right.columns().stream().map(column -> column.renumber(i -> start + i)).toList());
   }
@@ -146,19 +147,20 @@ record JoinTranslator(RelationTranslator relations, LogicalJoin node) {
     }
     int leftEnd = read.size() + left.width();
     Correlation captures =
-        new Correlation(Plans.concat(Plans.concat(read, left.columns()), relations.captured()));
+        new Correlation(
+            PlanBuilder.concat(PlanBuilder.concat(read, left.columns()), relations.captured()));
     List<Expr> references = captures.references();
     RowScope row =
         new RowScope(
             right.plan(),
-            Plans.concat(references.subList(read.size(), leftEnd), right.columns()),
+            PlanBuilder.concat(references.subList(read.size(), leftEnd), right.columns()),
             references.subList(leftEnd, references.size()),
             List.of());
     new SubqueryTranslator(new ExpressionTranslator(relations, row))
         .filter(OpaqueCalls.conjuncts(on()), CLAUSE);
-    Plan partners = Plans.project(row.plan(), Plans.columns(right.plan()));
+    Plan partners = PlanBuilder.project(row.plan(), PlanBuilder.columns(right.plan()));
     return new LateralDecorrelator(kind(), left.plan(), captures)
         .attach(partners)
-        .beside(Plans.width(left.plan()));
+        .beside(PlanBuilder.width(left.plan()));
   }
 }

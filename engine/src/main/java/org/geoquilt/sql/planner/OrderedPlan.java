@@ -4,9 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Sort;
 import org.geoquilt.plan.SortKey;
-import org.geoquilt.sql.decorrelation.Plans;
 
 /**
  * A relation and its logical order, as sort keys. Joins and exchanges keep no order, so it travels
@@ -21,12 +21,12 @@ import org.geoquilt.sql.decorrelation.Plans;
  */
 record OrderedPlan(Plan plan, int width, List<SortKey> order) {
   static OrderedPlan unordered(Plan plan) {
-    return new OrderedPlan(plan, Plans.width(plan), List.of());
+    return new OrderedPlan(plan, PlanBuilder.width(plan), List.of());
   }
 
   /** These values of each row, in an order by the input's columns. */
   static OrderedPlan project(Plan input, List<Expr> values, List<SortKey> order) {
-    List<Expr> available = Plans.columns(input);
+    List<Expr> available = PlanBuilder.columns(input);
     List<Expr> columns = new ArrayList<>(values);
     List<SortKey> moved = new ArrayList<>();
     for (SortKey key : order) {
@@ -38,12 +38,12 @@ record OrderedPlan(Plan plan, int width, List<SortKey> order) {
         moved.add(key.on(columns.indexOf(column)));
       }
     }
-    return new OrderedPlan(Plans.project(input, columns), values.size(), moved);
+    return new OrderedPlan(PlanBuilder.project(input, columns), values.size(), moved);
   }
 
   /** The relation's own columns. */
   List<Expr> columns() {
-    return Plans.columns(plan).subList(0, width);
+    return PlanBuilder.columns(plan).subList(0, width);
   }
 
   /** The same order, over another plan with the same columns. */
@@ -58,6 +58,7 @@ record OrderedPlan(Plan plan, int width, List<SortKey> order) {
 
   /** The relation's own columns, with the rows really in order. */
   Plan sorted() {
-    return Plans.project(order.isEmpty() ? plan : new Sort(plan, order, Long.MAX_VALUE), columns());
+    return PlanBuilder.project(
+        order.isEmpty() ? plan : new Sort(plan, order, Long.MAX_VALUE), columns());
   }
 }

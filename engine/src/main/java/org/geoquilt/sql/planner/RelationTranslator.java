@@ -18,11 +18,11 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.PlanLimits;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.SortKey;
 import org.geoquilt.sql.analyzer.GroupingSets;
-import org.geoquilt.sql.decorrelation.Plans;
 import org.geoquilt.sql.parser.CallMeaning;
 import org.geoquilt.sql.parser.TableName;
 
@@ -51,7 +51,7 @@ public record RelationTranslator(Bindings bindings, List<Expr> captured, boolean
         && project.getProjects().stream().allMatch(RexInputRef.class::isInstance)) {
       // Such a projection drops the sort keys that are not in the select list.
       Project top = asProject(untyped(sort));
-      return Plans.project(
+      return PlanBuilder.project(
           top.input(),
           project.getProjects().stream()
               .map(item -> top.expressions().get(((RexInputRef) item).getIndex()))
@@ -76,15 +76,15 @@ public record RelationTranslator(Bindings bindings, List<Expr> captured, boolean
   static Plan convert(Plan plan, BiFunction<Integer, Expr, Expr> conversion) {
     Project top = asProject(plan);
     List<Expr> values = top.expressions();
-    return Plans.project(
+    return PlanBuilder.project(
         top.input(),
-        Plans.range(0, values.size()).stream()
+        PlanBuilder.positions(0, values.size()).stream()
             .map(i -> conversion.apply(i, values.get(i)))
             .toList());
   }
 
   private static Project asProject(Plan plan) {
-    return plan instanceof Project project ? project : new Project(plan, Plans.columns(plan));
+    return plan instanceof Project project ? project : new Project(plan, PlanBuilder.columns(plan));
   }
 
   OrderPromise promise(RelNode node) {
@@ -146,7 +146,7 @@ public record RelationTranslator(Bindings bindings, List<Expr> captured, boolean
       return view.get().asTable(repeatable, ordered);
     }
     Plan rows = bindings.rows(table);
-    int width = Plans.width(rows);
+    int width = PlanBuilder.width(rows);
     return new OrderedPlan(
         rows, width, SortKey.ascending(ordered ? List.of(width - 1) : List.of()));
   }

@@ -12,11 +12,11 @@ import org.geoquilt.expression.Functions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.SortKey;
 import org.geoquilt.sql.decorrelation.Correlation;
 import org.geoquilt.sql.decorrelation.JoinedSubquery;
-import org.geoquilt.sql.decorrelation.Plans;
 
 /**
  * What an operator's expressions read. Its plan grows to the right as subqueries, windows and
@@ -103,7 +103,7 @@ final class RowScope {
   /** A reference to a column with this value. */
   Expr computed(Expr value) {
     int position = column(value);
-    return Plans.columns(plan()).get(position);
+    return PlanBuilder.columns(plan()).get(position);
   }
 
   /** The value, in a form that may be mentioned more than once. */
@@ -117,11 +117,11 @@ final class RowScope {
       return input.index();
     }
     pending.add(typed(value));
-    return Plans.width(plan) + pending.size() - 1;
+    return PlanBuilder.width(plan) + pending.size() - 1;
   }
 
   Plan plan() {
-    plan = Plans.append(plan, pending);
+    plan = PlanBuilder.append(plan, pending);
     pending.clear();
     return plan;
   }

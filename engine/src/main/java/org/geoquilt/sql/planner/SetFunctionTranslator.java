@@ -15,8 +15,8 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.Functions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Generate;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.SortKey;
-import org.geoquilt.sql.decorrelation.Plans;
 import org.geoquilt.sql.parser.CallMeaning;
 
 /**
@@ -121,9 +121,9 @@ record SetFunctionTranslator(ExpressionTranslator expressions, boolean ordered) 
         Type type = bounds == Type.DATE ? Type.TIMESTAMPTZ : bounds;
         return series(arguments, type, Type.INTERVAL);
       }
-      Type type = Functions.commonType(name, Plans.concat(types, List.of(Type.INTEGER)));
+      Type type = Functions.commonType(name, PlanBuilder.concat(types, List.of(Type.INTEGER)));
       if (type.isInteger() || type == Type.NUMERIC) {
-        return series(Plans.concat(arguments, List.of(Functions.number("1"))), type, type);
+        return series(PlanBuilder.concat(arguments, List.of(Functions.number("1"))), type, type);
       }
     }
     throw undefined(name, arguments);
@@ -146,10 +146,10 @@ record SetFunctionTranslator(ExpressionTranslator expressions, boolean ordered) 
 
   private Expr add(Generate.Function function, List<Expr> arguments, Type type) {
     List<Integer> columns = arguments.stream().map(row()::column).toList();
-    int value = Plans.width(row().plan());
+    int value = PlanBuilder.width(row().plan());
     row().advance(new Generate(row().plan(), function, columns, type, ordered, false));
     if (ordered) {
-      row().reorder(Plans.concat(row().order(), SortKey.ascending(List.of(value + 1))));
+      row().reorder(PlanBuilder.concat(row().order(), SortKey.ascending(List.of(value + 1))));
     }
     return new Expr.Input(value, type);
   }

@@ -11,10 +11,10 @@ import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.SortKey;
 import org.geoquilt.plan.Union;
-import org.geoquilt.sql.decorrelation.Plans;
 
 /** UNION, INTERSECT and EXCEPT, by grouping, which takes NULLs to be equal as they do. */
 final class SetOperationTranslator {
@@ -36,12 +36,13 @@ final class SetOperationTranslator {
     if (ordered && appends) {
       return appended(first.with(left), second.with(right));
     }
-    List<Integer> columns = Plans.range(0, types.size());
+    List<Integer> columns = PlanBuilder.positions(0, types.size());
     Plan rows = combined(node, left, right, columns);
     return OrderedPlan.project(
         rows,
-        Plans.columns(rows).subList(0, types.size()),
-        SortKey.ascending(ordered ? Plans.range(0, types.size() + (node.all ? 1 : 0)) : List.of()));
+        PlanBuilder.columns(rows).subList(0, types.size()),
+        SortKey.ascending(
+            ordered ? PlanBuilder.positions(0, types.size() + (node.all ? 1 : 0)) : List.of()));
   }
 
   /** One side and then the other, each in its own order, whose keys are NULL on the other side. */
@@ -50,9 +51,9 @@ final class SetOperationTranslator {
     List<Plan> branches = new ArrayList<>();
     for (int own = 0; own < 2; own++) {
       List<Expr> columns = new ArrayList<>(sides.get(own).columns());
-      columns.add(Plans.bigint(own));
+      columns.add(PlanBuilder.bigint(own));
       for (int side = 0; side < 2; side++) {
-        List<Expr> available = Plans.columns(sides.get(side).plan());
+        List<Expr> available = PlanBuilder.columns(sides.get(side).plan());
         for (SortKey key : sides.get(side).order()) {
           Expr column = available.get(key.column());
           columns.add(side == own ? column : new Expr.Constant(null, column.type()));
@@ -61,7 +62,7 @@ final class SetOperationTranslator {
       branches.add(new Project(sides.get(own).plan(), columns));
     }
     List<SortKey> order = new ArrayList<>(SortKey.ascending(List.of(first.width())));
-    Plans.concat(first.order(), second.order())
+    PlanBuilder.concat(first.order(), second.order())
         .forEach(key -> order.add(key.on(first.width() + order.size())));
     return new OrderedPlan(new Union(branches), first.width(), order);
   }
@@ -69,13 +70,13 @@ final class SetOperationTranslator {
   /** The columns; then for INTERSECT ALL and EXCEPT ALL the number of the row's copy. */
   private static Plan combined(SetOp node, Plan left, Plan right, List<Integer> columns) {
     if (node.kind == SqlKind.UNION) {
-      Plan all = new Union(Plans.concat(branches(left), branches(right)));
+      Plan all = new Union(PlanBuilder.concat(branches(left), branches(right)));
       return node.all ? all : new Aggregate(all, columns, List.of());
     }
     // With ALL, the nth copy of a row on one side meets the nth copy on the other.
     return compared(
-        node.all ? Plans.numbered(left, columns, List.of()) : left,
-        node.all ? Plans.numbered(right, columns, List.of()) : right,
+        node.all ? PlanBuilder.numbered(left, columns, List.of()) : left,
+        node.all ? PlanBuilder.numbered(right, columns, List.of()) : right,
         node.kind == SqlKind.INTERSECT);
   }
 
@@ -85,23 +86,25 @@ final class SetOperationTranslator {
 
   /** The distinct rows of the left that are also on the right, or that are not. */
   private static Plan compared(Plan left, Plan right, boolean shared) {
-    int width = Plans.width(left);
+    int width = PlanBuilder.width(left);
     Plan tagged =
         new Union(
             List.of(
-                Plans.append(left, List.of(Plans.bigint(0))),
-                Plans.append(right, List.of(Plans.bigint(1)))));
+                PlanBuilder.append(left, List.of(PlanBuilder.bigint(0))),
+                PlanBuilder.append(right, List.of(PlanBuilder.bigint(1)))));
     Plan groups =
         new Aggregate(
             tagged,
-            Plans.range(0, width),
-            List.of(Plans.call("min", Type.BIGINT, width), Plans.call("max", Type.BIGINT, width)));
-    List<Expr> columns = Plans.columns(groups);
+            PlanBuilder.positions(0, width),
+            List.of(
+                PlanBuilder.call("min", Type.BIGINT, width),
+                PlanBuilder.call("max", Type.BIGINT, width)));
+    List<Expr> columns = PlanBuilder.columns(groups);
     return new Filter(
         groups,
         Functions.call(
             "and",
-            Functions.call("=", columns.get(width), Plans.bigint(0)),
-            Functions.call("=", columns.get(width + 1), Plans.bigint(shared ? 1 : 0))));
+            Functions.call("=", columns.get(width), PlanBuilder.bigint(0)),
+            Functions.call("=", columns.get(width + 1), PlanBuilder.bigint(shared ? 1 : 0))));
   }
 }

@@ -20,10 +20,10 @@ import org.geoquilt.plan.Fence;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Limit;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Sort;
 import org.geoquilt.plan.SortKey;
-import org.geoquilt.sql.decorrelation.Plans;
 import org.geoquilt.sql.parser.CallMeaning;
 
 /** Translates DISTINCT ON, ORDER BY, OFFSET and LIMIT. */
@@ -38,7 +38,8 @@ record SortTranslator(RelationTranslator relations, LogicalSort node) {
             ? relations.translate(node.getInput(), ordered || picksInOrder)
             : distinct();
     OrderedPlan input = untyped.typed();
-    List<SortKey> order = Plans.concat(keys(), ordered || picksInOrder ? input.order() : List.of());
+    List<SortKey> order =
+        PlanBuilder.concat(keys(), ordered || picksInOrder ? input.order() : List.of());
     boolean sorts = !order.isEmpty() && (!keys().isEmpty() || picksInOrder);
     Plan plan =
         sorts ? new Sort(input.plan(), order, LongMath.saturatedAdd(offset, count)) : input.plan();
@@ -110,11 +111,12 @@ record SortTranslator(RelationTranslator relations, LogicalSort node) {
     List<SortKey> order =
         keys().stream().map(key -> key.on(column.applyAsInt(key.column()))).toList();
     Plan numbered =
-        Plans.numbered(
+        PlanBuilder.numbered(
             rows,
             distinctOn().stream().map(column::applyAsInt).toList(),
-            Plans.concat(order, tieBreaks));
-    return new Filter(numbered, Functions.call("=", Plans.lastColumn(numbered), Plans.bigint(1)));
+            PlanBuilder.concat(order, tieBreaks));
+    return new Filter(
+        numbered, Functions.call("=", PlanBuilder.lastColumn(numbered), PlanBuilder.bigint(1)));
   }
 
   private List<SortKey> keys() {

@@ -7,10 +7,11 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.Functions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.PlanLimits;
 import org.geoquilt.plan.SortKey;
 import org.geoquilt.sql.decorrelation.Correlation;
-import org.geoquilt.sql.decorrelation.Plans;
+import org.geoquilt.sql.decorrelation.ExpressionExtractor;
 import org.geoquilt.sql.decorrelation.SubqueryDecorrelator;
 import org.geoquilt.sql.parser.CallMeaning;
 import org.geoquilt.sql.parser.CallMeaning.Use;
@@ -39,7 +40,7 @@ record SubqueryTranslator(ExpressionTranslator expressions) {
             .filter(term -> !OpaqueCalls.hasSubquery(term))
             .map(term -> expressions.condition(term, clause))
             .toList();
-    row.advance(Plans.filter(row.plan(), Expr.and(plain)));
+    row.advance(PlanBuilder.filter(row.plan(), Expr.and(plain)));
     for (RexNode term : terms.stream().filter(OpaqueCalls::hasSubquery).toList()) {
       row.advance(filtered(term, false, clause));
     }
@@ -62,7 +63,7 @@ record SubqueryTranslator(ExpressionTranslator expressions) {
           : test.subquery.whereNone(test.comparison);
     }
     Expr condition = expressions.condition(term, clause);
-    return Plans.filter(expressions.row().plan(), negatedIf(negated, condition));
+    return PlanBuilder.filter(expressions.row().plan(), negatedIf(negated, condition));
   }
 
   Expr value(RexNode call) {
@@ -94,7 +95,7 @@ record SubqueryTranslator(ExpressionTranslator expressions) {
                 .map(row::shared)
                 .toList();
     List<Expr> read = expressions.translate(OpaqueCalls.operands(closure));
-    Correlation captures = new Correlation(Plans.concat(read, compared));
+    Correlation captures = new Correlation(PlanBuilder.concat(read, compared));
     OrderedPlan rows =
         expressions
             .relations()
@@ -114,10 +115,11 @@ record SubqueryTranslator(ExpressionTranslator expressions) {
     }
     // A value that reads no column stays as it is, so that a literal can take the column's type.
     List<Expr> sought =
-        Plans.range(0, compared.size()).stream()
+        PlanBuilder.positions(0, compared.size()).stream()
             .map(
                 i ->
-                    Plans.parts(compared.get(i)).anyMatch(Expr.Input.class::isInstance)
+                    ExpressionExtractor.parts(compared.get(i))
+                            .anyMatch(Expr.Input.class::isInstance)
                         ? captures.references().get(read.size() + i)
                         : compared.get(i))
             .toList();
@@ -126,7 +128,7 @@ record SubqueryTranslator(ExpressionTranslator expressions) {
   }
 
   private static Expr comparison(CallMeaning.Subquery how, List<Expr> sought, Plan inner) {
-    List<Expr> offered = Plans.columns(inner);
+    List<Expr> offered = PlanBuilder.columns(inner);
     if (offered.size() != sought.size()) {
       String amount = offered.size() > sought.size() ? "many" : "few";
       throw new SqlException(SqlState.SYNTAX_ERROR, "subquery has too " + amount + " columns");

@@ -10,11 +10,11 @@ import org.geoquilt.data.vector.Batch;
 import org.geoquilt.expression.Functions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.SortKey;
 import org.geoquilt.plan.Union;
 import org.geoquilt.plan.Values;
-import org.geoquilt.sql.decorrelation.Plans;
 import org.geoquilt.sql.parser.CallMeaning;
 
 /** VALUES, with each row translated but no column's type decided yet. */
@@ -29,7 +29,7 @@ record ValuesTranslator(List<Project> rows) {
 
   static ValuesTranslator of(List<RexNode> columns, RelationTranslator relations) {
     List<Project> rows = new ArrayList<>();
-    for (int index : Plans.range(0, OpaqueCalls.operands(columns.getFirst()).size())) {
+    for (int index : PlanBuilder.positions(0, OpaqueCalls.operands(columns.getFirst()).size())) {
       RowScope row = RowScope.over(ONE_EMPTY_ROW, relations.captured());
       List<RexNode> nodes = columns.stream().map(c -> OpaqueCalls.operands(c).get(index)).toList();
       List<Expr> values = new ExpressionTranslator(relations, row).translate(nodes);
@@ -47,16 +47,16 @@ record ValuesTranslator(List<Project> rows) {
       numbered.add(
           new Project(
               row.input(),
-              Plans.concat(row.expressions(), List.of(Plans.bigint(numbered.size())))));
+              PlanBuilder.concat(row.expressions(), List.of(PlanBuilder.bigint(numbered.size())))));
     }
-    int width = Plans.width(rows.getFirst());
+    int width = PlanBuilder.width(rows.getFirst());
     return new OrderedPlan(
         new ValuesTranslator(numbered).withCommonTypes(), width, SortKey.ascending(List.of(width)));
   }
 
   private Plan withCommonTypes() {
     List<Type> types = new ArrayList<>();
-    for (int column : Plans.range(0, Plans.width(rows.getFirst()))) {
+    for (int column : PlanBuilder.positions(0, PlanBuilder.width(rows.getFirst()))) {
       List<Type> found = rows.stream().map(row -> row.expressions().get(column).type()).toList();
       types.add(Functions.commonType("VALUES", found));
     }

@@ -7,8 +7,8 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.PlanLimits;
-import org.geoquilt.sql.decorrelation.Plans;
 
 /**
  * A view's query, which is translated where it is used, with no name of that statement in scope.
@@ -26,7 +26,7 @@ public record ViewQuery(String name, RelNode root, Bindings bindings, List<Type>
   OrderedPlan asTable(boolean repeatable, boolean ordered) {
     return checked(
         new RelationTranslator(bindings, List.of(), repeatable).typed(root, ordered),
-        List.of(Plans.bigint(0)));
+        List.of(PlanBuilder.bigint(0)));
   }
 
   private OrderedPlan checked(OrderedPlan rows, List<Expr> more) {
@@ -40,6 +40,6 @@ public record ViewQuery(String name, RelNode root, Bindings bindings, List<Type>
           null);
     }
     return OrderedPlan.project(
-        PlanLimits.checked(rows.plan()), Plans.concat(columns, more), rows.order());
+        PlanLimits.checked(rows.plan()), PlanBuilder.concat(columns, more), rows.order());
   }
 }

@@ -13,11 +13,11 @@ import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.AggregateCall;
 import org.geoquilt.plan.AggregateSignature;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.SortKey;
 import org.geoquilt.plan.Window;
 import org.geoquilt.plan.WindowCall;
 import org.geoquilt.plan.WindowCall.Unit;
-import org.geoquilt.sql.decorrelation.Plans;
 import org.geoquilt.sql.parser.CallMeaning;
 import org.geoquilt.sql.parser.CallMeaning.Bound;
 
@@ -58,17 +58,17 @@ record WindowTranslator(RowScope row) {
                 partition,
                 order,
                 row.inputOrder(),
-                Plans.concat(last.calls(), List.of(call)))
+                PlanBuilder.concat(last.calls(), List.of(call)))
             : new Window(input, partition, order, row.inputOrder(), List.of(call));
     row.advance(window);
     if (sortsRows(how)) {
       row.reorder(window.sortKeys());
     }
-    return Plans.lastColumn(window);
+    return PlanBuilder.lastColumn(window);
   }
 
   private static boolean readsBelow(Expr operand, Window window) {
-    return operand instanceof Expr.Input input && input.index() < Plans.width(window.input());
+    return operand instanceof Expr.Input input && input.index() < PlanBuilder.width(window.input());
   }
 
   private AggregateCall function(CallMeaning.Aggregation how, List<Expr> operands) {
@@ -109,7 +109,7 @@ record WindowTranslator(RowScope row) {
     if (how.filtered()) {
       throw SqlException.unsupported("FILTER for a window function that is not an aggregate");
     }
-    return Plans.call(
+    return PlanBuilder.call(
         how.name(), type, arguments.stream().map(row::column).toArray(Integer[]::new));
   }
 

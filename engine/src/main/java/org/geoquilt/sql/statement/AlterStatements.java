@@ -10,7 +10,7 @@ import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.sql.decorrelation.Plans;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.sql.parser.TableName;
 import org.geoquilt.sql.parser.Token;
 import org.geoquilt.sql.parser.Tokens;
@@ -46,7 +46,7 @@ final class AlterStatements {
                   && tokens.peek(tokens.peek(1).is("column") ? 3 : 2).is("drop"));
       (dropping ? drops : others).add(new TableClauses(tokens).alteration());
     } while (tokens.accept(","));
-    return Plans.concat(drops, others);
+    return PlanBuilder.concat(drops, others);
   }
 
   /** One action, about an owner or about how PostgreSQL stores the table. Neither exists here. */

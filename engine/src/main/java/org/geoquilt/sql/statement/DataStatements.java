@@ -6,7 +6,7 @@ import java.util.stream.Stream;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.sql.decorrelation.Plans;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.sql.parser.ColumnNames;
 import org.geoquilt.sql.parser.Lexer;
 import org.geoquilt.sql.parser.NodeFactory;
@@ -68,7 +68,7 @@ final class DataStatements {
     return new Statement.Insert(
         table,
         columns,
-        with.isEmpty() ? rows : wholeQuery(Plans.concat(with, rows.tokens())),
+        with.isEmpty() ? rows : wholeQuery(PlanBuilder.concat(with, rows.tokens())),
         tokens.accept("returning") ? returned(tokens) : List.of());
   }
 
@@ -90,7 +90,7 @@ final class DataStatements {
     select.addAll(Lexer.tokens("FROM public." + Quoting.name(table) + " " + alias));
     boolean using = tokens.accept("using");
     List<Token> rest = remainder(tokens, using);
-    List<Token> start = Plans.concat(with, select);
+    List<Token> start = PlanBuilder.concat(with, select);
     return using
         ? new Statement.Delete(
             table,
@@ -126,7 +126,7 @@ final class DataStatements {
           several
               ? tokens.bracketed(() -> tokens.list(() -> newValue(tokens)))
               : List.of(newValue(tokens));
-      given.forEach(value -> select.addAll(Plans.concat(Lexer.tokens(","), value)));
+      given.forEach(value -> select.addAll(PlanBuilder.concat(Lexer.tokens(","), value)));
       values += given.size();
       if (values != columns.size()) {
         throw new SqlException(
@@ -137,7 +137,8 @@ final class DataStatements {
     select.addAll(
         Lexer.tokens("FROM public." + Quoting.name(table) + " " + alias + (joined ? "," : "")));
     select.addAll(remainder(tokens, joined));
-    return new Statement.Update(table, columns, wholeQuery(Plans.concat(with, select)), joined);
+    return new Statement.Update(
+        table, columns, wholeQuery(PlanBuilder.concat(with, select)), joined);
   }
 
   private static List<Token> newValue(Tokens tokens) {

@@ -21,9 +21,9 @@ import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.Limit;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.session.state.Cancellation;
-import org.geoquilt.sql.decorrelation.Plans;
 
 /** Searches a table for two rows with the same key, by a query like any other. */
 public record DuplicateKeys(
@@ -70,14 +70,14 @@ public record DuplicateKeys(
     List<Type> types = positions.stream().map(i -> table.columns().get(i).type()).toList();
     Plan scan = new Scan(table.id(), table.name(), positions, types, Expr.TRUE);
     List<Expr> known =
-        Plans.columns(scan).stream().map(c -> Functions.call("is_not_null", c)).toList();
+        PlanBuilder.columns(scan).stream().map(c -> Functions.call("is_not_null", c)).toList();
     Plan groups =
         new Aggregate(
-            Plans.filter(scan, Expr.and(known)),
-            Plans.range(0, types.size()),
-            List.of(Plans.call("count", Type.BIGINT)));
-    Expr repeated = Functions.call(">", Plans.lastColumn(groups), Plans.bigint(1));
-    return new Limit(Plans.filter(groups, repeated), 0, 1);
+            PlanBuilder.filter(scan, Expr.and(known)),
+            PlanBuilder.positions(0, types.size()),
+            List.of(PlanBuilder.call("count", Type.BIGINT)));
+    Expr repeated = Functions.call(">", PlanBuilder.lastColumn(groups), PlanBuilder.bigint(1));
+    return new Limit(PlanBuilder.filter(groups, repeated), 0, 1);
   }
 
   private static SqlException violation(TableRule.Key key, List<Type> types, Batch rows) {
