@@ -91,12 +91,12 @@ class FunctionsTest {
 
   @Test
   void whatWouldBeWrongIsRefused() {
-    Expr shifted =
+    Expr bonne =
         call(
             "st_transform",
             Functions.cast(literal("SRID=4326;POINT(-100 40)"), GEOMETRY),
-            number("26714"));
-    assertThatThrownBy(() -> Evaluator.compile(shifted).evaluate(new Batch(1, List.of())))
+            number("54024"));
+    assertThatThrownBy(() -> Evaluator.compile(bonne).evaluate(new Batch(1, List.of())))
         .hasMessageEndingWith("is not supported");
     assertThatThrownBy(() -> call("st_voronoilines", column(GEOMETRY)))
         .hasMessageEndingWith("is not supported");
