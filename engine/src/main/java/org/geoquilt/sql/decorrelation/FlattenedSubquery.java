@@ -7,6 +7,7 @@ import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinKind;
+import org.geoquilt.plan.NearestJoin;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.PlanLimits;
@@ -30,6 +31,8 @@ record FlattenedSubquery(Plan plan, Expr condition, List<Expr> columns) {
       case Sort sort when sort.limit() == Long.MAX_VALUE -> of(sort.input());
       case Join join ->
           of(join.left()).flatMap(left -> of(join.right()).flatMap(r -> left.join(join, r)));
+      case NearestJoin join when !Correlation.isCorrelated(join.right()) ->
+          of(join.left()).flatMap(left -> left.nearest(join));
       default -> Optional.empty();
     };
   }
@@ -64,6 +67,31 @@ record FlattenedSubquery(Plan plan, Expr condition, List<Expr> columns) {
             new Join(join.kind(), plan, right.plan, terms(terms, false)),
             Expr.and(List.of(condition, correlated)),
             join.kind().outputsRight() ? both : columns));
+  }
+
+  /** Each left row finds its neighbours alone, so a condition on it can wait until afterwards. */
+  private Optional<FlattenedSubquery> nearest(NearestJoin join) {
+    int width = Plans.width(plan);
+    List<Expr> both =
+        Plans.concat(
+            columns, Plans.columns(join.right()).stream().map(e -> shift(e, width)).toList());
+    NearestJoin flat =
+        new NearestJoin(
+            join.kind(),
+            plan,
+            join.right(),
+            inline(join.condition(), both),
+            inline(join.distance(), both),
+            join.tieBreaks().stream()
+                .map(
+                    key ->
+                        new NearestJoin.TieBreak(
+                            inline(key.value(), both), key.descending(), key.nullsFirst()))
+                .toList(),
+            join.count());
+    return Correlation.isCorrelated(flat)
+        ? Optional.empty()
+        : Optional.of(new FlattenedSubquery(flat, condition, both));
   }
 
   private Expr inline(Expr expression) {
