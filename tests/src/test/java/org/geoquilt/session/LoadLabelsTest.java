@@ -26,6 +26,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LoadLabelsTest {
   private static final TestCluster CLUSTER = new TestCluster(1);
   private static final String TAKEN = "42710";
+  private static final String COMMITTED = "55000";
+  private static final String NUMBERED = "INSERT INTO t (n) VALUES (7) RETURNING id";
   private static final String THREE = "INSERT INTO t VALUES (1), (2), (3)";
 
   private final String label = "SET geoquilt.load_label = '" + UUID.randomUUID() + "'";
@@ -119,6 +121,35 @@ class LoadLabelsTest {
     List<String> once = contents();
     ann.run(labelled(sql.replace(" ", "  ").toUpperCase(Locale.ROOT)));
     assertThat(contents()).isEqualTo(once);
+  }
+
+  @Test
+  void aRetryReturnsNoNumbersThatWereNeverStored() throws SQLException {
+    ann.run("ALTER TABLE t ADD id serial");
+    ann.run(label);
+    List<String> returned = ann.run(NUMBERED);
+
+    assertThatThrownBy(() -> ann.run(labelled(NUMBERED))).hasMessageContaining("already committed");
+    ann.run(labelled("BEGIN"));
+    assertThat(ann.failure(NUMBERED)).isEqualTo(COMMITTED);
+    ann.run("ROLLBACK");
+
+    ann.run(labelled("INSERT INTO t (n) VALUES (7)"));
+    assertThat(ann.failure(labelled("INSERT INTO t (n) VALUES (8)"))).isEqualTo(TAKEN);
+    assertThat(ann.run("SELECT id FROM t")).hasSize(1).isEqualTo(returned);
+  }
+
+  @Test
+  void aRetryThatReturnedNumbersFailsIfTheFirstAttemptCommitsBeforeIt() throws SQLException {
+    ann.run("ALTER TABLE t ADD id serial");
+    try (SqlClient retry = new SqlClient(CLUSTER.connect())) {
+      retry.run(labelled("BEGIN; " + NUMBERED));
+      ann.run(label);
+      List<String> returned = ann.run(NUMBERED);
+
+      assertThat(retry.failure("COMMIT")).isEqualTo(COMMITTED);
+      assertThat(ann.run("SELECT id FROM t")).hasSize(1).isEqualTo(returned);
+    }
   }
 
   @Test

@@ -88,6 +88,7 @@ public final class WriteStatements {
     BatchSource rows =
         new LazySource(
             () -> {
+              scope.transaction().promiseStoredRows();
               appendAll(load, table, query, returning::keep);
               return returning.rows();
             },

@@ -35,6 +35,7 @@ public final class Transaction implements AutoCloseable {
   private Load load;
   private UserChanges userChanges;
   private boolean changesRows;
+  private boolean returnsStoredRows;
   private LoadSignature signature;
 
   public Transaction(GatewayServices services, Settings settings, AccessControl access) {
@@ -124,6 +125,27 @@ public final class Transaction implements AutoCloseable {
     return begun;
   }
 
+  /**
+   * For a statement that shows the client its rows as they will be stored. A retry stores nothing,
+   * so it fails: here, or at its commit if the first attempt commits in between.
+   */
+  public void promiseStoredRows() {
+    returnsStoredRows = true;
+    String label = settings.loadLabel();
+    if (label != null && services.catalog().load(label).isPresent()) {
+      throw alreadyCommitted(label);
+    }
+  }
+
+  private static SqlException alreadyCommitted(String label) {
+    return new SqlException(
+        SqlState.NOT_IN_PREREQUISITE_STATE,
+        "load \"" + label + "\" is already committed, so RETURNING cannot give its rows",
+        "Nothing was changed. Read the rows from the table. To be sure that the load was this one,"
+            + " send it again under the label without RETURNING.",
+        null);
+  }
+
   /** Adds something that the client sent to what a retry must send too. */
   public void sign(UnaryOperator<LoadSignature> addition) {
     signature = addition.apply(signature);
@@ -175,7 +197,9 @@ public final class Transaction implements AutoCloseable {
     String name = "load " + load.id() + (label == null ? "" : " " + Quoting.forLog(label));
     try {
       Load.Outcome outcome = load.commit(label, signature, keys);
-      if (outcome.repeated()) {
+      if (outcome.repeated() && returnsStoredRows) {
+        throw alreadyCommitted(label);
+      } else if (outcome.repeated()) {
         LOG.info("{} was not repeated: it is version {}", name, outcome.version());
       } else {
         LOG.info("{} is version {}, with {} rows", name, outcome.version(), outcome.rows());
