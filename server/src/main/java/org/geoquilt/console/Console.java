@@ -12,12 +12,12 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.SnapshotPin;
 import org.geoquilt.security.Certificates;
 import org.geoquilt.security.Secrets;
-import org.geoquilt.session.state.AccessControl;
-import org.geoquilt.session.state.ClientErrors;
+import org.geoquilt.session.ClientErrors;
+import org.geoquilt.session.PlatformThread;
+import org.geoquilt.session.access.AccessControl;
 import org.geoquilt.session.state.GatewayServices;
-import org.geoquilt.session.state.PlatformThread;
 import org.geoquilt.session.system.SystemTables;
-import org.geoquilt.sql.VirtualTable;
+import org.geoquilt.sql.planner.VirtualTable;
 
 /** Serves the page and its requests. */
 public final class Console implements AutoCloseable {

@@ -11,12 +11,12 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.session.Command;
 import org.geoquilt.session.Session;
 import org.geoquilt.session.SessionListener;
-import org.geoquilt.session.state.AccessControl;
+import org.geoquilt.session.TransactionStatus;
+import org.geoquilt.session.access.AccessControl;
 import org.geoquilt.session.state.GatewayServices;
-import org.geoquilt.session.state.Notice;
 import org.geoquilt.session.state.StatementObserver;
-import org.geoquilt.session.state.StatementResult;
-import org.geoquilt.session.state.TransactionStatus;
+import org.geoquilt.session.statement.Notice;
+import org.geoquilt.session.statement.StatementResult;
 import org.geoquilt.sql.statement.Statement;
 
 /**

@@ -4,7 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.session.state.AccessControl;
+import org.geoquilt.session.access.AccessControl;
 import org.geoquilt.session.state.GatewayServices;
 
 /** The visits in progress, by their users and the ids under which those can cancel them. */

@@ -7,7 +7,7 @@ import org.geoquilt.data.format.export.GeoJsonOutput;
 import org.geoquilt.data.format.export.RowWriter;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
-import org.geoquilt.session.state.StatementResult;
+import org.geoquilt.session.statement.StatementResult;
 
 /** All the rows of one query, as a file. */
 final class Download {

@@ -16,7 +16,7 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.security.Secrets;
 import org.geoquilt.security.User;
-import org.geoquilt.session.state.AccessControl;
+import org.geoquilt.session.access.AccessControl;
 
 /**
  * Tells who sent a request. It carries a name and a password, or a token that was given for them.

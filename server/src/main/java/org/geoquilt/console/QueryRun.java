@@ -10,9 +10,9 @@ import org.geoquilt.cluster.gateway.Query;
 import org.geoquilt.cluster.gateway.QueryStatus;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.session.ClientErrors;
 import org.geoquilt.session.Command;
-import org.geoquilt.session.state.ClientErrors;
-import org.geoquilt.session.state.StatementResult;
+import org.geoquilt.session.statement.StatementResult;
 
 /** Runs what the analyst wrote, as psql's {@code -c} would, and tells the page how it goes. */
 final class QueryRun {

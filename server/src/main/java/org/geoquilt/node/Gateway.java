@@ -19,7 +19,7 @@ import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.pgwire.PgServer;
 import org.geoquilt.security.Certificates;
 import org.geoquilt.session.state.GatewayServices;
-import org.geoquilt.sql.Planner;
+import org.geoquilt.sql.planner.Planner;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -16,9 +16,9 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.security.Certificates;
 import org.geoquilt.security.PreAuthConnections;
-import org.geoquilt.session.state.AccessControl;
+import org.geoquilt.session.PlatformThread;
+import org.geoquilt.session.access.AccessControl;
 import org.geoquilt.session.state.GatewayServices;
-import org.geoquilt.session.state.PlatformThread;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

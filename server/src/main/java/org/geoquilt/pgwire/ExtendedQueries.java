@@ -44,7 +44,7 @@ final class ExtendedQueries {
     }
     PreparedCommand statement = new PreparedCommand(session, commands.getFirst(), oids);
     session
-        .allowance()
+        .memory()
         .keep(
             statement,
             Math.max(message.size(), SessionMemory.sizeOf(commands.getFirst().statement())));
@@ -56,7 +56,7 @@ final class ExtendedQueries {
     String name = message.string();
     requireFree(portals, name, "portal", SqlState.DUPLICATE_CURSOR);
     Portal portal = statement(message.string()).bind(message);
-    session.allowance().keep(portal, message.size());
+    session.memory().keep(portal, message.size());
     portals.put(name, portal);
     outbox.send(Signal.BIND_COMPLETE);
   }
@@ -114,7 +114,7 @@ final class ExtendedQueries {
   /** Whether there was one of that name. */
   private boolean forget(Map<String, ?> named, String name) {
     Object forgotten = named.remove(name);
-    session.allowance().release(forgotten);
+    session.memory().release(forgotten);
     if (forgotten instanceof Portal portal) {
       portal.close();
     }

@@ -17,8 +17,8 @@ import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.error.SqlException;
-import org.geoquilt.session.state.Notice;
-import org.geoquilt.session.state.TransactionStatus;
+import org.geoquilt.session.TransactionStatus;
+import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.system.CatalogType;
 
 /**

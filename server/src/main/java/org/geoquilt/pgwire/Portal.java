@@ -11,8 +11,8 @@ import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.pgwire.MessageWriter.Signal;
 import org.geoquilt.session.Command;
 import org.geoquilt.session.Session;
-import org.geoquilt.session.dml.Cursor;
-import org.geoquilt.session.state.StatementResult;
+import org.geoquilt.session.query.Cursor;
+import org.geoquilt.session.statement.StatementResult;
 
 /** A command with its parameters. It runs once, and its rows may be fetched in several steps. */
 final class Portal implements AutoCloseable {

@@ -15,7 +15,7 @@ import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.pgwire.MessageWriter.Signal;
 import org.geoquilt.session.Command;
 import org.geoquilt.session.Session;
-import org.geoquilt.sql.StatementDescription;
+import org.geoquilt.sql.planner.StatementDescription;
 
 /**
  * What a Parse message leaves: a command and the parameter types that the client declared. It is

@@ -12,15 +12,15 @@ import java.util.Map;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.runtime.HeapGuard;
+import org.geoquilt.session.ClientErrors;
 import org.geoquilt.session.Command;
 import org.geoquilt.session.Session;
 import org.geoquilt.session.SessionListener;
-import org.geoquilt.session.state.AccessControl;
-import org.geoquilt.session.state.ClientErrors;
+import org.geoquilt.session.TransactionStatus;
+import org.geoquilt.session.access.AccessControl;
 import org.geoquilt.session.state.GatewayServices;
-import org.geoquilt.session.state.Notice;
 import org.geoquilt.session.state.StatementObserver;
-import org.geoquilt.session.state.TransactionStatus;
+import org.geoquilt.session.statement.Notice;
 
 /** One client's messages and their answers, from the end of startup until it leaves. */
 final class ProtocolHandler implements SessionListener, AutoCloseable {
@@ -134,7 +134,7 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
       outbox.flush();
     } finally {
       session.endWork();
-      session.allowance().release(this);
+      session.memory().release(this);
     }
     if (endsCycle) {
       ready();
@@ -147,7 +147,7 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
   private FrontendMessage receive(int length) throws IOException {
     try {
       if (length > SMALL_MESSAGE_BYTES) {
-        session.allowance().keep(this, length);
+        session.memory().keep(this, length);
       }
     } catch (SqlException refused) {
       input.skipNBytes(length);
@@ -195,7 +195,7 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
   }
 
   private void bePatient() {
-    Duration limit = session.patience(idle);
+    Duration limit = session.clientTimeout(idle);
     inbox.setPatience(limit);
     outbox.setPatience(limit);
   }

@@ -7,7 +7,7 @@ import org.geoquilt.metadata.Catalog;
 import org.geoquilt.security.PreAuthConnections;
 import org.geoquilt.security.ScramExchange;
 import org.geoquilt.security.User;
-import org.geoquilt.session.state.AccessControl;
+import org.geoquilt.session.access.AccessControl;
 
 /** Has a client prove its user's password, which itself never crosses the connection. */
 final class ScramLogin {

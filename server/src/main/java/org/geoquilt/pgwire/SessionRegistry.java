@@ -9,7 +9,7 @@ import java.util.Optional;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.session.state.AccessControl;
+import org.geoquilt.session.access.AccessControl;
 
 /** The connections that have logged in, by the keys with which their queries can be cancelled. */
 final class SessionRegistry {

@@ -1,8 +1,8 @@
 package org.geoquilt.session;
 
 import java.util.List;
+import org.geoquilt.sql.parser.StatementParser;
 import org.geoquilt.sql.statement.Statement;
-import org.geoquilt.sql.statement.StatementParser;
 
 /**
  * A statement to run.

@@ -12,28 +12,26 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.metadata.LoadRecord;
 import org.geoquilt.runtime.Checkpoint;
-import org.geoquilt.session.ddl.SchemaChanges;
-import org.geoquilt.session.dml.Cursors;
+import org.geoquilt.session.access.AccessControl;
+import org.geoquilt.session.access.RequiredRoles;
+import org.geoquilt.session.ddl.DdlStatements;
+import org.geoquilt.session.dml.DmlStatements;
 import org.geoquilt.session.dml.DuplicateKeys;
-import org.geoquilt.session.dml.ReadStatements;
 import org.geoquilt.session.dml.Returning;
-import org.geoquilt.session.dml.WriteStatements;
-import org.geoquilt.session.state.AccessControl;
+import org.geoquilt.session.query.Cursors;
+import org.geoquilt.session.query.QueryStatements;
 import org.geoquilt.session.state.Cancellation;
 import org.geoquilt.session.state.GatewayServices;
-import org.geoquilt.session.state.Notice;
-import org.geoquilt.session.state.RequiredRoles;
 import org.geoquilt.session.state.SessionMemory;
 import org.geoquilt.session.state.Setting;
 import org.geoquilt.session.state.Settings;
-import org.geoquilt.session.state.StatementContext;
-import org.geoquilt.session.state.StatementResult;
 import org.geoquilt.session.state.TemporaryTables;
 import org.geoquilt.session.state.Transaction;
-import org.geoquilt.session.state.TransactionStatus;
-import org.geoquilt.session.system.Procedures;
-import org.geoquilt.sql.Planner;
-import org.geoquilt.sql.StatementDescription;
+import org.geoquilt.session.statement.Notice;
+import org.geoquilt.session.statement.StatementContext;
+import org.geoquilt.session.statement.StatementResult;
+import org.geoquilt.sql.planner.Planner;
+import org.geoquilt.sql.planner.StatementDescription;
 import org.geoquilt.sql.statement.Statement;
 
 /**
@@ -51,7 +49,7 @@ public final class Session implements AutoCloseable {
   private final Settings settings;
   private final Procedures procedures;
   private final Cancellation interruption = new Cancellation();
-  private final SessionMemory allowance;
+  private final SessionMemory memory;
   private final Cursors cursors;
   private final TemporaryTables temporaries = new TemporaryTables();
   private TransactionStatus status = TransactionStatus.IDLE;
@@ -66,8 +64,8 @@ public final class Session implements AutoCloseable {
     this.services = services;
     this.client = client;
     this.access = access;
-    this.allowance = new SessionMemory(access.name());
-    this.cursors = new Cursors(allowance);
+    this.memory = new SessionMemory(access.name());
+    this.cursors = new Cursors(memory);
     this.settings = new Settings(startup, access.name(), access.holds(Role.ADMINISTRATOR));
     this.procedures = new Procedures(services, settings, interruption::check);
     this.stopListening = services.catalog().users().listen(this::reviewAccess);
@@ -82,8 +80,8 @@ public final class Session implements AutoCloseable {
     }
   }
 
-  public SessionMemory allowance() {
-    return allowance;
+  public SessionMemory memory() {
+    return memory;
   }
 
   public TransactionStatus status() {
@@ -102,7 +100,7 @@ public final class Session implements AutoCloseable {
   }
 
   /** How long to wait for a client that is idle, or else in a statement or transaction. */
-  public Duration patience(boolean idle) {
+  public Duration clientTimeout(boolean idle) {
     return settings.duration(idle ? Setting.IDLE_TIMEOUT : Setting.BUSY_TIMEOUT);
   }
 
@@ -143,11 +141,11 @@ public final class Session implements AutoCloseable {
         case Statement.Explain explain ->
             new StatementDescription(
                 Planner.describe(explain.statement(), scope, declared).parameters(),
-                ReadStatements.EXPLAIN_COLUMNS);
+                QueryStatements.EXPLAIN_COLUMNS);
         case Statement.AlterTable alter when alter.answer() != null ->
             new StatementDescription(declared, alter.answer().columns());
         case Statement.Show show ->
-            new StatementDescription(declared, ReadStatements.show(show, settings).columns());
+            new StatementDescription(declared, QueryStatements.show(show, settings).columns());
         case Statement.Fetch fetch ->
             new StatementDescription(declared, cursorColumns(fetch.cursor()));
         case null, default -> new StatementDescription(declared, List.of());
@@ -174,19 +172,19 @@ public final class Session implements AutoCloseable {
   }
 
   private StatementResult run(Statement statement, StatementContext scope) {
-    WriteStatements writes =
-        new WriteStatements(scope, services.catalog().sequences(), this::checkpoint);
+    DmlStatements writes =
+        new DmlStatements(scope, services.catalog().sequences(), this::checkpoint);
     return switch (statement) {
-      case Statement.Query query -> ReadStatements.query(query, scope);
-      case Statement.CopyTo copy -> ReadStatements.copy(copy, scope);
-      case Statement.Explain explain -> ReadStatements.explain(explain, scope, services.driver());
-      case Statement.Show show -> ReadStatements.show(show, settings);
+      case Statement.Query query -> QueryStatements.query(query, scope);
+      case Statement.CopyTo copy -> QueryStatements.copy(copy, scope);
+      case Statement.Explain explain -> QueryStatements.explain(explain, scope, services.driver());
+      case Statement.Show show -> QueryStatements.show(show, settings);
       case Statement.Definition definition ->
-          new SchemaChanges(scope, writes, services.catalog().sequences(), client).run(definition);
+          new DdlStatements(scope, writes, services.catalog().sequences(), client).run(definition);
       case Statement.Update update -> writes.update(update);
       case Statement.SetCounter set -> {
         writes.setCounter(set).ifPresent(client::notice);
-        yield ReadStatements.query(set.query(), scope);
+        yield QueryStatements.query(set.query(), scope);
       }
       case Statement.Truncate truncate -> writes.truncate(truncate);
       case Statement.Insert insert -> writes.insert(insert);
@@ -327,7 +325,7 @@ public final class Session implements AutoCloseable {
 
   @Override
   public void close() {
-    try (allowance) {
+    try (memory) {
       stopListening.run();
       cursors.close(null);
       abort();

@@ -1,6 +1,6 @@
 package org.geoquilt.session;
 
-import org.geoquilt.session.state.Notice;
+import org.geoquilt.session.statement.Notice;
 
 /** What a session tells the protocol that carries it, always on the thread that called it. */
 public interface SessionListener {

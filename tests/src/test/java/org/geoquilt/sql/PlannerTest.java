@@ -23,10 +23,13 @@ import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.NearestJoin;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Values;
-import org.geoquilt.sql.parser.Lexer;
-import org.geoquilt.sql.parser.Token;
+import org.geoquilt.sql.lexer.Lexer;
+import org.geoquilt.sql.lexer.Token;
+import org.geoquilt.sql.parser.StatementParser;
+import org.geoquilt.sql.planner.NameEnvironment;
+import org.geoquilt.sql.planner.Planner;
+import org.geoquilt.sql.planner.PlannerWarmUp;
 import org.geoquilt.sql.statement.Statement;
-import org.geoquilt.sql.statement.StatementParser;
 import org.geoquilt.tiling.Layout;
 import org.junit.jupiter.api.Test;
 

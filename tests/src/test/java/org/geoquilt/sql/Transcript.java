@@ -14,8 +14,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.StringJoiner;
-import org.geoquilt.sql.parser.Lexer;
-import org.geoquilt.sql.parser.Tokens;
+import org.geoquilt.sql.lexer.Lexer;
+import org.geoquilt.sql.lexer.Tokens;
 
 /**
  * A file of statements, one to a line. Under each is a comment with what PostGIS answered: the

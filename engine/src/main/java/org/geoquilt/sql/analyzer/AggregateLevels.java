@@ -23,11 +23,11 @@ import org.apache.calcite.sql.SqlWithItem;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.runtime.Checkpoint;
-import org.geoquilt.sql.parser.CallMeaning;
-import org.geoquilt.sql.parser.ColumnAliases;
-import org.geoquilt.sql.parser.NodeFactory;
-import org.geoquilt.sql.parser.OpaqueOperator;
-import org.geoquilt.sql.parser.TableName;
+import org.geoquilt.sql.tree.CallMeaning;
+import org.geoquilt.sql.tree.ColumnAliases;
+import org.geoquilt.sql.tree.NodeFactory;
+import org.geoquilt.sql.tree.OpaqueOperator;
+import org.geoquilt.sql.tree.TableName;
 
 /**
  * Moves each aggregate to the query that it belongs to, which SQL defines as the innermost one

@@ -35,9 +35,9 @@ import org.apache.calcite.util.ImmutableBitSet;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.runtime.Checkpoint;
-import org.geoquilt.sql.parser.CallMeaning;
-import org.geoquilt.sql.parser.LateralJoin;
-import org.geoquilt.sql.parser.OpaqueOperator;
+import org.geoquilt.sql.tree.CallMeaning;
+import org.geoquilt.sql.tree.LateralJoin;
+import org.geoquilt.sql.tree.OpaqueOperator;
 
 /** Calcite's converter, with closures in place of its correlation variables. */
 final class AlgebraConverter extends SqlToRelConverter {

@@ -18,9 +18,9 @@ import org.apache.calcite.sql.validate.SqlValidatorUtil;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.sql.analyzer.VisibleColumns.Named;
-import org.geoquilt.sql.parser.CallMeaning;
-import org.geoquilt.sql.parser.ColumnNames;
-import org.geoquilt.sql.parser.NodeFactory;
+import org.geoquilt.sql.tree.CallMeaning;
+import org.geoquilt.sql.tree.ColumnNames;
+import org.geoquilt.sql.tree.NodeFactory;
 
 /** Works out which columns each validated relation offers, and turns USING and NATURAL into ON. */
 final class FromColumns {

@@ -14,9 +14,9 @@ import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.validate.SqlValidator;
 import org.apache.calcite.sql.validate.SqlValidatorTable;
 import org.apache.calcite.sql.validate.SqlValidatorUtil;
-import org.geoquilt.sql.parser.NodeFactory;
-import org.geoquilt.sql.parser.OpaqueOperator;
-import org.geoquilt.sql.parser.TableName;
+import org.geoquilt.sql.tree.NodeFactory;
+import org.geoquilt.sql.tree.OpaqueOperator;
+import org.geoquilt.sql.tree.TableName;
 
 /** A query that groups by a table's primary key may use that table's other columns. */
 record FunctionalDependency(

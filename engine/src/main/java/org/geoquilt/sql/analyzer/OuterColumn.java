@@ -11,8 +11,8 @@ import org.apache.calcite.sql.util.SqlBasicVisitor;
 import org.apache.calcite.sql.util.SqlVisitor;
 import org.apache.calcite.sql.validate.SqlValidator;
 import org.apache.calcite.sql.validate.SqlValidatorScope;
-import org.geoquilt.sql.parser.NodeFactory;
-import org.geoquilt.sql.parser.OpaqueOperator;
+import org.geoquilt.sql.tree.NodeFactory;
+import org.geoquilt.sql.tree.OpaqueOperator;
 
 /**
  * Wraps a column of an enclosing query. In a subquery that is a constant, but Calcite's check of

@@ -10,8 +10,8 @@ import org.apache.calcite.sql.SqlUtil;
 import org.apache.calcite.sql.validate.SqlNameMatchers;
 import org.apache.calcite.sql.validate.SqlValidatorNamespace;
 import org.apache.calcite.sql.validate.SqlValidatorScope;
-import org.geoquilt.sql.parser.ColumnAliases;
-import org.geoquilt.sql.parser.ColumnNames;
+import org.geoquilt.sql.tree.ColumnAliases;
+import org.geoquilt.sql.tree.ColumnNames;
 
 /** Calcite's look-up of names, which goes on from a query to those around it. */
 record OuterNames(SqlValidatorScope scope) {

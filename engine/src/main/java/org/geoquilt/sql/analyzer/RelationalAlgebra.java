@@ -18,9 +18,9 @@ import org.apache.calcite.runtime.CalciteException;
 import org.apache.calcite.schema.impl.AbstractTable;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.type.SqlTypeFactoryImpl;
-import org.geoquilt.sql.parser.NodeFactory;
-import org.geoquilt.sql.parser.OpaqueOperator;
-import org.geoquilt.sql.parser.TableName;
+import org.geoquilt.sql.tree.NodeFactory;
+import org.geoquilt.sql.tree.OpaqueOperator;
+import org.geoquilt.sql.tree.TableName;
 
 /** A query as Calcite's relational operators, and the names of its columns. */
 public record RelationalAlgebra(RelNode root, List<String> names) {

@@ -19,11 +19,11 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.sql.analyzer.VisibleColumns.Named;
-import org.geoquilt.sql.parser.CallMeaning;
-import org.geoquilt.sql.parser.ColumnAliases;
-import org.geoquilt.sql.parser.ColumnNames;
-import org.geoquilt.sql.parser.NodeFactory;
-import org.geoquilt.sql.parser.OpaqueOperator;
+import org.geoquilt.sql.tree.CallMeaning;
+import org.geoquilt.sql.tree.ColumnAliases;
+import org.geoquilt.sql.tree.ColumnNames;
+import org.geoquilt.sql.tree.NodeFactory;
+import org.geoquilt.sql.tree.OpaqueOperator;
 
 /**
  * Replaces the stars, aliases and positions of one SELECT by what PostgreSQL takes them to mean.

@@ -14,8 +14,8 @@ import org.apache.calcite.sql.validate.SqlValidator;
 import org.apache.calcite.sql.validate.SqlValidatorCatalogReader;
 import org.apache.calcite.sql.validate.SqlValidatorImpl;
 import org.apache.calcite.sql.validate.SqlValidatorScope;
-import org.geoquilt.sql.parser.NodeFactory;
-import org.geoquilt.sql.parser.TableName;
+import org.geoquilt.sql.tree.NodeFactory;
+import org.geoquilt.sql.tree.TableName;
 
 /** Calcite's validator, which applies PostgreSQL's rules for names as soon as a FROM is known. */
 final class Validator extends SqlValidatorImpl {

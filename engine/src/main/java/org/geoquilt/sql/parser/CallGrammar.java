@@ -10,8 +10,14 @@ import org.geoquilt.data.format.Keywords;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.plan.AggregateSignature;
-import org.geoquilt.sql.parser.CallMeaning.Aggregation;
-import org.geoquilt.sql.parser.Token.Kind;
+import org.geoquilt.sql.lexer.Token;
+import org.geoquilt.sql.lexer.Token.Kind;
+import org.geoquilt.sql.lexer.Tokens;
+import org.geoquilt.sql.tree.CallMeaning;
+import org.geoquilt.sql.tree.CallMeaning.Aggregation;
+import org.geoquilt.sql.tree.NodeFactory;
+import org.geoquilt.sql.tree.OpaqueOperator;
+import org.geoquilt.sql.tree.TableName;
 
 /** Calls of functions and aggregates, with the keywords that some take between arguments. */
 final class CallGrammar {

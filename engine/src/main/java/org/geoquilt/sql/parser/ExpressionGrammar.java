@@ -4,8 +4,12 @@ import java.util.ArrayList;
 import java.util.List;
 import org.apache.calcite.sql.SqlNode;
 import org.geoquilt.error.SqlException;
-import org.geoquilt.sql.parser.CallMeaning.Use;
-import org.geoquilt.sql.parser.Token.Kind;
+import org.geoquilt.sql.lexer.Token;
+import org.geoquilt.sql.lexer.Token.Kind;
+import org.geoquilt.sql.lexer.Tokens;
+import org.geoquilt.sql.tree.CallMeaning;
+import org.geoquilt.sql.tree.CallMeaning.Use;
+import org.geoquilt.sql.tree.NodeFactory;
 
 /** Operators, by PostgreSQL's precedence. {@link OperandGrammar} reads what they apply to. */
 final class ExpressionGrammar {

@@ -1,6 +1,6 @@
 package org.geoquilt.sql.parser;
 
-import static org.geoquilt.sql.parser.NodeFactory.NOWHERE;
+import static org.geoquilt.sql.tree.NodeFactory.NOWHERE;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,6 +17,11 @@ import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.geoquilt.error.SqlException;
+import org.geoquilt.sql.lexer.Tokens;
+import org.geoquilt.sql.tree.CallMeaning;
+import org.geoquilt.sql.tree.LateralJoin;
+import org.geoquilt.sql.tree.NodeFactory;
+import org.geoquilt.sql.tree.TableName;
 
 /** The FROM clause. Every relation in it gets an alias, and a comma binds looser than JOIN. */
 final class FromGrammar {

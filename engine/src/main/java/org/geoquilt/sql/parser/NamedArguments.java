@@ -8,6 +8,8 @@ import java.util.function.Supplier;
 import org.apache.calcite.sql.SqlNode;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.sql.lexer.Tokens;
+import org.geoquilt.sql.tree.NodeFactory;
 
 /** The arguments of a call, some of which may be written {@code name => value}. */
 final class NamedArguments {

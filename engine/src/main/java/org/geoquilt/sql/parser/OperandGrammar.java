@@ -8,8 +8,12 @@ import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.geoquilt.data.format.Keywords;
 import org.geoquilt.error.SqlException;
-import org.geoquilt.sql.parser.CallMeaning.Use;
-import org.geoquilt.sql.parser.Token.Kind;
+import org.geoquilt.sql.lexer.Token.Kind;
+import org.geoquilt.sql.lexer.Tokens;
+import org.geoquilt.sql.tree.CallMeaning;
+import org.geoquilt.sql.tree.CallMeaning.Use;
+import org.geoquilt.sql.tree.NodeFactory;
+import org.geoquilt.sql.tree.TypeName;
 
 /** What operators apply to: literals, columns, brackets, subqueries, CASE, arrays and casts. */
 final class OperandGrammar {

@@ -4,7 +4,9 @@ import java.util.List;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlOperator;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
-import org.geoquilt.sql.parser.CallMeaning.Direction;
+import org.geoquilt.sql.lexer.Tokens;
+import org.geoquilt.sql.tree.CallMeaning.Direction;
+import org.geoquilt.sql.tree.NodeFactory;
 
 /** One item of an ORDER BY. */
 record OrderItem(SqlNode key, Direction direction) {

@@ -1,6 +1,6 @@
 package org.geoquilt.sql.parser;
 
-import static org.geoquilt.sql.parser.NodeFactory.NOWHERE;
+import static org.geoquilt.sql.tree.NodeFactory.NOWHERE;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +15,10 @@ import org.apache.calcite.sql.SqlWithItem;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.sql.lexer.Tokens;
+import org.geoquilt.sql.tree.CallMeaning;
+import org.geoquilt.sql.tree.NodeFactory;
+import org.geoquilt.sql.tree.OpaqueOperator;
 
 /** A whole query: WITH, set operations, VALUES, ORDER BY and LIMIT. It joins the other grammars. */
 public final class QueryGrammar {

@@ -1,6 +1,6 @@
 package org.geoquilt.sql.parser;
 
-import static org.geoquilt.sql.parser.NodeFactory.NOWHERE;
+import static org.geoquilt.sql.tree.NodeFactory.NOWHERE;
 
 import java.util.List;
 import java.util.stream.Stream;
@@ -15,7 +15,12 @@ import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.geoquilt.data.format.Keywords;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.sql.parser.Token.Kind;
+import org.geoquilt.sql.lexer.Token;
+import org.geoquilt.sql.lexer.Token.Kind;
+import org.geoquilt.sql.lexer.Tokens;
+import org.geoquilt.sql.tree.CallMeaning;
+import org.geoquilt.sql.tree.NodeFactory;
+import org.geoquilt.sql.tree.OpaqueOperator;
 
 /** From SELECT to HAVING and WINDOW. Every item but a star gets an alias. */
 final class SelectGrammar {

@@ -12,8 +12,12 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.Functions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.WindowCall.Unit;
-import org.geoquilt.sql.parser.CallMeaning.Bound;
-import org.geoquilt.sql.parser.CallMeaning.Frame;
+import org.geoquilt.sql.lexer.Tokens;
+import org.geoquilt.sql.tree.CallMeaning;
+import org.geoquilt.sql.tree.CallMeaning.Bound;
+import org.geoquilt.sql.tree.CallMeaning.Frame;
+import org.geoquilt.sql.tree.NodeFactory;
+import org.geoquilt.sql.tree.OpaqueOperator;
 
 /** OVER and WINDOW, in one SELECT. */
 final class WindowGrammar {

@@ -8,9 +8,11 @@ import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.format.copy.CopyOptions;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
-import org.geoquilt.sql.parser.Lexer;
-import org.geoquilt.sql.parser.Token;
-import org.geoquilt.sql.parser.Tokens;
+import org.geoquilt.sql.lexer.Lexer;
+import org.geoquilt.sql.lexer.Token;
+import org.geoquilt.sql.lexer.Tokens;
+import org.geoquilt.sql.parser.DmlGrammar;
+import org.geoquilt.sql.parser.TableBuilder;
 
 /** One SQL statement whose syntax is valid. Its names have not been looked up. */
 public sealed interface Statement {
@@ -59,7 +61,7 @@ public sealed interface Statement {
    */
   record Delete(String table, Query query, Query asJoin) implements Plannable {
     public static Delete all(String table) {
-      return DataStatements.delete(
+      return DmlGrammar.delete(
           List.of(), new Tokens(Lexer.tokens("DELETE FROM public." + Quoting.name(table))));
     }
   }

@@ -7,8 +7,8 @@ import org.geoquilt.catalog.Table;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.session.state.StatementContext;
-import org.geoquilt.sql.statement.ColumnReferences;
+import org.geoquilt.session.statement.StatementContext;
+import org.geoquilt.sql.parser.ColumnReferences;
 
 /** A view is kept as text, so nothing that it reads may change in a way that it could notice. */
 record DependentViews(StatementContext scope) {

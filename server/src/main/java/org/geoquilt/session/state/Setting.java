@@ -22,7 +22,7 @@ import org.geoquilt.error.SqlState;
 public record Setting(
     String name, String initial, boolean reported, Predicate<String> follows, boolean fixed) {
   /** The release of PostgreSQL whose dialect and catalog Geoquilt follows. */
-  static final String SERVER_VERSION = "15.0";
+  public static final String SERVER_VERSION = "15.0";
 
   public static final String APPLICATION_NAME = "application_name";
   public static final String STATEMENT_TIMEOUT = "statement_timeout";
@@ -31,7 +31,7 @@ public record Setting(
   static final String LOAD_LABEL = "geoquilt.load_label";
   static final String READ_ONLY = "transaction_read_only";
   static final String ISOLATION = "transaction_isolation";
-  static final String USER = "session_authorization";
+  public static final String USER = "session_authorization";
   static final String SUPERUSER = "is_superuser";
 
   private static final String ON = "on|true|yes|1";

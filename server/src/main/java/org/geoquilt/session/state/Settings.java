@@ -44,7 +44,7 @@ public final class Settings {
   }
 
   /** There is one database, which answers to any name. */
-  String database() {
+  public String database() {
     return database == null ? get(Setting.USER) : database;
   }
 

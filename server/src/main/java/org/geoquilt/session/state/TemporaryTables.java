@@ -29,7 +29,7 @@ public final class TemporaryTables {
   }
 
   /** The tables as the session names them. Names have no schema here, so none may mean two. */
-  Snapshot named(Snapshot stored) {
+  public Snapshot named(Snapshot stored) {
     if (!used) {
       return stored;
     }

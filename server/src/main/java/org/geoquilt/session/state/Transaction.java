@@ -14,7 +14,8 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.LoadSignature;
 import org.geoquilt.metadata.SnapshotPin;
-import org.geoquilt.session.ddl.UserChanges;
+import org.geoquilt.session.access.AccessControl;
+import org.geoquilt.session.access.UserChanges;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,7 +50,7 @@ public final class Transaction implements AutoCloseable {
     return access;
   }
 
-  Instant started() {
+  public Instant started() {
     return started;
   }
 
@@ -59,13 +60,13 @@ public final class Transaction implements AutoCloseable {
   }
 
   /** Its tables, for looking up names: rows that it has written may be missing. */
-  Snapshot definitions() {
+  public Snapshot definitions() {
     Snapshot base = pinned();
     return load == null ? base : new Snapshot(base.version(), load.tables(), base.layout());
   }
 
   /** Its tables with all its own changes, which this sends to the workers. */
-  Snapshot contents() {
+  public Snapshot contents() {
     return load == null ? pinned() : load.snapshot();
   }
 

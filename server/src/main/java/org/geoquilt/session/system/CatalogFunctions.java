@@ -16,15 +16,15 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.Functions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.expression.ir.Expr.Constant;
-import org.geoquilt.sql.parser.Lexer;
-import org.geoquilt.sql.parser.Tokens;
-import org.geoquilt.sql.parser.TypeName;
+import org.geoquilt.sql.lexer.Lexer;
+import org.geoquilt.sql.lexer.Tokens;
+import org.geoquilt.sql.tree.TypeName;
 
 /**
  * One call of a function that reads the catalog. The catalog is small and fixed for the statement,
  * so each becomes a constant, or a CASE over all the arguments for which it has an answer.
  */
-record CatalogFunctions(DatabaseView database, List<Expr> arguments) {
+record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
   private static final Pattern IDENTIFIER = Pattern.compile("\"((?:[^\"]|\"\")*+)\"|([^.\\s\"]+)");
 
   /** Null if there is no such function. */
@@ -67,7 +67,7 @@ record CatalogFunctions(DatabaseView database, List<Expr> arguments) {
           lookUp(
               isName() ? Type.OID : Type.TEXT,
               1,
-              DatabaseView.SCHEMAS.entrySet().stream()
+              SystemCatalog.SCHEMAS.entrySet().stream()
                   .map(
                       e ->
                           isName()

@@ -8,7 +8,7 @@ import org.geoquilt.data.type.TypeModifiers;
 import org.geoquilt.session.system.PgRelation.Attribute;
 
 /** The SQL standard's views of schemas, tables and columns. */
-record InformationSchema(DatabaseView database) {
+record InformationSchema(SystemCatalog database) {
   private static final String SCHEMA = "information_schema";
 
   List<SystemView> views() {
@@ -17,7 +17,7 @@ record InformationSchema(DatabaseView database) {
             SCHEMA,
             "schemata",
             "catalog_name name, schema_name name",
-            () -> DatabaseView.SCHEMAS.keySet().stream().map(name -> row(database.name(), name))),
+            () -> SystemCatalog.SCHEMAS.keySet().stream().map(name -> row(database.name(), name))),
         new SystemView(
             SCHEMA,
             "tables",

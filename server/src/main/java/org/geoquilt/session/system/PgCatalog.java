@@ -9,10 +9,10 @@ import org.geoquilt.catalog.TableRule;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.session.system.PgRelation.Attribute;
-import org.geoquilt.sql.Planner;
+import org.geoquilt.sql.planner.Planner;
 
 /** The tables of {@code pg_catalog} that have rows, with the columns that tools read. */
-record PgCatalog(DatabaseView database) {
+record PgCatalog(SystemCatalog database) {
   private static final long FIRST_INDEX_OID = 1L << 31;
 
   List<SystemView> views() {
@@ -20,7 +20,8 @@ record PgCatalog(DatabaseView database) {
         view(
             "pg_namespace",
             "oid oid, nspname name, nspowner oid=10, nspacl _text=null",
-            () -> DatabaseView.SCHEMAS.entrySet().stream().map(e -> row(e.getValue(), e.getKey()))),
+            () ->
+                SystemCatalog.SCHEMAS.entrySet().stream().map(e -> row(e.getValue(), e.getKey()))),
         view(
             "pg_class",
             """
@@ -104,7 +105,7 @@ record PgCatalog(DatabaseView database) {
     return row(
         relation.oid(),
         relation.name(),
-        DatabaseView.SCHEMAS.get(relation.schema()),
+        SystemCatalog.SCHEMAS.get(relation.schema()),
         (double) (float) relation.rows(),
         relation.kind(),
         relation.columns().size());
@@ -144,7 +145,7 @@ record PgCatalog(DatabaseView database) {
     return row(
         type.oid(),
         CatalogType.name(type),
-        DatabaseView.SCHEMAS.get(
+        SystemCatalog.SCHEMAS.get(
             scalar.isSpatial() || scalar == Type.BOX2D ? "public" : "pg_catalog"),
         CatalogType.length(type),
         category(type),

@@ -13,7 +13,7 @@ import org.geoquilt.data.type.TypeModifiers;
 import org.geoquilt.session.system.PgRelation.Attribute;
 
 /** PostGIS's lists of spatial columns and of reference systems. */
-record PostgisViews(DatabaseView database) {
+record PostgisViews(SystemCatalog database) {
   /** The release whose behaviour Geoquilt follows. */
   static final String VERSION = "3.3.0";
 

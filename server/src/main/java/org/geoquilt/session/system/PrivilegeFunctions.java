@@ -14,7 +14,7 @@ import org.geoquilt.security.User;
 /**
  * The functions by which tools learn what to offer. A role's rights are the same on every object.
  */
-record PrivilegeFunctions(DatabaseView database, List<Expr> arguments) {
+record PrivilegeFunctions(SystemCatalog database, List<Expr> arguments) {
   /** Nothing grants the others: TRIGGER, for one, cannot be used at all. */
   private static final Map<String, Role> PRIVILEGES =
       Map.of(

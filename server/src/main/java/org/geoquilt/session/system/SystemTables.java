@@ -16,7 +16,7 @@ import org.geoquilt.geometry.Box;
 import org.geoquilt.metadata.LoadRecord;
 import org.geoquilt.metadata.Member;
 import org.geoquilt.metadata.SnapshotPin;
-import org.geoquilt.session.state.AccessControl;
+import org.geoquilt.session.access.AccessControl;
 import org.geoquilt.session.state.GatewayServices;
 import org.geoquilt.storage.store.Inventory;
 import org.geoquilt.tiling.Tile;

@@ -8,7 +8,7 @@ import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
-import org.geoquilt.sql.VirtualTable;
+import org.geoquilt.sql.planner.VirtualTable;
 
 /**
  * A table that is computed on demand.

@@ -1,8 +1,0 @@
-package org.geoquilt.sql;
-
-import java.util.List;
-import org.geoquilt.data.type.Column;
-import org.geoquilt.data.type.Type;
-
-/** What a statement takes and yields. No type is UNKNOWN. */
-public record StatementDescription(List<Type> parameters, List<Column> columns) {}

@@ -1,0 +1,49 @@
+package org.geoquilt.sql.lexer;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import org.geoquilt.data.format.Quoting;
+
+/**
+ * One token of SQL text.
+ *
+ * @param text without quotes and escapes; a word is in lower case, a parameter is its number
+ */
+public record Token(Kind kind, String text) {
+  /** What the lexer tells apart. A keyword is a word: only the grammar knows which it is. */
+  public enum Kind {
+    WORD,
+    QUOTED_NAME,
+    STRING,
+    NUMBER,
+    PARAMETER,
+    OPERATOR,
+    PUNCTUATION,
+    END
+  }
+
+  /** Whether this is that keyword, operator or punctuation mark. */
+  public boolean is(String spelling) {
+    return (kind == Kind.WORD || kind == Kind.OPERATOR || kind == Kind.PUNCTUATION)
+        && text.equals(spelling);
+  }
+
+  /** Text from which the lexer makes these tokens again. */
+  public static String written(List<Token> tokens) {
+    return tokens.stream().map(Token::written).collect(Collectors.joining(" "));
+  }
+
+  private String written() {
+    return switch (kind) {
+      case STRING -> Quoting.literal(text);
+      case QUOTED_NAME -> Quoting.name(text);
+      case PARAMETER -> "$" + text;
+      case WORD, NUMBER, OPERATOR, PUNCTUATION, END -> text;
+    };
+  }
+
+  /** Whether this is that name, quoted or not. */
+  public boolean names(String name) {
+    return (kind == Kind.WORD || kind == Kind.QUOTED_NAME) && text.equals(name);
+  }
+}

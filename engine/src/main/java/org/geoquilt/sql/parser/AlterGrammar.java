@@ -1,0 +1,124 @@
+package org.geoquilt.sql.parser;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+import org.geoquilt.data.format.Quoting;
+import org.geoquilt.data.format.TextFormat;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.sql.lexer.Token;
+import org.geoquilt.sql.lexer.Tokens;
+import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.sql.tree.TableName;
+
+/** ALTER TABLE, and the other ways to write it. */
+final class AlterGrammar {
+  private AlterGrammar() {}
+
+  static Statement alter(Tokens tokens) {
+    tokens.expect("alter");
+    if (tokens.at("sequence")) {
+      return SequenceGrammar.definition("ALTER SEQUENCE", tokens);
+    }
+    if (!tokens.accept("table")) {
+      throw SqlException.unsupported("ALTER " + tokens.label().toUpperCase(Locale.ROOT));
+    }
+    boolean ifExists = tokens.accept("if", "exists");
+    String table = DmlGrammar.storedTable(tokens);
+    if (isTuning(tokens)) {
+      return DdlGrammar.withoutEffect("ALTER TABLE", List.of(), tokens);
+    }
+    return new Statement.AlterTable("ALTER TABLE", table, ifExists, actions(tokens), null);
+  }
+
+  /** As in PostgreSQL, those that drop something come first, wherever they are written. */
+  private static List<Consumer<TableBuilder>> actions(Tokens tokens) {
+    List<Consumer<TableBuilder>> drops = new ArrayList<>();
+    List<Consumer<TableBuilder>> others = new ArrayList<>();
+    do {
+      boolean dropping =
+          tokens.at("drop")
+              || (tokens.at("alter")
+                  && tokens.peek(tokens.peek(1).is("column") ? 3 : 2).is("drop"));
+      (dropping ? drops : others).add(new TableElementGrammar(tokens).alteration());
+    } while (tokens.accept(","));
+    return PlanBuilder.concat(drops, others);
+  }
+
+  /** One action, about an owner or about how PostgreSQL stores the table. Neither exists here. */
+  private static boolean isTuning(Tokens tokens) {
+    return Token.written(tokens.rest())
+        .matches("(owner to|cluster on) [^,]*|set (logged|unlogged|\\([^()]*\\))");
+  }
+
+  /** It is a key, under the index's name. */
+  static Statement uniqueIndex(Tokens tokens) {
+    tokens.accept("concurrently");
+    boolean ifNotExists = tokens.accept("if", "not", "exists");
+    String name = tokens.at("on") ? null : tokens.name();
+    tokens.expect("on");
+    String table = DmlGrammar.storedTable(tokens);
+    tokens.accept("using", "btree");
+    if (!Token.written(tokens.rest()).matches("\\( (\\w+|\"[^\"]*\")( , (\\w+|\"[^\"]*\"))* \\)")) {
+      throw SqlException.unsupported("a unique index on anything but whole columns");
+    }
+    List<String> key = tokens.optionalNames();
+    Consumer<TableBuilder> add = draft -> draft.addUniqueIndex(name, key, ifNotExists);
+    return new Statement.AlterTable("CREATE INDEX", table, false, List.of(add), null);
+  }
+
+  static boolean atPostgisProcedure(Tokens tokens) {
+    Token name = tokens.peek(tokens.peek(1).is("public") ? 3 : 1);
+    return tokens.at("select") && (name.is("addgeometrycolumn") || name.is("updategeometrysrid"));
+  }
+
+  /** {@code SELECT AddGeometryColumn(...)} or {@code UpdateGeometrySRID(...)}, with literals. */
+  static Statement postgisProcedure(Tokens tokens) {
+    tokens.expect("select");
+    String function = tokens.dottedName().getLast();
+    List<String> given = new ArrayList<>(tokens.bracketed(() -> tokens.list(tokens::setting)));
+    given.removeIf(argument -> argument.equals("true"));
+    boolean adds = function.equals("addgeometrycolumn");
+    int first = given.size() - (adds ? 5 : 3);
+    if (first < 0) {
+      throw new SqlException(SqlState.UNDEFINED_FUNCTION, function + " needs more arguments");
+    }
+    String schema = first == 0 || given.get(first - 1).isEmpty() ? null : given.get(first - 1);
+    String table = DmlGrammar.stored(new TableName(schema, given.get(first)));
+    String column = given.get(first + 1);
+    String srid = "" + Math.max(0, (Long) TextFormat.parse(Type.INTEGER, given.get(first + 2)));
+    String place = "public.%s.%s SRID".formatted(table, column);
+    Consumer<TableBuilder> change =
+        adds ? add(column, given.get(first + 3), given.getLast(), srid) : relabel(column, srid);
+    String answer =
+        adds
+            ? "%s:%s TYPE:%s DIMS:%s ".formatted(place, srid, given.get(first + 3), given.getLast())
+            : place + " changed to " + srid;
+    return new Statement.AlterTable(
+        "SELECT 1", table, false, List.of(change), new Statement.Answer(function, answer));
+  }
+
+  private static Consumer<TableBuilder> add(
+      String column, String kind, String dimensions, String srid) {
+    boolean measured = kind.toUpperCase(Locale.ROOT).endsWith("M");
+    String suffix = dimensions.equals("4") ? "ZM" : dimensions.equals("3") && !measured ? "Z" : "";
+    return draft ->
+        draft.add(new Column(column, Type.GEOMETRY, List.of(kind + suffix, srid), false));
+  }
+
+  private static Consumer<TableBuilder> relabel(String column, String srid) {
+    return draft -> {
+      List<String> old = draft.column(column).modifiers();
+      draft.retype(
+          column,
+          draft.column(column).type(),
+          List.of(old.isEmpty() ? "geometry" : old.getFirst(), srid),
+          "ST_SetSRID(%s, %s)".formatted(Quoting.name(column), srid));
+    };
+  }
+}

@@ -1,0 +1,39 @@
+package org.geoquilt.sql.parser;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.geoquilt.sql.lexer.Lexer;
+import org.geoquilt.sql.lexer.Token;
+import org.geoquilt.sql.lexer.Tokens;
+import org.geoquilt.sql.tree.NodeFactory;
+
+/** Where the SQL that a table or a view keeps as text depends on the names of columns. */
+public final class ColumnReferences {
+  private ColumnReferences() {}
+
+  static boolean reads(String expression, String column) {
+    return !positions(Lexer.tokens(expression), column).isEmpty();
+  }
+
+  static String renamed(String expression, String column, String other) {
+    List<Token> tokens = new ArrayList<>(Lexer.tokens(expression));
+    positions(tokens, column).forEach(i -> tokens.set(i, new Token(Token.Kind.QUOTED_NAME, other)));
+    return Token.written(tokens);
+  }
+
+  private static List<Integer> positions(List<Token> expression, String column) {
+    NodeFactory nodes = new NodeFactory();
+    new QueryGrammar(new Tokens(expression), nodes).expression();
+    return nodes.columnPositions().stream().filter(i -> expression.get(i).names(column)).toList();
+  }
+
+  /** False only if a query is sure to keep its meaning when a table gains these last columns. */
+  public static boolean mayNotice(String query, List<String> added) {
+    List<Token> tokens = Lexer.tokens(query);
+    NodeFactory nodes = new NodeFactory();
+    new QueryGrammar(new Tokens(tokens), nodes).query();
+    return !added.isEmpty()
+        && (nodes.takesAllColumns()
+            || tokens.stream().anyMatch(token -> added.stream().anyMatch(token::names)));
+  }
+}

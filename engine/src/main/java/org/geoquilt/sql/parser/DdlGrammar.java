@@ -1,0 +1,214 @@
+package org.geoquilt.sql.parser;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.sql.lexer.Token;
+import org.geoquilt.sql.lexer.Tokens;
+import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.sql.tree.TableName;
+
+/** CREATE, DROP, TRUNCATE and maintenance. A constraint that is not enforced is refused. */
+public final class DdlGrammar {
+  private static final int MAX_COLUMNS = 1600;
+
+  private DdlGrammar() {}
+
+  static Statement create(Tokens tokens) {
+    tokens.expect("create");
+    boolean orReplace = tokens.accept("or", "replace");
+    boolean temporary = temporary(tokens);
+    if (tokens.atAny("table", "view", "materialized")) {
+      Statement.Definition creation =
+          tokens.accept("table") ? createTable(tokens) : createView(tokens, orReplace);
+      return temporary ? new Statement.Temporary(creation) : creation;
+    }
+    if (tokens.accept("unique", "index")) {
+      return AlterGrammar.uniqueIndex(tokens);
+    }
+    if (tokens.at("sequence")) {
+      return SequenceGrammar.definition("CREATE SEQUENCE", tokens);
+    }
+    if (tokens.accept("schema", "if", "not", "exists", "public")) {
+      return withoutEffect("CREATE SCHEMA", List.of(), tokens);
+    }
+    if (tokens.accept("index")) {
+      return createIndex(tokens);
+    }
+    if (tokens.accept("extension")) {
+      tokens.accept("if", "not", "exists");
+      String name = tokens.name();
+      if (!name.equals("postgis")) {
+        throw SqlException.unsupported("the extension \"" + name + "\"");
+      }
+      return withoutEffect("CREATE EXTENSION", List.of(), tokens);
+    }
+    throw SqlException.unsupported("CREATE " + tokens.label().toUpperCase(Locale.ROOT));
+  }
+
+  /** As in PostgreSQL, GLOBAL and LOCAL mean nothing; and here every table is logged. */
+  private static boolean temporary(Tokens tokens) {
+    if (tokens.peek(1).is("temp") || tokens.peek(1).is("temporary")) {
+      tokens.acceptAny("global", "local");
+    }
+    return !tokens.accept("unlogged") && tokens.acceptAny("temp", "temporary");
+  }
+
+  private static Statement.Definition createView(Tokens tokens, boolean orReplace) {
+    boolean materialised = tokens.accept("materialized");
+    tokens.expect("view");
+    if (createTable(tokens) instanceof Statement.CreateTableAs rows
+        && rows.query().parameterCount() == 0
+        && (materialised ? !orReplace : rows.withData())) {
+      return new Statement.CreateView(rows, orReplace, materialised);
+    }
+    throw new SqlException(
+        SqlState.SYNTAX_ERROR,
+        "a view needs AS and a query, without parameters or the options of another kind of view");
+  }
+
+  static Statement refresh(Tokens tokens) {
+    tokens.expect("refresh", "materialized", "view");
+    tokens.accept("concurrently");
+    return new Statement.Refresh(DmlGrammar.storedTable(tokens));
+  }
+
+  /** A query, or SELECT INTO, which is CREATE TABLE AS. */
+  static Statement queryOrInto(Tokens tokens) {
+    Tokens ahead = new Tokens(tokens.rest());
+    List<Token> query = new ArrayList<>();
+    while (!ahead.atEnd()
+        && !(ahead.at("into") && !query.getLast().is("as") && !query.getLast().is("."))) {
+      query.addAll(ahead.consumedBy(ahead::skip));
+    }
+    if (!ahead.accept("into")) {
+      return DmlGrammar.query(tokens);
+    }
+    boolean temporary = temporary(ahead);
+    ahead.accept("table");
+    String table = DmlGrammar.storedTable(ahead);
+    query.addAll(ahead.rest());
+    tokens.skipRest();
+    Statement.Definition creation =
+        new Statement.CreateTableAs(table, false, List.of(), DmlGrammar.wholeQuery(query), true);
+    return temporary ? new Statement.Temporary(creation) : creation;
+  }
+
+  private static Statement.Definition createTable(Tokens tokens) {
+    boolean ifNotExists = tokens.accept("if", "not", "exists");
+    String table = DmlGrammar.storedTable(tokens);
+    tokens.refuse("on", "commit");
+    if (tokens.at("as") || tokens.peek(tokens.pastBrackets(0)).is("as")) {
+      List<String> names = tokens.optionalNames();
+      tokens.expect("as");
+      Statement.Query query = DmlGrammar.query(tokens);
+      boolean withData = tokens.accept("with", "data") || !tokens.accept("with", "no", "data");
+      return new Statement.CreateTableAs(table, ifNotExists, names, query, withData);
+    }
+    if (tokens.accept("(", "like")) {
+      String model = DmlGrammar.storedTable(tokens);
+      boolean withRules = tokens.accept("including", "all");
+      if (!tokens.accept(")")) {
+        throw SqlException.unsupported("LIKE with anything but INCLUDING ALL");
+      }
+      return new Statement.CreateTableLike(table, ifNotExists, model, withRules);
+    }
+    Table definition = new TableElementGrammar(tokens).definition(table);
+    tokens.refuse("on", "commit");
+    tokens.refuse("partition", "by");
+    tokens.refuse("inherits");
+    if (tokens.accept("with")) {
+      tokens.skip();
+    }
+    return new Statement.CreateTable(table, ifNotExists, definition.columns(), definition.rules());
+  }
+
+  /** Checks that these can be the columns of one table. */
+  public static void checkColumns(List<String> names) {
+    if (names.size() > MAX_COLUMNS) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED, "tables can have at most " + MAX_COLUMNS + " columns");
+    }
+    Set<String> seen = new HashSet<>();
+    for (String name : names) {
+      if (!seen.add(name)) {
+        throw new SqlException(
+            SqlState.DUPLICATE_COLUMN, "column \"" + name + "\" specified more than once");
+      }
+    }
+  }
+
+  /** Every table is already ordered by place, and no other index is built. */
+  private static Statement createIndex(Tokens tokens) {
+    tokens.accept("concurrently");
+    tokens.accept("if", "not", "exists");
+    if (!tokens.at("on")) {
+      tokens.name();
+    }
+    tokens.expect("on");
+    return withoutEffect("CREATE INDEX", List.of(DmlGrammar.storedTable(tokens)), tokens);
+  }
+
+  static Statement drop(Tokens tokens) {
+    tokens.expect("drop");
+    if (tokens.accept("index")) {
+      tokens.accept("concurrently");
+      tokens.accept("if", "exists");
+      List<String> names = tables(tokens);
+      tokens.acceptAny("cascade", "restrict");
+      return new Statement.DropIndex(names);
+    }
+    if (!tokens.atAny("table", "view") && !tokens.at("materialized", "view")) {
+      throw SqlException.unsupported("DROP " + tokens.label().toUpperCase(Locale.ROOT));
+    }
+    String kind =
+        ((tokens.accept("materialized") ? "materialized " : "") + tokens.label())
+            .toUpperCase(Locale.ROOT);
+    boolean ifExists = tokens.accept("if", "exists");
+    List<String> tables = tables(tokens);
+    return new Statement.DropTable(
+        kind, tables, ifExists, !tokens.accept("restrict") && tokens.accept("cascade"));
+  }
+
+  static Statement truncate(Tokens tokens) {
+    tokens.expect("truncate");
+    tokens.accept("table");
+    List<String> tables = tables(tokens);
+    boolean restart =
+        !tokens.accept("continue", "identity") && tokens.accept("restart", "identity");
+    tokens.acceptAny("cascade", "restrict");
+    return new Statement.Truncate(tables, restart);
+  }
+
+  private static List<String> tables(Tokens tokens) {
+    return tokens.list(() -> DmlGrammar.storedTable(tokens)).stream().distinct().toList();
+  }
+
+  /** Comments are not kept, but GDAL sends one with most tables. */
+  static Statement comment(Tokens tokens) {
+    tokens.expect("comment", "on");
+    return withoutEffect("COMMENT", List.of(), tokens);
+  }
+
+  static Statement maintenance(Tokens tokens) {
+    String tag = tokens.next().text().replace("analyse", "analyze").toUpperCase(Locale.ROOT);
+    if (tag.equals("REINDEX")) {
+      return withoutEffect(tag, List.of(), tokens);
+    }
+    while (tokens.atAny("(", "full", "freeze", "verbose", "analyze", "analyse")) {
+      tokens.skip();
+    }
+    List<String> tables = tokens.atEnd() ? List.of() : List.of(TableName.parse(tokens).name());
+    return withoutEffect(tag, tables, tokens);
+  }
+
+  static Statement withoutEffect(String tag, List<String> tables, Tokens rest) {
+    rest.skipRest();
+    return new Statement.NoEffect(tag, tables);
+  }
+}

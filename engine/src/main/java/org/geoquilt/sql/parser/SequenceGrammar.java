@@ -1,0 +1,108 @@
+package org.geoquilt.sql.parser;
+
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.geoquilt.data.format.TextFormat;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.sql.lexer.Lexer;
+import org.geoquilt.sql.lexer.Token;
+import org.geoquilt.sql.lexer.Tokens;
+import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.sql.tree.TableName;
+
+/**
+ * There are no sequences apart from tables. What dumps and GDAL say about the sequence of a serial
+ * column is understood, if it has the name that PostgreSQL gives it, and all else is refused.
+ */
+public final class SequenceGrammar {
+  private static final Pattern UNUSUAL_OPTION =
+      Pattern.compile(
+          "\\b(start|increment|minvalue)( with| by)? (\\+ )?(-|[02-9]|1\\d)"
+              + "|\\brestart\\b|(?<!no )\\b(maxvalue|cycle)\\b");
+  private static final String SETVAL =
+      "select (?:pg_catalog \\. )?setval \\( (?:'(?<sequence>[^']*)'"
+          + "|pg_get_serial_sequence \\( '(?<table>[^']*)' , '(?<column>[^']*)' \\)) , ";
+  private static final Pattern SET_TO_NUMBER =
+      Pattern.compile(SETVAL + "(?<number>\\d+)(?: , (?<used>true|false))? \\)");
+  private static final String NAME = "(?:\\w+|\"[^\"]*\")";
+  private static final String GREATEST = "max \\( (?<of>" + NAME + ") \\)";
+  private static final String FROM = " from (?<from>" + NAME + "(?: \\. " + NAME + ")?)";
+
+  /** Of the column's own values, this asks for nothing: its counter is always past them. */
+  private static final List<Pattern> SET_TO_GREATEST =
+      List.of(
+          Pattern.compile(SETVAL + GREATEST + " \\)" + FROM + "(?: where .*)?"),
+          Pattern.compile(SETVAL + "\\( select " + GREATEST + FROM + " \\) \\)"));
+
+  private static final Pattern NEXT_VALUE =
+      Pattern.compile("nextval \\( '([^']*)'(?: :: regclass)? \\)");
+
+  private SequenceGrammar() {}
+
+  /** What PostgreSQL calls the sequence of a serial column. */
+  public static String nameOf(String table, String column) {
+    return table + "_" + column + "_seq";
+  }
+
+  /** CREATE SEQUENCE or ALTER SEQUENCE. */
+  static Statement definition(String tag, Tokens tokens) {
+    requireUsual(tokens.rest());
+    return DdlGrammar.withoutEffect(tag, List.of(), tokens);
+  }
+
+  static void requireUsual(List<Token> options) {
+    if (UNUSUAL_OPTION.matcher(Token.written(options)).find()) {
+      throw SqlException.unsupported("a sequence that does anything but count from 1 by 1");
+    }
+  }
+
+  /** The sequence that a default counts with. */
+  static String countedBy(String preset) {
+    Matcher call = NEXT_VALUE.matcher(preset);
+    if (!call.matches()) {
+      throw SqlException.unsupported("computing with nextval");
+    }
+    return name(call.group(1));
+  }
+
+  static boolean callsSetval(List<Token> statement) {
+    for (int i = 1; i < statement.size(); i++) {
+      if (statement.get(i - 1).names("setval") && statement.get(i).is("(")) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  static Statement setval(Tokens tokens) {
+    String text = Token.written(tokens.rest());
+    Matcher call = SET_TO_NUMBER.matcher(text);
+    if (call.matches()) {
+      long number = (Long) TextFormat.parse(Type.BIGINT, call.group("number"));
+      long used = "false".equals(call.group("used")) ? number - 1 : number;
+      return new Statement.SetCounter(sequence(call), used, DmlGrammar.query(tokens));
+    }
+    if (SET_TO_GREATEST.stream().noneMatch(form -> readsOwnColumn(form.matcher(text)))) {
+      throw SqlException.unsupported(
+          "this use of setval", "Write SELECT setval('table_column_seq', number).");
+    }
+    return DmlGrammar.query(tokens);
+  }
+
+  private static boolean readsOwnColumn(Matcher call) {
+    return call.matches()
+        && sequence(call).equals(nameOf(name(call.group("from")), name(call.group("of"))));
+  }
+
+  private static String sequence(Matcher call) {
+    return call.group("sequence") != null
+        ? name(call.group("sequence"))
+        : nameOf(name(call.group("table")), call.group("column"));
+  }
+
+  private static String name(String written) {
+    return DmlGrammar.stored(TableName.parse(new Tokens(Lexer.tokens(written))));
+  }
+}

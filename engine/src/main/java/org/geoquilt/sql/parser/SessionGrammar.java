@@ -1,0 +1,178 @@
+package org.geoquilt.sql.parser;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.sql.lexer.Token.Kind;
+import org.geoquilt.sql.lexer.Tokens;
+import org.geoquilt.sql.statement.Statement;
+
+/** Settings, transactions, procedures and cursors. */
+final class SessionGrammar {
+  private SessionGrammar() {}
+
+  static Statement set(Tokens tokens) {
+    tokens.expect("set");
+    if (tokens.accept("session", "characteristics", "as", "transaction")) {
+      return new Statement.SetModes(modes("default_transaction_", tokens));
+    }
+    tokens.refuse("session", "authorization");
+    boolean local = !tokens.accept("session") && tokens.accept("local");
+    if (tokens.accept("transaction")) {
+      return new Statement.SetModes(modes("transaction_", tokens));
+    }
+    boolean phrase = tokens.at("time", "zone") || tokens.atAny("names", "schema", "role");
+    String name = settingName(tokens);
+    if (!tokens.acceptAny("to", "=") && !phrase) {
+      throw tokens.unexpected();
+    }
+    boolean reset = tokens.accept("default") || (phrase && tokens.accept("local"));
+    String value = reset ? null : String.join(", ", tokens.list(tokens::setting));
+    return new Statement.Set(name, value, local);
+  }
+
+  static Statement reset(Tokens tokens) {
+    tokens.expect("reset");
+    return new Statement.Set(settingName(tokens), null, false);
+  }
+
+  static Statement show(Tokens tokens) {
+    tokens.expect("show");
+    return new Statement.Show(settingName(tokens));
+  }
+
+  private static String settingName(Tokens tokens) {
+    if (tokens.accept("time", "zone")) {
+      return "timezone";
+    }
+    if (tokens.accept("transaction", "isolation", "level")) {
+      return "transaction_isolation";
+    }
+    if (tokens.accept("session", "authorization")) {
+      return "session_authorization";
+    }
+    if (tokens.atAny("names", "schema")) {
+      return tokens.next().is("names") ? "client_encoding" : "search_path";
+    }
+    return tokens.accept("all")
+        ? "all"
+        : String.join(".", tokens.dottedName()).toLowerCase(Locale.ROOT);
+  }
+
+  static Statement begin(Tokens tokens) {
+    if (tokens.next().is("start")) {
+      tokens.expect("transaction");
+    } else {
+      tokens.acceptAny("work", "transaction");
+    }
+    return new Statement.Begin(modes("transaction_", tokens));
+  }
+
+  /** Snapshot isolation is at least every level but SERIALIZABLE. */
+  private static List<Statement.Set> modes(String prefix, Tokens tokens) {
+    List<Statement.Set> modes = new ArrayList<>();
+    while (!tokens.atEnd()) {
+      tokens.refuse("isolation", "level", "serializable");
+      if (tokens.at("read", "only") || tokens.at("read", "write")) {
+        tokens.next();
+        modes.add(
+            new Statement.Set(
+                prefix + "read_only", tokens.next().is("only") ? "on" : "off", false));
+      } else if (!tokens.acceptAny(",", "deferrable") && !tokens.accept("not", "deferrable")) {
+        tokens.expect("isolation", "level");
+        String level = "read committed";
+        if (!tokens.accept("read", "committed") && !tokens.accept("read", "uncommitted")) {
+          tokens.expect("repeatable", "read");
+          level = "repeatable read";
+        }
+        modes.add(new Statement.Set(prefix + "isolation", level, false));
+      }
+    }
+    return modes;
+  }
+
+  static Statement end(Tokens tokens) {
+    boolean commit = tokens.atAny("commit", "end");
+    tokens.next();
+    tokens.acceptAny("work", "transaction");
+    if (tokens.atAny("to", "prepared") || tokens.at("and", "chain")) {
+      throw SqlException.unsupported(
+          "going back to a savepoint, or a prepared or chained transaction,");
+    }
+    tokens.accept("and", "no", "chain");
+    return commit ? new Statement.Commit() : new Statement.Rollback();
+  }
+
+  /** Drivers set and release these unasked. Only going back to one is refused. */
+  static Statement savepoint(Tokens tokens) {
+    String tag = tokens.accept("release") ? "RELEASE" : "SAVEPOINT";
+    tokens.accept("savepoint");
+    tokens.name();
+    return new Statement.NoEffect(tag, List.of());
+  }
+
+  static Statement call(Tokens tokens) {
+    tokens.expect("call");
+    String procedure = String.join(".", tokens.dottedName());
+    List<String> arguments =
+        tokens.accept("(", ")")
+            ? List.of()
+            : tokens.bracketed(() -> tokens.list(() -> argument(tokens)));
+    return new Statement.Call(procedure, arguments);
+  }
+
+  private static String argument(Tokens tokens) {
+    if (tokens.peek().kind() != Kind.STRING && tokens.peek().kind() != Kind.NUMBER) {
+      throw SqlException.unsupported("an argument of CALL that is not a literal");
+    }
+    return tokens.next().text();
+  }
+
+  static Statement declare(Tokens tokens) {
+    tokens.expect("declare");
+    String cursor = tokens.name();
+    boolean binary = false;
+    while (tokens.atAny("binary", "asensitive", "insensitive", "no", "scroll")) {
+      binary |= tokens.next().is("binary");
+    }
+    tokens.expect("cursor");
+    boolean withHold = !tokens.accept("without", "hold") && tokens.accept("with", "hold");
+    tokens.expect("for");
+    return new Statement.Declare(cursor, binary, withHold, DmlGrammar.query(tokens));
+  }
+
+  static Statement fetch(Tokens tokens) {
+    boolean move = tokens.next().is("move");
+    if (tokens.peek(1).kind() != Kind.END
+        && tokens.atAny("prior", "first", "last", "absolute", "relative", "backward", "-")) {
+      throw SqlException.unsupported("moving a cursor in any way but forwards");
+    }
+    tokens.acceptAny("next", "forward");
+    long count = tokens.peek().kind() == Kind.NUMBER ? tokens.count() : 1;
+    boolean all = tokens.accept("all");
+    tokens.acceptAny("from", "in");
+    return new Statement.Fetch(tokens.name(), all ? Long.MAX_VALUE : count, move);
+  }
+
+  /** CLOSE, DEALLOCATE or DISCARD. */
+  static Statement release(Tokens tokens) {
+    if (tokens.accept("close")) {
+      return new Statement.Close(tokens.accept("all") ? null : tokens.name());
+    }
+    if (tokens.accept("deallocate")) {
+      tokens.accept("prepare");
+      return new Statement.Deallocate(tokens.accept("all") ? null : tokens.name());
+    }
+    tokens.expect("discard");
+    if (tokens.atAny("temp", "temporary")) {
+      throw SqlException.unsupported("DISCARD TEMP", "Drop the tables, or use DISCARD ALL.");
+    }
+    if (tokens.atAny("plans", "sequences")) {
+      String what = tokens.next().text().toUpperCase(Locale.ROOT);
+      return new Statement.NoEffect("DISCARD " + what, List.of());
+    }
+    tokens.expect("all");
+    return new Statement.DiscardAll();
+  }
+}

@@ -1,0 +1,126 @@
+package org.geoquilt.sql.parser;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.runtime.HeapGuard;
+import org.geoquilt.sql.lexer.Lexer;
+import org.geoquilt.sql.lexer.Token;
+import org.geoquilt.sql.lexer.Token.Kind;
+import org.geoquilt.sql.lexer.Tokens;
+import org.geoquilt.sql.planner.Planner;
+import org.geoquilt.sql.statement.Statement;
+
+/** Reads SQL text. It checks syntax only, so a statement may use what an earlier one creates. */
+public final class StatementParser {
+  private static final Set<String> ONLY_IN_POSTGRESQL =
+      Set.of(
+          "merge",
+          "do",
+          "prepare",
+          "execute",
+          "lock",
+          "listen",
+          "notify",
+          "unlisten",
+          "load",
+          "import",
+          "reassign",
+          "security");
+
+  private StatementParser() {}
+
+  /** The statements between the semicolons, without the empty ones. */
+  public static List<Statement> parse(String text) {
+    List<Token> all = Lexer.tokens(text);
+    List<Statement> statements = new ArrayList<>();
+    int start = 0;
+    for (int end = 0; end <= all.size(); end++) {
+      if (end == all.size() || all.get(end).is(";")) {
+        if (end > start) {
+          statements.add(inRoom(all.subList(start, end)));
+        }
+        start = end + 1;
+      }
+    }
+    return statements;
+  }
+
+  private static Statement inRoom(List<Token> tokens) {
+    try (HeapGuard guard = new HeapGuard()) {
+      guard.expect(Planner.BYTES_PER_TOKEN * tokens.size());
+      return whole(new Tokens(tokens));
+    }
+  }
+
+  private static Statement whole(Tokens tokens) {
+    Statement statement = tokens.accept("explain") ? explain(tokens) : statement(tokens);
+    if (!tokens.atEnd()) {
+      throw tokens.unexpected();
+    }
+    return statement;
+  }
+
+  private static Statement statement(Tokens tokens) {
+    if (SequenceGrammar.callsSetval(tokens.rest())) {
+      return SequenceGrammar.setval(tokens);
+    }
+    List<Token> with = DmlGrammar.leadingWith(tokens);
+    if (QueryGrammar.atQuery(tokens)) {
+      return AlterGrammar.atPostgisProcedure(tokens)
+          ? AlterGrammar.postgisProcedure(tokens)
+          : DdlGrammar.queryOrInto(tokens);
+    } else if (UserGrammar.isAt(tokens)) {
+      return UserGrammar.parse(tokens);
+    }
+    String verb = tokens.peek().kind() == Kind.WORD ? tokens.peek().text() : "";
+    return switch (verb) {
+      case "insert" -> DmlGrammar.insert(with, tokens);
+      case "delete" -> DmlGrammar.delete(with, tokens);
+      case "update" -> DmlGrammar.update(with, tokens);
+      case "alter" -> AlterGrammar.alter(tokens);
+      case "refresh" -> DdlGrammar.refresh(tokens);
+      case "copy" -> CopyGrammar.copy(tokens);
+      case "create" -> DdlGrammar.create(tokens);
+      case "drop" -> DdlGrammar.drop(tokens);
+      case "truncate" -> DdlGrammar.truncate(tokens);
+      case "savepoint", "release" -> SessionGrammar.savepoint(tokens);
+      case "comment" -> DdlGrammar.comment(tokens);
+      case "analyze", "analyse", "vacuum", "cluster", "reindex", "checkpoint" ->
+          DdlGrammar.maintenance(tokens);
+      case "set" -> SessionGrammar.set(tokens);
+      case "reset" -> SessionGrammar.reset(tokens);
+      case "show" -> SessionGrammar.show(tokens);
+      case "begin", "start" -> SessionGrammar.begin(tokens);
+      case "commit", "end", "rollback", "abort" -> SessionGrammar.end(tokens);
+      case "call" -> SessionGrammar.call(tokens);
+      case "declare" -> SessionGrammar.declare(tokens);
+      case "fetch", "move" -> SessionGrammar.fetch(tokens);
+      case "close", "deallocate", "discard" -> SessionGrammar.release(tokens);
+      default ->
+          throw ONLY_IN_POSTGRESQL.contains(verb)
+              ? SqlException.unsupported(verb.toUpperCase(Locale.ROOT))
+              : tokens.unexpected();
+    };
+  }
+
+  private static Statement explain(Tokens tokens) {
+    boolean analyze;
+    if (tokens.at("(") && !QueryGrammar.atBracketedQuery(tokens)) {
+      OptionList options = OptionList.parse(tokens);
+      analyze = options.flag("analyze") || options.flag("analyse");
+      if (!options.text("format", "text").equalsIgnoreCase("text")) {
+        throw SqlException.unsupported("EXPLAIN in any format but text");
+      }
+    } else {
+      analyze = tokens.acceptAny("analyze", "analyse");
+      tokens.accept("verbose");
+    }
+    if (statement(tokens) instanceof Statement.Plannable plannable) {
+      return new Statement.Explain(plannable, analyze);
+    }
+    throw SqlException.unsupported("EXPLAIN of a statement without a query");
+  }
+}

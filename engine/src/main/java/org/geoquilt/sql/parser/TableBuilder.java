@@ -1,0 +1,297 @@
+package org.geoquilt.sql.parser;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.catalog.TableRule;
+import org.geoquilt.data.format.Quoting;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.type.TypeModifiers;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.sql.lexer.Lexer;
+import org.geoquilt.sql.lexer.Token;
+import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.sql.tree.ColumnNames;
+
+/** A table's definition while the clauses of CREATE TABLE or ALTER TABLE are applied to it. */
+public final class TableBuilder {
+  private final List<Column> columns;
+  private final TableRulesBuilder rules;
+  private String name;
+
+  /**
+   * For each column, the SQL for its value over a row of the table as it was; null for NULL or a
+   * new number.
+   */
+  private final List<String> sources;
+
+  private final List<String> added = new ArrayList<>();
+  private final Set<String> retyped = new HashSet<>();
+  private final Table original;
+
+  private boolean rewrites;
+  private boolean changesColumns;
+
+  public TableBuilder(Table table) {
+    original = table;
+    name = table.name();
+    columns = new ArrayList<>(table.columns());
+    rules = new TableRulesBuilder(table.rules());
+    sources = new ArrayList<>(columns.stream().map(c -> Quoting.name(c.name())).toList());
+  }
+
+  /** A table with the model's columns and rules. Its keys are named after itself. */
+  public static Table like(Table model, String name) {
+    if (model.serial().isPresent()) {
+      throw SqlException.unsupported(
+          "LIKE INCLUDING ALL of a table that has a serial column",
+          "Two tables cannot share a counter. Write out the columns.");
+    }
+    List<TableRule> others =
+        model.rules().stream().filter(rule -> !(rule instanceof TableRule.Key)).toList();
+    TableBuilder draft = new TableBuilder(model.named(name).withRules(others));
+    model
+        .rules(TableRule.Key.class)
+        .forEach(key -> draft.addKey(null, key.columns(), key.primary()));
+    return draft.table();
+  }
+
+  /** It has no id and no rows. */
+  public Table table() {
+    if (columns.stream().filter(Column::serial).count() > 1) {
+      throw SqlException.unsupported("a second serial column in one table");
+    }
+    DdlGrammar.checkColumns(columns.stream().map(Column::name).toList());
+    return new Table(0, name, columns, List.of()).withRules(rules.all());
+  }
+
+  /** Whether the rows must be written again, to change or to check them. */
+  public boolean rewrites() {
+    return rewrites;
+  }
+
+  /** Whether stored values may change, and so change again if the statement is repeated. */
+  public boolean retypes() {
+    return !retyped.isEmpty();
+  }
+
+  /** Whether a query that was written for the table may no longer mean the same. */
+  public boolean mayBreak(String query) {
+    boolean losesKey =
+        new TableRulesBuilder(original.rules())
+            .primaryKey()
+            .filter(key -> !rules.all().contains(key))
+            .isPresent();
+    return changesColumns
+        || ColumnReferences.mayNotice(query, added)
+        || (losesKey && Lexer.tokens(query).stream().anyMatch(token -> token.is("group")));
+  }
+
+  /** Whether its serial column is a new one, which counts from 1. */
+  public boolean countsAnew() {
+    return table().serial().filter(column -> added.contains(column.name())).isPresent();
+  }
+
+  /**
+   * The rows of the altered table, in the order in which they were loaded, for a copy that has no
+   * rules yet.
+   */
+  public Statement.Insert copy(String to) {
+    List<Integer> given =
+        IntStream.range(0, columns.size()).filter(i -> sources.get(i) != null).boxed().toList();
+    String query =
+        "SELECT %s FROM public.%s ORDER BY"
+            .formatted(
+                String.join(", ", given.stream().map(sources::get).toList()),
+                Quoting.name(original.name()));
+    List<Token> tokens = new ArrayList<>(Lexer.tokens(query));
+    tokens.add(new Token(Token.Kind.QUOTED_NAME, ColumnNames.ROW_ID));
+    List<String> names = given.stream().map(i -> columns.get(i).name()).toList();
+    return new Statement.Insert(to, names, new Statement.Query(tokens), List.of());
+  }
+
+  void rename(String other) {
+    if (other.equals(name)) {
+      throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists");
+    }
+    name = other;
+    changesColumns = true;
+  }
+
+  boolean has(String column) {
+    return columns.stream().anyMatch(each -> each.name().equals(column));
+  }
+
+  void add(Column column) {
+    TypeModifiers.of(column);
+    columns.add(column);
+    DdlGrammar.checkColumns(columns.stream().map(Column::name).toList());
+    sources.add(null);
+    added.add(column.name());
+    rewrites = true;
+  }
+
+  void drop(String column) {
+    int position = position(column);
+    rules.dropColumn(column);
+    columns.remove(position);
+    sources.remove(position);
+    rewrites = true;
+    changesColumns = true;
+  }
+
+  void rename(String column, String other) {
+    DdlGrammar.checkColumns(List.of(column, other));
+    change(
+        column, old -> new Column(other, old.type(), old.modifiers(), old.notNull(), old.serial()));
+    rules.renameColumn(column, other);
+    changesColumns = true;
+  }
+
+  /** The source may be null, for the column's own value. */
+  void retype(String column, Type type, List<String> modifiers, String source) {
+    TypeModifiers.of(type, modifiers);
+    if (!retyped.add(column)) {
+      throw SqlException.unsupported("retyping a column twice in one statement");
+    }
+    if (table().generates(column) && source != null) {
+      throw SqlException.unsupported("USING for a generated column");
+    }
+    requireSameMeaning(column(column), type);
+    change(column, old -> new Column(column, type, modifiers, old.notNull(), old.serial()));
+    if (source != null) {
+      sources.set(position(column), source);
+    }
+    rewrites = true;
+    changesColumns = true;
+  }
+
+  /** Refuses a type under which a column's rules or its numbering would not do the same. */
+  private void requireSameMeaning(Column column, Type type) {
+    rules.requireNoFormulaReads(column.name(), SqlState.FEATURE_NOT_SUPPORTED);
+    boolean alike =
+        type == column.type()
+            || (type.isInteger() && column.type().isInteger())
+            || List.of(Type.TEXT, Type.VARCHAR).containsAll(List.of(type, column.type()));
+    if (!alike && (column.serial() || rules.anyIsTyped(column.name()))) {
+      throw SqlException.unsupported(
+          "this new type for a column that is serial, or has a default, a check or a formula,",
+          "Drop the default or the constraint first, and add it again afterwards.");
+    }
+  }
+
+  Column column(String column) {
+    return columns.get(position(column));
+  }
+
+  void setNotNull(String column, boolean notNull) {
+    if (!notNull && rules.primaryKey().filter(key -> key.columns().contains(column)).isPresent()) {
+      throw new SqlException(
+          SqlState.INVALID_TABLE_DEFINITION, "column \"" + column + "\" is in a primary key");
+    }
+    if (!notNull && column(column).serial()) {
+      throw SqlException.unsupported("NULL in a serial column", "Drop its default first.");
+    }
+    rewrites |= notNull && !column(column).notNull();
+    change(column, old -> new Column(column, old.type(), old.modifiers(), notNull, old.serial()));
+  }
+
+  /** Makes the next value of a sequence the column's default. */
+  void countWith(String column, String sequence) {
+    if (!sequence.equals(SequenceGrammar.nameOf(name, column))) {
+      throw SqlException.unsupported(
+          "a sequence that is not the column's own",
+          "Make the column serial, or name the sequence %s."
+              .formatted(SequenceGrammar.nameOf(name, column)));
+    }
+    makeSerial(column);
+  }
+
+  void makeIdentity(String column, boolean always) {
+    if (added.contains(column)) {
+      setNotNull(column, true);
+    }
+    makeSerial(column);
+    if (always) {
+      rules.add(new TableRule.Identity(column));
+    }
+  }
+
+  private void makeSerial(String column) {
+    if (!column(column).type().isInteger() || !column(column).notNull()) {
+      throw SqlException.unsupported("numbering a column that is not an integer and NOT NULL");
+    }
+    // The copy moves the counter past the stored values, which the check of keys relies on.
+    rewrites |= !column(column).serial();
+    setDefault(column, null);
+    change(column, old -> old.numbered(true));
+  }
+
+  /** A null value takes the default away. */
+  void setDefault(String column, String value) {
+    if (table().generates(column) || rules.all().contains(new TableRule.Identity(column))) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "column \"" + column + "\" is generated");
+    }
+    change(column, old -> old.numbered(false));
+    rules.dropDefault(column);
+    if (value != null) {
+      rules.add(new TableRule.Default(column, value));
+    }
+  }
+
+  /** For a column that is being added, whose existing rows get the value too. */
+  void fill(String column, String value) {
+    sources.set(position(column), value);
+  }
+
+  void generate(String column, String value) {
+    rules.add(new TableRule.Generated(column, value));
+  }
+
+  /** The constraint's name may be null, here and in {@link #addCheck}. */
+  void addKey(String constraint, List<String> key, boolean primary) {
+    if (primary && rules.primaryKey().isPresent()) {
+      throw new SqlException(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "multiple primary keys for table \"" + name + "\" are not allowed");
+    }
+    key.forEach(column -> setNotNull(column, column(column).notNull() || primary));
+    String usual = primary ? "pkey" : String.join("_", key) + "_key";
+    rules.add(new TableRule.Key(rules.freeName(name, constraint, usual), key, primary));
+  }
+
+  void addUniqueIndex(String index, List<String> key, boolean ifNotExists) {
+    if (!ifNotExists || !rules.hasConstraint(index)) {
+      addKey(rules.freeName(name, index, String.join("_", key) + "_idx"), key, false);
+    }
+  }
+
+  void addCheck(String constraint, String condition) {
+    List<String> read =
+        columns.stream()
+            .map(Column::name)
+            .filter(each -> ColumnReferences.reads(condition, each))
+            .toList();
+    String usual = read.size() == 1 ? read.getFirst() + "_check" : "check";
+    rules.add(new TableRule.Check(rules.freeName(name, constraint, usual), condition));
+    rewrites = true;
+  }
+
+  void dropConstraint(String constraint, boolean ifExists) {
+    rules.dropConstraint(name, constraint, ifExists);
+  }
+
+  private int position(String column) {
+    return Column.positions(columns, List.of(column)).getFirst();
+  }
+
+  private void change(String column, UnaryOperator<Column> change) {
+    columns.set(position(column), change.apply(column(column)));
+  }
+}

@@ -1,0 +1,218 @@
+package org.geoquilt.sql.parser;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.sql.lexer.Token;
+import org.geoquilt.sql.lexer.Tokens;
+import org.geoquilt.sql.tree.NodeFactory;
+import org.geoquilt.sql.tree.TypeName;
+
+/**
+ * Columns, constraints and alterations, each read as a change to a {@link TableBuilder}. A
+ * constraint that would not be enforced is refused.
+ */
+final class TableElementGrammar {
+  private static final Map<String, Type> SERIALS =
+      Map.of(
+          "smallserial",
+          Type.SMALLINT,
+          "serial2",
+          Type.SMALLINT,
+          "serial",
+          Type.INTEGER,
+          "serial4",
+          Type.INTEGER,
+          "bigserial",
+          Type.BIGINT,
+          "serial8",
+          Type.BIGINT);
+
+  private final Tokens tokens;
+
+  TableElementGrammar(Tokens tokens) {
+    this.tokens = tokens;
+  }
+
+  /** The brackets of CREATE TABLE. A constraint may come before the columns that it names. */
+  Table definition(String name) {
+    TableBuilder draft = new TableBuilder(new Table(0, name, List.of(), List.of()));
+    List<Consumer<TableBuilder>> constraints = new ArrayList<>();
+    tokens.expect("(");
+    for (boolean more = !tokens.at(")"); more; more = tokens.accept(",")) {
+      if (atConstraint()) {
+        constraints.add(constraint(null));
+      } else {
+        column().accept(draft);
+      }
+    }
+    tokens.expect(")");
+    constraints.forEach(constraint -> constraint.accept(draft));
+    return draft.table();
+  }
+
+  /** One action of ALTER TABLE. */
+  Consumer<TableBuilder> alteration() {
+    if (tokens.accept("add")) {
+      return atConstraint() ? constraint(null) : addedColumn();
+    }
+    if (tokens.accept("rename", "to")) {
+      String name = tokens.name();
+      return draft -> draft.rename(name);
+    }
+    if (tokens.accept("drop")) {
+      return dropped();
+    }
+    boolean renames = tokens.accept("rename");
+    if (!renames && !tokens.accept("alter")) {
+      throw SqlException.unsupported("ALTER TABLE " + tokens.label().toUpperCase(Locale.ROOT));
+    }
+    tokens.accept("column");
+    String column = tokens.name();
+    if (!renames) {
+      return alteredColumn(column);
+    }
+    tokens.expect("to");
+    String name = tokens.name();
+    return draft -> draft.rename(column, name);
+  }
+
+  private Consumer<TableBuilder> addedColumn() {
+    tokens.accept("column");
+    boolean ifNotExists = tokens.accept("if", "not", "exists");
+    String name = tokens.peek().text();
+    Consumer<TableBuilder> column = column();
+    return draft -> {
+      if (!ifNotExists || !draft.has(name)) {
+        column.accept(draft);
+      }
+    };
+  }
+
+  private Consumer<TableBuilder> dropped() {
+    boolean constraint = !tokens.accept("column") && tokens.accept("constraint");
+    boolean ifExists = tokens.accept("if", "exists");
+    String name = tokens.name();
+    tokens.acceptAny("cascade", "restrict");
+    return draft -> {
+      if (constraint) {
+        draft.dropConstraint(name, ifExists);
+      } else if (!ifExists || draft.has(name)) {
+        draft.drop(name);
+      }
+    };
+  }
+
+  private Consumer<TableBuilder> alteredColumn(String column) {
+    if (tokens.accept("type") || tokens.accept("set", "data", "type")) {
+      TypeName type = TypeName.parse(tokens);
+      String source = tokens.accept("using") ? expression() : null;
+      return draft -> draft.retype(column, type.resolve(), type.modifiers(), source);
+    }
+    if (tokens.accept("add", "generated")) {
+      return identity(column);
+    }
+    boolean sets = !tokens.accept("drop") && tokens.accept("set");
+    if (tokens.accept("not", "null")) {
+      return draft -> draft.setNotNull(column, sets);
+    }
+    if (!tokens.accept("default")) {
+      throw SqlException.unsupported("this alteration of a column");
+    }
+    return sets ? preset(column, false) : draft -> draft.setDefault(column, null);
+  }
+
+  private Consumer<TableBuilder> column() {
+    tokens.refuse("like");
+    String name = tokens.name();
+    TypeName type = TypeName.parse(tokens);
+    Type serial = type.array() ? null : SERIALS.get(type.name());
+    Column column =
+        new Column(
+            name,
+            serial == null ? type.resolve() : serial,
+            type.modifiers(),
+            serial != null,
+            serial != null);
+    List<Consumer<TableBuilder>> changes = new ArrayList<>();
+    while (!tokens.atEnd() && !tokens.atAny(",", ")")) {
+      changes.add(qualifier(name));
+    }
+    return draft -> {
+      draft.add(column);
+      changes.forEach(change -> change.accept(draft));
+    };
+  }
+
+  private Consumer<TableBuilder> qualifier(String column) {
+    if (tokens.accept("not", "null")) {
+      return draft -> draft.setNotNull(column, true);
+    }
+    if (tokens.accept("null")) {
+      return _ -> {};
+    }
+    if (tokens.accept("default")) {
+      return preset(column, true);
+    }
+    if (tokens.accept("generated", "always", "as", "(")) {
+      String value = expression();
+      tokens.expect(")", "stored");
+      return draft -> draft.generate(column, value);
+    }
+    return tokens.accept("generated") ? identity(column) : constraint(column);
+  }
+
+  /** There are no sequences apart from tables, so the next value of one makes a serial column. */
+  private Consumer<TableBuilder> preset(String column, boolean isNew) {
+    boolean counts = tokens.at("nextval", "(");
+    String value =
+        Token.written(tokens.consumedBy(new QueryGrammar(tokens, new NodeFactory())::term));
+    if (counts) {
+      String sequence = SequenceGrammar.countedBy(value);
+      return draft -> draft.countWith(column, sequence);
+    }
+    Consumer<TableBuilder> set = draft -> draft.setDefault(column, value);
+    return isNew ? set.andThen(draft -> draft.fill(column, value)) : set;
+  }
+
+  private Consumer<TableBuilder> identity(String column) {
+    boolean always = !tokens.accept("by", "default") && tokens.accept("always");
+    tokens.expect("as", "identity");
+    if (tokens.at("(")) {
+      SequenceGrammar.requireUsual(tokens.consumedBy(tokens::skip));
+    }
+    return draft -> draft.makeIdentity(column, always);
+  }
+
+  private boolean atConstraint() {
+    return tokens.atAny("constraint", "primary", "unique", "check", "foreign");
+  }
+
+  /** Of one column, or with null of the table. */
+  private Consumer<TableBuilder> constraint(String column) {
+    String name = tokens.accept("constraint") ? tokens.name() : null;
+    tokens.refuse("foreign", "key");
+    List.of("references", "collate").forEach(tokens::refuse);
+    if (tokens.accept("check")) {
+      String condition = tokens.bracketed(this::expression);
+      return draft -> draft.addCheck(name, condition);
+    }
+    boolean primary = tokens.accept("primary", "key");
+    if (!primary) {
+      tokens.expect("unique");
+    }
+    List<String> key =
+        column != null ? List.of(column) : tokens.bracketed(() -> tokens.list(tokens::name));
+    return draft -> draft.addKey(name, key, primary);
+  }
+
+  private String expression() {
+    return Token.written(DmlGrammar.expression(tokens));
+  }
+}

@@ -1,0 +1,91 @@
+package org.geoquilt.sql.parser;
+
+import java.util.List;
+import java.util.Locale;
+import org.geoquilt.catalog.Role;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.sql.lexer.Token.Kind;
+import org.geoquilt.sql.lexer.Tokens;
+import org.geoquilt.sql.statement.Statement;
+
+/** CREATE, ALTER and DROP of users, and GRANT and REVOKE of the three roles. */
+final class UserGrammar {
+  /** Options that are true of every user here. PostgreSQL's {@code createuser} spells them out. */
+  private static final String[] GIVEN = {
+    "nosuperuser", "nocreatedb", "nocreaterole", "inherit", "noreplication", "nobypassrls"
+  };
+
+  private UserGrammar() {}
+
+  static boolean isAt(Tokens tokens) {
+    return tokens.atAny("grant", "revoke")
+        || (tokens.atAny("create", "alter", "drop")
+            && (tokens.peek(1).is("user") || tokens.peek(1).is("role")));
+  }
+
+  static Statement parse(Tokens tokens) {
+    return switch (tokens.next().text()) {
+      case "grant" -> new Statement.Grant(roles(tokens), usersAfter("to", tokens));
+      case "revoke" -> new Statement.Revoke(roles(tokens), usersAfter("from", tokens));
+      case "drop" -> drop(tokens);
+      case String verb -> define(verb.equals("create"), tokens);
+    };
+  }
+
+  private static Statement drop(Tokens tokens) {
+    tokens.next();
+    boolean ifExists = tokens.accept("if", "exists");
+    return new Statement.DropUsers(tokens.list(tokens::name), ifExists);
+  }
+
+  private static Statement define(boolean isNew, Tokens tokens) {
+    boolean isUser = tokens.next().is("user");
+    String name = isNew ? tokens.name() : user(tokens);
+    tokens.accept("with");
+    Boolean login = isNew ? isUser : null;
+    String password = null;
+    List<Role> roles = List.of();
+    while (!tokens.atEnd()) {
+      if (tokens.accept("password") || tokens.accept("encrypted", "password")) {
+        password = tokens.accept("null") ? "" : tokens.expect(Kind.STRING);
+      } else if (tokens.atAny("login", "nologin")) {
+        login = tokens.next().is("login");
+      } else if (isNew && tokens.accept("in", "role")) {
+        roles = roles(tokens);
+      } else if (!tokens.acceptAny(GIVEN)) {
+        throw unsupported(
+            "the option " + tokens.expect(Kind.WORD).toUpperCase(Locale.ROOT) + " of a user");
+      }
+    }
+    return new Statement.DefineUser(name, isNew, password, login, roles);
+  }
+
+  private static List<Role> roles(Tokens tokens) {
+    return tokens.list(
+        () -> {
+          String name = tokens.label();
+          return Role.named(name)
+              .orElseThrow(() -> unsupported("the privilege or role \"" + name + "\""));
+        });
+  }
+
+  private static List<String> usersAfter(String preposition, Tokens tokens) {
+    tokens.expect(preposition);
+    List<String> users = tokens.list(() -> user(tokens));
+    tokens.refuse("with", "admin");
+    return users;
+  }
+
+  private static String user(Tokens tokens) {
+    return tokens.acceptAny("current_user", "current_role", "session_user") ? "" : tokens.name();
+  }
+
+  private static SqlException unsupported(String what) {
+    return new SqlException(
+        SqlState.FEATURE_NOT_SUPPORTED,
+        what + " is not supported",
+        "Rights come from three roles, which cover all tables: GRANT reader, loader or administrator.",
+        null);
+  }
+}

@@ -1,0 +1,58 @@
+package org.geoquilt.sql.planner;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.catalog.TableRule;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.sql.lexer.Lexer;
+import org.geoquilt.sql.lexer.Token;
+import org.geoquilt.sql.statement.Statement;
+
+/** The word DEFAULT in the VALUES of an INSERT. It stands for NULL if the column has no default. */
+final class DefaultValues {
+  private final List<Token> replaced = new ArrayList<>();
+  private final Map<String, Integer> counts = new HashMap<>();
+  private int rows;
+
+  /** The names are those of the columns that the query fills, in its order. */
+  DefaultValues(Statement.Query query, Table table, List<String> names) {
+    Map<String, String> presets = new HashMap<>();
+    table.rules(TableRule.Default.class).forEach(rule -> presets.put(rule.column(), rule.value()));
+    int depth = 0;
+    int position = 0;
+    for (Token token : query.tokens()) {
+      rows += depth == 0 && token.is("(") && followsAny("values", ",") ? 1 : 0;
+      depth += token.is("(") || token.is("[") ? 1 : token.is(")") || token.is("]") ? -1 : 0;
+      position = depth == 0 ? 0 : position + (depth == 1 && token.is(",") ? 1 : 0);
+      String preset = null;
+      if (token.is("default") && followsAny("(", ",") && position < names.size()) {
+        if (depth != 1) {
+          throw SqlException.unsupported("DEFAULT in a list of VALUES that is in parentheses");
+        }
+        counts.merge(names.get(position), 1, Integer::sum);
+        preset = presets.get(names.get(position));
+      }
+      replaced.addAll(preset == null ? List.of(token) : Lexer.tokens(preset));
+    }
+  }
+
+  private boolean followsAny(String one, String other) {
+    return !replaced.isEmpty() && (replaced.getLast().is(one) || replaced.getLast().is(other));
+  }
+
+  /** With each column's default in the place of the word. */
+  Statement.Query query() {
+    return new Statement.Query(replaced);
+  }
+
+  boolean inAnyRow(String column) {
+    return counts.containsKey(column);
+  }
+
+  boolean inEveryRow(String column) {
+    return inAnyRow(column) && counts.get(column) == rows;
+  }
+}

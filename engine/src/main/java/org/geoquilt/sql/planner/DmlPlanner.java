@@ -1,0 +1,155 @@
+package org.geoquilt.sql.planner;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.catalog.TableRule;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.Sort;
+import org.geoquilt.plan.SortKey;
+import org.geoquilt.sql.analyzer.RelationalAlgebra;
+import org.geoquilt.sql.parser.DdlGrammar;
+import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.sql.translator.RelationTranslator;
+import org.geoquilt.sql.tree.ColumnNames;
+
+/** Plans the rows that INSERT, UPDATE and DELETE add and remove. */
+record DmlPlanner(StatementPlanner planning) {
+  PlannedQuery delete(Statement.Delete delete) {
+    if (delete.asJoin() != null) {
+      planning.algebra(delete.asJoin());
+    }
+    int tiled = Column.tiledAmong(table(delete.table()).columns());
+    return StatementPlanner.keep(
+        planning.select(delete.query()), tiled < 0 ? List.of(0) : List.of(0, 1 + tiled));
+  }
+
+  PlannedQuery update(Statement.Update update) {
+    Table table = table(update.table());
+    int width = table.columns().size();
+    List<Column> targets = targets(table, update.columns(), update.columns().size());
+    targets.forEach(column -> requireTakesValues(table, column));
+    List<Column> selected =
+        PlanBuilder.concat(
+            PlanBuilder.concat(List.of(new Column("", Type.BIGINT)), table.columns()), targets);
+    RelationalAlgebra algebra = planning.algebra(update.query());
+    if (RelationTranslator.selectsSets(algebra.root())) {
+      throw SqlException.unsupported("a set-returning function in UPDATE");
+    }
+    Plan rows = planning.converted(algebra, selected, Functions::assign);
+    if (update.joined()) {
+      Plan numbered = PlanBuilder.numbered(rows, List.of(0), List.of());
+      rows =
+          PlanBuilder.filter(
+              numbered,
+              Functions.call("=", PlanBuilder.lastColumn(numbered), PlanBuilder.bigint(1)));
+    }
+    // The rows get new ids, which must keep the order in which they were loaded.
+    rows = new Sort(rows, SortKey.ascending(List.of(0)), Long.MAX_VALUE);
+    List<Integer> positions = new ArrayList<>();
+    for (Column column : table.columns()) {
+      positions.add(
+          1 + (targets.contains(column) ? width + targets.indexOf(column) : positions.size()));
+    }
+    int tiled = Column.tiledAmong(table.columns());
+    positions.addAll(tiled < 0 ? List.of(0) : List.of(0, 1 + tiled));
+    return StatementPlanner.keep(new PlannedQuery(rows, selected), positions);
+  }
+
+  PlannedQuery insert(Statement.Insert insert) {
+    Table table = table(insert.table());
+    List<String> names =
+        insert.columns().isEmpty()
+            ? table.columns().stream().map(Column::name).toList()
+            : insert.columns();
+    DefaultValues defaults = new DefaultValues(insert.query(), table, names);
+    RelationalAlgebra algebra = planning.algebra(defaults.query());
+    // A query of no columns has a hidden one, which fills nothing.
+    int width =
+        (int) algebra.names().stream().filter(name -> !ColumnNames.shown(name).isEmpty()).count();
+    List<Column> targets = targets(table, insert.columns(), width);
+    Plan rows =
+        new RelationTranslator(planning.bindings())
+            .converted(
+                algebra.root(),
+                (i, value) -> i < width ? Functions.assign(value, targets.get(i)) : value);
+    List<Expr> given = PlanBuilder.columns(rows);
+    List<Expr> values = new ArrayList<>();
+    List<Column> columns = new ArrayList<>();
+    for (Column column : table.columns()) {
+      int position = targets.indexOf(column);
+      values.add(position < 0 ? preset(table, column) : given.get(position));
+      boolean supplied = position >= 0 && !defaults.inEveryRow(column.name());
+      columns.add(supplied ? supplied(table, column, defaults) : column);
+    }
+    return new PlannedQuery(PlanBuilder.project(rows, values), columns);
+  }
+
+  private static Column supplied(Table table, Column column, DefaultValues defaults) {
+    requireTakesValues(table, column);
+    if (column.serial() && defaults.inAnyRow(column.name())) {
+      throw SqlException.unsupported(
+          "DEFAULT for a serial column in only some of the rows", "Insert them separately.");
+    }
+    return column.numbered(false);
+  }
+
+  private static void requireTakesValues(Table table, Column column) {
+    if (table.generates(column.name())
+        || table.rules().contains(new TableRule.Identity(column.name()))) {
+      throw new SqlException(
+          SqlState.GENERATED_ALWAYS,
+          "column \"" + column.name() + "\" is generated, and takes no value");
+    }
+  }
+
+  private Expr preset(Table table, Column column) {
+    return table.rules(TableRule.Default.class).stream()
+        .filter(rule -> rule.column().equals(column.name()))
+        .findAny()
+        .map(
+            rule ->
+                Functions.assign(
+                    Planner.expression(rule.value(), List.of(), planning.environment()), column))
+        .orElse(new Expr.Constant(null, column.type()));
+  }
+
+  private static List<Column> targets(Table table, List<String> names, int given) {
+    DdlGrammar.checkColumns(names);
+    List<Column> targets =
+        names.isEmpty()
+            ? table.columns()
+            : names.stream().map(name -> column(table, name)).toList();
+    if (given > 0 && targets.isEmpty()) {
+      throw SqlException.unsupported("INSERT into a table without columns");
+    }
+    if (given > targets.size()) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "INSERT has more expressions than target columns");
+    }
+    if (given < names.size()) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "INSERT has more target columns than expressions");
+    }
+    return targets.subList(0, given);
+  }
+
+  private static Column column(Table table, String name) {
+    String missing = "column \"" + name + "\" of relation \"" + table.name() + "\" does not exist";
+    return table.columns().stream()
+        .filter(column -> column.name().equals(name))
+        .findFirst()
+        .orElseThrow(() -> new SqlException(SqlState.UNDEFINED_COLUMN, missing));
+  }
+
+  private Table table(String name) {
+    return planning.environment().snapshot().requireTable(name);
+  }
+}

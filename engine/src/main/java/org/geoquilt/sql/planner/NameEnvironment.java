@@ -1,0 +1,36 @@
+package org.geoquilt.sql.planner;
+
+import java.util.List;
+import java.util.Optional;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Plan;
+
+/** What the names in one statement can mean. */
+public interface NameEnvironment {
+  /** The tables of schema public. It is asked for only if the statement may name one. */
+  Snapshot snapshot();
+
+  /**
+   * A table that is not stored. A name without a schema is looked for in pg_catalog, then among the
+   * stored tables, then here in public.
+   */
+  Optional<VirtualTable> virtualTable(String schema, String name);
+
+  /**
+   * A function that depends on the session, such as {@code now} or {@code current_setting}. This is
+   * asked first, for every function. Keywords such as {@code current_user} and {@code current_date}
+   * arrive as calls without arguments, and a cast to {@code regclass} or its like as a call of that
+   * name.
+   */
+  Optional<Expr> call(String function, List<Expr> arguments);
+
+  /**
+   * Runs a plan at {@link #snapshot}. A recursive query needs the rows of each step for the next.
+   */
+  default BatchSource run(Plan plan) {
+    throw SqlException.unsupported("running a query here");
+  }
+}

@@ -1,0 +1,129 @@
+package org.geoquilt.sql.planner;
+
+import java.util.List;
+import java.util.function.Function;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.Project;
+import org.geoquilt.runtime.HeapGuard;
+import org.geoquilt.sql.decorrelation.ExpressionExtractor;
+import org.geoquilt.sql.lexer.Lexer;
+import org.geoquilt.sql.lexer.Token;
+import org.geoquilt.sql.lexer.Tokens;
+import org.geoquilt.sql.parser.QueryGrammar;
+import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.sql.tree.ColumnNames;
+import org.geoquilt.sql.tree.NodeFactory;
+import org.geoquilt.sql.tree.TableName;
+
+/** Turns statements into logical plans. Any number of threads may use it. */
+public final class Planner {
+  /**
+   * A stored table's row id, under the name that PostgreSQL used to give it. QGIS needs it as the
+   * key of a table that has no other. It is never preferred to anything else of that name.
+   */
+  public static final String OID_COLUMN = "oid";
+
+  /** What parsing or planning a statement takes, at most. */
+  public static final long BYTES_PER_TOKEN = 600;
+
+  private Planner() {}
+
+  /**
+   * The rows of a statement. For INSERT they have exactly the table's columns, of which one is
+   * serial only if it is still to be numbered; for DELETE they are the row id of each doomed row,
+   * once, and its tiled geometry if the table has one; for UPDATE, the table's columns with their
+   * new values, and then as for DELETE.
+   *
+   * @param parameters the values of $1, $2...; one of type UNKNOWN is read like a quoted literal
+   */
+  public static PlannedQuery plan(
+      Statement.Plannable statement, NameEnvironment environment, List<Expr.Constant> parameters) {
+    return run(statement, environment, new Parameters(parameters), true);
+  }
+
+  /**
+   * The types of a statement's parameters and of the rows that {@link #plan} would give.
+   *
+   * @param declared the types that the client gave; those missing or UNKNOWN are inferred
+   */
+  public static StatementDescription describe(
+      Statement.Plannable statement, NameEnvironment environment, List<Type> declared) {
+    Parameters parameters = Parameters.placeholders(statement.query().parameterCount(), declared);
+    PlannedQuery query = run(statement, environment, parameters, false);
+    ExpressionExtractor.expressions(query.plan()).forEach(parameters::inferFrom);
+    return new StatementDescription(parameters.types(), query.columns());
+  }
+
+  /** The rows that a materialised view should hold. */
+  public static PlannedQuery planView(Table view, NameEnvironment environment) {
+    StatementBindings bindings =
+        new StatementBindings(environment, new Parameters(List.of()), true, ColumnNames.ROW_ID);
+    return new PlannedQuery(bindings.queryOf(view).result(), view.columns());
+  }
+
+  /** The names of the tables and views that a query reads. */
+  public static List<String> tablesOf(Statement.Query query, NameEnvironment environment) {
+    NodeFactory nodes = new NodeFactory();
+    new QueryGrammar(new Tokens(query.tokens()), nodes).query();
+    return nodes.tables().stream()
+        .map(TableName::name)
+        .filter(name -> environment.snapshot().table(name).isPresent())
+        .distinct()
+        .toList();
+  }
+
+  /** An expression over a row with these columns, and nothing else. */
+  static Expr expression(String sql, List<Column> columns, NameEnvironment environment) {
+    StatementBindings bindings =
+        new StatementBindings(environment, new Parameters(List.of()), false, ColumnNames.ROW_ID);
+    List<Column> row =
+        PlanBuilder.concat(columns, List.of(new Column(ColumnNames.PLACEHOLDER, Type.BOOLEAN)));
+    Plan source = bindings.bind("row", row, List.of());
+    Statement.Query query = new Statement.Query(Lexer.tokens("SELECT " + sql + " FROM \"row\""));
+    if (new StatementPlanner(environment, bindings).untyped(query) instanceof Project project
+        && project.input().equals(source)) {
+      return project.expressions().getFirst();
+    }
+    throw SqlException.unsupported("a subquery or an aggregate in a table's definition");
+  }
+
+  /** Loads and exercises the planner, so that the first client does not wait for that. */
+  public static void warmUp() {
+    PlannerWarmUp.run();
+  }
+
+  private static PlannedQuery run(
+      Statement.Plannable statement,
+      NameEnvironment environment,
+      Parameters parameters,
+      boolean withRows) {
+    Function<String, PlannedQuery> withRowIdAs =
+        rowId ->
+            new StatementPlanner(
+                    environment, new StatementBindings(environment, parameters, withRows, rowId))
+                .plan(statement);
+    try (HeapGuard guard = new HeapGuard()) {
+      guard.expect(BYTES_PER_TOKEN * statement.query().tokens().size());
+      return withRowIdAs.apply(ColumnNames.ROW_ID);
+    } catch (SqlException error) {
+      if (error.state() == SqlState.UNDEFINED_COLUMN && mayMeanRowId(statement.query().tokens())) {
+        return withRowIdAs.apply(OID_COLUMN);
+      }
+      throw error;
+    }
+  }
+
+  /** Not beside a star, which would expand to it too, nor where columns are matched by name. */
+  private static boolean mayMeanRowId(List<Token> tokens) {
+    return tokens.stream().anyMatch(token -> token.is(OID_COLUMN))
+        && tokens.stream()
+            .noneMatch(token -> token.is("*") || token.is("table") || token.is("natural"));
+  }
+}

@@ -1,0 +1,172 @@
+package org.geoquilt.sql.planner;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.type.ValueOrder;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.data.vector.HeapSize;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.Functions;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.sql.lexer.Lexer;
+import org.geoquilt.sql.lexer.Token;
+import org.geoquilt.sql.lexer.Tokens;
+import org.geoquilt.sql.parser.QueryGrammar;
+import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.sql.tree.NodeFactory;
+import org.geoquilt.sql.tree.TableName;
+
+/**
+ * WITH RECURSIVE at the start of a statement. Each step is a query of its own, on the statement's
+ * snapshot, and the rows that they find are held at the gateway as a table of values.
+ */
+final class RecursiveQuery {
+  private static final int MAX_STEPS = 10_000;
+  private static final long MAX_BYTES = 16 << 20;
+
+  private final StatementPlanner planning;
+
+  /** The items of WITH so far that are not recursive, each after a comma. */
+  private final List<Token> ordinary = new ArrayList<>();
+
+  private long bytes;
+
+  private RecursiveQuery(StatementPlanner planning) {
+    this.planning = planning;
+  }
+
+  /** The query without its recursive items, whose names are bound to their rows. */
+  static Statement.Query resolve(Statement.Query query, StatementPlanner planning) {
+    Tokens tokens = new Tokens(query.tokens());
+    if (!tokens.accept("with", "recursive")) {
+      return query;
+    }
+    RecursiveQuery recursion = new RecursiveQuery(planning);
+    do {
+      recursion.item(tokens);
+    } while (tokens.accept(","));
+    return recursion.inScope(tokens.rest());
+  }
+
+  private void item(Tokens tokens) {
+    List<Token> start = tokens.rest();
+    String name = tokens.name();
+    List<String> columns = tokens.optionalNames();
+    while (!tokens.at("(")) {
+      tokens.next();
+    }
+    List<Token> bracketed = tokens.consumedBy(tokens::skip);
+    List<Token> body = bracketed.subList(1, bracketed.size() - 1);
+    if (uses(body, name)) {
+      evaluate(name, columns, body);
+    } else {
+      ordinary.addAll(Lexer.tokens(","));
+      ordinary.addAll(start.subList(0, start.size() - tokens.rest().size()));
+    }
+  }
+
+  private static boolean uses(List<Token> query, String name) {
+    NodeFactory nodes = new NodeFactory();
+    new QueryGrammar(new Tokens(query), nodes).query();
+    return nodes.tables().contains(new TableName(null, name));
+  }
+
+  private Statement.Query inScope(List<Token> query) {
+    return new Statement.Query(
+        ordinary.isEmpty()
+            ? query
+            : PlanBuilder.concat(
+                PlanBuilder.concat(Lexer.tokens("WITH"), ordinary.subList(1, ordinary.size())),
+                query));
+  }
+
+  /** The step follows the last UNION. */
+  private void evaluate(String name, List<String> names, List<Token> body) {
+    Tokens tokens = new Tokens(body);
+    int union = 0;
+    while (!tokens.atEnd()) {
+      union = tokens.at("union") ? body.size() - tokens.rest().size() : union;
+      tokens.skip();
+    }
+    if (union == 0 || uses(body.subList(0, union), name)) {
+      throw new SqlException(
+          SqlState.INVALID_RECURSION,
+          "recursive query \"%s\" does not have the form non-recursive-term UNION [ALL] recursive-term"
+              .formatted(name));
+    }
+    Tokens step = new Tokens(body.subList(union + 1, body.size()));
+    Set<Object> seen = !step.accept("distinct") && step.accept("all") ? null : new HashSet<>();
+    PlannedQuery first =
+        StatementPlanner.renamed(planning.plan(inScope(body.subList(0, union))), names);
+    List<Column> columns = first.columns();
+    List<Batch> all = new ArrayList<>();
+    List<Batch> latest = newRows(first.plan(), seen);
+    for (int steps = 0; steps == 0 || !latest.isEmpty(); steps++) {
+      if (steps == MAX_STEPS) {
+        throw tooLarge();
+      }
+      all.addAll(latest);
+      planning.bindings().bind(name, columns, latest);
+      latest =
+          newRows(
+              planning.converted(
+                  inScope(step.rest()),
+                  columns,
+                  (value, column) -> Functions.coerce(value, column.type())),
+              seen);
+    }
+    planning.bindings().bind(name, columns, all);
+  }
+
+  /** With no set of the rows seen before, all of them. No batch is empty. */
+  private List<Batch> newRows(Plan plan, Set<Object> seen) {
+    List<Batch> kept = new ArrayList<>();
+    try (BatchSource source =
+        planning.bindings().withRows()
+            ? planning.environment().run(plan)
+            : BatchSource.of(List.of())) {
+      for (Batch rows = source.next(); rows != null; rows = source.next()) {
+        Batch flat = rows.flat();
+        int[] fresh =
+            IntStream.range(0, flat.size())
+                .filter(row -> seen == null || seen.add(key(plan.types(), flat, row)))
+                .toArray();
+        if (fresh.length > 0) {
+          kept.add(flat.take(fresh).flat());
+          bytes += HeapSize.of(kept.getLast());
+        }
+        if (bytes > MAX_BYTES) {
+          throw tooLarge();
+        }
+      }
+    }
+    return kept;
+  }
+
+  private static Object key(List<Type> types, Batch rows, int row) {
+    return IntStream.range(0, types.size())
+        .mapToObj(
+            i ->
+                rows.column(i).isNull(row)
+                    ? null
+                    : ValueOrder.key(types.get(i), rows.column(i).get(row)))
+        .toList();
+  }
+
+  private static SqlException tooLarge() {
+    return new SqlException(
+        SqlState.PROGRAM_LIMIT_EXCEEDED,
+        "a recursive query is limited to %d steps and %d MiB of rows"
+            .formatted(MAX_STEPS, MAX_BYTES >> 20),
+        "Give it a condition that ends it, and carry ids rather than shapes.",
+        null);
+  }
+}

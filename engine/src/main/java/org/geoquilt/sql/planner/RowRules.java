@@ -1,0 +1,125 @@
+package org.geoquilt.sql.planner;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.catalog.TableRule;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.eval.Evaluator;
+import org.geoquilt.expression.ir.Expr;
+
+/** A table's defaults, generated columns and checks, ready to be applied to its new rows. */
+public final class RowRules {
+  private final Table table;
+  private final Map<Integer, Evaluator> presets = new TreeMap<>();
+  private final Map<Integer, Evaluator> generated = new TreeMap<>();
+  private final List<Violation> violations = new ArrayList<>();
+
+  private record Violation(String constraint, Evaluator test) {}
+
+  /** Fails if one of the table's expressions is not valid. */
+  public RowRules(Table table, NameEnvironment environment) {
+    this.table = table;
+    if (table.copiedColumns().isEmpty() && !table.columns().isEmpty()) {
+      throw SqlException.unsupported("a table whose columns are all generated");
+    }
+    for (TableRule rule : table.rules()) {
+      switch (rule) {
+        case TableRule.Default(String column, String value) ->
+            presets.put(
+                position(column), value(column, Planner.expression(value, List.of(), environment)));
+        case TableRule.Generated(String column, String value) ->
+            generated.put(position(column), value(column, formula(value, environment)));
+        case TableRule.Check(String name, String condition) ->
+            violations.add(
+                new Violation(
+                    name,
+                    Evaluator.compile(
+                        Functions.call(
+                            "not", Planner.expression(condition, table.columns(), environment)))));
+        case TableRule.Key _, TableRule.Identity _, TableRule.View _ -> {}
+      }
+    }
+  }
+
+  /** Generated columns are computed side by side, so one would find no value in another. */
+  private Expr formula(String sql, NameEnvironment environment) {
+    Expr formula = Planner.expression(sql, table.columns(), new Timeless(environment));
+    if (Functions.isVolatile(formula)) {
+      throw notImmutable();
+    }
+    if (table.rules(TableRule.Generated.class).stream()
+        .anyMatch(rule -> formula.inputs().get(position(rule.column())))) {
+      throw SqlException.unsupported("a generated column that reads a generated column");
+    }
+    return formula;
+  }
+
+  /** An alteration and a restore compute generated columns again, and must get the same values. */
+  private record Timeless(NameEnvironment session) implements NameEnvironment {
+    @Override
+    public Snapshot snapshot() {
+      return session.snapshot();
+    }
+
+    @Override
+    public Optional<VirtualTable> virtualTable(String schema, String name) {
+      return session.virtualTable(schema, name);
+    }
+
+    @Override
+    public Optional<Expr> call(String function, List<Expr> arguments) {
+      if (session.call(function, arguments).isPresent()) {
+        throw notImmutable();
+      }
+      return Optional.empty();
+    }
+  }
+
+  private static SqlException notImmutable() {
+    return new SqlException(
+        SqlState.INVALID_OBJECT_DEFINITION, "generation expression is not immutable");
+  }
+
+  private int position(String column) {
+    return Column.positions(table.columns(), List.of(column)).getFirst();
+  }
+
+  private Evaluator value(String column, Expr value) {
+    return Evaluator.compile(Functions.assign(value, table.columns().get(position(column))));
+  }
+
+  /** The rows with the defaults of the columns that they omit. */
+  public Batch complete(Batch rows, List<Integer> omitted) {
+    List<Vector> columns = new ArrayList<>(rows.columns());
+    omitted.stream()
+        .filter(presets::containsKey)
+        .forEach(i -> columns.set(i, presets.get(i).evaluate(rows)));
+    return new Batch(rows.size(), columns);
+  }
+
+  /** The rows with their generated columns, unless one fails a check. */
+  public Batch finish(Batch rows) {
+    List<Vector> columns = new ArrayList<>(rows.columns());
+    generated.forEach((i, value) -> columns.set(i, value.evaluate(rows)));
+    Batch finished = new Batch(rows.size(), columns);
+    for (Violation violation : violations) {
+      if (violation.test.select(finished).length > 0) {
+        throw new SqlException(
+            SqlState.CHECK_VIOLATION,
+            "new row for relation \"%s\" violates check constraint \"%s\""
+                .formatted(table.name(), violation.constraint));
+      }
+    }
+    return finished;
+  }
+}

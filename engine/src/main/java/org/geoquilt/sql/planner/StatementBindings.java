@@ -1,0 +1,210 @@
+package org.geoquilt.sql.planner;
+
+import com.google.common.base.Suppliers;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.catalog.TableRule;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.Scan;
+import org.geoquilt.plan.Values;
+import org.geoquilt.sql.lexer.Lexer;
+import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.sql.translator.Bindings;
+import org.geoquilt.sql.translator.ViewQuery;
+import org.geoquilt.sql.tree.ColumnNames;
+import org.geoquilt.sql.tree.TableName;
+
+/** Looks up the names of one statement. A table that it names twice has the same rows twice. */
+final class StatementBindings implements Bindings {
+  private static final int MAX_VIEW_DEPTH = 16;
+
+  private final NameEnvironment environment;
+  private final Parameters parameters;
+  private final boolean withRows;
+  private final String rowId;
+  private final Map<TableName, Relation> relations = new HashMap<>();
+  private final Set<TableName> recursive = new HashSet<>();
+  private final Map<Integer, Type> usingTypes = new HashMap<>();
+
+  private final Map<TableName, List<String>> keys = new HashMap<>();
+  private final Map<TableName, ViewQuery> views = new HashMap<>();
+  private int viewDepth;
+
+  /** A view has no rows of its own. */
+  private record Relation(List<Column> columns, Supplier<Plan> rows) {}
+
+  /** Stored tables get a last column of this name for their row ids. */
+  StatementBindings(
+      NameEnvironment environment, Parameters parameters, boolean withRows, String rowId) {
+    this.environment = environment;
+    this.parameters = parameters;
+    this.withRows = withRows;
+    this.rowId = rowId;
+  }
+
+  /** Whether there is such a table. If so, the other methods know it from now on. */
+  boolean find(TableName table) {
+    if (relations.containsKey(table)) {
+      return true;
+    }
+    boolean bare = table.schema() == null;
+    String schema = bare ? TableName.PUBLIC : table.schema();
+    Optional<Relation> found = bare ? virtual("pg_catalog", table.name()) : Optional.empty();
+    if (found.isEmpty() && schema.equals(TableName.PUBLIC)) {
+      found = environment.snapshot().table(table.name()).map(stored -> stored(table, stored));
+    }
+    found.or(() -> virtual(schema, table.name())).ifPresent(it -> relations.put(table, it));
+    return relations.containsKey(table);
+  }
+
+  /** Makes a name mean these rows from now on, and returns them. */
+  Plan bind(String name, List<Column> columns, List<Batch> rows) {
+    recursive.add(new TableName(null, name));
+    TableName table = new TableName(null, name);
+    views.remove(table);
+    relations.put(table, held(columns, () -> Batch.concat(typesOf(columns), rows)));
+    return rows(table);
+  }
+
+  /** False if the statement is only being described. */
+  boolean withRows() {
+    return withRows;
+  }
+
+  /** The columns of a stored table's primary key; none if there is no such thing. */
+  List<String> key(TableName table) {
+    return keys.getOrDefault(table, List.of());
+  }
+
+  ViewQuery queryOf(Table view) {
+    if (viewDepth >= MAX_VIEW_DEPTH) {
+      throw new SqlException(
+          SqlState.STATEMENT_TOO_COMPLEX, "views are nested too deeply, or in a circle");
+    }
+    StatementBindings inner =
+        new StatementBindings(environment, parameters, withRows, ColumnNames.ROW_ID);
+    inner.viewDepth = viewDepth + 1;
+    Statement.Query query = new Statement.Query(Lexer.tokens(view.view().orElseThrow().query()));
+    return new ViewQuery(
+        view.name(),
+        new StatementPlanner(environment, inner).algebra(query).root(),
+        inner,
+        typesOf(view.columns()));
+  }
+
+  private Optional<Relation> virtual(String schema, String name) {
+    return environment
+        .virtualTable(schema, name)
+        .map(
+            table ->
+                held(
+                    table.columns(),
+                    withRows
+                        ? table.rows()
+                        : () -> Batch.ofRows(typesOf(table.columns()), List.of())));
+  }
+
+  /** Rows that the gateway holds, whose ids are their positions. */
+  private static Relation held(List<Column> given, Supplier<Batch> rows) {
+    List<Column> columns = withRowId(given, ColumnNames.ROW_ID);
+    return new Relation(
+        columns, Suppliers.memoize(() -> new Values(typesOf(columns), numbered(rows.get()))));
+  }
+
+  private static Batch numbered(Batch rows) {
+    return rows.beside(
+        new Batch(
+            rows.size(), List.of(new LongVector(LongStream.range(0, rows.size()).toArray()))));
+  }
+
+  private static List<Column> withRowId(List<Column> columns, String name) {
+    return PlanBuilder.concat(columns, List.of(new Column(name, Type.BIGINT)));
+  }
+
+  private static List<Type> typesOf(List<Column> columns) {
+    return columns.stream().map(Column::type).toList();
+  }
+
+  private Relation stored(TableName name, Table table) {
+    if (withRows && table.awaitsRows()) {
+      throw new SqlException(
+          SqlState.NOT_IN_PREREQUISITE_STATE,
+          "materialized view \"" + table.name() + "\" has not been populated",
+          "Use the REFRESH MATERIALIZED VIEW command.",
+          null);
+    }
+    if (table.view().filter(view -> !view.materialised()).isPresent()) {
+      views.put(name, queryOf(table));
+      return new Relation(withRowId(table.columns(), ColumnNames.ROW_ID), null);
+    }
+    table.rules(TableRule.Key.class).stream()
+        .filter(TableRule.Key::primary)
+        .forEach(key -> keys.put(name, key.columns()));
+    List<Column> columns = withRowId(table.columns(), rowId);
+    List<Integer> positions =
+        PlanBuilder.concat(PlanBuilder.positions(0, table.columns().size()), List.of(Scan.ROW_ID));
+    Plan scan = new Scan(table.id(), table.name(), positions, typesOf(columns), Expr.TRUE);
+    return new Relation(columns, () -> scan);
+  }
+
+  @Override
+  public List<Column> columns(TableName table) {
+    return relations.get(table).columns;
+  }
+
+  @Override
+  public Plan rows(TableName table) {
+    return relations.get(table).rows.get();
+  }
+
+  @Override
+  public Optional<ViewQuery> view(TableName table) {
+    return Optional.ofNullable(views.get(table));
+  }
+
+  @Override
+  public Expr parameter(int number) {
+    return parameters.get(number);
+  }
+
+  @Override
+  public Optional<Expr> call(String function, List<Expr> arguments) {
+    return environment.call(function, arguments);
+  }
+
+  @Override
+  public Map<Integer, Type> usingTypes() {
+    return usingTypes;
+  }
+
+  @Override
+  public Object valueOf(Expr expression, String clause) {
+    if (expression instanceof Expr.Constant constant) {
+      return constant.value();
+    }
+    if (!Parameters.occurIn(expression)) {
+      throw SqlException.unsupported("an argument of " + clause + " that is not constant");
+    }
+    parameters.inferFrom(expression);
+    return null;
+  }
+
+  boolean isRecursive(TableName table) {
+    return recursive.contains(table);
+  }
+}

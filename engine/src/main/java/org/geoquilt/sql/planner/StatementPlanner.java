@@ -1,0 +1,127 @@
+package org.geoquilt.sql.planner;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import org.apache.calcite.sql.SqlNode;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.sql.analyzer.RelationalAlgebra;
+import org.geoquilt.sql.lexer.Tokens;
+import org.geoquilt.sql.parser.DdlGrammar;
+import org.geoquilt.sql.parser.QueryGrammar;
+import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.sql.translator.ColumnModifiers;
+import org.geoquilt.sql.translator.RelationTranslator;
+import org.geoquilt.sql.tree.ColumnNames;
+import org.geoquilt.sql.tree.NodeFactory;
+import org.geoquilt.sql.tree.TableName;
+
+/** Takes one statement from tokens, through a syntax tree and algebra, to a plan. */
+record StatementPlanner(NameEnvironment environment, StatementBindings bindings) {
+  PlannedQuery plan(Statement.Plannable statement) {
+    return switch (statement) {
+      case Statement.Insert insert -> new DmlPlanner(this).insert(insert);
+      case Statement.Delete delete -> new DmlPlanner(this).delete(delete);
+      case Statement.Update update -> new DmlPlanner(this).update(update);
+      case Statement.CreateTableAs create -> renamed(select(create.query()), create.columns());
+      case Statement.Query _, Statement.CopyTo _, Statement.Declare _, Statement.SetCounter _ -> {
+        PlannedQuery all = select(statement.query());
+        yield keep(
+            all,
+            PlanBuilder.positions(0, all.columns().size()).stream()
+                .filter(i -> isShown(all.columns().get(i), statement))
+                .toList());
+      }
+    };
+  }
+
+  private boolean isShown(Column column, Statement statement) {
+    Optional<Table> copied =
+        statement instanceof Statement.CopyTo copy && copy.wholeTable() != null
+            ? environment.snapshot().table(copy.wholeTable())
+            : Optional.empty();
+    return !column.name().isEmpty()
+        && copied.stream().noneMatch(table -> table.generates(column.name()));
+  }
+
+  RelationalAlgebra algebra(Statement.Query query) {
+    NodeFactory nodes = new NodeFactory();
+    SqlNode tree =
+        new QueryGrammar(new Tokens(RecursiveQuery.resolve(query, this).tokens()), nodes).query();
+    Map<TableName, RelationalAlgebra.Source> tables = new HashMap<>();
+    for (TableName table : nodes.tables()) {
+      if (bindings.find(table)) {
+        tables.put(
+            table,
+            new RelationalAlgebra.Source(
+                bindings.columns(table).stream().map(Column::name).toList(),
+                bindings.key(table),
+                bindings.isRecursive(table)));
+      }
+    }
+    return RelationalAlgebra.of(tree, nodes, tables);
+  }
+
+  /** A hidden column has an empty name. */
+  PlannedQuery select(Statement.Query query) {
+    RelationalAlgebra algebra = algebra(query);
+    Plan plan = new RelationTranslator(bindings).result(algebra.root());
+    List<Column> columns = new ArrayList<>();
+    for (Expr column : PlanBuilder.columns(plan)) {
+      String name = ColumnNames.shown(algebra.names().get(columns.size()));
+      List<String> modifiers = new ColumnModifiers(bindings).of(algebra.root(), columns.size());
+      columns.add(new Column(name, column.type(), modifiers, false));
+    }
+    return new PlannedQuery(plan, columns);
+  }
+
+  /** A literal among its columns may still be of unknown type. */
+  Plan untyped(Statement.Query query) {
+    return new RelationTranslator(bindings).untyped(algebra(query).root());
+  }
+
+  /** A query with each value converted for one of these columns. */
+  Plan converted(
+      Statement.Query query, List<Column> columns, BiFunction<Expr, Column, Expr> conversion) {
+    return converted(algebra(query), columns, conversion);
+  }
+
+  Plan converted(
+      RelationalAlgebra algebra, List<Column> columns, BiFunction<Expr, Column, Expr> conversion) {
+    if (algebra.names().size() != columns.size()) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "number of columns does not match number of values");
+    }
+    return new RelationTranslator(bindings)
+        .converted(algebra.root(), (i, value) -> conversion.apply(value, columns.get(i)));
+  }
+
+  static PlannedQuery keep(PlannedQuery query, List<Integer> positions) {
+    List<Expr> values = positions.stream().map(PlanBuilder.columns(query.plan())::get).toList();
+    return new PlannedQuery(
+        PlanBuilder.project(query.plan(), values),
+        positions.stream().map(query.columns()::get).toList());
+  }
+
+  static PlannedQuery renamed(PlannedQuery query, List<String> names) {
+    if (names.size() > query.columns().size()) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "too many column names were specified");
+    }
+    List<Column> columns = new ArrayList<>(query.columns());
+    for (int i = 0; i < names.size(); i++) {
+      Column column = columns.get(i);
+      columns.set(i, new Column(names.get(i), column.type(), column.modifiers(), false));
+    }
+    DdlGrammar.checkColumns(columns.stream().map(Column::name).toList());
+    return new PlannedQuery(query.plan(), columns);
+  }
+}

@@ -1,0 +1,176 @@
+package org.geoquilt.sql.translator;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.apache.calcite.rel.logical.LogicalProject;
+import org.apache.calcite.util.ImmutableBitSet;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Aggregate;
+import org.geoquilt.plan.AggregateCall;
+import org.geoquilt.plan.AggregateSignature;
+import org.geoquilt.plan.Determinism;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.Project;
+import org.geoquilt.plan.SortKey;
+import org.geoquilt.plan.Union;
+import org.geoquilt.sql.analyzer.GroupingSets;
+import org.geoquilt.sql.tree.CallMeaning;
+import org.geoquilt.sql.tree.OpaqueOperator;
+
+/** Translates GROUP BY and DISTINCT, and types the calls of aggregates. */
+record AggregateTranslator(RowScope row) {
+  static OrderedPlan translate(RelationTranslator relations, GroupingSets node, boolean ordered) {
+    var written =
+        node.getAggCallList().stream()
+            .filter(c -> c.getAggregation() instanceof OpaqueOperator)
+            .toList();
+    // Each grouping set reads the input for itself.
+    boolean readsTwice = node.written().size() > 1;
+    OrderedPlan input = input(relations.repeatableIf(readsTwice), node, written);
+    if (readsTwice && !Determinism.canRepeat(input.plan())) {
+      throw SqlException.unsupported("grouping sets over a function like random()");
+    }
+    RowScope row =
+        new RowScope(input.typed().plan(), arguments(input.plan()), List.of(), List.of());
+    List<AggregateCall> calls = new ArrayList<>();
+    for (var call : written) {
+      List<Expr> operands = call.getArgList().stream().map(row::input).toList();
+      calls.add(new AggregateTranslator(row).call(meaning(call), operands, input.order()));
+    }
+    List<Plan> sets = new ArrayList<>();
+    for (ImmutableBitSet keys : node.written()) {
+      Plan groups = groupedBy(keys, node, new Aggregate(row.plan(), keys.asList(), calls));
+      sets.add(
+          ordered && readsTwice
+              ? PlanBuilder.append(groups, List.of(PlanBuilder.bigint(sets.size())))
+              : groups);
+    }
+    int width = node.getRowType().getFieldCount();
+    List<Integer> order =
+        PlanBuilder.concat(
+            PlanBuilder.positions(0, node.getGroupCount()),
+            readsTwice ? List.of(width) : List.of());
+    return new OrderedPlan(
+        readsTwice ? new Union(sets) : sets.getFirst(),
+        width,
+        SortKey.ascending(ordered ? order : List.of()));
+  }
+
+  /** Calcite has put the keys and all the operands into one projection. */
+  private static OrderedPlan input(
+      RelationTranslator relations,
+      GroupingSets node,
+      List<org.apache.calcite.rel.core.AggregateCall> calls) {
+    boolean ordered =
+        calls.stream().map(AggregateTranslator::meaning).anyMatch(AggregateTranslator::seesOrder);
+    if (!(node.getInput() instanceof LogicalProject project) || ValuesTranslator.isOne(project)) {
+      return relations.translate(node.getInput(), ordered);
+    }
+    return SelectList.over(relations, project, ordered).translate(guards(node, calls));
+  }
+
+  /** For each column that is read only behind a FILTER, the columns of those filters. */
+  private static Map<Integer, Set<Integer>> guards(
+      GroupingSets node, List<org.apache.calcite.rel.core.AggregateCall> calls) {
+    Map<Integer, Set<Integer>> guards = new HashMap<>();
+    Set<Integer> unguarded = new HashSet<>(node.getGroupSet().asList());
+    for (var call : calls) {
+      List<Integer> operands = call.getArgList();
+      if (meaning(call).filtered()) {
+        int filter = operands.get(meaning(call).argumentCount());
+        operands.forEach(
+            column -> guards.computeIfAbsent(column, _ -> new HashSet<>()).add(filter));
+        unguarded.add(filter);
+      } else {
+        unguarded.addAll(operands);
+      }
+    }
+    guards.keySet().removeAll(unguarded);
+    return guards;
+  }
+
+  /** DISTINCT sorts by value, as it does in PostgreSQL. */
+  private static boolean seesOrder(CallMeaning.Aggregation how) {
+    return AggregateSignature.isOrderSensitive(how.name()) && !how.distinct();
+  }
+
+  private static CallMeaning.Aggregation meaning(org.apache.calcite.rel.core.AggregateCall call) {
+    return ((OpaqueOperator.Aggregator) call.getAggregation()).meaning();
+  }
+
+  /** The input's columns; but a literal as itself, so that the aggregate decides its type. */
+  private static List<Expr> arguments(Plan input) {
+    return PlanBuilder.columns(input).stream()
+        .map(
+            column ->
+                column.type() == Type.UNKNOWN
+                    ? ((Project) input).expressions().get(((Expr.Input) column).index())
+                    : column)
+        .toList();
+  }
+
+  /**
+   * The columns of one grouping set. The keys that it lacks are NULL, and GROUPING() says which.
+   */
+  private static Plan groupedBy(ImmutableBitSet keys, GroupingSets node, Aggregate groups) {
+    Iterator<Expr> present = PlanBuilder.columns(groups).iterator();
+    List<Expr> columns = new ArrayList<>();
+    for (int key : node.getGroupSet()) {
+      columns.add(
+          keys.get(key)
+              ? present.next()
+              : new Expr.Constant(null, groups.input().types().get(key)));
+    }
+    for (var call : node.getAggCallList()) {
+      columns.add(
+          call.getAggregation() instanceof OpaqueOperator
+              ? present.next()
+              : absent(call.getArgList(), keys));
+    }
+    return PlanBuilder.project(groups, columns);
+  }
+
+  private static Expr absent(List<Integer> asked, ImmutableBitSet keys) {
+    long bits = 0;
+    for (int key : asked) {
+      bits = 2 * bits + (keys.get(key) ? 0 : 1);
+    }
+    return new Expr.Constant(bits, Type.INTEGER);
+  }
+
+  AggregateCall call(CallMeaning.Aggregation how, List<Expr> operands, List<SortKey> inputOrder) {
+    List<Expr> given = operands.subList(0, how.argumentCount());
+    AggregateSignature signature =
+        AggregateSignature.resolve(how.name(), given.stream().map(Expr::type).toList());
+    List<Integer> arguments =
+        IntStream.range(0, given.size())
+            .mapToObj(i -> row.column(Functions.cast(given.get(i), signature.parameters().get(i))))
+            .toList();
+    int filter =
+        how.filtered()
+            ? row.column(ExpressionTranslator.asCondition(operands.get(given.size()), "FILTER"))
+            : -1;
+    List<SortKey> order =
+        PlanBuilder.concat(order(how.order(), operands), seesOrder(how) ? inputOrder : List.of());
+    return new AggregateCall(
+        how.name(), arguments, how.distinct(), filter, order, signature.result());
+  }
+
+  /** The keys are the last of the operands. */
+  List<SortKey> order(List<CallMeaning.Direction> directions, List<Expr> operands) {
+    int first = operands.size() - directions.size();
+    return IntStream.range(0, directions.size())
+        .mapToObj(i -> directions.get(i).on(row.column(operands.get(first + i))))
+        .toList();
+  }
+}

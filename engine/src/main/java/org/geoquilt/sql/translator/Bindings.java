@@ -1,0 +1,31 @@
+package org.geoquilt.sql.translator;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.sql.tree.TableName;
+
+/** What the tables, parameters and session's functions of one statement stand for. */
+public interface Bindings {
+  List<Column> columns(TableName table);
+
+  /** Of anything but a view. The last column is the row's id, which grows with each row added. */
+  Plan rows(TableName table);
+
+  Optional<ViewQuery> view(TableName table);
+
+  /** A constant; or a placeholder, if the statement is only being described. */
+  Expr parameter(int number);
+
+  Optional<Expr> call(String function, List<Expr> arguments);
+
+  /** The types of the columns of USING, by number, filled in as their joins are translated. */
+  Map<Integer, Type> usingTypes();
+
+  /** The value of an expression that must be constant. A placeholder gives NULL. */
+  Object valueOf(Expr expression, String clause);
+}

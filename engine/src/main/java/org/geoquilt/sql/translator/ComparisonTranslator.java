@@ -1,0 +1,159 @@
+package org.geoquilt.sql.translator;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Determinism;
+import org.geoquilt.sql.tree.CallMeaning;
+
+/** The forms that SQL defines by simple comparisons. */
+final class ComparisonTranslator {
+  private ComparisonTranslator() {}
+
+  static Expr between(CallMeaning.Between how, List<Expr> operands) {
+    Expr value = operands.get(0);
+    Expr ascending = within(value, operands.get(1), operands.get(2));
+    return how.symmetric()
+        ? Functions.call("or", ascending, within(value, operands.get(2), operands.get(1)))
+        : ascending;
+  }
+
+  private static Expr within(Expr value, Expr low, Expr high) {
+    return all(List.of(Functions.call(">=", value, low), Functions.call("<=", value, high)));
+  }
+
+  static Expr simpleCase(List<Expr> operands) {
+    return Functions.let(
+        RowScope.typed(operands.getFirst()),
+        value -> searchedCase(value, operands.subList(1, operands.size())));
+  }
+
+  private static Expr searchedCase(Expr value, List<Expr> parts) {
+    List<Expr> branches = new ArrayList<>(parts);
+    for (int when = 0; when + 1 < branches.size(); when += 2) {
+      branches.set(when, Functions.call("=", value, branches.get(when)));
+    }
+    return Functions.call("case", branches);
+  }
+
+  static Expr withArray(CallMeaning.ArrayComparison how, List<Expr> operands) {
+    Expr value = operands.get(0);
+    Expr array = operands.get(1);
+    if (array.type() == Type.UNKNOWN) {
+      boolean ofPatterns = value.type().isString() && how.operator().contains("~");
+      array =
+          Functions.coerce(array, (ofPatterns ? Type.TEXT : RowScope.typed(value).type()).array());
+    }
+    if (array.type().element() == null) {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH, "op ANY/ALL (array) requires array on right side");
+    }
+    if (how.operator().equals(how.all() ? "<>" : "=")) {
+      Expr member = membership(value, array);
+      return how.all() ? Functions.call("not", member) : member;
+    }
+    List<Expr> elements = elements(array);
+    return Functions.let(
+        value,
+        once -> {
+          List<Expr> terms =
+              elements.stream().map(each -> Functions.call(how.operator(), once, each)).toList();
+          return how.all() ? all(terms) : any(terms);
+        });
+  }
+
+  private static Expr membership(Expr value, Expr array) {
+    List<Type> sides = List.of(value.type(), array.type().element());
+    boolean padded =
+        sides.contains(Type.BPCHAR)
+            && List.of(Type.BPCHAR, Type.VARCHAR, Type.UNKNOWN).containsAll(sides);
+    Type type = (padded ? Type.BPCHAR : Functions.comparedAs(sides.get(0), sides.get(1))).array();
+    return Functions.call(
+        "in_array", Functions.coerce(value, type.element()), Functions.coerce(array, type));
+  }
+
+  private static List<Expr> elements(Expr array) {
+    Type type = array.type().element();
+    return switch (array) {
+      case Expr.Constant(List<?> values, _) ->
+          values.stream().<Expr>map(value -> new Expr.Constant(value, type)).toList();
+      case Expr.Constant _ -> List.of(new Expr.Constant(null, type));
+      case Expr.Call call when call.function().equals("array") -> call.arguments();
+      default -> throw SqlException.unsupported("this operator with ANY or ALL of such an array");
+    };
+  }
+
+  /** Whether the function works on rows field by field. */
+  static boolean takesRows(String function) {
+    return function.matches("=|<>|[<>]=?|in|is_(not_)?(null|distinct_from)");
+  }
+
+  /** A function whose operands are rows. */
+  static Expr ofRows(String function, List<List<Expr>> rows) {
+    List<Expr> first = rows.getFirst();
+    return switch (function) {
+      case "in" -> any(rows.stream().skip(1).map(row -> compare("=", first, row)).toList());
+      case "is_null", "is_not_null" ->
+          all(first.stream().map(field -> Functions.call(function, field)).toList());
+      default -> compare(function, first, rows.size() == 2 ? rows.getLast() : null);
+    };
+  }
+
+  /** Compares two rows field by field. */
+  static Expr compare(String operator, List<Expr> left, List<Expr> right) {
+    if (right == null) {
+      throw SqlException.unsupported("a row as a value");
+    }
+    if (left.size() != right.size()) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "unequal number of entries in row expressions");
+    }
+    if (left.size() == 1) {
+      return Functions.call(operator, left.getFirst(), right.getFirst());
+    }
+    return switch (operator) {
+      case "=", "is_not_distinct_from" -> all(pairwise(operator, left, right));
+      case "<>", "is_distinct_from" -> any(pairwise(operator, left, right));
+      case "<", "<=", ">", ">=" -> lexicographic(operator, left, right);
+      default -> throw SqlException.unsupported("a row as a value");
+    };
+  }
+
+  /** The first pair that is not equal decides, and gives NULL if it holds a NULL. */
+  private static Expr lexicographic(String operator, List<Expr> left, List<Expr> right) {
+    List<Expr> equal = pairwise("=", left, right);
+    if (!equal.subList(0, left.size() - 1).stream().allMatch(Determinism::canMove)) {
+      throw SqlException.unsupported("comparing rows by a function like random()");
+    }
+    List<Expr> verdicts = pairwise(operator, left, right);
+    List<Expr> branches = new ArrayList<>();
+    for (int i = 0; i < left.size() - 1; i++) {
+      branches.add(Functions.call("is_not_true", equal.get(i)));
+      branches.add(verdicts.get(i));
+    }
+    branches.add(verdicts.getLast());
+    return Functions.call("case", branches);
+  }
+
+  private static List<Expr> pairwise(String operator, List<Expr> left, List<Expr> right) {
+    return IntStream.range(0, left.size())
+        .mapToObj(i -> Functions.call(operator, left.get(i), right.get(i)))
+        .toList();
+  }
+
+  private static Expr all(List<Expr> terms) {
+    return terms.size() < 2 ? Expr.and(terms) : Functions.call("and", terms);
+  }
+
+  private static Expr any(List<Expr> terms) {
+    return switch (terms.size()) {
+      case 0 -> new Expr.Constant(0L, Type.BOOLEAN);
+      case 1 -> terms.getFirst();
+      default -> Functions.call("or", terms);
+    };
+  }
+}

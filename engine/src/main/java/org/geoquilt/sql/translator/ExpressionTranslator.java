@@ -1,0 +1,268 @@
+package org.geoquilt.sql.translator;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.apache.calcite.rex.RexInputRef;
+import org.apache.calcite.rex.RexLiteral;
+import org.apache.calcite.rex.RexNode;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.function.RecordFields;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Determinism;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.PlanLimits;
+import org.geoquilt.sql.decorrelation.ExpressionExtractor;
+import org.geoquilt.sql.tree.CallMeaning;
+import org.geoquilt.sql.tree.TypeName;
+
+/**
+ * Translates expressions over one row.
+ *
+ * @param guard true for the rows whose value is wanted; a subquery must not fail for the others
+ */
+record ExpressionTranslator(RelationTranslator relations, RowScope row, Expr guard) {
+  private static final Set<String> CONDITIONALS = Set.of("case", "coalesce", "and", "or");
+
+  ExpressionTranslator(RelationTranslator relations, RowScope row) {
+    this(relations, row, Expr.TRUE);
+  }
+
+  private Bindings bindings() {
+    return relations.bindings();
+  }
+
+  private ExpressionTranslator given(Expr condition) {
+    return Determinism.canMove(condition)
+        ? new ExpressionTranslator(relations, row, Expr.and(List.of(guard, condition)))
+        : this;
+  }
+
+  /** The condition of a FILTER, which both selects rows and guards their values. */
+  Expr guardingCondition(RexNode node) {
+    return row.shared(asCondition(translate(node), "FILTER"));
+  }
+
+  /** A value that is wanted only of the rows that pass a condition, and fails for no others. */
+  Expr onlyIf(Expr condition, RexNode node) {
+    return guarded(given(condition).translate(node), condition);
+  }
+
+  /** The value, for use where nothing around it keeps it from the rows that do not want it. */
+  Expr guarded(Expr value) {
+    return guard.equals(Expr.TRUE) ? value : guarded(value, guard);
+  }
+
+  /** A parameter must stay as it is until its use has given it a type. */
+  private Expr guarded(Expr value, Expr condition) {
+    return value.type() != Type.UNKNOWN && ExpressionExtractor.mayFail(row.plan(), value)
+        ? Functions.call("case", condition, value)
+        : value;
+  }
+
+  Expr translate(RexNode node) {
+    if (node instanceof RexInputRef input) {
+      return row.input(input.getIndex());
+    }
+    if (node instanceof RexLiteral) {
+      // Calcite's own literals are the condition of a cross join, and columns that nothing reads.
+      return Expr.TRUE;
+    }
+    Expr known = row.remembered(node);
+    return known != null ? known : PlanLimits.checked(translateCall(node));
+  }
+
+  private Expr translateCall(RexNode node) {
+    List<RexNode> operands = OpaqueCalls.operands(node);
+    return switch (OpaqueCalls.meaning(node)) {
+      case CallMeaning.Literal literal -> literal.value();
+      case CallMeaning.Parameter parameter -> bindings().parameter(parameter.number());
+      case CallMeaning.Captured captured -> row.captured(captured.index());
+      case CallMeaning.Function(String name) when CONDITIONALS.contains(name) ->
+          Functions.call(name, branches(node));
+      case CallMeaning.Function function -> function(function.name(), operands);
+      case CallMeaning.Cast cast -> cast(operands.getFirst(), cast);
+      case CallMeaning.Between between ->
+          ComparisonTranslator.between(between, translate(operands));
+      case CallMeaning.SimpleCase _ -> ComparisonTranslator.simpleCase(branches(node));
+      case CallMeaning.ArrayComparison how ->
+          ComparisonTranslator.withArray(how, translate(operands));
+      case CallMeaning.Windowed window ->
+          new WindowTranslator(row).add(window, windowOperands(window.function(), operands));
+      case CallMeaning.Subquery _ -> new SubqueryTranslator(this).value(node);
+      case CallMeaning.Using using -> using(using, translate(operands));
+      case CallMeaning.Merged merged ->
+          Functions.coerce(
+              translate(operands.getFirst()), bindings().usingTypes().get(merged.number()));
+      case CallMeaning.DistinctOn _ -> translate(operands.getFirst());
+      case CallMeaning.Row fields -> record(fields, translate(operands));
+      case CallMeaning.Aggregation _,
+          CallMeaning.ValuesColumn _,
+          CallMeaning.Closure _,
+          CallMeaning.Lateral _,
+          CallMeaning.OuterAggregate _,
+          CallMeaning.HoistedAggregate _,
+          CallMeaning.WithUse _ ->
+          throw new IllegalStateException("not a value: " + node);
+      case null -> throw SqlException.unsupported("the expression " + node);
+    };
+  }
+
+  List<Expr> translate(List<RexNode> nodes) {
+    List<Expr> values = new ArrayList<>(nodes.size());
+    nodes.forEach(node -> values.add(translate(node)));
+    return values;
+  }
+
+  /** The operands of CASE, COALESCE, AND or OR, each guarded by the tests that lead to it. */
+  private List<Expr> branches(RexNode conditional) {
+    List<RexNode> operands = OpaqueCalls.operands(conditional);
+    if (!OpaqueCalls.hasSubquery(conditional)) {
+      return translate(operands);
+    }
+    boolean simple = OpaqueCalls.meaning(conditional) instanceof CallMeaning.SimpleCase;
+    List<Expr> values = translate(operands.subList(0, simple ? 1 : 0));
+    ExpressionTranslator undecided = this;
+    while (values.size() < operands.size()) {
+      Expr value = undecided.translate(operands.get(values.size()));
+      values.add(value);
+      if (OpaqueCalls.isFunction(conditional, "coalesce")) {
+        undecided = undecided.given(Functions.call("is_null", value));
+      } else if (OpaqueCalls.isFunction(conditional, "and")) {
+        undecided = undecided.given(Functions.call("is_not_false", value));
+      } else if (OpaqueCalls.isFunction(conditional, "or")) {
+        undecided = undecided.given(Functions.call("is_not_true", value));
+      } else if (values.size() < operands.size()) {
+        Expr test =
+            simple
+                ? Functions.call("=", RowScope.typed(values.getFirst()), value)
+                : asCondition(value, "CASE/WHEN");
+        values.add(undecided.given(test).translate(operands.get(values.size())));
+        undecided = undecided.given(Functions.call("is_not_true", test));
+      }
+    }
+    return values;
+  }
+
+  /**
+   * A window function sees all rows, whatever is around it, but for those that its FILTER drops.
+   */
+  private List<Expr> windowOperands(CallMeaning.Aggregation function, List<RexNode> operands) {
+    ExpressionTranslator all = new ExpressionTranslator(relations, row);
+    if (!function.filtered()) {
+      return all.translate(operands);
+    }
+    int count = function.argumentCount();
+    Expr filter = all.guardingCondition(operands.get(count));
+    List<Expr> values = new ArrayList<>();
+    operands.subList(0, count).forEach(argument -> values.add(all.onlyIf(filter, argument)));
+    values.add(filter);
+    return PlanBuilder.concat(values, all.translate(operands.subList(count + 1, operands.size())));
+  }
+
+  /** The values of a row, or the one value of anything else. */
+  List<Expr> fields(RexNode node) {
+    return translate(
+        OpaqueCalls.meaning(node) instanceof CallMeaning.Row how
+            ? OpaqueCalls.operands(node).subList(0, how.names().size())
+            : List.of(node));
+  }
+
+  Expr condition(RexNode node, String clause) {
+    if (OpaqueCalls.count(node, CallMeaning.Windowed.class::isInstance) > 0) {
+      throw new SqlException(
+          SqlState.WINDOWING_ERROR, "window functions are not allowed in " + clause);
+    }
+    if (OpaqueCalls.count(node, SetFunctionTranslator::isOne) > 0) {
+      throw SqlException.unsupported("a set-returning function in " + clause);
+    }
+    return asCondition(translate(node), clause);
+  }
+
+  static Expr asCondition(Expr value, String clause) {
+    if (value.type() != Type.BOOLEAN && value.type() != Type.UNKNOWN) {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH,
+          "argument of " + clause + " must be type boolean, not type " + value.type().sqlName());
+    }
+    return Functions.coerce(value, Type.BOOLEAN);
+  }
+
+  private static Expr record(CallMeaning.Row how, List<Expr> fields) {
+    List<Expr> values =
+        fields.subList(0, how.names().size()).stream().map(RowScope::typed).toList();
+    Expr record = Functions.record(how.names(), values);
+    return how.mayBeAbsent()
+        ? Functions.call("case", Functions.call("is_not_null", fields.getLast()), record)
+        : record;
+  }
+
+  private Expr using(CallMeaning.Using using, List<Expr> sides) {
+    List<Type> types = sides.stream().map(Expr::type).toList();
+    bindings().usingTypes().put(using.number(), Functions.commonType("JOIN/USING", types));
+    return Functions.call("=", sides);
+  }
+
+  private Expr function(String name, List<RexNode> operands) {
+    if (ComparisonTranslator.takesRows(name) && !operands.isEmpty() && isRow(operands.getFirst())) {
+      if (OpaqueCalls.meaning(operands.getLast()) instanceof CallMeaning.Subquery) {
+        throw SqlException.unsupported("comparing a row with a scalar subquery");
+      }
+      return ComparisonTranslator.ofRows(name, operands.stream().map(this::fields).toList());
+    }
+    List<Expr> arguments = translate(operands);
+    if (SetFunctionTranslator.isOne(new CallMeaning.Function(name))) {
+      throw SqlException.unsupported("a set-returning function in this place");
+    }
+    return bindings()
+        .call(name, arguments)
+        .orElseGet(() -> perOuterRow(call(name, arguments), arguments));
+  }
+
+  /**
+   * A correlated subquery runs anew for each outer row. So a volatile call in it is made to read
+   * that row, and unnesting keeps it with all else that does.
+   */
+  private Expr perOuterRow(Expr call, List<Expr> arguments) {
+    if (!arguments.stream().allMatch(Determinism::canMove)
+        || Determinism.canMove(call)
+        || row.correlation().isEmpty()) {
+      return call;
+    }
+    return Functions.call("case", Functions.call("is_null", row.correlation().get()), call, call);
+  }
+
+  private static Expr call(String name, List<Expr> arguments) {
+    if (name.startsWith(RecordFields.accessor("")) && !Functions.exists(name)) {
+      throw SqlException.unsupported("selecting the field " + name.substring(1) + " of a record");
+    }
+    Optional<Type> conversion = TypeName.convertedToBy(name);
+    if (conversion.isPresent() && arguments.size() == 1 && !Functions.exists(name)) {
+      return Functions.cast(arguments.getFirst(), conversion.get());
+    }
+    return Functions.call(name, arguments);
+  }
+
+  /** The cast of an array constructor applies to each element, so that there may be none. */
+  private Expr cast(RexNode operand, CallMeaning.Cast cast) {
+    Type element = cast.type().element();
+    if (element == null || !OpaqueCalls.isFunction(operand, "array")) {
+      return Functions.cast(translate(operand), cast.type(), cast.modifiers());
+    }
+    List<Expr> elements =
+        translate(OpaqueCalls.operands(operand)).stream()
+            .map(e -> Functions.cast(e, element))
+            .toList();
+    return elements.isEmpty()
+        ? new Expr.Constant(List.of(), cast.type())
+        : Functions.call("array", elements);
+  }
+
+  private static boolean isRow(RexNode node) {
+    return OpaqueCalls.meaning(node) instanceof CallMeaning.Row;
+  }
+}

@@ -1,0 +1,166 @@
+package org.geoquilt.sql.translator;
+
+import java.util.List;
+import org.apache.calcite.plan.RelOptUtil;
+import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.logical.LogicalFilter;
+import org.apache.calcite.rel.logical.LogicalJoin;
+import org.apache.calcite.rex.RexNode;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Join;
+import org.geoquilt.plan.JoinKind;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.SortKey;
+import org.geoquilt.sql.decorrelation.Correlation;
+import org.geoquilt.sql.decorrelation.LateralDecorrelator;
+import org.geoquilt.sql.tree.CallMeaning;
+import org.geoquilt.sql.tree.OpaqueOperator;
+
+/** Translates joins. One with a subquery in its ON is treated as lateral. */
+record JoinTranslator(RelationTranslator relations, LogicalJoin node) {
+  private static final String CLAUSE = "JOIN/ON";
+
+  /** Whether the right side reads the left. */
+  static boolean isCorrelated(LogicalJoin join) {
+    return !readByRight(join).isEmpty();
+  }
+
+  /** Takes the terms that can be asked before a lateral join, and returns the join with them. */
+  static RelNode filteringLeft(LogicalJoin join, List<RexNode> terms) {
+    if (!leadsToLateral(join)) {
+      return join;
+    }
+    RelNode left = join.getLeft();
+    int width = left.getRowType().getFieldCount();
+    List<RexNode> early =
+        terms.stream()
+            .filter(
+                term ->
+                    RelOptUtil.InputFinder.bits(term).length() <= width
+                        && OpaqueCalls.count(term, JoinTranslator::waitsForJoin) == 0)
+            .toList();
+    terms.removeAll(early);
+    return early.isEmpty()
+        ? join
+        : join.copy(
+            join.getTraitSet(),
+            List.of(LogicalFilter.create(left, conjunction(early, join)), join.getRight()));
+  }
+
+  private static RexNode conjunction(List<RexNode> terms, RelNode owner) {
+    OpaqueOperator.Scalar and = new OpaqueOperator.Scalar("and", new CallMeaning.Function("and"));
+    return owner.getCluster().getRexBuilder().makeCall(terms.getFirst().getType(), and, terms);
+  }
+
+  private static boolean leadsToLateral(RelNode node) {
+    return node instanceof LogicalJoin join
+        && !join.getJoinType().generatesNullsOnLeft()
+        && (isCorrelated(join) || leadsToLateral(join.getLeft()));
+  }
+
+  /** The type of a column of USING is not known before its join. */
+  private static boolean waitsForJoin(CallMeaning meaning) {
+    return meaning instanceof CallMeaning.Subquery
+        || meaning instanceof CallMeaning.Merged
+        || (meaning instanceof CallMeaning.Function function && function.isVolatile());
+  }
+
+  private static List<RexNode> readByRight(LogicalJoin join) {
+    return isLateral(join)
+        ? OpaqueCalls.operands(OpaqueCalls.operands(join.getCondition()).getLast())
+        : List.of();
+  }
+
+  private static boolean isLateral(LogicalJoin join) {
+    return OpaqueCalls.meaning(join.getCondition()) instanceof CallMeaning.Lateral;
+  }
+
+  OrderedPlan translate(boolean ordered) {
+    OrderedPlan left = relations.typed(node.getLeft(), ordered);
+    // A lateral side numbers its captures for itself; any other shares those of this query.
+    List<Expr> read =
+        isLateral(node)
+            ? new ExpressionTranslator(relations, RowScope.over(left, relations.captured()))
+                .translate(readByRight(node))
+            : relations.captured();
+    OrderedPlan right =
+        relations.capturing(new Correlation(read).references()).typed(node.getRight(), ordered);
+    boolean lateral =
+        isCorrelated(node)
+            || (kind() != JoinKind.INNER && OpaqueCalls.hasSubquery(on()))
+            || (kind() == JoinKind.LEFT && LateralDecorrelator.projectsAfterJoin(right.plan()));
+    Plan pairs = lateral ? lateral(left, right, read) : plain(left, right);
+    List<SortKey> rightOrder =
+        PlanBuilder.shiftOrder(right.order(), PlanBuilder.width(left.plan()));
+    List<SortKey> order =
+        ordered && rightLeads()
+            ? PlanBuilder.concat(rightOrder, left.order())
+            : PlanBuilder.concat(left.order(), rightOrder);
+    return OrderedPlan.project(pairs, columns(left, right), order);
+  }
+
+  /** Whether the right side is the outer loop: it is the one that is kept, or that has an order. */
+  private boolean rightLeads() {
+    return kind() == JoinKind.RIGHT
+        || (kind() == JoinKind.INNER
+            && !isCorrelated(node)
+            && relations.promise(node.getLeft()) == OrderPromise.NONE
+            && relations.promise(node.getRight()) != OrderPromise.NONE);
+  }
+
+  private JoinKind kind() {
+    return JoinKind.valueOf(node.getJoinType().name());
+  }
+
+  private RexNode on() {
+    return isLateral(node)
+        ? OpaqueCalls.operands(node.getCondition()).getFirst()
+        : node.getCondition();
+  }
+
+  /** The two relations' own columns, in a pair of their plans' rows. */
+  private static List<Expr> columns(OrderedPlan left, OrderedPlan right) {
+    int start = PlanBuilder.width(left.plan());
+    return PlanBuilder.concat(
+        left.columns(),
+        right.columns().stream().map(column -> column.renumber(i -> start + i)).toList());
+  }
+
+  private Plan plain(OrderedPlan left, OrderedPlan right) {
+    Plan product = new Join(JoinKind.INNER, left.plan(), right.plan(), Expr.TRUE);
+    RowScope row = new RowScope(product, columns(left, right), relations.captured(), List.of());
+    ExpressionTranslator expressions = new ExpressionTranslator(relations, row);
+    if (!OpaqueCalls.hasSubquery(on())) {
+      return new Join(kind(), left.plan(), right.plan(), expressions.condition(on(), CLAUSE));
+    }
+    new SubqueryTranslator(expressions).filter(OpaqueCalls.conjuncts(on()), CLAUSE);
+    return row.plan();
+  }
+
+  /** ON becomes a filter of the right side, which captures whatever else that reads. */
+  private Plan lateral(OrderedPlan left, OrderedPlan right, List<Expr> read) {
+    if (kind() != JoinKind.INNER && kind() != JoinKind.LEFT) {
+      throw SqlException.unsupported(
+          "a " + kind() + " JOIN that is lateral or has a subquery in ON");
+    }
+    int leftEnd = read.size() + left.width();
+    Correlation captures =
+        new Correlation(
+            PlanBuilder.concat(PlanBuilder.concat(read, left.columns()), relations.captured()));
+    List<Expr> references = captures.references();
+    RowScope row =
+        new RowScope(
+            right.plan(),
+            PlanBuilder.concat(references.subList(read.size(), leftEnd), right.columns()),
+            references.subList(leftEnd, references.size()),
+            List.of());
+    new SubqueryTranslator(new ExpressionTranslator(relations, row))
+        .filter(OpaqueCalls.conjuncts(on()), CLAUSE);
+    Plan partners = PlanBuilder.project(row.plan(), PlanBuilder.columns(right.plan()));
+    return new LateralDecorrelator(kind(), left.plan(), captures)
+        .attach(partners)
+        .beside(PlanBuilder.width(left.plan()));
+  }
+}

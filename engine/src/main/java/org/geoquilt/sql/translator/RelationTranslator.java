@@ -1,0 +1,165 @@
+package org.geoquilt.sql.translator;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.core.SetOp;
+import org.apache.calcite.rel.core.TableScan;
+import org.apache.calcite.rel.logical.LogicalFilter;
+import org.apache.calcite.rel.logical.LogicalJoin;
+import org.apache.calcite.rel.logical.LogicalProject;
+import org.apache.calcite.rel.logical.LogicalSort;
+import org.apache.calcite.rel.logical.LogicalValues;
+import org.apache.calcite.rex.RexInputRef;
+import org.apache.calcite.rex.RexNode;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.PlanLimits;
+import org.geoquilt.plan.Project;
+import org.geoquilt.plan.SortKey;
+import org.geoquilt.sql.analyzer.GroupingSets;
+import org.geoquilt.sql.tree.CallMeaning;
+import org.geoquilt.sql.tree.TableName;
+
+/**
+ * Translates the operators of one query or subquery.
+ *
+ * @param captured how to refer to the values that it reads from the enclosing query
+ * @param repeatable whether the plan may run twice and must give the same rows, so that no LIMIT
+ *     may take whichever rows arrive first
+ */
+public record RelationTranslator(Bindings bindings, List<Expr> captured, boolean repeatable) {
+  /** For a whole statement. */
+  public RelationTranslator(Bindings bindings) {
+    this(bindings, List.of(), false);
+  }
+
+  /** A query's rows, in the order that it promises, with no column of unknown type. */
+  public Plan result(RelNode node) {
+    return typed(node, promise(node) == OrderPromise.NEEDS_SORT).sorted();
+  }
+
+  /** If the result is a Project, its literals may still be of unknown type. */
+  public Plan untyped(RelNode node) {
+    if (node instanceof LogicalProject project
+        && project.getInput() instanceof LogicalSort sort
+        && project.getProjects().stream().allMatch(RexInputRef.class::isInstance)) {
+      // Such a projection drops the sort keys that are not in the select list.
+      Project top = asProject(untyped(sort));
+      return PlanBuilder.project(
+          top.input(),
+          project.getProjects().stream()
+              .map(item -> top.expressions().get(((RexInputRef) item).getIndex()))
+              .toList());
+    }
+    return translate(node, false).plan();
+  }
+
+  /** A plan with each value converted, given the position of its column. INSERT needs this. */
+  public Plan converted(RelNode node, BiFunction<Integer, Expr, Expr> conversion) {
+    return ValuesTranslator.isOne(node)
+        ? values((LogicalProject) node).converted(conversion)
+        : convert(untyped(node), conversion);
+  }
+
+  /** Whether its select list has a function that repeats or drops rows, such as unnest. */
+  public static boolean selectsSets(RelNode node) {
+    return node instanceof LogicalProject project
+        && !OpaqueCalls.find(project.getProjects(), SetFunctionTranslator::isOne).isEmpty();
+  }
+
+  static Plan convert(Plan plan, BiFunction<Integer, Expr, Expr> conversion) {
+    Project top = asProject(plan);
+    List<Expr> values = top.expressions();
+    return PlanBuilder.project(
+        top.input(),
+        PlanBuilder.positions(0, values.size()).stream()
+            .map(i -> conversion.apply(i, values.get(i)))
+            .toList());
+  }
+
+  private static Project asProject(Plan plan) {
+    return plan instanceof Project project ? project : new Project(plan, PlanBuilder.columns(plan));
+  }
+
+  OrderPromise promise(RelNode node) {
+    return OrderPromise.of(node, bindings);
+  }
+
+  /** For a subquery, which refers in this way to the values that it reads. */
+  RelationTranslator capturing(List<Expr> references) {
+    return new RelationTranslator(bindings, references, repeatable);
+  }
+
+  RelationTranslator repeatableIf(boolean runsTwice) {
+    return new RelationTranslator(bindings, captured, repeatable || runsTwice);
+  }
+
+  OrderedPlan typed(RelNode node, boolean ordered) {
+    return translate(node, ordered).typed();
+  }
+
+  /** The relation; and its logical order, if {@code ordered} asks for it. */
+  OrderedPlan translate(RelNode node, boolean ordered) {
+    return switch (node) {
+      case TableScan scan -> table(nameOf(scan), ordered);
+      case LogicalValues _ -> OrderedPlan.unordered(ValuesTranslator.ONE_EMPTY_ROW);
+      case LogicalProject project when ValuesTranslator.isOne(project) ->
+          values(project).withCommonTypes(ordered);
+      case LogicalProject project -> SelectList.over(this, project, ordered).translate();
+      case LogicalFilter mark
+          when OpaqueCalls.meaning(mark.getCondition()) instanceof CallMeaning.WithUse use -> {
+        OrderedPlan rows =
+            repeatableIf(use.usedAgain().getAsBoolean()).typed(mark.getInput(), ordered);
+        yield rows.with(PlanLimits.checked(rows.plan()));
+      }
+      case LogicalFilter filter ->
+          where(filter.getInput(), OpaqueCalls.conjuncts(filter.getCondition()), ordered);
+      case LogicalJoin join -> new JoinTranslator(this, join).translate(ordered);
+      case GroupingSets groups -> AggregateTranslator.translate(this, groups, ordered);
+      case LogicalSort sort -> new SortTranslator(this, sort).translate(ordered);
+      case SetOp sets -> SetOperationTranslator.translate(this, sets, ordered);
+      default -> throw SqlException.unsupported("the operator " + node.getRelTypeName());
+    };
+  }
+
+  /** A lateral relation may fail for a row that WHERE drops, so it is never given one. */
+  private OrderedPlan where(RelNode from, List<RexNode> terms, boolean ordered) {
+    List<RexNode> remaining = new ArrayList<>(terms);
+    OrderedPlan input =
+        typed(
+            from instanceof LogicalJoin join ? JoinTranslator.filteringLeft(join, remaining) : from,
+            ordered);
+    RowScope row = RowScope.over(input.plan(), captured);
+    new SubqueryTranslator(new ExpressionTranslator(this, row)).filter(remaining, "WHERE");
+    return OrderedPlan.project(row.plan(), input.columns(), input.order());
+  }
+
+  private OrderedPlan table(TableName table, boolean ordered) {
+    Optional<ViewQuery> view = bindings.view(table);
+    if (view.isPresent()) {
+      return view.get().asTable(repeatable, ordered);
+    }
+    Plan rows = bindings.rows(table);
+    int width = PlanBuilder.width(rows);
+    return new OrderedPlan(
+        rows, width, SortKey.ascending(ordered ? List.of(width - 1) : List.of()));
+  }
+
+  static TableName nameOf(TableScan scan) {
+    return TableName.ofKey(scan.getTable().getQualifiedName().getLast());
+  }
+
+  private ValuesTranslator values(LogicalProject project) {
+    if (!(project.getInput() instanceof LogicalValues)) {
+      throw new SqlException(
+          SqlState.GROUPING_ERROR, "aggregate functions are not allowed in VALUES");
+    }
+    return ValuesTranslator.of(project.getProjects(), this);
+  }
+}

@@ -1,0 +1,156 @@
+package org.geoquilt.sql.translator;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.apache.calcite.rex.RexNode;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Generate;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.SortKey;
+import org.geoquilt.sql.tree.CallMeaning;
+
+/**
+ * Adds functions such as {@code unnest} to a row, which then repeats for each value. Several go in
+ * step, and the shorter ones are padded with NULL.
+ *
+ * @param ordered whether the row's order goes on to that of the values
+ */
+record SetFunctionTranslator(ExpressionTranslator expressions, boolean ordered) {
+  private static final List<Type> TIMES = List.of(Type.DATE, Type.TIMESTAMP, Type.TIMESTAMPTZ);
+  private static final Set<String> NAMES =
+      Set.of("generate_series", "generate_subscripts", "unnest", CallMeaning.ORDINALITY);
+
+  static boolean isOne(CallMeaning meaning) {
+    return meaning instanceof CallMeaning.Function(String name)
+        && (NAMES.contains(name) || Functions.exists(Functions.allOf(name)));
+  }
+
+  /** Gives the row the value of each such call among these. Inner calls go first. */
+  void addAll(List<RexNode> values) {
+    List<RexNode> calls = OpaqueCalls.find(values, SetFunctionTranslator::isOne);
+
+    List<RexNode> counters =
+        calls.stream()
+            .filter(call -> OpaqueCalls.isFunction(call, CallMeaning.ORDINALITY))
+            .toList();
+    Map<Integer, List<RexNode>> levels =
+        calls.stream()
+            .filter(call -> !counters.contains(call))
+            .collect(
+                Collectors.groupingBy(
+                    SetFunctionTranslator::level, TreeMap::new, Collectors.toList()));
+    for (List<RexNode> level : levels.values()) {
+      if (level.size() == 1 && counters.isEmpty()) {
+        row().remember(level.getFirst(), alone(level.getFirst()));
+      } else {
+        Expr position = Functions.coerce(inStep(level), Type.BIGINT);
+        counters.forEach(counter -> row().remember(counter, position));
+      }
+    }
+  }
+
+  private static int level(RexNode node) {
+    int inner =
+        OpaqueCalls.operands(node).stream().mapToInt(SetFunctionTranslator::level).max().orElse(0);
+    return inner + (isOne(OpaqueCalls.meaning(node)) ? 1 : 0);
+  }
+
+  private Expr alone(RexNode call) {
+    if (OpaqueCalls.isFunction(call, "generate_series")) {
+      return series(expressions.translate(OpaqueCalls.operands(call)));
+    }
+    Expr array = array(call);
+    return add(Generate.Function.ELEMENTS, List.of(array), array.type().element());
+  }
+
+  /** Returns the position, from 1. */
+  private Expr inStep(List<RexNode> calls) {
+    List<Expr> arrays =
+        calls.stream().map(this::array).toList().stream().map(row()::computed).toList();
+    Expr longest =
+        Functions.call(
+            "greatest",
+            arrays.stream().map(array -> Functions.call("cardinality", array)).toList());
+    Expr position = series(List.of(Functions.number("1"), longest));
+    for (int i = 0; i < calls.size(); i++) {
+      row().remember(calls.get(i), Functions.call("subscript", arrays.get(i), position));
+    }
+    return position;
+  }
+
+  private Expr array(RexNode call) {
+    String name = ((CallMeaning.Function) OpaqueCalls.meaning(call)).name();
+    List<Expr> arguments = new ArrayList<>(expressions.translate(OpaqueCalls.operands(call)));
+    if (name.equals("generate_subscripts")) {
+      Expr length = Functions.call("array_length", arguments);
+      return Functions.call(Functions.allOf("generate_series"), Functions.number("1"), length);
+    }
+    if (name.equals("unnest")) {
+      if (arguments.size() != 1 || arguments.getFirst().type().element() == null) {
+        throw undefined(name, arguments);
+      }
+      return arguments.getFirst();
+    }
+    // A column among the arguments keeps a large result from being folded into the plan.
+    if (!arguments.isEmpty() && arguments.getFirst().type() != Type.UNKNOWN) {
+      arguments.set(0, row().computed(arguments.getFirst()));
+    }
+    return Functions.call(Functions.allOf(name), arguments);
+  }
+
+  private RowScope row() {
+    return expressions.row();
+  }
+
+  private Expr series(List<Expr> arguments) {
+    String name = "generate_series";
+    List<Type> types = arguments.stream().map(Expr::type).toList();
+    if (types.size() == 2 || types.size() == 3) {
+      Type bounds = Functions.commonType(name, types.subList(0, 2));
+      if (TIMES.contains(bounds) && types.size() == 3) {
+        Type type = bounds == Type.DATE ? Type.TIMESTAMPTZ : bounds;
+        return series(arguments, type, Type.INTERVAL);
+      }
+      Type type = Functions.commonType(name, PlanBuilder.concat(types, List.of(Type.INTEGER)));
+      if (type.isInteger() || type == Type.NUMERIC) {
+        return series(PlanBuilder.concat(arguments, List.of(Functions.number("1"))), type, type);
+      }
+    }
+    throw undefined(name, arguments);
+  }
+
+  private static SqlException undefined(String name, List<Expr> arguments) {
+    String given = arguments.stream().map(each -> each.type().sqlName()).collect(joining(", "));
+    return new SqlException(
+        SqlState.UNDEFINED_FUNCTION, "function " + name + "(" + given + ") does not exist");
+  }
+
+  private Expr series(List<Expr> given, Type type, Type step) {
+    List<Expr> arguments =
+        List.of(
+            Functions.coerce(given.get(0), type),
+            Functions.coerce(given.get(1), type),
+            Functions.coerce(given.get(2), step));
+    return add(Generate.Function.SERIES, arguments, type);
+  }
+
+  private Expr add(Generate.Function function, List<Expr> arguments, Type type) {
+    List<Integer> columns = arguments.stream().map(row()::column).toList();
+    int value = PlanBuilder.width(row().plan());
+    row().advance(new Generate(row().plan(), function, columns, type, ordered, false));
+    if (ordered) {
+      row().reorder(PlanBuilder.concat(row().order(), SortKey.ascending(List.of(value + 1))));
+    }
+    return new Expr.Input(value, type);
+  }
+}

@@ -1,0 +1,110 @@
+package org.geoquilt.sql.translator;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import org.apache.calcite.rel.core.SetOp;
+import org.apache.calcite.sql.SqlKind;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Aggregate;
+import org.geoquilt.plan.Filter;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.Project;
+import org.geoquilt.plan.SortKey;
+import org.geoquilt.plan.Union;
+
+/** UNION, INTERSECT and EXCEPT, by grouping, which takes NULLs to be equal as they do. */
+final class SetOperationTranslator {
+  private SetOperationTranslator() {}
+
+  static OrderedPlan translate(RelationTranslator relations, SetOp node, boolean ordered) {
+    boolean appends = node.kind == SqlKind.UNION && node.all;
+    OrderedPlan first = relations.translate(node.getInput(0), ordered && appends);
+    OrderedPlan second = relations.translate(node.getInput(1), ordered && appends);
+    List<Type> types = new ArrayList<>();
+    for (int i = 0; i < first.width(); i++) {
+      List<Type> both = List.of(first.plan().types().get(i), second.plan().types().get(i));
+      types.add(Functions.commonType(node.kind.name(), both));
+    }
+    BiFunction<Integer, Expr, Expr> conversion =
+        (i, value) -> i < types.size() ? Functions.coerce(value, types.get(i)) : value;
+    Plan left = RelationTranslator.convert(first.plan(), conversion);
+    Plan right = RelationTranslator.convert(second.plan(), conversion);
+    if (ordered && appends) {
+      return appended(first.with(left), second.with(right));
+    }
+    List<Integer> columns = PlanBuilder.positions(0, types.size());
+    Plan rows = combined(node, left, right, columns);
+    return OrderedPlan.project(
+        rows,
+        PlanBuilder.columns(rows).subList(0, types.size()),
+        SortKey.ascending(
+            ordered ? PlanBuilder.positions(0, types.size() + (node.all ? 1 : 0)) : List.of()));
+  }
+
+  /** One side and then the other, each in its own order, whose keys are NULL on the other side. */
+  private static OrderedPlan appended(OrderedPlan first, OrderedPlan second) {
+    List<OrderedPlan> sides = List.of(first, second);
+    List<Plan> branches = new ArrayList<>();
+    for (int own = 0; own < 2; own++) {
+      List<Expr> columns = new ArrayList<>(sides.get(own).columns());
+      columns.add(PlanBuilder.bigint(own));
+      for (int side = 0; side < 2; side++) {
+        List<Expr> available = PlanBuilder.columns(sides.get(side).plan());
+        for (SortKey key : sides.get(side).order()) {
+          Expr column = available.get(key.column());
+          columns.add(side == own ? column : new Expr.Constant(null, column.type()));
+        }
+      }
+      branches.add(new Project(sides.get(own).plan(), columns));
+    }
+    List<SortKey> order = new ArrayList<>(SortKey.ascending(List.of(first.width())));
+    PlanBuilder.concat(first.order(), second.order())
+        .forEach(key -> order.add(key.on(first.width() + order.size())));
+    return new OrderedPlan(new Union(branches), first.width(), order);
+  }
+
+  /** The columns; then for INTERSECT ALL and EXCEPT ALL the number of the row's copy. */
+  private static Plan combined(SetOp node, Plan left, Plan right, List<Integer> columns) {
+    if (node.kind == SqlKind.UNION) {
+      Plan all = new Union(PlanBuilder.concat(branches(left), branches(right)));
+      return node.all ? all : new Aggregate(all, columns, List.of());
+    }
+    // With ALL, the nth copy of a row on one side meets the nth copy on the other.
+    return compared(
+        node.all ? PlanBuilder.numbered(left, columns, List.of()) : left,
+        node.all ? PlanBuilder.numbered(right, columns, List.of()) : right,
+        node.kind == SqlKind.INTERSECT);
+  }
+
+  private static List<Plan> branches(Plan plan) {
+    return plan instanceof Union union ? union.inputs() : List.of(plan);
+  }
+
+  /** The distinct rows of the left that are also on the right, or that are not. */
+  private static Plan compared(Plan left, Plan right, boolean shared) {
+    int width = PlanBuilder.width(left);
+    Plan tagged =
+        new Union(
+            List.of(
+                PlanBuilder.append(left, List.of(PlanBuilder.bigint(0))),
+                PlanBuilder.append(right, List.of(PlanBuilder.bigint(1)))));
+    Plan groups =
+        new Aggregate(
+            tagged,
+            PlanBuilder.positions(0, width),
+            List.of(
+                PlanBuilder.call("min", Type.BIGINT, width),
+                PlanBuilder.call("max", Type.BIGINT, width)));
+    List<Expr> columns = PlanBuilder.columns(groups);
+    return new Filter(
+        groups,
+        Functions.call(
+            "and",
+            Functions.call("=", columns.get(width), PlanBuilder.bigint(0)),
+            Functions.call("=", columns.get(width + 1), PlanBuilder.bigint(shared ? 1 : 0))));
+  }
+}

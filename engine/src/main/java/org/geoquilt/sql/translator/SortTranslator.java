@@ -1,0 +1,159 @@
+package org.geoquilt.sql.translator;
+
+import com.google.common.math.LongMath;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntUnaryOperator;
+import org.apache.calcite.rel.RelFieldCollation;
+import org.apache.calcite.rel.logical.LogicalProject;
+import org.apache.calcite.rel.logical.LogicalSort;
+import org.apache.calcite.rex.RexNode;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Fence;
+import org.geoquilt.plan.Filter;
+import org.geoquilt.plan.Limit;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.Project;
+import org.geoquilt.plan.Sort;
+import org.geoquilt.plan.SortKey;
+import org.geoquilt.sql.tree.CallMeaning;
+
+/** Translates DISTINCT ON, ORDER BY, OFFSET and LIMIT. */
+record SortTranslator(RelationTranslator relations, LogicalSort node) {
+  OrderedPlan translate(boolean ordered) {
+    long offset = amount(node.offset, "OFFSET", 0);
+    long count = amount(node.fetch, "LIMIT", Long.MAX_VALUE);
+    boolean limited = offset > 0 || count < Long.MAX_VALUE;
+    boolean picksInOrder = limited && mustPickInOrder();
+    OrderedPlan untyped =
+        distinctOn().isEmpty()
+            ? relations.translate(node.getInput(), ordered || picksInOrder)
+            : distinct();
+    OrderedPlan input = untyped.typed();
+    List<SortKey> order =
+        PlanBuilder.concat(keys(), ordered || picksInOrder ? input.order() : List.of());
+    boolean sorts = !order.isEmpty() && (!keys().isEmpty() || picksInOrder);
+    Plan plan =
+        sorts ? new Sort(input.plan(), order, LongMath.saturatedAdd(offset, count)) : input.plan();
+    if (limited) {
+      plan = new Limit(plan, offset, count);
+    } else if (node.offset != null && relations.captured().isEmpty()) {
+      plan = new Fence(plan);
+    }
+    return OrderedPlan.project(
+        plan, withLiterals(untyped, input.columns()), ordered ? order : List.of());
+  }
+
+  /** A literal that is no sort key is left without a type, for INSERT to give it its column's. */
+  private List<Expr> withLiterals(OrderedPlan untyped, List<Expr> columns) {
+    List<Expr> values = new ArrayList<>(columns);
+    if (untyped.plan() instanceof Project project) {
+      for (int column = 0; column < values.size(); column++) {
+        if (project.expressions().get(column) instanceof Expr.Constant literal
+            && literal.type() == Type.UNKNOWN) {
+          values.set(column, literal);
+        }
+      }
+      keys().forEach(key -> values.set(key.column(), columns.get(key.column())));
+    }
+    return values;
+  }
+
+  /**
+   * Whether a limit must go by its input's logical order. Otherwise it takes the rows that arrive
+   * first, and so need not see the rest.
+   */
+  private boolean mustPickInOrder() {
+    return relations.repeatable()
+        || (keys().isEmpty() && !relations.captured().isEmpty())
+        || switch (relations.promise(node.getInput())) {
+          case NONE -> false;
+          case NEEDS_SORT -> true;
+          case KEPT -> !relations.captured().isEmpty();
+        };
+  }
+
+  private OrderedPlan distinct() {
+    if (!postponesSets()) {
+      OrderedPlan input = relations.typed(node.getInput(), true);
+      return input.with(firstOfEach(input.plan(), IntUnaryOperator.identity(), input.order()));
+    }
+    SelectList items = SelectList.over(relations, (LogicalProject) node.getInput(), true);
+    items.addWindows();
+    Map<Integer, Integer> columns = new HashMap<>();
+    keys().forEach(key -> columns.computeIfAbsent(key.column(), items::add));
+    RowScope row = items.expressions().row();
+    row.advance(firstOfEach(row.plan(), columns::get, row.order()));
+    return items.translate().typed();
+  }
+
+  /** Given an ORDER BY that needs none of them, PostgreSQL calls set-returning functions last. */
+  private boolean postponesSets() {
+    List<RexNode> items = ((LogicalProject) node.getInput()).getProjects();
+    return RelationTranslator.selectsSets(node.getInput())
+        && keys().size() > distinctOn().size()
+        && keys().stream()
+            .allMatch(
+                key ->
+                    OpaqueCalls.count(items.get(key.column()), SetFunctionTranslator::isOne) == 0);
+  }
+
+  /** The rows that DISTINCT ON keeps, given where each item of the select list is among them. */
+  private Plan firstOfEach(Plan rows, IntUnaryOperator column, List<SortKey> tieBreaks) {
+    List<SortKey> order =
+        keys().stream().map(key -> key.on(column.applyAsInt(key.column()))).toList();
+    Plan numbered =
+        PlanBuilder.numbered(
+            rows,
+            distinctOn().stream().map(column::applyAsInt).toList(),
+            PlanBuilder.concat(order, tieBreaks));
+    return new Filter(
+        numbered, Functions.call("=", PlanBuilder.lastColumn(numbered), PlanBuilder.bigint(1)));
+  }
+
+  private List<SortKey> keys() {
+    return node.getCollation().getFieldCollations().stream().map(SortTranslator::key).toList();
+  }
+
+  private List<Integer> distinctOn() {
+    return keys().stream().map(SortKey::column).filter(this::isDistinctOn).toList();
+  }
+
+  private static SortKey key(RelFieldCollation field) {
+    return new SortKey(
+        field.getFieldIndex(),
+        field.getDirection().isDescending(),
+        field.nullDirection == RelFieldCollation.NullDirection.FIRST);
+  }
+
+  private boolean isDistinctOn(int column) {
+    return node.getInput() instanceof LogicalProject project
+        && OpaqueCalls.meaning(project.getProjects().get(column)) instanceof CallMeaning.DistinctOn;
+  }
+
+  private long amount(RexNode written, String clause, long otherwise) {
+    if (written == null) {
+      return otherwise;
+    }
+    Expr given =
+        new ExpressionTranslator(
+                relations, RowScope.over(ValuesTranslator.ONE_EMPTY_ROW, relations.captured()))
+            .translate(written);
+    Expr typed = Functions.assign(given, new Column(clause, Type.BIGINT));
+    Long amount = (Long) relations.bindings().valueOf(typed, clause);
+    if (amount != null && amount < 0) {
+      throw new SqlException(
+          clause.equals("LIMIT") ? SqlState.INVALID_LIMIT : SqlState.INVALID_OFFSET,
+          clause + " must not be negative");
+    }
+    return amount == null ? otherwise : amount;
+  }
+}

@@ -1,0 +1,148 @@
+package org.geoquilt.sql.translator;
+
+import java.util.List;
+import org.apache.calcite.rex.RexNode;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.PlanLimits;
+import org.geoquilt.plan.SortKey;
+import org.geoquilt.sql.decorrelation.Correlation;
+import org.geoquilt.sql.decorrelation.ExpressionExtractor;
+import org.geoquilt.sql.decorrelation.SubqueryDecorrelator;
+import org.geoquilt.sql.tree.CallMeaning;
+import org.geoquilt.sql.tree.CallMeaning.Use;
+
+/** Conditions and values that may hold subqueries, which become joins of the row's plan. */
+record SubqueryTranslator(ExpressionTranslator expressions) {
+  /**
+   * ALL is the negation of ANY, with the opposite comparison.
+   *
+   * @param comparison null unless the use is ANY
+   * @param order of the rows, if the use is ARRAY
+   */
+  private record Prepared(
+      Use use,
+      boolean negated,
+      SubqueryDecorrelator subquery,
+      Expr comparison,
+      List<SortKey> order) {}
+
+  /** Keeps the rows that pass a condition. Its plain terms go first, since they cost least. */
+  void filter(List<RexNode> terms, String clause) {
+    RowScope row = expressions.row();
+
+    List<Expr> plain =
+        terms.stream()
+            .filter(term -> !OpaqueCalls.hasSubquery(term))
+            .map(term -> expressions.condition(term, clause))
+            .toList();
+    row.advance(PlanBuilder.filter(row.plan(), Expr.and(plain)));
+    for (RexNode term : terms.stream().filter(OpaqueCalls::hasSubquery).toList()) {
+      row.advance(filtered(term, false, clause));
+    }
+  }
+
+  private Plan filtered(RexNode term, boolean negated, String clause) {
+    if (OpaqueCalls.isFunction(term, "not")) {
+      return filtered(OpaqueCalls.operands(term).getFirst(), !negated, clause);
+    }
+    if (OpaqueCalls.meaning(term) instanceof CallMeaning.Subquery(Use use, _)
+        && use != Use.SCALAR
+        && use != Use.ARRAY) {
+      Prepared test = prepare(term);
+      boolean wanted = negated == test.negated;
+      if (use == Use.EXISTS) {
+        return test.subquery.whereExists(wanted);
+      }
+      return wanted
+          ? test.subquery.whereAny(test.comparison)
+          : test.subquery.whereNone(test.comparison);
+    }
+    Expr condition = expressions.condition(term, clause);
+    return PlanBuilder.filter(expressions.row().plan(), negatedIf(negated, condition));
+  }
+
+  Expr value(RexNode call) {
+    Prepared prepared = prepare(call);
+    SubqueryDecorrelator subquery = prepared.subquery;
+
+    Expr value =
+        expressions
+            .row()
+            .advance(
+                switch (prepared.use) {
+                  case EXISTS -> subquery.exists();
+                  case SCALAR -> subquery.scalar();
+                  case ARRAY -> subquery.array(prepared.order);
+                  case ANY, ALL -> subquery.any(prepared.comparison);
+                });
+    return negatedIf(prepared.negated, value);
+  }
+
+  private Prepared prepare(RexNode call) {
+    CallMeaning.Subquery how = (CallMeaning.Subquery) OpaqueCalls.meaning(call);
+    RexNode closure = OpaqueCalls.operands(call).getLast();
+    RowScope row = expressions.row();
+    List<Expr> compared =
+        how.operator() == null
+            ? List.of()
+            : expressions.fields(OpaqueCalls.operands(call).getFirst()).stream()
+                .map(expressions::guarded)
+                .map(row::shared)
+                .toList();
+    List<Expr> read = expressions.translate(OpaqueCalls.operands(closure));
+    Correlation captures = new Correlation(PlanBuilder.concat(read, compared));
+    OrderedPlan rows =
+        expressions
+            .relations()
+            .capturing(captures.references().subList(0, read.size()))
+            .typed(
+                ((CallMeaning.Closure) OpaqueCalls.meaning(closure)).query(),
+                how.use() == Use.ARRAY);
+    if ((how.use() == Use.SCALAR || how.use() == Use.ARRAY) && rows.width() != 1) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "subquery must return only one column");
+    }
+    Plan inner = PlanLimits.checked(rows.plan());
+    SubqueryDecorrelator subquery =
+        new SubqueryDecorrelator(
+            PlanLimits.checked(row.plan()), inner, captures.guardedBy(expressions.guard(), inner));
+    if (how.operator() == null) {
+      return new Prepared(how.use(), false, subquery, null, rows.order());
+    }
+    // A value that reads no column stays as it is, so that a literal can take the column's type.
+    List<Expr> sought =
+        PlanBuilder.positions(0, compared.size()).stream()
+            .map(
+                i ->
+                    ExpressionExtractor.parts(compared.get(i))
+                            .anyMatch(Expr.Input.class::isInstance)
+                        ? captures.references().get(read.size() + i)
+                        : compared.get(i))
+            .toList();
+    return new Prepared(
+        Use.ANY, how.use() == Use.ALL, subquery, comparison(how, sought, inner), List.of());
+  }
+
+  private static Expr comparison(CallMeaning.Subquery how, List<Expr> sought, Plan inner) {
+    List<Expr> offered = PlanBuilder.columns(inner);
+    if (offered.size() != sought.size()) {
+      String amount = offered.size() > sought.size() ? "many" : "few";
+      throw new SqlException(SqlState.SYNTAX_ERROR, "subquery has too " + amount + " columns");
+    }
+    boolean all = how.use() == Use.ALL;
+    return all && how.operator().equals("<>")
+        ? ComparisonTranslator.compare("=", sought, offered)
+        : negatedIf(
+            all,
+            ExpressionTranslator.asCondition(
+                ComparisonTranslator.compare(how.operator(), sought, offered), "ANY"));
+  }
+
+  private static Expr negatedIf(boolean negated, Expr condition) {
+    return negated ? Functions.call("not", condition) : condition;
+  }
+}

@@ -1,0 +1,45 @@
+package org.geoquilt.sql.translator;
+
+import java.util.List;
+import org.apache.calcite.rel.RelNode;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.PlanLimits;
+
+/**
+ * A view's query, which is translated where it is used, with no name of that statement in scope.
+ *
+ * @param types those of its columns when it was created
+ */
+public record ViewQuery(String name, RelNode root, Bindings bindings, List<Type> types) {
+  /** Its rows, in the order that it promises. */
+  public Plan result() {
+    return checked(OrderedPlan.unordered(new RelationTranslator(bindings).result(root)), List.of())
+        .plan();
+  }
+
+  /** Its rows as a table's. In place of an id, each has a constant that shows that it is there. */
+  OrderedPlan asTable(boolean repeatable, boolean ordered) {
+    return checked(
+        new RelationTranslator(bindings, List.of(), repeatable).typed(root, ordered),
+        List.of(PlanBuilder.bigint(0)));
+  }
+
+  private OrderedPlan checked(OrderedPlan rows, List<Expr> more) {
+    // A query of no columns has a hidden one.
+    List<Expr> columns = types.isEmpty() ? List.of() : rows.columns();
+    if (!columns.stream().map(Expr::type).toList().equals(types)) {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH,
+          "the columns of view \"" + name + "\" have changed",
+          "Drop it and create it again.",
+          null);
+    }
+    return OrderedPlan.project(
+        PlanLimits.checked(rows.plan()), PlanBuilder.concat(columns, more), rows.order());
+  }
+}

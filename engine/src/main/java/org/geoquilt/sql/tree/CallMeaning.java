@@ -1,0 +1,133 @@
+package org.geoquilt.sql.tree;
+
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.apache.calcite.rel.RelNode;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.SortKey;
+import org.geoquilt.plan.WindowCall;
+
+/** What an {@link OpaqueOperator} operator stands for, and so what its operands are. */
+public sealed interface CallMeaning {
+  /** The function that numbers the values of the set-returning functions beside it. */
+  String ORDINALITY = "with ordinality";
+
+  record Literal(Expr.Constant value) implements CallMeaning {}
+
+  record Parameter(int number) implements CallMeaning {}
+
+  /** A function, operator or special form, by the name that the expression layer knows. */
+  record Function(String name) implements CallMeaning {
+    public boolean isVolatile() {
+      return Functions.isVolatile(new Expr.Call(name, List.of(), Type.UNKNOWN));
+    }
+  }
+
+  record Cast(Type type, List<String> modifiers) implements CallMeaning {}
+
+  /** A value, then the two bounds. */
+  record Between(boolean symmetric) implements CallMeaning {}
+
+  /** A value, then WHEN and THEN in turns, then perhaps ELSE. */
+  record SimpleCase() implements CallMeaning {}
+
+  /**
+   * Several values in brackets, or the columns of a relation.
+   *
+   * @param mayBeAbsent whether an outer join may have put NULLs in its place; a last operand is
+   *     then NULL only if it has
+   */
+  record Row(List<String> names, boolean mayBeAbsent) implements CallMeaning {
+    public static Row anonymous(int width) {
+      return new Row(IntStream.rangeClosed(1, width).mapToObj(i -> "f" + i).toList(), false);
+    }
+  }
+
+  /** A value, then an array: {@code x < ANY (array)}. */
+  record ArrayComparison(String operator, boolean all) implements CallMeaning {}
+
+  /** The arguments, then the FILTER if there is one, then the keys of the ordering. */
+  record Aggregation(
+      String name, int argumentCount, boolean distinct, boolean filtered, List<Direction> order)
+      implements CallMeaning {
+    public int operandCount() {
+      return argumentCount + (filtered ? 1 : 0) + order.size();
+    }
+  }
+
+  /** The function's operands, then the keys of the partition, then those of the ordering. */
+  record Windowed(Aggregation function, int partitionCount, List<Direction> order, Frame frame)
+      implements CallMeaning {}
+
+  /** For ANY and ALL the value to compare, then the query. The others have no operator. */
+  record Subquery(Use use, String operator) implements CallMeaning {}
+
+  /**
+   * Inside a subquery, an aggregate that belongs to a query around it, numbered within the
+   * statement.
+   */
+  record OuterAggregate(int number) implements CallMeaning {}
+
+  /**
+   * That aggregate, in the query that it belongs to; then the use of the subquery that reads it.
+   */
+  record HoistedAggregate(int number) implements CallMeaning {}
+
+  /** The equality of one column of USING, numbered within the statement. */
+  record Using(int number) implements CallMeaning {}
+
+  /**
+   * The side of that equality which stands for both. It takes the type that they have in common.
+   */
+  record Merged(int number) implements CallMeaning {}
+
+  /** One column of VALUES: an operand for each row. */
+  record ValuesColumn() implements CallMeaning {}
+
+  /** A key of DISTINCT ON. These come last in ORDER BY. */
+  record DistinctOn() implements CallMeaning {}
+
+  /**
+   * What a subquery or the right side of a lateral join becomes in algebra. The operands are the
+   * columns of the enclosing query that it reads.
+   */
+  record Closure(RelNode query) implements CallMeaning {}
+
+  /**
+   * The condition of a filter that passes every row, and marks one use of a WITH query.
+   *
+   * @param usedAgain known once the whole statement has been converted
+   */
+  record WithUse(BooleanSupplier usedAgain) implements CallMeaning {}
+
+  /** Inside a {@link Closure}, one of its operands. */
+  record Captured(int index) implements CallMeaning {}
+
+  /** The condition of a lateral join. Its operands: ON, then the closure of the right side. */
+  record Lateral() implements CallMeaning {}
+
+  /** What is asked of a subquery. */
+  enum Use {
+    EXISTS,
+    SCALAR,
+    ARRAY,
+    ANY,
+    ALL
+  }
+
+  /** How one key is ordered. */
+  record Direction(boolean descending, boolean nullsFirst) {
+    public SortKey on(int column) {
+      return new SortKey(column, descending, nullsFirst);
+    }
+  }
+
+  /** The rows that a window function sees. */
+  record Frame(WindowCall.Unit unit, Bound start, Bound end) {}
+
+  /** An end of a frame: sign -1 is PRECEDING, 0 CURRENT ROW. No offset is UNBOUNDED. */
+  record Bound(int sign, Expr.Constant offset) {}
+}

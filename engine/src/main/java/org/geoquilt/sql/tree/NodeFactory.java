@@ -1,0 +1,219 @@
+package org.geoquilt.sql.tree;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlOperator;
+import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.fun.SqlStdOperatorTable;
+import org.apache.calcite.sql.parser.SqlParserPos;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.function.RecordFields;
+import org.geoquilt.expression.ir.Expr;
+
+/** Makes the nodes of one query, so that equal meanings get the same operator. */
+public final class NodeFactory {
+  /** Our errors do not say where in the text they are, so no node has a position. */
+  public static final SqlParserPos NOWHERE = SqlParserPos.ZERO;
+
+  private final Map<CallMeaning, SqlOperator> operators = new HashMap<>();
+  private final IdentityHashMap<SqlNode, Heading> headings = new IdentityHashMap<>();
+  private final Set<TableName> tables = new LinkedHashSet<>();
+  private final Set<Integer> columnPositions = new HashSet<>();
+  private final Collations collations = new Collations();
+  private int aliases;
+  private boolean takesAllColumns;
+
+  /** What a column is called for want of an alias. A weak one gives way to an enclosing cast. */
+  private record Heading(String text, boolean strong) {}
+
+  public SqlNode call(CallMeaning meaning, List<SqlNode> operands) {
+    String name = "#" + operators.size();
+    SqlOperator operator =
+        operators.computeIfAbsent(
+            meaning,
+            _ ->
+                meaning instanceof CallMeaning.Aggregation aggregation
+                    ? new OpaqueOperator.Aggregator(name, aggregation)
+                    : new OpaqueOperator.Scalar(name, meaning));
+    return operator.createCall(NOWHERE, operands);
+  }
+
+  public SqlNode function(String name, SqlNode... operands) {
+    return function(name, List.of(operands));
+  }
+
+  public SqlNode function(String name, List<SqlNode> operands) {
+    collations.noteCall(name, operands);
+    if (name.equals("pg_typeof")
+        && operands.size() == 1
+        && aliasType(operands.getFirst()) != null) {
+      return literal(new Expr.Constant(aliasType(operands.getFirst()), Type.TEXT));
+    }
+    return call(new CallMeaning.Function(name), operands);
+  }
+
+  public Collations collations() {
+    return collations;
+  }
+
+  /** The OID alias type that a call gives, of those that are printed by name; or null. */
+  private static String aliasType(SqlNode node) {
+    if (!(OpaqueOperator.meaningOf(node) instanceof CallMeaning.Function(String name))) {
+      return null;
+    }
+    return switch (name) {
+      case "regtype", "pg_typeof" -> "regtype";
+      case "regclass", "to_regclass" -> "regclass";
+      default -> null;
+    };
+  }
+
+  /** A {@code regtype} or a {@code regclass} as its name. Any other value stays as it is. */
+  public SqlNode printed(SqlNode value) {
+    return aliasType(value) == null
+            || new CallMeaning.Function("pg_typeof").equals(OpaqueOperator.meaningOf(value))
+        ? value
+        : function(aliasType(value) + "out", value);
+  }
+
+  SqlNode literal(Expr.Constant value) {
+    return call(new CallMeaning.Literal(value), List.of());
+  }
+
+  public SqlNode row(List<SqlNode> fields) {
+    return headed("row", call(CallMeaning.Row.anonymous(fields.size()), fields));
+  }
+
+  public SqlNode field(SqlNode record, String name) {
+    return headed(name, function(RecordFields.accessor(name), record));
+  }
+
+  /** Each field of the record that a function returns, under its name; none for another value. */
+  public List<SqlNode> fields(String function, SqlNode record) {
+    return RecordFields.fieldsOf(function).stream()
+        .map(name -> as(field(record, name), name))
+        .toList();
+  }
+
+  public SqlNode number(String text) {
+    return literal((Expr.Constant) Functions.number(text));
+  }
+
+  /** A quoted literal, or NULL. */
+  public SqlNode untyped(String text) {
+    return literal(new Expr.Constant(text, Type.UNKNOWN));
+  }
+
+  public SqlNode truth(boolean value) {
+    return literal(new Expr.Constant(value ? 1L : 0L, Type.BOOLEAN));
+  }
+
+  public SqlNode negatedIf(boolean negated, SqlNode condition) {
+    return negated ? function("not", condition) : condition;
+  }
+
+  public SqlNode cast(SqlNode value, TypeName type) {
+    SqlNode cast =
+        type.namesCatalogObject()
+            ? function(type.name(), value)
+            : call(
+                new CallMeaning.Cast(type.resolve(), type.modifiers()),
+                List.of(type.resolve().isString() ? printed(value) : value));
+    return headedLike(value, type.name(), cast);
+  }
+
+  public SqlNode headed(String heading, SqlNode node) {
+    headings.put(node, new Heading(heading, true));
+    return node;
+  }
+
+  /** Gives a node the heading of one of its parts, or a weak one if that part has no strong one. */
+  public SqlNode headedLike(SqlNode part, String otherwise, SqlNode node) {
+    Heading heading = headings.get(part);
+    headings.put(node, heading != null && heading.strong ? heading : new Heading(otherwise, false));
+    return node;
+  }
+
+  public String headingOf(SqlNode node) {
+    return headings.containsKey(node) ? headings.get(node).text : "?column?";
+  }
+
+  public SqlNode table(TableName table) {
+    tables.add(table);
+    return name(table.key());
+  }
+
+  /** The names in the FROM clauses. Some may be those of queries in WITH. */
+  public Set<TableName> tables() {
+    return tables;
+  }
+
+  /** The positions of the tokens that name a column, and not a function, a type or a field. */
+  public Set<Integer> columnPositions() {
+    return columnPositions;
+  }
+
+  public void noteAllColumns() {
+    takesAllColumns = true;
+  }
+
+  /**
+   * Whether a star, NATURAL or the like makes the query depend on columns that it does not name.
+   */
+  public boolean takesAllColumns() {
+    return takesAllColumns;
+  }
+
+  /** A name for a relation that the user did not name, and cannot. */
+  public String freshAlias() {
+    return ColumnNames.MARK + aliases++;
+  }
+
+  /** {@code SELECT * FROM (query)}. */
+  public SqlSelect selectAllFrom(SqlNode query) {
+    return selectAll(as(query, freshAlias()));
+  }
+
+  /** The query with a constant where a table has its row id, to show that a row is there. */
+  public SqlSelect withRowMarker(SqlNode query) {
+    return select(
+        List.of(SqlIdentifier.star(NOWHERE), as(truth(true), ColumnNames.ROW_ID)),
+        as(query, freshAlias()));
+  }
+
+  public static SqlSelect selectAll(SqlNode from) {
+    return select(List.of(SqlIdentifier.star(NOWHERE)), from);
+  }
+
+  public static SqlSelect select(List<SqlNode> items, SqlNode from) {
+    return new SqlSelect(
+        NOWHERE, null, list(items), from, null, null, null, null, null, null, null, null, null);
+  }
+
+  /** A table or a query, with new names for its first columns if there are any. */
+  public SqlNode renamed(SqlNode relation, List<String> names) {
+    collations.noteRelation(relation);
+    return names.isEmpty() ? relation : new ColumnAliases(as(relation, freshAlias()), names);
+  }
+
+  public static SqlNode as(SqlNode node, String alias) {
+    return SqlStdOperatorTable.AS.createCall(NOWHERE, node, name(alias));
+  }
+
+  public static SqlIdentifier name(String... parts) {
+    return new SqlIdentifier(List.of(parts), NOWHERE);
+  }
+
+  public static SqlNodeList list(List<? extends SqlNode> nodes) {
+    return new SqlNodeList(nodes, NOWHERE);
+  }
+}

@@ -1,0 +1,133 @@
+package org.geoquilt.session.access;
+
+import java.util.Optional;
+import org.geoquilt.catalog.Role;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.SnapshotPin;
+import org.geoquilt.security.Accounts;
+import org.geoquilt.security.ScramVerifier;
+import org.geoquilt.security.User;
+
+/**
+ * One login, and what it may do at this moment. Every check of a right is made here, for SQL and
+ * the console alike. Any thread may ask.
+ *
+ * <p>The login lasts while its user may log in with the same password. The gateway's copy of the
+ * users lags by a moment, so whatever pins a snapshot is checked again against the catalog itself.
+ */
+public final class AccessControl {
+  private final Catalog catalog;
+  private final String name;
+  private volatile ScramVerifier verifier;
+
+  /** The password that this login is giving itself, with which it goes on. */
+  private volatile ScramVerifier successor;
+
+  /** What the work in progress was allowed to begin with, and must keep. */
+  private volatile Optional<Role> needed = Optional.empty();
+
+  /** For a user whose password has just been proved. */
+  public AccessControl(Catalog catalog, User user) {
+    this.catalog = catalog;
+    name = user.name();
+    verifier = user.verifier();
+  }
+
+  /**
+   * Whom to check a login against. A gateway that is cut off goes by its copy, so that an operator
+   * can still look at it; no table can be read there.
+   */
+  public static User claimedBy(Catalog catalog, String name) {
+    catalog.users().refreshIfPossible();
+    return catalog.users().known().claimedBy(name);
+  }
+
+  /** The one answer to a login that fails, whatever was wrong with it. */
+  public static SqlException refusal(String name) {
+    return new SqlException(
+        SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + name + "\"");
+  }
+
+  public String name() {
+    return name;
+  }
+
+  public boolean holds(Role role) {
+    return userIn(catalog.users().known()).holds(role);
+  }
+
+  /** Begins work that needs this role, if any. It throws unless the user holds it. */
+  public void require(Optional<Role> role) {
+    needed = Optional.empty();
+    if (role.isPresent() && !holds(role.get())) {
+      // The copy may lag behind a grant, too.
+      catalog.users().refreshIfPossible();
+    }
+    check(catalog.users().known(), role);
+    needed = role;
+  }
+
+  /** From now on, losing the last role that was required stops nothing. */
+  public void relax() {
+    needed = Optional.empty();
+  }
+
+  /** Throws if the work in progress may not go on. */
+  public void check() {
+    check(catalog.users().known(), needed);
+  }
+
+  public void check(Accounts accounts, Optional<Role> role) {
+    User user = userIn(accounts);
+    if (role.isPresent() && !user.holds(role.get())) {
+      String missing = role.get().sqlName();
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied: \"%s\" does not have the role %s".formatted(name, missing),
+          "An administrator can GRANT %s TO \"%s\".".formatted(missing, name),
+          null);
+    }
+  }
+
+  /** A snapshot, if the work in progress is allowed by every change of rights that came before. */
+  public SnapshotPin pin() {
+    SnapshotPin pin = catalog.pin();
+    try {
+      catalog.users().refresh();
+      check();
+      return pin;
+    } catch (RuntimeException refused) {
+      pin.close();
+      throw refused;
+    }
+  }
+
+  /** The same check, before an effect that takes no snapshot. */
+  public void confirm() {
+    pin().close();
+  }
+
+  public void expect(ScramVerifier next) {
+    successor = next;
+  }
+
+  private User userIn(Accounts accounts) {
+    User user = accounts.find(name).filter(User::mayLogIn).orElseThrow(this::ended);
+    if (user.verifier().equals(successor)) {
+      verifier = user.verifier();
+    } else if (!user.verifier().equals(verifier)) {
+      throw ended();
+    }
+    return user;
+  }
+
+  private SqlException ended() {
+    return new SqlException(
+        SqlState.INVALID_AUTHORIZATION,
+        "user \"" + name + "\" was dropped, locked out or given a new password",
+        "Log in again.",
+        null);
+  }
+}

@@ -1,0 +1,54 @@
+package org.geoquilt.session.access;
+
+import java.util.Optional;
+import java.util.Set;
+import org.geoquilt.catalog.Role;
+import org.geoquilt.sql.statement.Statement;
+
+/** Which role each statement needs, whatever protocol it came by. */
+public final class RequiredRoles {
+  private static final Set<String> PROCEDURES_OF_LOADS =
+      Set.of("system.expect", "system.reserve", "system.append");
+
+  private RequiredRoles() {}
+
+  /** Nothing if it concerns only the user's own session or password. */
+  public static Optional<Role> neededFor(Statement statement, String user) {
+    return Optional.ofNullable(
+        switch (statement) {
+          case Statement.Query _, Statement.CopyTo _, Statement.Declare _, Statement.Fetch _ ->
+              Role.READER;
+          case Statement.Definition _,
+              Statement.SetCounter _,
+              Statement.Update _,
+              Statement.Truncate _,
+              Statement.Insert _,
+              Statement.Delete _,
+              Statement.CopyFrom _ ->
+              Role.LOADER;
+          case Statement.Explain explain -> neededFor(explain.statement(), user).orElseThrow();
+          case Statement.NoEffect idle -> idle.tables().isEmpty() ? null : Role.LOADER;
+          case Statement.Call call ->
+              PROCEDURES_OF_LOADS.contains(call.procedure()) ? Role.LOADER : Role.ADMINISTRATOR;
+          case Statement.DefineUser define when setsOnlyOwnPassword(define, user) -> null;
+          case Statement.OnUsers _ -> Role.ADMINISTRATOR;
+          case Statement.Begin _,
+              Statement.Commit _,
+              Statement.Rollback _,
+              Statement.Set _,
+              Statement.SetModes _,
+              Statement.Show _,
+              Statement.Close _,
+              Statement.Deallocate _,
+              Statement.DiscardAll _ ->
+              null;
+          case null -> null;
+        });
+  }
+
+  private static boolean setsOnlyOwnPassword(Statement.DefineUser define, String user) {
+    return !define.isNew()
+        && define.login() == null
+        && (define.name().isEmpty() || define.name().equals(user));
+  }
+}

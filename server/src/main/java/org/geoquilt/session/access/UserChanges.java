@@ -1,0 +1,111 @@
+package org.geoquilt.session.access;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import org.geoquilt.catalog.Role;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.metadata.UserStore;
+import org.geoquilt.security.Accounts;
+import org.geoquilt.security.ScramVerifier;
+import org.geoquilt.security.Secrets;
+import org.geoquilt.security.User;
+import org.geoquilt.sql.statement.Statement;
+
+/** One transaction's changes to the users. They take effect together, when it commits. */
+public final class UserChanges {
+  private static final int MAX_CHANGES = 10_000;
+
+  private final UserStore users;
+  private final AccessControl access;
+  private final List<UnaryOperator<Accounts>> changes = new ArrayList<>();
+  private boolean needsAdministrator;
+
+  /** With the changes so far, so that a statement that cannot succeed fails by itself. */
+  private Accounts draft;
+
+  public UserChanges(UserStore users, AccessControl access) {
+    this.users = users;
+    this.access = access;
+    access.confirm();
+    draft = users.known();
+  }
+
+  /** Returns the command's tag. */
+  public String add(Statement.OnUsers statement) {
+    if (changes.size() >= MAX_CHANGES) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a transaction can change users " + MAX_CHANGES + " times");
+    }
+    needsAdministrator |= RequiredRoles.neededFor(statement, access.name()).isPresent();
+    return switch (statement) {
+      case Statement.DefineUser define -> define(define);
+      case Statement.DropUsers drop -> {
+        drop.names()
+            .forEach(
+                name ->
+                    note(
+                        all -> drop.ifExists() && all.find(name).isEmpty() ? all : all.drop(name)));
+        yield "DROP ROLE";
+      }
+      case Statement.Grant grant -> {
+        grant.users().forEach(name -> change(name, user -> user.granted(grant.roles())));
+        yield "GRANT ROLE";
+      }
+      case Statement.Revoke revoke -> {
+        revoke.users().forEach(name -> change(name, user -> user.revoked(revoke.roles())));
+        yield "REVOKE ROLE";
+      }
+    };
+  }
+
+  private String define(Statement.DefineUser define) {
+    String name = define.name().isEmpty() ? access.name() : define.name();
+    if (define.isNew()) {
+      note(all -> all.create(name));
+      change(name, user -> user.granted(define.roles()));
+    }
+    if (define.login() != null) {
+      change(name, user -> user.withLogin(define.login()));
+    }
+    if (define.password() != null) {
+      ScramVerifier verifier =
+          define.password().isEmpty()
+              ? ScramVerifier.unmatchable(Secrets.random(), name)
+              : ScramVerifier.parse(define.password());
+      change(name, user -> user.withVerifier(verifier));
+    }
+    return define.isNew() ? "CREATE ROLE" : "ALTER ROLE";
+  }
+
+  private void change(String name, UnaryOperator<User> change) {
+    note(all -> all.change(name.isEmpty() ? access.name() : name, change));
+  }
+
+  private void note(UnaryOperator<Accounts> change) {
+    draft = change.apply(draft);
+    changes.add(change);
+  }
+
+  /** The author's right is checked on the very accounts that are replaced. */
+  public void commit() {
+    users.update(
+        latest -> {
+          access.check(latest, Optional.of(Role.ADMINISTRATOR).filter(_ -> needsAdministrator));
+          Accounts next = latest;
+          for (UnaryOperator<Accounts> change : changes) {
+            next = change.apply(next);
+          }
+          if (!next.hasAdministrator()) {
+            throw new SqlException(
+                SqlState.OBJECT_IN_USE, "no administrator would be left who can log in");
+          }
+          next.find(access.name()).map(User::verifier).ifPresent(access::expect);
+          return next;
+        });
+    users.refreshIfPossible();
+  }
+}

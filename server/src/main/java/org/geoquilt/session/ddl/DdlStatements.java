@@ -1,0 +1,297 @@
+package org.geoquilt.session.ddl;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Supplier;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.catalog.TableRule;
+import org.geoquilt.cluster.write.Load;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.metadata.Sequences;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.Project;
+import org.geoquilt.plan.Scan;
+import org.geoquilt.plan.Sort;
+import org.geoquilt.session.SessionListener;
+import org.geoquilt.session.dml.DmlStatements;
+import org.geoquilt.session.statement.Notice;
+import org.geoquilt.session.statement.StatementContext;
+import org.geoquilt.session.statement.StatementResult;
+import org.geoquilt.sql.lexer.Token;
+import org.geoquilt.sql.parser.TableBuilder;
+import org.geoquilt.sql.planner.PlannedQuery;
+import org.geoquilt.sql.planner.Planner;
+import org.geoquilt.sql.planner.RowRules;
+import org.geoquilt.sql.statement.Statement;
+
+/** The statements that create, alter and drop tables and views, as part of a transaction's load. */
+public final class DdlStatements {
+  private final StatementContext scope;
+  private final DmlStatements writes;
+  private final Sequences sequences;
+  private final SessionListener client;
+  private final DependentViews dependents;
+  private boolean temporary;
+
+  public DdlStatements(
+      StatementContext scope, DmlStatements writes, Sequences sequences, SessionListener client) {
+    this.scope = scope;
+    this.writes = writes;
+    this.sequences = sequences;
+    this.client = client;
+    dependents = new DependentViews(scope);
+  }
+
+  public StatementResult run(Statement.Definition statement) {
+    return switch (statement) {
+      case Statement.CreateTable create ->
+          create(
+              create.table(),
+              create.ifNotExists(),
+              () -> new Table(0, "", create.columns(), List.of()).withRules(create.rules()));
+      case Statement.CreateTableLike like ->
+          create(like.table(), like.ifNotExists(), () -> copyOf(like));
+      case Statement.CreateTableAs create -> createAs(create, "CREATE TABLE AS", false);
+      case Statement.CreateView view ->
+          view.materialised()
+              ? createAs(view.rows(), "CREATE MATERIALIZED VIEW", true)
+              : createView(view);
+      case Statement.Refresh refresh -> refresh(refresh.view());
+      case Statement.AlterTable alter -> alter(alter);
+      case Statement.DropTable drop -> drop(drop);
+      case Statement.DropIndex drop -> dropIndexes(drop.names());
+      case Statement.Temporary(Statement.Definition creation) -> {
+        temporary = true;
+        yield run(creation);
+      }
+    };
+  }
+
+  private StatementResult create(String name, boolean ifNotExists, Supplier<Table> definition) {
+    Load load = scope.transaction().load("CREATE TABLE");
+    if (isFree(name, ifNotExists)) {
+      Table table = definition.get();
+      requireValid(create(load, name, table.columns(), table.rules()));
+    }
+    return new StatementResult.Done("CREATE TABLE");
+  }
+
+  private Table create(Load load, String name, List<Column> columns, List<TableRule> rules) {
+    if (columns.stream().anyMatch(c -> c.type() == Type.RECORD || c.type() == Type.RECORD_ARRAY)) {
+      throw SqlException.unsupported("a column of records");
+    }
+    return load.create(storedName(name), columns, rules);
+  }
+
+  private String storedName(String name) {
+    if (name.startsWith(Table.TEMPORARY)) {
+      throw SqlException.unsupported("a name that starts with " + Table.TEMPORARY);
+    }
+    return temporary ? scope.temporaries().storedName(name) : name;
+  }
+
+  private void requireValid(Table table) {
+    RowRules _ = new RowRules(table, scope);
+  }
+
+  private Table copyOf(Statement.CreateTableLike like) {
+    Table model = scope.table(like.model());
+    List<Column> plain =
+        model.columns().stream()
+            .map(c -> new Column(c.name(), c.type(), c.modifiers(), c.notNull()))
+            .toList();
+    return like.withRules() && model.view().isEmpty()
+        ? TableBuilder.like(model, like.table())
+        : new Table(0, "", plain, List.of());
+  }
+
+  private StatementResult createAs(Statement.CreateTableAs create, String tag, boolean isView) {
+    Load load = scope.loadOfRows(tag, create.table(), create);
+    if (!isFree(create.table(), create.ifNotExists())) {
+      return new StatementResult.Done(tag);
+    }
+    List<TableRule> rules = isView ? viewOf(create, true) : List.of();
+    if (!create.withData()) {
+      create(load, create.table(), Planner.describe(create, scope, List.of()).columns(), rules);
+      return new StatementResult.Done(tag);
+    }
+    PlannedQuery query = scope.plan(create);
+    Table table = create(load, create.table(), query.columns(), rules);
+    return new StatementResult.Done("SELECT " + writes.appendAll(load, table, query, _ -> {}));
+  }
+
+  private List<TableRule> viewOf(Statement.CreateTableAs rows, boolean materialised) {
+    List<String> uses =
+        Planner.tablesOf(rows.query(), scope).stream()
+            .map(name -> scope.storedName(scope.table(name)))
+            .toList();
+    if (temporary && materialised) {
+      throw SqlException.unsupported("a temporary materialized view");
+    }
+    if (!temporary && uses.stream().anyMatch(name -> name.startsWith(Table.TEMPORARY))) {
+      throw SqlException.unsupported("a lasting view of a temporary table");
+    }
+    String query = Token.written(rows.query().tokens());
+    return List.of(new TableRule.View(query, uses, materialised, rows.withData()));
+  }
+
+  private boolean isTemporary(Table table) {
+    return !scope.storedName(table).equals(table.name());
+  }
+
+  private StatementResult createView(Statement.CreateView create) {
+    Load load = scope.transaction().load("CREATE VIEW");
+    String name = create.rows().table();
+    List<Column> columns = Planner.describe(create.rows(), scope, List.of()).columns();
+    List<TableRule> rules = viewOf(create.rows(), false);
+    if (create.orReplace() && scope.snapshot().table(name).isPresent()) {
+      Table old = ofKind("VIEW", name);
+      requireSameLife(old);
+      dependents.requireReplaceable(old, columns);
+      load.drop(old.id());
+    }
+    if (isFree(name, false)) {
+      create(load, name, columns, rules);
+    }
+    // This fails if the view now reads itself.
+    Planner.describe(create.rows(), scope, List.of());
+    return new StatementResult.Done("CREATE VIEW");
+  }
+
+  private StatementResult refresh(String name) {
+    Load load = scope.transaction().loadOfRows("REFRESH MATERIALIZED VIEW", name);
+    Table view = ofKind("MATERIALIZED VIEW", name);
+    PlannedQuery rows = scope.planRefresh(view);
+    load.truncate(view.id());
+    writes.appendAll(load, DmlStatements.fill(load, view), rows, _ -> {});
+    return new StatementResult.Done("REFRESH MATERIALIZED VIEW");
+  }
+
+  private StatementResult alter(Statement.AlterTable alter) {
+    Load load = scope.transaction().load("ALTER TABLE");
+    if (!alter.ifExists() || exists("TABLE", alter.table())) {
+      Table table = scope.writable(alter.table());
+      temporary = isTemporary(table);
+      TableBuilder draft = new TableBuilder(table);
+      alter.changes().forEach(change -> change.accept(draft));
+      dependents.requireUnaffected(table, draft::mayBreak);
+      if (!draft.table().name().equals(table.name())) {
+        isFree(draft.table().name(), false);
+      }
+      redefine(
+          draft.retypes() ? scope.transaction().loadOfRows(alter.tag(), alter.table()) : load,
+          table,
+          draft);
+    }
+    if (alter.answer() == null) {
+      return new StatementResult.Done(alter.tag());
+    }
+    Batch row = new Batch(1, List.of(Vector.of(Type.TEXT, alter.answer().text())));
+    return new StatementResult.Rows(
+        alter.answer().columns(), BatchSource.of(List.of(row)), false, _ -> alter.tag());
+  }
+
+  /** Segments never change, so new columns or types mean a copy that takes the table's place. */
+  private void redefine(Load load, Table table, TableBuilder draft) {
+    Table altered = draft.table();
+    Table holder = table;
+
+    if (draft.rewrites()) {
+      String copyName = table.name() + " (altered)";
+      holder = create(load, copyName, altered.columns(), List.of());
+      if (!draft.countsAnew()) {
+        sequences.take(holder.id(), 0, sequences.last(table.id()));
+      }
+      PlannedQuery copy = scope.plan(draft.copy(copyName));
+      if (!keepsEachRow(copy.plan())) {
+        throw SqlException.unsupported(
+            "a subquery, an aggregate or a set-returning function in ALTER TABLE");
+      }
+      writes.appendAll(load, holder.definedAs(altered), copy, _ -> {});
+      load.dropCopied(table.id());
+    } else if (!table.rules().containsAll(altered.rules(TableRule.Key.class))) {
+      load.noteChosenKeys(table.id());
+    }
+    requireValid(altered);
+    load.redefine(holder.definedAs(altered).named(storedName(altered.name())));
+  }
+
+  private static boolean keepsEachRow(Plan plan) {
+    return (plan instanceof Project || plan instanceof Sort)
+        ? keepsEachRow(plan.inputs().getFirst())
+        : plan instanceof Scan;
+  }
+
+  private StatementResult drop(Statement.DropTable drop) {
+    Load load = scope.transaction().load("DROP " + drop.kind());
+    List<Table> named =
+        drop.tables().stream()
+            .filter(name -> !drop.ifExists() || exists(drop.kind(), name))
+            .map(name -> ofKind(drop.kind(), name))
+            .toList();
+    dependents.droppedWith(named, drop.cascade()).forEach(load::drop);
+    return new StatementResult.Done("DROP " + drop.kind());
+  }
+
+  /** Only a unique index has left anything behind. */
+  private StatementResult dropIndexes(List<String> names) {
+    for (Table table : scope.snapshot().tables()) {
+      if (table.rules(TableRule.Key.class).stream().anyMatch(key -> names.contains(key.name()))) {
+        throw SqlException.unsupported(
+            "DROP INDEX of a key", "Use ALTER TABLE " + table.name() + " DROP CONSTRAINT.");
+      }
+    }
+    return new StatementResult.Done("DROP INDEX");
+  }
+
+  private Table ofKind(String kind, String name) {
+    Table table = scope.table(name);
+    if (!table
+        .view()
+        .map(view -> view.materialised() ? "MATERIALIZED VIEW" : "VIEW")
+        .orElse("TABLE")
+        .equals(kind)) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE,
+          "\"%s\" is not a %s".formatted(name, kind.toLowerCase(Locale.ROOT)));
+    }
+    return table;
+  }
+
+  private boolean exists(String kind, String name) {
+    boolean exists = scope.snapshot().table(name).isPresent();
+    if (!exists) {
+      client.notice(
+          Notice.of(
+              "%s \"%s\" does not exist, skipping".formatted(kind.toLowerCase(Locale.ROOT), name)));
+    }
+    return exists;
+  }
+
+  private boolean isFree(String name, boolean mayBeTaken) {
+    if (scope.snapshot().table(name).isEmpty()) {
+      return true;
+    }
+    requireSameLife(scope.table(name));
+    String taken = "relation \"" + name + "\" already exists";
+    if (!mayBeTaken) {
+      throw new SqlException(SqlState.DUPLICATE_TABLE, taken);
+    }
+    client.notice(Notice.of(taken + ", skipping"));
+    return false;
+  }
+
+  /** PostgreSQL would keep both, and what is meant for one must not be done to the other. */
+  private void requireSameLife(Table namesake) {
+    if (temporary != isTemporary(namesake)) {
+      throw SqlException.unsupported(
+          "a temporary and a lasting table that are both named \"" + namesake.name() + "\"");
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package org.geoquilt.session.query;
+
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.data.vector.RowNumbers;
+
+/** A position in a result that is read in steps. It reads ahead by less than one batch. */
+public final class Cursor implements AutoCloseable {
+  private final BatchSource source;
+  private Batch batch;
+  private int position;
+  private boolean exhausted;
+
+  public Cursor(BatchSource source) {
+    this.source = source;
+  }
+
+  /** The next rows, at most so many. The cursor moves as they are read, and stays open. */
+  public BatchSource next(long count) {
+    return new BatchSource() {
+      private long remaining = count;
+
+      @Override
+      public Batch next() {
+        Batch rows = remaining == 0 ? null : read(remaining);
+        remaining -= rows == null ? 0 : rows.size();
+        return rows;
+      }
+    };
+  }
+
+  private Batch read(long most) {
+    if (batch == null && !exhausted) {
+      batch = source.next();
+      position = 0;
+    }
+    if (batch == null) {
+      close();
+      return null;
+    }
+    int end = position + (int) Math.min(most, batch.size() - position);
+    Batch rows =
+        end - position == batch.size() ? batch : batch.take(RowNumbers.range(position, end));
+    position = end;
+    batch = end == batch.size() ? null : batch;
+    return rows;
+  }
+
+  @Override
+  public void close() {
+    batch = null;
+    exhausted = true;
+    source.close();
+  }
+}

@@ -1,0 +1,117 @@
+package org.geoquilt.session.query;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.session.state.SessionMemory;
+import org.geoquilt.session.statement.StatementContext;
+import org.geoquilt.session.statement.StatementResult;
+import org.geoquilt.sql.planner.PlannedQuery;
+import org.geoquilt.sql.statement.Statement;
+
+/**
+ * A session's cursors. DECLARE fixes a cursor's snapshot, but nothing runs until a row is asked.
+ */
+public final class Cursors {
+  private static final int MAX_CURSORS = 100;
+
+  /** How long a cursor lives. */
+  private enum Life {
+    TRANSACTION,
+    /** Declared WITH HOLD in a transaction that has yet to commit. */
+    HELD_IF_COMMITTED,
+    HELD
+  }
+
+  private record Declared(Cursor cursor, List<Column> columns, boolean binary, Life life) {}
+
+  private final Map<String, Declared> open = new HashMap<>();
+
+  private final SessionMemory allowance;
+
+  public Cursors(SessionMemory allowance) {
+    this.allowance = allowance;
+  }
+
+  public StatementResult declare(Statement.Declare declare, StatementContext scope) {
+    if (open.containsKey(declare.cursor())) {
+      throw new SqlException(
+          SqlState.DUPLICATE_CURSOR, "cursor \"" + declare.cursor() + "\" already exists");
+    }
+    if (open.size() >= MAX_CURSORS) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED, "more than " + MAX_CURSORS + " cursors are open");
+    }
+    if (declare.withHold() && scope.transaction().hasOwnSnapshot()) {
+      throw SqlException.unsupported("WITH HOLD after a write, or under REPEATABLE READ,");
+    }
+    PlannedQuery query = scope.plan(declare);
+    Life life = declare.withHold() ? Life.HELD_IF_COMMITTED : Life.TRANSACTION;
+    Cursor cursor = new Cursor(scope.start(query.plan()));
+    open.put(declare.cursor(), new Declared(cursor, query.columns(), declare.binary(), life));
+    keep(declare, cursor);
+    return new StatementResult.Done("DECLARE CURSOR");
+  }
+
+  private void keep(Statement.Declare declare, Cursor cursor) {
+    try {
+      allowance.keep(cursor, SessionMemory.sizeOf(declare));
+    } catch (SqlException refused) {
+      close(declare.cursor());
+      throw refused;
+    }
+  }
+
+  public StatementResult fetch(Statement.Fetch fetch) {
+    Declared declared = named(fetch.cursor());
+    BatchSource rows = declared.cursor().next(fetch.count());
+    if (!fetch.move()) {
+      return new StatementResult.Rows(
+          declared.columns(), rows, declared.binary(), n -> "FETCH " + n);
+    }
+    long moved = 0;
+    for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
+      moved += batch.size();
+    }
+    return new StatementResult.Done("MOVE " + moved);
+  }
+
+  public List<Column> columns(String name) {
+    return named(name).columns();
+  }
+
+  /** Closes one cursor, or all if the name is null. */
+  public void close(String name) {
+    for (String each : name == null ? List.copyOf(open.keySet()) : List.of(name)) {
+      named(each).cursor().close();
+      allowance.release(open.remove(each).cursor());
+    }
+  }
+
+  public void endTransaction(boolean committed) {
+    Map.copyOf(open)
+        .forEach(
+            (name, each) -> {
+              if (each.life() == Life.HELD_IF_COMMITTED && committed) {
+                open.put(
+                    name, new Declared(each.cursor(), each.columns(), each.binary(), Life.HELD));
+              } else if (each.life() != Life.HELD) {
+                close(name);
+              }
+            });
+  }
+
+  private Declared named(String name) {
+    Declared declared = open.get(name);
+    if (declared == null) {
+      throw new SqlException(
+          SqlState.INVALID_CURSOR_NAME, "cursor \"" + name + "\" does not exist");
+    }
+    return declared;
+  }
+}

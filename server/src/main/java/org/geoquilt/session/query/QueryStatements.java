@@ -1,0 +1,76 @@
+package org.geoquilt.session.query;
+
+import java.util.List;
+import org.geoquilt.cluster.gateway.Query;
+import org.geoquilt.cluster.gateway.QueryDriver;
+import org.geoquilt.data.format.copy.CopyWriter;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.session.state.Setting;
+import org.geoquilt.session.state.Settings;
+import org.geoquilt.session.statement.LazySource;
+import org.geoquilt.session.statement.StatementContext;
+import org.geoquilt.session.statement.StatementResult;
+import org.geoquilt.sql.planner.PlannedQuery;
+import org.geoquilt.sql.statement.Statement;
+
+/** The statements that give rows and change nothing. */
+public final class QueryStatements {
+  public static final List<Column> EXPLAIN_COLUMNS = List.of(new Column("QUERY PLAN", Type.TEXT));
+
+  private QueryStatements() {}
+
+  public static StatementResult query(Statement.Query statement, StatementContext scope) {
+    PlannedQuery query = scope.plan(statement);
+    return new StatementResult.Rows(
+        query.columns(), scope.start(query.plan()), false, n -> "SELECT " + n);
+  }
+
+  public static StatementResult copy(Statement.CopyTo copy, StatementContext scope) {
+    PlannedQuery query = scope.plan(copy);
+    CopyWriter writer = new CopyWriter(copy.options(), query.columns());
+    return new StatementResult.CopyOut(writer, scope.start(query.plan()));
+  }
+
+  public static StatementResult explain(
+      Statement.Explain explain, StatementContext scope, QueryDriver driver) {
+    if (explain.analyze() && !(explain.statement() instanceof Statement.Query)) {
+      throw SqlException.unsupported("EXPLAIN ANALYZE of anything but a query");
+    }
+    Plan plan = scope.plan(explain.statement()).plan();
+    BatchSource lines;
+    if (explain.analyze()) {
+      Query query = scope.start(plan);
+      lines = new LazySource(() -> lines(driver.analyze(query)), query::close);
+    } else {
+      lines = lines(driver.explain(scope.request(plan)));
+    }
+    return new StatementResult.Rows(EXPLAIN_COLUMNS, lines, false, _ -> "EXPLAIN");
+  }
+
+  public static StatementResult.Rows show(Statement.Show show, Settings settings) {
+    List<Column> columns;
+    List<Object[]> rows;
+    if (show.name().equals("all")) {
+      columns = List.of(new Column("name", Type.TEXT), new Column("setting", Type.TEXT));
+      rows = settings.view().rows().get().toList();
+    } else {
+      Setting known = Setting.KNOWN.get(show.name());
+      columns = List.of(new Column(known == null ? show.name() : known.name(), Type.TEXT));
+      String value = settings.get(show.name());
+      rows = List.<Object[]>of(new Object[] {value});
+    }
+    Batch batch = Batch.ofRows(columns.stream().map(Column::type).toList(), rows);
+    return new StatementResult.Rows(columns, BatchSource.of(List.of(batch)), false, _ -> "SHOW");
+  }
+
+  private static BatchSource lines(List<String> lines) {
+    return BatchSource.of(
+        List.of(new Batch(lines.size(), List.of(Vector.of(Type.TEXT, lines.toArray())))));
+  }
+}

@@ -1,0 +1,288 @@
+package org.geoquilt.session.statement;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.geoquilt.catalog.Role;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.cluster.gateway.Query;
+import org.geoquilt.cluster.gateway.QueryRequest;
+import org.geoquilt.cluster.gateway.QueryStatus;
+import org.geoquilt.cluster.write.Load;
+import org.geoquilt.data.format.TextFormat;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.metadata.SnapshotPin;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.Scan;
+import org.geoquilt.security.User;
+import org.geoquilt.session.Command;
+import org.geoquilt.session.state.Cancellation;
+import org.geoquilt.session.state.GatewayServices;
+import org.geoquilt.session.state.Setting;
+import org.geoquilt.session.state.Settings;
+import org.geoquilt.session.state.TemporaryTables;
+import org.geoquilt.session.state.Transaction;
+import org.geoquilt.session.system.SchemaDump;
+import org.geoquilt.session.system.SessionFunctions;
+import org.geoquilt.session.system.SystemCatalog;
+import org.geoquilt.session.system.SystemTables;
+import org.geoquilt.session.system.SystemView;
+import org.geoquilt.sql.lexer.Token;
+import org.geoquilt.sql.planner.NameEnvironment;
+import org.geoquilt.sql.planner.PlannedQuery;
+import org.geoquilt.sql.planner.Planner;
+import org.geoquilt.sql.planner.VirtualTable;
+import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.tiling.Layout;
+
+/**
+ * What one statement sees. It pins at most one snapshot, and only when a table is named, so that
+ * {@code SELECT 1} and the system tables still answer when the catalog does not.
+ */
+public final class StatementContext implements NameEnvironment, AutoCloseable {
+  private static final Snapshot NO_TABLES = new Snapshot(0, List.of(), Layout.UNPLACED);
+
+  /** The system tables that show an administrator more than others. */
+  private static final Set<String> PRIVILEGED = Set.of("system.definitions", "system.queries");
+
+  private final GatewayServices services;
+  private final Settings settings;
+  private final Cancellation interruption;
+  private final Transaction transaction;
+  private final TemporaryTables temporaries;
+  private final String text;
+  private final List<Expr.Constant> parameters;
+  private SnapshotPin pin;
+  private SystemCatalog database;
+  private boolean refreshing;
+
+  public StatementContext(
+      GatewayServices services,
+      Settings settings,
+      Cancellation interruption,
+      Transaction transaction,
+      TemporaryTables temporaries,
+      String text,
+      List<Expr.Constant> parameters) {
+    this.services = services;
+    this.settings = settings;
+    this.interruption = interruption;
+    this.transaction = transaction;
+    this.temporaries = temporaries;
+    this.text = text;
+    this.parameters = parameters;
+  }
+
+  public Transaction transaction() {
+    return transaction;
+  }
+
+  @Override
+  public Snapshot snapshot() {
+    if (transaction.hasOwnSnapshot()) {
+      return temporaries.named(transaction.definitions());
+    }
+    if (pin == null) {
+      pin = transaction.access().pin();
+    }
+    return temporaries.named(pin.snapshot());
+  }
+
+  public TemporaryTables temporaries() {
+    return temporaries;
+  }
+
+  /** The name that all sessions know it by, which for a temporary table is not this session's. */
+  public String storedName(Table table) {
+    return transaction.definitions().table(table.id()).orElseThrow().name();
+  }
+
+  /** A table, and not a view. */
+  public Table writable(String name) {
+    Table table = table(name);
+    if (table.view().isPresent()) {
+      throw SqlException.unsupported("changing the view \"" + name + "\"");
+    }
+    return table;
+  }
+
+  public Table table(String name) {
+    return snapshot().requireTable(name);
+  }
+
+  @Override
+  public Optional<VirtualTable> virtualTable(String schema, String name) {
+    if (refreshing && PRIVILEGED.contains(schema + "." + name)) {
+      throw SqlException.unsupported("refreshing a view that reads " + schema + "." + name);
+    }
+    return database().view(schema, name);
+  }
+
+  @Override
+  public Optional<Expr> call(String function, List<Expr> arguments) {
+    return new SessionFunctions(settings, transaction)
+        .call(function, arguments)
+        .or(() -> database().call(function, arguments));
+  }
+
+  private SystemCatalog database() {
+    if (database == null) {
+      List<SystemView> own =
+          new ArrayList<>(new SystemTables(services, transaction.access()).views());
+      own.add(settings.view());
+      own.addAll(
+          new SchemaDump(
+                  this::snapshot,
+                  services.catalog().sequences(),
+                  this::visibleUsers,
+                  this::columnsOf)
+              .views());
+      database =
+          new SystemCatalog(
+              settings.database(),
+              transaction.access().name(),
+              services.catalog().users().known(),
+              this::snapshot,
+              own);
+    }
+    return database;
+  }
+
+  private List<Column> columnsOf(String query) {
+    Statement.Query parsed = (Statement.Query) Command.parse(query).getFirst().statement();
+    return Planner.describe(parsed, this, List.of()).columns();
+  }
+
+  private List<User> visibleUsers() {
+    return transaction.access().holds(Role.ADMINISTRATOR)
+        ? services.catalog().users().known().users()
+        : List.of();
+  }
+
+  public PlannedQuery plan(Statement.Plannable statement) {
+    return Planner.plan(statement, this, parameters);
+  }
+
+  /** The load, for a statement that changes a table's rows as its query says. */
+  public Load loadOfRows(String command, String table, Statement.Plannable statement) {
+    List<String> words =
+        new ArrayList<>(List.of(command, table, Token.written(statement.query().tokens())));
+    for (Expr.Constant parameter : parameters) {
+      words.add(
+          parameter.value() == null ? null : TextFormat.print(parameter.type(), parameter.value()));
+    }
+    transaction.sign(
+        switch (statement) {
+          case Statement.Insert insert -> {
+            words.addAll(insert.columns());
+            yield signature -> signature.plusStatement(words);
+          }
+          case Statement.CreateTableAs create -> {
+            words.addAll(create.columns());
+            yield signature -> signature.plusStatement(words);
+          }
+          case Statement.Update update -> {
+            words.addAll(update.columns());
+            yield signature -> signature.thenStatement(words);
+          }
+          default -> signature -> signature.thenStatement(words);
+        });
+    return transaction.loadOfRows(command, table);
+  }
+
+  /** Anybody may have written the view, so it must not store what only this user may see. */
+  public PlannedQuery planRefresh(Table view) {
+    refreshing = true;
+    return Planner.planView(view, this);
+  }
+
+  public QueryRequest request(Plan plan) {
+    Snapshot snapshot = pin == null ? NO_TABLES : pin.snapshot();
+    if (transaction.hasOwnSnapshot() && scans(plan)) {
+      snapshot = transaction.contents();
+    }
+    return new QueryRequest(
+        plan, snapshot, transaction.access().name(), settings.get(Setting.APPLICATION_NAME), text);
+  }
+
+  private static boolean scans(Plan plan) {
+    return plan instanceof Scan || plan.inputs().stream().anyMatch(StatementContext::scans);
+  }
+
+  @Override
+  public BatchSource run(Plan plan) {
+    interruption.check();
+    Query query = services.driver().start(request(plan));
+    return new PinnedQuery(query, null, interruption.listen(query::cancel));
+  }
+
+  /** The plan's rows. They take over this scope's pin, and so may outlive it. */
+  public Query start(Plan plan) {
+    Query query = services.driver().start(request(plan));
+    Query running = new PinnedQuery(query, pin, interruption.listen(query::cancel));
+    pin = null;
+    return running;
+  }
+
+  @Override
+  public void close() {
+    if (pin != null) {
+      pin.close();
+      pin = null;
+    }
+  }
+
+  /** The pin is null if the query needs none of its own. */
+  private static final class PinnedQuery implements Query {
+    private final Query query;
+    private final Runnable stopListening;
+    private SnapshotPin pin;
+
+    PinnedQuery(Query query, SnapshotPin pin, Runnable stopListening) {
+      this.query = query;
+      this.pin = pin;
+      this.stopListening = stopListening;
+    }
+
+    @Override
+    public Batch next() {
+      return query.next();
+    }
+
+    @Override
+    public void cancel(SqlException reason) {
+      query.cancel(reason);
+    }
+
+    @Override
+    public List<String> explain() {
+      return query.explain();
+    }
+
+    @Override
+    public QueryStatus status() {
+      return query.status();
+    }
+
+    @Override
+    public Map<String, Long> workerCpuNanos() {
+      return query.workerCpuNanos();
+    }
+
+    @Override
+    public void close() {
+      try (SnapshotPin _ = pin) {
+        pin = null;
+        stopListening.run();
+        query.close();
+      }
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package org.geoquilt.session.system;
+
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Optional;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.expression.ir.Expr.Constant;
+import org.geoquilt.session.state.Setting;
+import org.geoquilt.session.state.Settings;
+import org.geoquilt.session.state.Transaction;
+
+/** Functions of the session. They become constants while planning, so every task sees one value. */
+public record SessionFunctions(Settings settings, Transaction transaction) {
+  public Optional<Expr> call(String function, List<Expr> arguments) {
+    if (arguments.isEmpty()) {
+      return Optional.ofNullable(withoutArguments(function));
+    }
+    return Optional.ofNullable(
+        switch (function) {
+          case "current_setting" -> currentSetting(arguments);
+          case "set_config" -> arguments.size() == 3 ? setConfig(arguments) : null;
+          case "current_schemas" ->
+              new Constant(
+                  isTrue(arguments.getFirst())
+                      ? List.of("pg_catalog", "public")
+                      : List.of("public"),
+                  Type.TEXT_ARRAY);
+          default -> null;
+        });
+  }
+
+  private Expr withoutArguments(String function) {
+    Instant now = transaction.started();
+    return switch (function) {
+      case "now", "current_timestamp", "transaction_timestamp" -> time(now, Type.TIMESTAMPTZ);
+      case "statement_timestamp", "clock_timestamp" -> time(Instant.now(), Type.TIMESTAMPTZ);
+      case "localtimestamp" -> time(now, Type.TIMESTAMP);
+      case "current_date" ->
+          new Constant(LocalDate.ofInstant(now, ZoneOffset.UTC).toEpochDay(), Type.DATE);
+      case "current_user", "session_user", "current_role", "user" ->
+          new Constant(settings.get(Setting.USER), Type.NAME);
+      case "current_database", "current_catalog" -> new Constant(settings.database(), Type.NAME);
+      case "current_schema" -> new Constant("public", Type.NAME);
+      case "pg_client_encoding" -> new Constant("UTF8", Type.NAME);
+      case "pg_is_in_recovery" -> new Constant(0L, Type.BOOLEAN);
+      case "version" ->
+          new Constant("PostgreSQL " + Setting.SERVER_VERSION + " (Geoquilt)", Type.TEXT);
+      default -> null;
+    };
+  }
+
+  private Expr currentSetting(List<Expr> arguments) {
+    try {
+      return new Constant(settings.get(text(arguments.getFirst())), Type.TEXT);
+    } catch (SqlException error) {
+      if (error.state() == SqlState.UNDEFINED_OBJECT
+          && arguments.size() > 1
+          && isTrue(arguments.get(1))) {
+        return new Constant(null, Type.TEXT);
+      }
+      throw error;
+    }
+  }
+
+  /** It takes effect when the statement is planned, however many rows the statement has. */
+  private Expr setConfig(List<Expr> arguments) {
+    String name = text(arguments.getFirst());
+    settings.set(name, text(arguments.get(1)), isTrue(arguments.get(2)));
+    return new Constant(settings.get(name), Type.TEXT);
+  }
+
+  private static Constant time(Instant instant, Type type) {
+    return new Constant(ChronoUnit.MICROS.between(Instant.EPOCH, instant), type);
+  }
+
+  private static String text(Expr argument) {
+    return (String) constant(argument, Type.TEXT);
+  }
+
+  private static boolean isTrue(Expr argument) {
+    return constant(argument, Type.BOOLEAN).equals(1L);
+  }
+
+  private static Object constant(Expr argument, Type type) {
+    if (Functions.coerce(argument, type) instanceof Constant constant && constant.value() != null) {
+      return constant.value();
+    }
+    throw SqlException.unsupported("a session function of anything but constants");
+  }
+}

@@ -1,0 +1,155 @@
+package org.geoquilt.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.stream.Stream;
+import org.geoquilt.node.TestCluster;
+import org.geoquilt.session.state.SessionMemory;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a user can try with SQL alone. Each gets an error, and the connection goes on. */
+class HostileSqlTest {
+  private static final TestCluster CLUSTER = new TestCluster(2);
+  private static final int DEEP = 100_000;
+  private static final String TRANSFORM =
+      "SELECT ST_Transform('SRID=4326;POINT(1 2)'::geometry, '+proj=longlat +ellps=clrk66 %s')";
+
+  /** Even an administrator is kept from the server's files. */
+  private static SqlClient analyst;
+
+  @BeforeAll
+  static void start() throws SQLException {
+    analyst = new SqlClient(CLUSTER.connect());
+    analyst.createNumbers();
+  }
+
+  @AfterAll
+  static void stop() throws SQLException {
+    analyst.close();
+    CLUSTER.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "COPY numbers FROM '/etc/passwd'",
+        "COPY numbers TO '/tmp/numbers'",
+        "COPY numbers FROM PROGRAM 'id'",
+        "COPY (SELECT 1) TO PROGRAM 'id'",
+        "SELECT pg_read_file('/etc/passwd')",
+        "SELECT lo_import('/etc/passwd')",
+        "SELECT * FROM pg_ls_dir('/')",
+        "SELECT * FROM pg_authid",
+        "LOAD '/lib/libc.so'",
+        "DO 'begin end'",
+        "CREATE EXTENSION file_fdw",
+        "CREATE FUNCTION f AS 'java.lang.System.exit' USING JAR 'file:/x.jar'",
+        "CREATE FOREIGN SCHEMA s LIBRARY 'org.apache.calcite.adapter.jdbc.JdbcSchema$Factory'",
+        "SELECT java.lang.Runtime.getRuntime()",
+        "SELECT \"java.lang.System\".\"getProperty\"('user.home')",
+        "CALL java.lang.System.exit(1)",
+        "SELECT NEW java.io.File('/')",
+        "SELECT CAST(1 AS \"JavaType(class java.io.File)\")",
+        "SELECT * FROM metadata.tables",
+        "SELECT extractvalue('<!DOCTYPE a [<!ENTITY e SYSTEM \"file:/etc/passwd\">]><a>&e;</a>', '/a')",
+        "SELECT xmltransform('<a/>', '<xsl:stylesheet/>')",
+        "SELECT json_value('{}', '$')",
+        "SELECT system_user()",
+        "SET model = 'inline:{}'",
+        "ALTER SYSTEM SET fun = 'all'"
+      })
+  void noStatementReachesAFileOrAClass(String sql) {
+    assertThat(analyst.failure(sql)).matches("0A000|42...|3F000");
+  }
+
+  /** The answer must not even tell whether the file exists. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "+nadgrids=/etc/passwd",
+        "+nadgrids=/none",
+        "nadgrids=@null,/etc/passwd",
+        "+nadgrids=log",
+        "+init=/etc/passwd:root",
+        "+geoidgrids=x",
+        "+units=m\t+nadgrids=log"
+      })
+  void aProjectionNamesNoFile(String parameter) throws SQLException {
+    assertThat(analyst.failure(TRANSFORM.formatted(parameter))).isEqualTo("0A000");
+    assertThat(analyst.run(TRANSFORM.formatted("+towgs84=-8,160,176 +no_defs"))).hasSize(1);
+  }
+
+  static Stream<Arguments> monsters() {
+    String json = "SELECT ST_GeomFromGeoJSON('%s')";
+    return Stream.of(
+        Arguments.of("54001", "SELECT " + "(".repeat(DEEP) + "1" + ")".repeat(DEEP)),
+        Arguments.of("54001", "SELECT 1" + "+1".repeat(DEEP)),
+        Arguments.of("54001", "SELECT 1" + " UNION SELECT 1".repeat(DEEP)),
+        Arguments.of(
+            "54001", "SELECT " + "nullif(".repeat(40) + "n" + ", 1)".repeat(40) + " FROM numbers"),
+        Arguments.of("22P02", "SELECT '" + "GEOMETRYCOLLECTION(".repeat(DEEP) + "'::geometry"),
+        Arguments.of("22P03", "SELECT '" + "010700000001000000".repeat(DEEP) + "'::geometry"),
+        Arguments.of("22P03", "SELECT '0102000000ffffff7f'::geometry"),
+        Arguments.of("22023", json.formatted("{\"coordinates\":" + "[".repeat(DEEP))),
+        Arguments.of(
+            "22023",
+            json.formatted(
+                "{\"type\":\"Geometry\\u0043ollection\",\"geometries\":[".repeat(500)
+                    + "]}".repeat(500))),
+        Arguments.of("54000", "SET application_name = '" + "a".repeat(DEEP) + "'"));
+  }
+
+  @ParameterizedTest(name = "{index}: {0}")
+  @MethodSource("monsters")
+  void whatIsHugeOrDeepIsRefused(String state, String sql) throws SQLException {
+    assertThat(analyst.failure(sql)).isEqualTo(state);
+    assertThat(analyst.run("SELECT count(*) FROM numbers")).containsExactly("20000");
+  }
+
+  @Test
+  void planningThatWouldNeverEndCanBeStopped() throws SQLException {
+    try (SqlClient impatient = new SqlClient(CLUSTER.connect())) {
+      impatient.run("SET statement_timeout = 300");
+      assertThat(
+              impatient.failure(
+                  "SELECT "
+                      + "(SELECT max(n + ".repeat(30)
+                      + "n"
+                      + ") FROM numbers WHERE n < o.n)".repeat(30)
+                      + " FROM numbers o"))
+          .isEqualTo("57014");
+      assertThat(impatient.failure("SELECT repeat('a', 9000000) LIKE repeat('%a', 2000) || 'b'"))
+          .isEqualTo("57014");
+    }
+  }
+
+  @Test
+  void aUserWhoKeepsTooMuchRunsOutAlone() throws SQLException {
+    analyst.run("CREATE USER hoarder PASSWORD 'h' IN ROLE reader");
+    String large = "SELECT length('" + "a".repeat(300_000) + "')";
+    try (SessionMemory elsewhere = new SessionMemory("hoarder");
+        SqlClient hoarder =
+            new SqlClient(
+                DriverManager.getConnection(
+                    CLUSTER.url(1).replaceFirst("\\?.*", ""), "hoarder", "h"))) {
+      elsewhere.keep(this, Runtime.getRuntime().maxMemory() / 4 - 1_100_000);
+      for (int round = 0; round < 10; round++) {
+        assertThat(hoarder.run(large)).containsExactly("300000");
+      }
+      hoarder.run("DECLARE a CURSOR WITH HOLD FOR " + large);
+      hoarder.run("DECLARE b CURSOR WITH HOLD FOR " + large);
+      assertThat(hoarder.failure(large)).isEqualTo("53200");
+      assertThat(analyst.run(large)).containsExactly("300000");
+      hoarder.run("CLOSE ALL");
+      assertThat(hoarder.run(large)).containsExactly("300000");
+    }
+  }
+}
