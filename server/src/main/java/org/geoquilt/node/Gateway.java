@@ -19,7 +19,7 @@ import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.pgwire.PgServer;
 import org.geoquilt.security.Certificates;
 import org.geoquilt.session.state.GatewayServices;
-import org.geoquilt.sql.planner.Planner;
+import org.geoquilt.sql.planner.PlannerWarmUp;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,7 +51,7 @@ public final class Gateway {
         .name("warm-up")
         .start(
             () -> {
-              Planner.warmUp();
+              PlannerWarmUp.run();
               JitWarmUp.planTasks();
             });
     Catalog catalog = node.catalog();

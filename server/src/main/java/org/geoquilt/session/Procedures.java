@@ -16,11 +16,11 @@ import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.sql.statement.Statement;
 
 /** What CALL can run. Cancelling one stops the wait for it; the controller's work goes on. */
-public record Procedures(GatewayServices services, Settings settings, Runnable checkpoint) {
+record Procedures(GatewayServices services, Settings settings, Runnable checkpoint) {
   private static final double GREATEST_NUMBER = 1e9;
   private static final int MEBIBYTE = 1 << 20;
 
-  public void call(Statement.Call call, StatementContext scope, boolean inBlock) {
+  void call(Statement.Call call, StatementContext scope, boolean inBlock) {
     Transaction transaction = scope.transaction();
     transaction.access().confirm();
     ControlClient control = services.control();

@@ -180,7 +180,8 @@ public final class Session implements AutoCloseable {
       case Statement.Explain explain -> QueryStatements.explain(explain, scope, services.driver());
       case Statement.Show show -> QueryStatements.show(show, settings);
       case Statement.Definition definition ->
-          new DdlStatements(scope, writes, services.catalog().sequences(), client).run(definition);
+          new DdlStatements(scope, writes, services.catalog().sequences(), client::notice)
+              .run(definition);
       case Statement.Update update -> writes.update(update);
       case Statement.SetCounter set -> {
         writes.setCounter(set).ifPresent(client::notice);

@@ -151,7 +151,7 @@ class PlannerTest {
   void plansAlikeOnManyThreads() {
     String sql =
         "SELECT k, count(*) FROM a JOIN b USING (k) WHERE v IN (SELECT k FROM c) GROUP BY 1";
-    Planner.warmUp();
+    PlannerWarmUp.run();
     assertThat(IntStream.range(0, 200).parallel().mapToObj(_ -> plan(sql))).containsOnly(plan(sql));
   }
 

@@ -59,7 +59,7 @@ final class AggregateLevels {
     }
   }
 
-  AggregateLevels(NodeFactory nodes, Map<TableName, RelationalAlgebra.Source> sources) {
+  AggregateLevels(NodeFactory nodes, Map<TableName, SourceTable> sources) {
     this.nodes = nodes;
     sources.forEach((name, source) -> tables.put(name.key(), source.columns()));
   }

@@ -33,7 +33,7 @@ record OuterNames(SqlValidatorScope scope) {
     }
     SqlValidatorNamespace source = scope.getValidator().getNamespace(renaming.getFrom());
     return Optional.ofNullable(source.getTable())
-        .filter(table -> !table.unwrap(RelationalAlgebra.UntypedTable.class).source.recursive())
+        .filter(table -> !table.unwrap(UntypedTable.class).source.recursive())
         .map(table -> table.getRowType().getFieldNames());
   }
 

@@ -1,6 +1,5 @@
 package org.geoquilt.sql.analyzer;
 
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.apache.calcite.config.CalciteConnectionConfig;
@@ -10,16 +9,13 @@ import org.apache.calcite.plan.hep.HepPlanner;
 import org.apache.calcite.plan.hep.HepProgram;
 import org.apache.calcite.prepare.CalciteCatalogReader;
 import org.apache.calcite.rel.RelNode;
-import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rel.type.RelDataTypeFactory;
 import org.apache.calcite.rel.type.RelDataTypeSystem;
 import org.apache.calcite.rex.RexBuilder;
 import org.apache.calcite.runtime.CalciteException;
-import org.apache.calcite.schema.impl.AbstractTable;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.type.SqlTypeFactoryImpl;
 import org.geoquilt.sql.tree.NodeFactory;
-import org.geoquilt.sql.tree.OpaqueOperator;
 import org.geoquilt.sql.tree.TableName;
 
 /** A query as Calcite's relational operators, and the names of its columns. */
@@ -29,18 +25,12 @@ public record RelationalAlgebra(RelNode root, List<String> names) {
   private static final HepProgram NO_RULES = HepProgram.builder().build();
 
   /**
-   * The names of a table's columns, and of those in its primary key if it has one. It may hold the
-   * rows of a recursive query.
-   */
-  public record Source(List<String> columns, List<String> key, boolean recursive) {}
-
-  /**
    * Validates and converts a query, whose tree is changed on the way.
    *
    * @param tables each table that the query may name
    */
   public static RelationalAlgebra of(
-      SqlNode query, NodeFactory nodes, Map<TableName, Source> tables) {
+      SqlNode query, NodeFactory nodes, Map<TableName, SourceTable> tables) {
     CalciteSchema schema = CalciteSchema.createRootSchema(false, false);
     tables.forEach((name, source) -> schema.add(name.key(), new UntypedTable(source)));
     CalciteCatalogReader catalog =
@@ -59,21 +49,6 @@ public record RelationalAlgebra(RelNode root, List<String> names) {
       // Calcite throws this even with assertions off. It must end the statement, not the
       // connection.
       throw new IllegalStateException("Calcite could not convert the query", e);
-    }
-  }
-
-  static final class UntypedTable extends AbstractTable {
-    final Source source;
-
-    UntypedTable(Source source) {
-      this.source = source;
-    }
-
-    @Override
-    public RelDataType getRowType(RelDataTypeFactory types) {
-      return types.createStructType(
-          Collections.nCopies(source.columns().size(), OpaqueOperator.valueType(types)),
-          source.columns());
     }
   }
 }

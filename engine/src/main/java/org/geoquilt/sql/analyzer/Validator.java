@@ -33,7 +33,7 @@ final class Validator extends SqlValidatorImpl {
       SqlValidatorCatalogReader catalog,
       RelDataTypeFactory types,
       NodeFactory nodes,
-      Map<TableName, RelationalAlgebra.Source> tables) {
+      Map<TableName, SourceTable> tables) {
     super(SqlStdOperatorTable.instance(), catalog, types, CONFIG);
     columns = new FromColumns(this, nodes);
     keys = new FunctionalDependency(this, tables);

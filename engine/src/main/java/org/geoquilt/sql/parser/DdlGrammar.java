@@ -1,10 +1,8 @@
 package org.geoquilt.sql.parser;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -14,8 +12,7 @@ import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.tree.TableName;
 
 /** CREATE, DROP, TRUNCATE and maintenance. A constraint that is not enforced is refused. */
-public final class DdlGrammar {
-  private static final int MAX_COLUMNS = 1600;
+final class DdlGrammar {
 
   private DdlGrammar() {}
 
@@ -126,21 +123,6 @@ public final class DdlGrammar {
       tokens.skip();
     }
     return new Statement.CreateTable(table, ifNotExists, definition.columns(), definition.rules());
-  }
-
-  /** Checks that these can be the columns of one table. */
-  public static void checkColumns(List<String> names) {
-    if (names.size() > MAX_COLUMNS) {
-      throw new SqlException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED, "tables can have at most " + MAX_COLUMNS + " columns");
-    }
-    Set<String> seen = new HashSet<>();
-    for (String name : names) {
-      if (!seen.add(name)) {
-        throw new SqlException(
-            SqlState.DUPLICATE_COLUMN, "column \"" + name + "\" specified more than once");
-      }
-    }
   }
 
   /** Every table is already ordered by place, and no other index is built. */

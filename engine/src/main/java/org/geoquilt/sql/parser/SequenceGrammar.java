@@ -16,7 +16,7 @@ import org.geoquilt.sql.tree.TableName;
  * There are no sequences apart from tables. What dumps and GDAL say about the sequence of a serial
  * column is understood, if it has the name that PostgreSQL gives it, and all else is refused.
  */
-public final class SequenceGrammar {
+final class SequenceGrammar {
   private static final Pattern UNUSUAL_OPTION =
       Pattern.compile(
           "\\b(start|increment|minvalue)( with| by)? (\\+ )?(-|[02-9]|1\\d)"
@@ -40,11 +40,6 @@ public final class SequenceGrammar {
       Pattern.compile("nextval \\( '([^']*)'(?: :: regclass)? \\)");
 
   private SequenceGrammar() {}
-
-  /** What PostgreSQL calls the sequence of a serial column. */
-  public static String nameOf(String table, String column) {
-    return table + "_" + column + "_seq";
-  }
 
   /** CREATE SEQUENCE or ALTER SEQUENCE. */
   static Statement definition(String tag, Tokens tokens) {
@@ -93,13 +88,14 @@ public final class SequenceGrammar {
 
   private static boolean readsOwnColumn(Matcher call) {
     return call.matches()
-        && sequence(call).equals(nameOf(name(call.group("from")), name(call.group("of"))));
+        && sequence(call)
+            .equals(TableBuilder.sequenceName(name(call.group("from")), name(call.group("of"))));
   }
 
   private static String sequence(Matcher call) {
     return call.group("sequence") != null
         ? name(call.group("sequence"))
-        : nameOf(name(call.group("table")), call.group("column"));
+        : TableBuilder.sequenceName(name(call.group("table")), call.group("column"));
   }
 
   private static String name(String written) {

@@ -4,17 +4,20 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import org.geoquilt.data.format.Quoting;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.runtime.HeapGuard;
 import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.lexer.Token.Kind;
 import org.geoquilt.sql.lexer.Tokens;
-import org.geoquilt.sql.planner.Planner;
 import org.geoquilt.sql.statement.Statement;
 
 /** Reads SQL text. It checks syntax only, so a statement may use what an earlier one creates. */
 public final class StatementParser {
+  /** What parsing or planning a statement takes, at most. */
+  public static final long BYTES_PER_TOKEN = 600;
+
   private static final Set<String> ONLY_IN_POSTGRESQL =
       Set.of(
           "merge",
@@ -48,9 +51,15 @@ public final class StatementParser {
     return statements;
   }
 
+  /** The statement that deletes every row of a table. */
+  public static Statement.Delete deleteAll(String table) {
+    return DmlGrammar.delete(
+        List.of(), new Tokens(Lexer.tokens("DELETE FROM public." + Quoting.name(table))));
+  }
+
   private static Statement inRoom(List<Token> tokens) {
     try (HeapGuard guard = new HeapGuard()) {
-      guard.expect(Planner.BYTES_PER_TOKEN * tokens.size());
+      guard.expect(BYTES_PER_TOKEN * tokens.size());
       return whole(new Tokens(tokens));
     }
   }

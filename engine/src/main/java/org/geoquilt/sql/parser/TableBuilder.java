@@ -17,10 +17,13 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.sql.statement.TableEditor;
 import org.geoquilt.sql.tree.ColumnNames;
 
 /** A table's definition while the clauses of CREATE TABLE or ALTER TABLE are applied to it. */
-public final class TableBuilder {
+public final class TableBuilder implements TableEditor {
+  private static final int MAX_COLUMNS = 1600;
+
   private final List<Column> columns;
   private final TableRulesBuilder rules;
   private String name;
@@ -62,12 +65,32 @@ public final class TableBuilder {
     return draft.table();
   }
 
+  /** Checks that these can be the columns of one table. */
+  public static void checkColumns(List<String> names) {
+    if (names.size() > MAX_COLUMNS) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED, "tables can have at most " + MAX_COLUMNS + " columns");
+    }
+    Set<String> seen = new HashSet<>();
+    for (String name : names) {
+      if (!seen.add(name)) {
+        throw new SqlException(
+            SqlState.DUPLICATE_COLUMN, "column \"" + name + "\" specified more than once");
+      }
+    }
+  }
+
+  /** What PostgreSQL calls the sequence of a serial column. */
+  public static String sequenceName(String table, String column) {
+    return table + "_" + column + "_seq";
+  }
+
   /** It has no id and no rows. */
   public Table table() {
     if (columns.stream().filter(Column::serial).count() > 1) {
       throw SqlException.unsupported("a second serial column in one table");
     }
-    DdlGrammar.checkColumns(columns.stream().map(Column::name).toList());
+    checkColumns(columns.stream().map(Column::name).toList());
     return new Table(0, name, columns, List.of()).withRules(rules.all());
   }
 
@@ -116,7 +139,8 @@ public final class TableBuilder {
     return new Statement.Insert(to, names, new Statement.Query(tokens), List.of());
   }
 
-  void rename(String other) {
+  @Override
+  public void rename(String other) {
     if (other.equals(name)) {
       throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists");
     }
@@ -124,20 +148,23 @@ public final class TableBuilder {
     changesColumns = true;
   }
 
-  boolean has(String column) {
+  @Override
+  public boolean has(String column) {
     return columns.stream().anyMatch(each -> each.name().equals(column));
   }
 
-  void add(Column column) {
+  @Override
+  public void add(Column column) {
     TypeModifiers.of(column);
     columns.add(column);
-    DdlGrammar.checkColumns(columns.stream().map(Column::name).toList());
+    checkColumns(columns.stream().map(Column::name).toList());
     sources.add(null);
     added.add(column.name());
     rewrites = true;
   }
 
-  void drop(String column) {
+  @Override
+  public void drop(String column) {
     int position = position(column);
     rules.dropColumn(column);
     columns.remove(position);
@@ -146,16 +173,17 @@ public final class TableBuilder {
     changesColumns = true;
   }
 
-  void rename(String column, String other) {
-    DdlGrammar.checkColumns(List.of(column, other));
+  @Override
+  public void rename(String column, String other) {
+    checkColumns(List.of(column, other));
     change(
         column, old -> new Column(other, old.type(), old.modifiers(), old.notNull(), old.serial()));
     rules.renameColumn(column, other);
     changesColumns = true;
   }
 
-  /** The source may be null, for the column's own value. */
-  void retype(String column, Type type, List<String> modifiers, String source) {
+  @Override
+  public void retype(String column, Type type, List<String> modifiers, String source) {
     TypeModifiers.of(type, modifiers);
     if (!retyped.add(column)) {
       throw SqlException.unsupported("retyping a column twice in one statement");
@@ -186,11 +214,13 @@ public final class TableBuilder {
     }
   }
 
-  Column column(String column) {
+  @Override
+  public Column column(String column) {
     return columns.get(position(column));
   }
 
-  void setNotNull(String column, boolean notNull) {
+  @Override
+  public void setNotNull(String column, boolean notNull) {
     if (!notNull && rules.primaryKey().filter(key -> key.columns().contains(column)).isPresent()) {
       throw new SqlException(
           SqlState.INVALID_TABLE_DEFINITION, "column \"" + column + "\" is in a primary key");
@@ -202,18 +232,18 @@ public final class TableBuilder {
     change(column, old -> new Column(column, old.type(), old.modifiers(), notNull, old.serial()));
   }
 
-  /** Makes the next value of a sequence the column's default. */
-  void countWith(String column, String sequence) {
-    if (!sequence.equals(SequenceGrammar.nameOf(name, column))) {
+  @Override
+  public void countWith(String column, String sequence) {
+    if (!sequence.equals(sequenceName(name, column))) {
       throw SqlException.unsupported(
           "a sequence that is not the column's own",
-          "Make the column serial, or name the sequence %s."
-              .formatted(SequenceGrammar.nameOf(name, column)));
+          "Make the column serial, or name the sequence %s.".formatted(sequenceName(name, column)));
     }
     makeSerial(column);
   }
 
-  void makeIdentity(String column, boolean always) {
+  @Override
+  public void makeIdentity(String column, boolean always) {
     if (added.contains(column)) {
       setNotNull(column, true);
     }
@@ -233,8 +263,8 @@ public final class TableBuilder {
     change(column, old -> old.numbered(true));
   }
 
-  /** A null value takes the default away. */
-  void setDefault(String column, String value) {
+  @Override
+  public void setDefault(String column, String value) {
     if (table().generates(column) || rules.all().contains(new TableRule.Identity(column))) {
       throw new SqlException(SqlState.SYNTAX_ERROR, "column \"" + column + "\" is generated");
     }
@@ -245,17 +275,18 @@ public final class TableBuilder {
     }
   }
 
-  /** For a column that is being added, whose existing rows get the value too. */
-  void fill(String column, String value) {
+  @Override
+  public void fill(String column, String value) {
     sources.set(position(column), value);
   }
 
-  void generate(String column, String value) {
+  @Override
+  public void generate(String column, String value) {
     rules.add(new TableRule.Generated(column, value));
   }
 
-  /** The constraint's name may be null, here and in {@link #addCheck}. */
-  void addKey(String constraint, List<String> key, boolean primary) {
+  @Override
+  public void addKey(String constraint, List<String> key, boolean primary) {
     if (primary && rules.primaryKey().isPresent()) {
       throw new SqlException(
           SqlState.INVALID_TABLE_DEFINITION,
@@ -266,13 +297,15 @@ public final class TableBuilder {
     rules.add(new TableRule.Key(rules.freeName(name, constraint, usual), key, primary));
   }
 
-  void addUniqueIndex(String index, List<String> key, boolean ifNotExists) {
+  @Override
+  public void addUniqueIndex(String index, List<String> key, boolean ifNotExists) {
     if (!ifNotExists || !rules.hasConstraint(index)) {
       addKey(rules.freeName(name, index, String.join("_", key) + "_idx"), key, false);
     }
   }
 
-  void addCheck(String constraint, String condition) {
+  @Override
+  public void addCheck(String constraint, String condition) {
     List<String> read =
         columns.stream()
             .map(Column::name)
@@ -283,7 +316,8 @@ public final class TableBuilder {
     rewrites = true;
   }
 
-  void dropConstraint(String constraint, boolean ifExists) {
+  @Override
+  public void dropConstraint(String constraint, boolean ifExists) {
     rules.dropConstraint(name, constraint, ifExists);
   }
 

@@ -11,6 +11,7 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.lexer.Tokens;
+import org.geoquilt.sql.statement.TableEditor;
 import org.geoquilt.sql.tree.NodeFactory;
 import org.geoquilt.sql.tree.TypeName;
 
@@ -43,7 +44,7 @@ final class TableElementGrammar {
   /** The brackets of CREATE TABLE. A constraint may come before the columns that it names. */
   Table definition(String name) {
     TableBuilder draft = new TableBuilder(new Table(0, name, List.of(), List.of()));
-    List<Consumer<TableBuilder>> constraints = new ArrayList<>();
+    List<Consumer<TableEditor>> constraints = new ArrayList<>();
     tokens.expect("(");
     for (boolean more = !tokens.at(")"); more; more = tokens.accept(",")) {
       if (atConstraint()) {
@@ -58,7 +59,7 @@ final class TableElementGrammar {
   }
 
   /** One action of ALTER TABLE. */
-  Consumer<TableBuilder> alteration() {
+  Consumer<TableEditor> alteration() {
     if (tokens.accept("add")) {
       return atConstraint() ? constraint(null) : addedColumn();
     }
@@ -83,11 +84,11 @@ final class TableElementGrammar {
     return draft -> draft.rename(column, name);
   }
 
-  private Consumer<TableBuilder> addedColumn() {
+  private Consumer<TableEditor> addedColumn() {
     tokens.accept("column");
     boolean ifNotExists = tokens.accept("if", "not", "exists");
     String name = tokens.peek().text();
-    Consumer<TableBuilder> column = column();
+    Consumer<TableEditor> column = column();
     return draft -> {
       if (!ifNotExists || !draft.has(name)) {
         column.accept(draft);
@@ -95,7 +96,7 @@ final class TableElementGrammar {
     };
   }
 
-  private Consumer<TableBuilder> dropped() {
+  private Consumer<TableEditor> dropped() {
     boolean constraint = !tokens.accept("column") && tokens.accept("constraint");
     boolean ifExists = tokens.accept("if", "exists");
     String name = tokens.name();
@@ -109,7 +110,7 @@ final class TableElementGrammar {
     };
   }
 
-  private Consumer<TableBuilder> alteredColumn(String column) {
+  private Consumer<TableEditor> alteredColumn(String column) {
     if (tokens.accept("type") || tokens.accept("set", "data", "type")) {
       TypeName type = TypeName.parse(tokens);
       String source = tokens.accept("using") ? expression() : null;
@@ -128,7 +129,7 @@ final class TableElementGrammar {
     return sets ? preset(column, false) : draft -> draft.setDefault(column, null);
   }
 
-  private Consumer<TableBuilder> column() {
+  private Consumer<TableEditor> column() {
     tokens.refuse("like");
     String name = tokens.name();
     TypeName type = TypeName.parse(tokens);
@@ -140,7 +141,7 @@ final class TableElementGrammar {
             type.modifiers(),
             serial != null,
             serial != null);
-    List<Consumer<TableBuilder>> changes = new ArrayList<>();
+    List<Consumer<TableEditor>> changes = new ArrayList<>();
     while (!tokens.atEnd() && !tokens.atAny(",", ")")) {
       changes.add(qualifier(name));
     }
@@ -150,7 +151,7 @@ final class TableElementGrammar {
     };
   }
 
-  private Consumer<TableBuilder> qualifier(String column) {
+  private Consumer<TableEditor> qualifier(String column) {
     if (tokens.accept("not", "null")) {
       return draft -> draft.setNotNull(column, true);
     }
@@ -169,7 +170,7 @@ final class TableElementGrammar {
   }
 
   /** There are no sequences apart from tables, so the next value of one makes a serial column. */
-  private Consumer<TableBuilder> preset(String column, boolean isNew) {
+  private Consumer<TableEditor> preset(String column, boolean isNew) {
     boolean counts = tokens.at("nextval", "(");
     String value =
         Token.written(tokens.consumedBy(new QueryGrammar(tokens, new NodeFactory())::term));
@@ -177,11 +178,11 @@ final class TableElementGrammar {
       String sequence = SequenceGrammar.countedBy(value);
       return draft -> draft.countWith(column, sequence);
     }
-    Consumer<TableBuilder> set = draft -> draft.setDefault(column, value);
+    Consumer<TableEditor> set = draft -> draft.setDefault(column, value);
     return isNew ? set.andThen(draft -> draft.fill(column, value)) : set;
   }
 
-  private Consumer<TableBuilder> identity(String column) {
+  private Consumer<TableEditor> identity(String column) {
     boolean always = !tokens.accept("by", "default") && tokens.accept("always");
     tokens.expect("as", "identity");
     if (tokens.at("(")) {
@@ -195,7 +196,7 @@ final class TableElementGrammar {
   }
 
   /** Of one column, or with null of the table. */
-  private Consumer<TableBuilder> constraint(String column) {
+  private Consumer<TableEditor> constraint(String column) {
     String name = tokens.accept("constraint") ? tokens.name() : null;
     tokens.refuse("foreign", "key");
     List.of("references", "collate").forEach(tokens::refuse);

@@ -15,7 +15,7 @@ import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Sort;
 import org.geoquilt.plan.SortKey;
 import org.geoquilt.sql.analyzer.RelationalAlgebra;
-import org.geoquilt.sql.parser.DdlGrammar;
+import org.geoquilt.sql.parser.TableBuilder;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.translator.RelationTranslator;
 import org.geoquilt.sql.tree.ColumnNames;
@@ -117,12 +117,13 @@ record DmlPlanner(StatementPlanner planning) {
         .map(
             rule ->
                 Functions.assign(
-                    Planner.expression(rule.value(), List.of(), planning.environment()), column))
+                    StatementPlanner.expression(rule.value(), List.of(), planning.environment()),
+                    column))
         .orElse(new Expr.Constant(null, column.type()));
   }
 
   private static List<Column> targets(Table table, List<String> names, int given) {
-    DdlGrammar.checkColumns(names);
+    TableBuilder.checkColumns(names);
     List<Column> targets =
         names.isEmpty()
             ? table.columns()

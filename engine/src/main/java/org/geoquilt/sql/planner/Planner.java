@@ -3,20 +3,16 @@ package org.geoquilt.sql.planner;
 import java.util.List;
 import java.util.function.Function;
 import org.geoquilt.catalog.Table;
-import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.ir.Expr;
-import org.geoquilt.plan.Plan;
-import org.geoquilt.plan.PlanBuilder;
-import org.geoquilt.plan.Project;
 import org.geoquilt.runtime.HeapGuard;
 import org.geoquilt.sql.decorrelation.ExpressionExtractor;
-import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.parser.QueryGrammar;
+import org.geoquilt.sql.parser.StatementParser;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.tree.ColumnNames;
 import org.geoquilt.sql.tree.NodeFactory;
@@ -29,9 +25,6 @@ public final class Planner {
    * key of a table that has no other. It is never preferred to anything else of that name.
    */
   public static final String OID_COLUMN = "oid";
-
-  /** What parsing or planning a statement takes, at most. */
-  public static final long BYTES_PER_TOKEN = 600;
 
   private Planner() {}
 
@@ -79,26 +72,6 @@ public final class Planner {
         .toList();
   }
 
-  /** An expression over a row with these columns, and nothing else. */
-  static Expr expression(String sql, List<Column> columns, NameEnvironment environment) {
-    StatementBindings bindings =
-        new StatementBindings(environment, new Parameters(List.of()), false, ColumnNames.ROW_ID);
-    List<Column> row =
-        PlanBuilder.concat(columns, List.of(new Column(ColumnNames.PLACEHOLDER, Type.BOOLEAN)));
-    Plan source = bindings.bind("row", row, List.of());
-    Statement.Query query = new Statement.Query(Lexer.tokens("SELECT " + sql + " FROM \"row\""));
-    if (new StatementPlanner(environment, bindings).untyped(query) instanceof Project project
-        && project.input().equals(source)) {
-      return project.expressions().getFirst();
-    }
-    throw SqlException.unsupported("a subquery or an aggregate in a table's definition");
-  }
-
-  /** Loads and exercises the planner, so that the first client does not wait for that. */
-  public static void warmUp() {
-    PlannerWarmUp.run();
-  }
-
   private static PlannedQuery run(
       Statement.Plannable statement,
       NameEnvironment environment,
@@ -106,11 +79,12 @@ public final class Planner {
       boolean withRows) {
     Function<String, PlannedQuery> withRowIdAs =
         rowId ->
-            new StatementPlanner(
-                    environment, new StatementBindings(environment, parameters, withRows, rowId))
-                .plan(statement);
+            dispatch(
+                statement,
+                new StatementPlanner(
+                    environment, new StatementBindings(environment, parameters, withRows, rowId)));
     try (HeapGuard guard = new HeapGuard()) {
-      guard.expect(BYTES_PER_TOKEN * statement.query().tokens().size());
+      guard.expect(StatementParser.BYTES_PER_TOKEN * statement.query().tokens().size());
       return withRowIdAs.apply(ColumnNames.ROW_ID);
     } catch (SqlException error) {
       if (error.state() == SqlState.UNDEFINED_COLUMN && mayMeanRowId(statement.query().tokens())) {
@@ -118,6 +92,18 @@ public final class Planner {
       }
       throw error;
     }
+  }
+
+  private static PlannedQuery dispatch(Statement.Plannable statement, StatementPlanner queries) {
+    return switch (statement) {
+      case Statement.Insert insert -> new DmlPlanner(queries).insert(insert);
+      case Statement.Delete delete -> new DmlPlanner(queries).delete(delete);
+      case Statement.Update update -> new DmlPlanner(queries).update(update);
+      case Statement.CreateTableAs create ->
+          StatementPlanner.renamed(queries.select(create.query()), create.columns());
+      case Statement.Query _, Statement.CopyTo _, Statement.Declare _, Statement.SetCounter _ ->
+          queries.shown(statement);
+    };
   }
 
   /** Not beside a star, which would expand to it too, nor where columns are matched by name. */

@@ -25,7 +25,8 @@ public record PlannerWarmUp(Snapshot snapshot) implements NameEnvironment {
         AND NOT EXISTS (SELECT 1 FROM t d WHERE d.geom && a.geom)
       GROUP BY a.kind ORDER BY n DESC, 1 LIMIT 10""";
 
-  static void run() {
+  /** Loads and exercises the planner, so that the first client does not wait for that. */
+  public static void run() {
     for (int round = 0; round < ROUNDS; round++) {
       List<Statement> statements = StatementParser.parse(STATEMENTS);
       Table table =

@@ -105,7 +105,7 @@ final class RecursiveQuery {
     Tokens step = new Tokens(body.subList(union + 1, body.size()));
     Set<Object> seen = !step.accept("distinct") && step.accept("all") ? null : new HashSet<>();
     PlannedQuery first =
-        StatementPlanner.renamed(planning.plan(inScope(body.subList(0, union))), names);
+        StatementPlanner.renamed(planning.shown(inScope(body.subList(0, union))), names);
     List<Column> columns = first.columns();
     List<Batch> all = new ArrayList<>();
     List<Batch> latest = newRows(first.plan(), seen);

@@ -36,7 +36,8 @@ public final class RowRules {
       switch (rule) {
         case TableRule.Default(String column, String value) ->
             presets.put(
-                position(column), value(column, Planner.expression(value, List.of(), environment)));
+                position(column),
+                value(column, StatementPlanner.expression(value, List.of(), environment)));
         case TableRule.Generated(String column, String value) ->
             generated.put(position(column), value(column, formula(value, environment)));
         case TableRule.Check(String name, String condition) ->
@@ -45,7 +46,9 @@ public final class RowRules {
                     name,
                     Evaluator.compile(
                         Functions.call(
-                            "not", Planner.expression(condition, table.columns(), environment)))));
+                            "not",
+                            StatementPlanner.expression(
+                                condition, table.columns(), environment)))));
         case TableRule.Key _, TableRule.Identity _, TableRule.View _ -> {}
       }
     }
@@ -53,7 +56,7 @@ public final class RowRules {
 
   /** Generated columns are computed side by side, so one would find no value in another. */
   private Expr formula(String sql, NameEnvironment environment) {
-    Expr formula = Planner.expression(sql, table.columns(), new Timeless(environment));
+    Expr formula = StatementPlanner.expression(sql, table.columns(), new Timeless(environment));
     if (Functions.isVolatile(formula)) {
       throw notImmutable();
     }

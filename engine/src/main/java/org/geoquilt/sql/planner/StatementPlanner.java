@@ -9,15 +9,19 @@ import java.util.function.BiFunction;
 import org.apache.calcite.sql.SqlNode;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.Project;
 import org.geoquilt.sql.analyzer.RelationalAlgebra;
+import org.geoquilt.sql.analyzer.SourceTable;
+import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Tokens;
-import org.geoquilt.sql.parser.DdlGrammar;
 import org.geoquilt.sql.parser.QueryGrammar;
+import org.geoquilt.sql.parser.TableBuilder;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.translator.ColumnModifiers;
 import org.geoquilt.sql.translator.RelationTranslator;
@@ -27,21 +31,14 @@ import org.geoquilt.sql.tree.TableName;
 
 /** Takes one statement from tokens, through a syntax tree and algebra, to a plan. */
 record StatementPlanner(NameEnvironment environment, StatementBindings bindings) {
-  PlannedQuery plan(Statement.Plannable statement) {
-    return switch (statement) {
-      case Statement.Insert insert -> new DmlPlanner(this).insert(insert);
-      case Statement.Delete delete -> new DmlPlanner(this).delete(delete);
-      case Statement.Update update -> new DmlPlanner(this).update(update);
-      case Statement.CreateTableAs create -> renamed(select(create.query()), create.columns());
-      case Statement.Query _, Statement.CopyTo _, Statement.Declare _, Statement.SetCounter _ -> {
-        PlannedQuery all = select(statement.query());
-        yield keep(
-            all,
-            PlanBuilder.positions(0, all.columns().size()).stream()
-                .filter(i -> isShown(all.columns().get(i), statement))
-                .toList());
-      }
-    };
+  /** The rows that a client gets for a statement's query: no hidden column is among them. */
+  PlannedQuery shown(Statement.Plannable statement) {
+    PlannedQuery all = select(statement.query());
+    return keep(
+        all,
+        PlanBuilder.positions(0, all.columns().size()).stream()
+            .filter(i -> isShown(all.columns().get(i), statement))
+            .toList());
   }
 
   private boolean isShown(Column column, Statement statement) {
@@ -57,12 +54,12 @@ record StatementPlanner(NameEnvironment environment, StatementBindings bindings)
     NodeFactory nodes = new NodeFactory();
     SqlNode tree =
         new QueryGrammar(new Tokens(RecursiveQuery.resolve(query, this).tokens()), nodes).query();
-    Map<TableName, RelationalAlgebra.Source> tables = new HashMap<>();
+    Map<TableName, SourceTable> tables = new HashMap<>();
     for (TableName table : nodes.tables()) {
       if (bindings.find(table)) {
         tables.put(
             table,
-            new RelationalAlgebra.Source(
+            new SourceTable(
                 bindings.columns(table).stream().map(Column::name).toList(),
                 bindings.key(table),
                 bindings.isRecursive(table)));
@@ -105,6 +102,21 @@ record StatementPlanner(NameEnvironment environment, StatementBindings bindings)
         .converted(algebra.root(), (i, value) -> conversion.apply(value, columns.get(i)));
   }
 
+  /** An expression over a row with these columns, and nothing else. */
+  static Expr expression(String sql, List<Column> columns, NameEnvironment environment) {
+    StatementBindings bindings =
+        new StatementBindings(environment, new Parameters(List.of()), false, ColumnNames.ROW_ID);
+    List<Column> row =
+        PlanBuilder.concat(columns, List.of(new Column(ColumnNames.PLACEHOLDER, Type.BOOLEAN)));
+    Plan source = bindings.bind("row", row, List.of());
+    Statement.Query query = new Statement.Query(Lexer.tokens("SELECT " + sql + " FROM \"row\""));
+    if (new StatementPlanner(environment, bindings).untyped(query) instanceof Project project
+        && project.input().equals(source)) {
+      return project.expressions().getFirst();
+    }
+    throw SqlException.unsupported("a subquery or an aggregate in a table's definition");
+  }
+
   static PlannedQuery keep(PlannedQuery query, List<Integer> positions) {
     List<Expr> values = positions.stream().map(PlanBuilder.columns(query.plan())::get).toList();
     return new PlannedQuery(
@@ -121,7 +133,7 @@ record StatementPlanner(NameEnvironment environment, StatementBindings bindings)
       Column column = columns.get(i);
       columns.set(i, new Column(names.get(i), column.type(), column.modifiers(), false));
     }
-    DdlGrammar.checkColumns(columns.stream().map(Column::name).toList());
+    TableBuilder.checkColumns(columns.stream().map(Column::name).toList());
     return new PlannedQuery(query.plan(), columns);
   }
 }

@@ -4,15 +4,10 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.TableRule;
-import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.format.copy.CopyOptions;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
-import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
-import org.geoquilt.sql.lexer.Tokens;
-import org.geoquilt.sql.parser.DmlGrammar;
-import org.geoquilt.sql.parser.TableBuilder;
 
 /** One SQL statement whose syntax is valid. Its names have not been looked up. */
 public sealed interface Statement {
@@ -59,12 +54,7 @@ public sealed interface Statement {
    *
    * @param asJoin null without USING; otherwise a query that is valid only if the statement is
    */
-  record Delete(String table, Query query, Query asJoin) implements Plannable {
-    public static Delete all(String table) {
-      return DmlGrammar.delete(
-          List.of(), new Tokens(Lexer.tokens("DELETE FROM public." + Quoting.name(table))));
-    }
-  }
+  record Delete(String table, Query query, Query asJoin) implements Plannable {}
 
   /** A call of {@code setval}, and the query that gives its result. */
   record SetCounter(String sequence, long used, Query query) implements Plannable {}
@@ -114,7 +104,7 @@ public sealed interface Statement {
       String tag,
       String table,
       boolean ifExists,
-      List<Consumer<TableBuilder>> changes,
+      List<Consumer<TableEditor>> changes,
       Answer answer)
       implements Definition {}
 

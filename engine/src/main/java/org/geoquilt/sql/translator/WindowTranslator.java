@@ -18,8 +18,8 @@ import org.geoquilt.plan.SortKey;
 import org.geoquilt.plan.Window;
 import org.geoquilt.plan.WindowCall;
 import org.geoquilt.plan.WindowCall.Unit;
-import org.geoquilt.sql.tree.CallMeaning.Bound;
 import org.geoquilt.sql.tree.CallMeaning;
+import org.geoquilt.sql.tree.CallMeaning.Bound;
 
 /** Adds window functions to a row. Neighbours with the same partition and order share a sort. */
 record WindowTranslator(RowScope row) {

@@ -2,6 +2,7 @@ package org.geoquilt.session.ddl;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
@@ -18,7 +19,6 @@ import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.Sort;
-import org.geoquilt.session.SessionListener;
 import org.geoquilt.session.dml.DmlStatements;
 import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.statement.StatementContext;
@@ -35,16 +35,16 @@ public final class DdlStatements {
   private final StatementContext scope;
   private final DmlStatements writes;
   private final Sequences sequences;
-  private final SessionListener client;
+  private final Consumer<Notice> notices;
   private final DependentViews dependents;
   private boolean temporary;
 
   public DdlStatements(
-      StatementContext scope, DmlStatements writes, Sequences sequences, SessionListener client) {
+      StatementContext scope, DmlStatements writes, Sequences sequences, Consumer<Notice> notices) {
     this.scope = scope;
     this.writes = writes;
     this.sequences = sequences;
-    this.client = client;
+    this.notices = notices;
     dependents = new DependentViews(scope);
   }
 
@@ -267,7 +267,7 @@ public final class DdlStatements {
   private boolean exists(String kind, String name) {
     boolean exists = scope.snapshot().table(name).isPresent();
     if (!exists) {
-      client.notice(
+      notices.accept(
           Notice.of(
               "%s \"%s\" does not exist, skipping".formatted(kind.toLowerCase(Locale.ROOT), name)));
     }
@@ -283,7 +283,7 @@ public final class DdlStatements {
     if (!mayBeTaken) {
       throw new SqlException(SqlState.DUPLICATE_TABLE, taken);
     }
-    client.notice(Notice.of(taken + ", skipping"));
+    notices.accept(Notice.of(taken + ", skipping"));
     return false;
   }
 

@@ -19,7 +19,8 @@ import org.geoquilt.session.statement.LazySource;
 import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.statement.StatementResult;
-import org.geoquilt.sql.parser.SequenceGrammar;
+import org.geoquilt.sql.parser.StatementParser;
+import org.geoquilt.sql.parser.TableBuilder;
 import org.geoquilt.sql.planner.PlannedQuery;
 import org.geoquilt.sql.planner.RowRules;
 import org.geoquilt.sql.statement.Statement;
@@ -46,7 +47,9 @@ public final class DmlStatements {
         .truncate(
             truncate.tables(),
             name -> scope.writable(name).id(),
-            name -> delete(scope.transaction().load("TRUNCATE TABLE"), Statement.Delete.all(name)));
+            name ->
+                delete(
+                    scope.transaction().load("TRUNCATE TABLE"), StatementParser.deleteAll(name)));
     if (truncate.restart()
         && truncate.tables().stream().anyMatch(name -> scope.table(name).serial().isPresent())) {
       throw SqlException.unsupported(
@@ -66,7 +69,7 @@ public final class DmlStatements {
                         .filter(
                             column ->
                                 set.sequence()
-                                    .equals(SequenceGrammar.nameOf(each.name(), column.name())))
+                                    .equals(TableBuilder.sequenceName(each.name(), column.name())))
                         .isPresent())
             .findAny()
             .orElseThrow(

@@ -16,6 +16,7 @@ import org.geoquilt.session.state.Settings;
 import org.geoquilt.session.statement.LazySource;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.statement.StatementResult;
+import org.geoquilt.session.system.PgSettings;
 import org.geoquilt.sql.planner.PlannedQuery;
 import org.geoquilt.sql.statement.Statement;
 
@@ -58,7 +59,7 @@ public final class QueryStatements {
     List<Object[]> rows;
     if (show.name().equals("all")) {
       columns = List.of(new Column("name", Type.TEXT), new Column("setting", Type.TEXT));
-      rows = settings.view().rows().get().toList();
+      rows = PgSettings.view(settings).rows().get().toList();
     } else {
       Setting known = Setting.KNOWN.get(show.name());
       columns = List.of(new Column(known == null ? show.name() : known.name(), Type.TEXT));

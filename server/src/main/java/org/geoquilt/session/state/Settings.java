@@ -8,7 +8,6 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.session.system.SystemView;
 
 /** A session's parameters. As in PostgreSQL, a transaction that aborts takes its changes back. */
 public final class Settings {
@@ -121,16 +120,8 @@ public final class Settings {
     current = committed;
   }
 
-  public SystemView view() {
-    return new SystemView(
-        "pg_catalog",
-        "pg_settings",
-        "name text, setting text",
-        () ->
-            all().entrySet().stream().map(each -> SystemView.row(each.getKey(), each.getValue())));
-  }
-
-  private SortedMap<String, String> all() {
+  /** Every parameter by its name. */
+  public SortedMap<String, String> all() {
     SortedMap<String, String> all = new TreeMap<>();
     current.keySet().forEach(key -> all.put(Setting.named(key).name(), get(key)));
     return all;

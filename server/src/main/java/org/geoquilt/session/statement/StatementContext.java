@@ -22,19 +22,20 @@ import org.geoquilt.metadata.SnapshotPin;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.security.User;
-import org.geoquilt.session.Command;
 import org.geoquilt.session.state.Cancellation;
 import org.geoquilt.session.state.GatewayServices;
 import org.geoquilt.session.state.Setting;
 import org.geoquilt.session.state.Settings;
 import org.geoquilt.session.state.TemporaryTables;
 import org.geoquilt.session.state.Transaction;
+import org.geoquilt.session.system.PgSettings;
 import org.geoquilt.session.system.SchemaDump;
 import org.geoquilt.session.system.SessionFunctions;
 import org.geoquilt.session.system.SystemCatalog;
 import org.geoquilt.session.system.SystemTables;
 import org.geoquilt.session.system.SystemView;
 import org.geoquilt.sql.lexer.Token;
+import org.geoquilt.sql.parser.StatementParser;
 import org.geoquilt.sql.planner.NameEnvironment;
 import org.geoquilt.sql.planner.PlannedQuery;
 import org.geoquilt.sql.planner.Planner;
@@ -136,7 +137,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     if (database == null) {
       List<SystemView> own =
           new ArrayList<>(new SystemTables(services, transaction.access()).views());
-      own.add(settings.view());
+      own.add(PgSettings.view(settings));
       own.addAll(
           new SchemaDump(
                   this::snapshot,
@@ -156,7 +157,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   }
 
   private List<Column> columnsOf(String query) {
-    Statement.Query parsed = (Statement.Query) Command.parse(query).getFirst().statement();
+    Statement.Query parsed = (Statement.Query) StatementParser.parse(query).getFirst();
     return Planner.describe(parsed, this, List.of()).columns();
   }
 

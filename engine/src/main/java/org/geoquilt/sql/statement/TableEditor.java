@@ -1,0 +1,50 @@
+package org.geoquilt.sql.statement;
+
+import java.util.List;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
+
+/**
+ * The subcommands of CREATE TABLE and ALTER TABLE. Each changes a table's definition and no rows,
+ * and throws if the change is invalid. Values and conditions are SQL text.
+ */
+public interface TableEditor {
+  void rename(String other);
+
+  boolean has(String column);
+
+  void add(Column column);
+
+  void drop(String column);
+
+  void rename(String column, String other);
+
+  /** The source is the SQL for the new value, or null for the column's own value. */
+  void retype(String column, Type type, List<String> modifiers, String source);
+
+  Column column(String column);
+
+  void setNotNull(String column, boolean notNull);
+
+  /** Makes the next value of a sequence the column's default. */
+  void countWith(String column, String sequence);
+
+  void makeIdentity(String column, boolean always);
+
+  /** A null value takes the default away. */
+  void setDefault(String column, String value);
+
+  /** For a column that is being added, whose existing rows get the value too. */
+  void fill(String column, String value);
+
+  void generate(String column, String value);
+
+  /** The constraint's name may be null, here and in {@link #addCheck}. */
+  void addKey(String constraint, List<String> key, boolean primary);
+
+  void addUniqueIndex(String index, List<String> key, boolean ifNotExists);
+
+  void addCheck(String constraint, String condition);
+
+  void dropConstraint(String constraint, boolean ifExists);
+}

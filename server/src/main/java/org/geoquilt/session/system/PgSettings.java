@@ -1,0 +1,18 @@
+package org.geoquilt.session.system;
+
+import org.geoquilt.session.state.Settings;
+
+/** {@code pg_catalog.pg_settings}: one session's parameters, as SHOW ALL lists them too. */
+public final class PgSettings {
+  private PgSettings() {}
+
+  public static SystemView view(Settings settings) {
+    return new SystemView(
+        "pg_catalog",
+        "pg_settings",
+        "name text, setting text",
+        () ->
+            settings.all().entrySet().stream()
+                .map(each -> SystemView.row(each.getKey(), each.getValue())));
+  }
+}
