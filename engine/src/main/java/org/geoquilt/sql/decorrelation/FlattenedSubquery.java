@@ -71,10 +71,10 @@ record FlattenedSubquery(Plan plan, Expr condition, List<Expr> columns) {
 
   /** Each left row finds its neighbours alone, so a condition on it can wait until afterwards. */
   private Optional<FlattenedSubquery> nearest(NearestJoin join) {
-    int width = Plans.width(plan);
+    int width = PlanBuilder.width(plan);
     List<Expr> both =
-        Plans.concat(
-            columns, Plans.columns(join.right()).stream().map(e -> shift(e, width)).toList());
+        PlanBuilder.concat(
+            columns, PlanBuilder.columns(join.right()).stream().map(e -> shift(e, width)).toList());
     NearestJoin flat =
         new NearestJoin(
             join.kind(),
