@@ -68,7 +68,7 @@ final class PasswordCommand implements Callable<Integer> {
   private static void readmit(
       String servers, Optional<Certificates> certificates, String password) {
     try (Catalog catalog =
-        new Catalog(new ZooKeeperStore(servers, ZooKeeperStore.PATIENCE, certificates))) {
+        new Catalog(new ZooKeeperStore(servers, ZooKeeperStore.USUAL_TIMEOUT, certificates))) {
       catalog.requireMigrated();
       catalog.users().update(accounts -> accounts.readmit(ScramVerifier.of(password)));
     }

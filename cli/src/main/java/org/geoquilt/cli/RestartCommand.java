@@ -46,7 +46,7 @@ final class RestartCommand implements Callable<Integer> {
     if (running.isEmpty()) {
       throw new IllegalStateException("nothing is running; use `up`");
     }
-    try (Catalog catalog = cluster.connect(shape, ZooKeeperStore.PATIENCE)) {
+    try (Catalog catalog = cluster.connect(shape, ZooKeeperStore.USUAL_TIMEOUT)) {
       catalog.requireMigrated();
     }
     Settling settling = new Settling(BenchServer.of(cluster.keys().variables(shape)));

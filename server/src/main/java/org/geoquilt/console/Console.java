@@ -48,7 +48,7 @@ public final class Console implements AutoCloseable {
   public static Console start(
       InetSocketAddress address,
       String hostName,
-      Optional<Certificates.Front> front,
+      Optional<Certificates.ServerTls> front,
       GatewayServices services)
       throws IOException {
     Console console =

@@ -25,7 +25,8 @@ final class HttpListener implements AutoCloseable {
   private static final int MAX_HEADER_BYTES = 32 << 10;
   private static final Duration REQUEST_LIMIT = Duration.ofSeconds(20);
   private static final Duration ANSWER_LIMIT = Duration.ofHours(1);
-  private static final ScopedValue<PreAuthConnections.Stay> STAY = ScopedValue.newInstance();
+  private static final ScopedValue<PreAuthConnections.PendingLogin> STAY =
+      ScopedValue.newInstance();
 
   static {
     // The JDK's server takes these settings in no other way.
@@ -46,7 +47,8 @@ final class HttpListener implements AutoCloseable {
   private final HttpServer server;
   private final PreAuthConnections preAuth = new PreAuthConnections(MAX_STRANGERS, REQUEST_LIMIT);
 
-  HttpListener(InetSocketAddress address, Optional<Certificates.Front> front) throws IOException {
+  HttpListener(InetSocketAddress address, Optional<Certificates.ServerTls> front)
+      throws IOException {
     if (front.isPresent()) {
       HttpsServer secure = HttpsServer.create(address, MAX_STRANGERS);
       secure.setHttpsConfigurator(new HttpsConfigurator(front.get().context()));
@@ -64,7 +66,8 @@ final class HttpListener implements AutoCloseable {
 
   /** The server does not tell where a request is from until it has read it. */
   private void admit(Runnable exchange) {
-    try (PreAuthConnections.Stay stay = preAuth.enter(this, Thread.currentThread()::interrupt)) {
+    try (PreAuthConnections.PendingLogin stay =
+        preAuth.enter(this, Thread.currentThread()::interrupt)) {
       ScopedValue.where(STAY, stay).run(exchange);
     }
   }

@@ -62,7 +62,7 @@ public final class Catalog implements AutoCloseable {
   /** Creates an empty catalog if there is none, and migrates one of release 0.1. */
   public void create() {
     migration.run();
-    CatalogPaths.insist(() -> lineage().isPresent() || entries.apply(firstEntries()));
+    CatalogPaths.retryUntil(() -> lineage().isPresent() || entries.apply(firstEntries()));
   }
 
   private static List<StoreOperation> firstEntries() {
@@ -112,7 +112,7 @@ public final class Catalog implements AutoCloseable {
 
   /** For a coordinator, before it makes any version; see {@link Lineage.Start}. */
   public void noteStart() {
-    CatalogPaths.insist(() -> CoordinatorStarts.tryToAdd(entries, versions.readHead()));
+    CatalogPaths.retryUntil(() -> CoordinatorStarts.tryToAdd(entries, versions.readHead()));
   }
 
   /**
@@ -129,7 +129,7 @@ public final class Catalog implements AutoCloseable {
   }
 
   /** For a node that has learned of an accepted loss, after which versions are numbered anew. */
-  public void forgetWhatWasSeen() {
+  public void invalidateCaches() {
     versions.forgetNewest();
     loads.forget();
   }
@@ -238,7 +238,7 @@ public final class Catalog implements AutoCloseable {
    * latest snapshot: any change after that one is decided on an {@link #isFrozen} that knows.
    */
   public Snapshot freeze(Lease write, Set<Long> tables) {
-    CatalogPaths.insist(
+    CatalogPaths.retryUntil(
         () -> {
           CatalogPaths.Read<CatalogProto.Root> head = versions.head();
           StoreOperation touch =
@@ -287,7 +287,7 @@ public final class Catalog implements AutoCloseable {
   /** Prepares for another attempt, or throws if none can succeed. */
   private <T> Optional<T> refused(Lease lease, CatalogChange change) {
     requireHeld(lease);
-    change.reliedOn().forEach(members::doubt);
+    change.reliedOn().forEach(members::invalidate);
     return Optional.empty();
   }
 

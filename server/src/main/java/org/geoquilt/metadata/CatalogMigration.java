@@ -56,7 +56,7 @@ record CatalogMigration(CatalogPaths entries) {
   }
 
   private void rewrite(List<String> paths) {
-    CatalogPaths.insist(
+    CatalogPaths.retryUntil(
         () -> {
           List<StoreOperation> steps =
               paths.stream().flatMap(path -> replacement(path).stream()).toList();

@@ -137,13 +137,13 @@ record CatalogPaths(MetadataStore store) {
   /** Creates or replaces an entry, with a transaction that begins during this call. */
   void put(String path, MessageLite value, boolean ephemeral) {
     byte[] data = encode(value);
-    insist(
+    retryUntil(
         () ->
             apply(List.of(new StoreOperation.Replace(path, data, StoreOperation.ANY)))
                 || apply(List.of(new StoreOperation.Create(path, data, ephemeral))));
   }
 
-  static void insist(Supplier<Boolean> attempt) {
+  static void retryUntil(Supplier<Boolean> attempt) {
     retry(() -> attempt.get() ? Optional.of(true) : Optional.empty());
   }
 

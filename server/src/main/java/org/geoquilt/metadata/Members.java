@@ -95,19 +95,19 @@ public final class Members {
   }
 
   /** Makes the next read of every member go to the catalog, rather than wait for a report. */
-  public void doubt() {
+  public void invalidate() {
     stale.addAll(known.keySet());
     listed = false;
   }
 
-  void doubt(Member member) {
+  void invalidate(Member member) {
     stale.add(member.name());
   }
 
   private void watch() {
     if (watching.compareAndSet(false, true)) {
-      store.watch(CatalogPaths.MEMBERS, stale::add, this::doubt);
-      store.watch(CatalogPaths.ALIVE, stale::add, this::doubt);
+      store.watch(CatalogPaths.MEMBERS, stale::add, this::invalidate);
+      store.watch(CatalogPaths.ALIVE, stale::add, this::invalidate);
     }
   }
 
@@ -196,7 +196,7 @@ public final class Members {
   /** Joins as this node, in place of any earlier process of its name. */
   public void join(Registration node) {
     String path = CatalogPaths.path(CatalogPaths.MEMBERS, node.name());
-    CatalogPaths.insist(
+    CatalogPaths.retryUntil(
         () -> {
           Optional<CatalogPaths.Read<CatalogProto.Member>> old = standing(node.name());
           byte[] data =
@@ -271,7 +271,7 @@ public final class Members {
    * Marks a worker as one that should hold nothing, or takes the mark away. It survives restarts.
    */
   public void setDraining(String name, boolean draining) {
-    CatalogPaths.insist(
+    CatalogPaths.retryUntil(
         () -> {
           CatalogPaths.Read<CatalogProto.Member> old =
               named(name)

@@ -81,7 +81,7 @@ public final class UserStore {
     try {
       if (entries.store().session() != 0
           && roundsBegun.compareAndSet(begunBefore, begunBefore + 1)) {
-        CatalogPaths.insist(entries::catchUp);
+        CatalogPaths.retryUntil(entries::catchUp);
         refresh();
       }
     } catch (SqlException failure) {
@@ -112,8 +112,8 @@ public final class UserStore {
   }
 
   /** Makes the first administrator, unless there are users. Only then is the password asked for. */
-  public void found(Supplier<ScramVerifier> verifier) {
-    CatalogPaths.insist(
+  public void bootstrap(Supplier<ScramVerifier> verifier) {
+    CatalogPaths.retryUntil(
         () ->
             stamp().isPresent()
                 || entries.apply(steps(Optional.empty(), Accounts.none().readmit(verifier.get()))));
@@ -126,7 +126,7 @@ public final class UserStore {
    * @throws SqlException 08007 if the outcome is unknown; after any other, nothing has changed
    */
   public void update(UnaryOperator<Accounts> decide) {
-    CatalogPaths.insist(() -> entries.catchUp() && tryUpdate(decide));
+    CatalogPaths.retryUntil(() -> entries.catchUp() && tryUpdate(decide));
   }
 
   private boolean tryUpdate(UnaryOperator<Accounts> decide) {

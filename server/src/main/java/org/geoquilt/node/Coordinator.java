@@ -27,7 +27,7 @@ public final class Coordinator {
    * @param ensemble empty if ZooKeeper runs elsewhere
    * @param clients where its gateway listens
    * @param console where browsers connect, if anywhere
-   * @param patience how long a worker may be down before its tiles are rebuilt on others
+   * @param gracePeriod how long a worker may be down before its tiles are rebuilt on others
    * @param forceRecover whether to go on with this copy of the catalog, even if commits are lost
    * @param firstPassword asked for if the catalog has no users; empty to leave that to another
    */
@@ -36,7 +36,7 @@ public final class Coordinator {
       Optional<Ensemble> ensemble,
       InetSocketAddress clients,
       Optional<InetSocketAddress> console,
-      Duration patience,
+      Duration gracePeriod,
       boolean forceRecover,
       Optional<Supplier<String>> firstPassword) {}
 
@@ -52,7 +52,7 @@ public final class Coordinator {
     options
         .ensemble
         .map(ensemble -> new QuorumRejoin(node, ensemble, options.number))
-        .ifPresent(options.forceRecover ? QuorumRejoin::force : QuorumRejoin::pass);
+        .ifPresent(options.forceRecover ? QuorumRejoin::start : QuorumRejoin::awaitAndStart);
     String servers =
         options
             .ensemble
@@ -62,14 +62,14 @@ public final class Coordinator {
         new ZooKeeperStore(
             servers,
             options.ensemble.isPresent(),
-            ZooKeeperStore.PATIENCE,
+            ZooKeeperStore.USUAL_TIMEOUT,
             node.options().certificates()),
         catalog -> {
           reportOldNodes(node, catalog);
           catalog.create();
           catalog.noteStart();
           options.firstPassword.ifPresent(
-              password -> catalog.users().found(() -> ScramVerifier.of(password.get())));
+              password -> catalog.users().bootstrap(() -> ScramVerifier.of(password.get())));
           if (options.forceRecover) {
             catalog.acceptLoss();
           }
@@ -83,7 +83,7 @@ public final class Coordinator {
                 node.catalog(),
                 node.server(),
                 node.routes(),
-                new ControlSettings(node.catalog()::minTiles, options.patience)));
+                new ControlSettings(node.catalog()::minTiles, options.gracePeriod)));
     new ClusterMetrics(node.catalog(), services.control(), controller::isLeading)
         .addTo(node.metrics());
     options.ensemble.ifPresent(ensemble -> awaitVote(node, ensemble.server(options.number)));
@@ -106,7 +106,7 @@ public final class Coordinator {
   private static void awaitVote(Node node, String ownServer) {
     try (ZooKeeperStore own =
         new ZooKeeperStore(ownServer, Duration.ZERO, node.options().certificates())) {
-      node.persevere(own::canCommit);
+      node.retryUntil(own::canCommit);
     }
   }
 }

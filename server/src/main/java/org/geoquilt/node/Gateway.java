@@ -55,7 +55,7 @@ public final class Gateway {
               JitWarmUp.planTasks();
             });
     Catalog catalog = node.catalog();
-    node.persevere(
+    node.retryUntil(
         () -> {
           catalog.users().refresh();
           return true;
@@ -74,7 +74,8 @@ public final class Gateway {
     GatewayMetrics metrics = new GatewayMetrics(node.metrics());
     driver.reportTo(metrics::queryEnded);
     GatewayServices services = new GatewayServices(catalog, driver, loader, control, metrics);
-    Optional<Certificates.Front> front = node.options().certificates().map(Certificates::front);
+    Optional<Certificates.ServerTls> front =
+        node.options().certificates().map(Certificates::serverTls);
     serveClients(node, clients, front, services);
     console.ifPresent(address -> serveConsole(node, address, front, services));
     return services;
@@ -83,7 +84,7 @@ public final class Gateway {
   private static void serveClients(
       Node node,
       InetSocketAddress clients,
-      Optional<Certificates.Front> front,
+      Optional<Certificates.ServerTls> front,
       GatewayServices services) {
     try {
       PgServer server = node.own(PgServer.start(clients, front, services));
@@ -98,7 +99,7 @@ public final class Gateway {
   private static void serveConsole(
       Node node,
       InetSocketAddress address,
-      Optional<Certificates.Front> front,
+      Optional<Certificates.ServerTls> front,
       GatewayServices services) {
     try {
       node.own(Console.start(address, node.options().advertised().getHost(), front, services));

@@ -37,7 +37,7 @@ final class Membership {
   /** The same check, which writes nothing. Returns the catalog's lineage. */
   static Lineage requireContinuity(Node node) {
     List<Lineage> remembered = node.directory().lineage().read();
-    Lineage now = node.obtain(() -> node.catalog().lineage());
+    Lineage now = node.retryUntilPresent(() -> node.catalog().lineage());
     remembered.forEach(earlier -> now.conflictWith(earlier).ifPresent(Membership::refuse));
     return now;
   }
@@ -52,7 +52,7 @@ final class Membership {
     Registration self =
         new Registration(
             options.name(), role, options.advertised().toString(), options.host(), incarnation);
-    node.persevere(
+    node.retryUntil(
         () -> {
           catalog.members().join(self);
           return true;
@@ -88,7 +88,7 @@ final class Membership {
     Optional<String> conflict = now.conflictWith(seen);
     if (conflict.isEmpty() && !now.equals(seen)) {
       if (seen.recoveries() != now.recoveries()) {
-        catalog.forgetWhatWasSeen();
+        catalog.invalidateCaches();
       }
       node.directory().lineage().write(now);
       seen = now;

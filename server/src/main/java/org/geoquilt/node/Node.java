@@ -169,7 +169,7 @@ public final class Node implements AutoCloseable {
   /** Waits until the catalog can be reached. */
   void connect() {
     connect(
-        new ZooKeeperStore(options.catalog(), ZooKeeperStore.PATIENCE, options.certificates()),
+        new ZooKeeperStore(options.catalog(), ZooKeeperStore.USUAL_TIMEOUT, options.certificates()),
         _ -> {});
   }
 
@@ -185,7 +185,7 @@ public final class Node implements AutoCloseable {
             new RpcClient(
                 peer -> catalog.members().named(peer).map(addressOf), options.certificates()));
     directory.report(NodeStatus.WAITING + "the catalog at " + options.catalog());
-    persevere(
+    retryUntil(
         () -> {
           prepare.accept(catalog);
           return catalog.lineage().isPresent();
@@ -194,12 +194,12 @@ public final class Node implements AutoCloseable {
   }
 
   /** Tries until it succeeds or the node stops. A starting node has nothing better to do. */
-  void persevere(BooleanSupplier attempt) {
-    obtain(() -> Optional.of(attempt.getAsBoolean()).filter(done -> done));
+  void retryUntil(BooleanSupplier attempt) {
+    retryUntilPresent(() -> Optional.of(attempt.getAsBoolean()).filter(done -> done));
   }
 
   /** The same, until there is a result. */
-  <T> T obtain(Supplier<Optional<T>> attempt) {
+  <T> T retryUntilPresent(Supplier<Optional<T>> attempt) {
     do {
       try {
         Optional<T> result = attempt.get();

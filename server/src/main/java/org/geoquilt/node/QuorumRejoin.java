@@ -57,15 +57,15 @@ final class QuorumRejoin {
   }
 
   /** Waits for as long as it takes, and says in the node's status for whom. */
-  void pass() {
+  void awaitAndStart() {
     try (RpcClient client = new RpcClient(this::addressOf, node.options().certificates())) {
-      node.persevere(() -> mayVote(client));
+      node.retryUntil(() -> mayVote(client));
     }
-    force();
+    start();
   }
 
   /** Starts the server, whatever its disk may lack. */
-  void force() {
+  void start() {
     if (!intact) {
       disk.setAside();
     }

@@ -37,15 +37,15 @@ final class StoreRecovery {
     Membership.requireContinuity(node);
     LineageFile lineage = node.directory().lineage();
     Volume segments = node.volume().resolve("segments");
-    UUID cluster = node.obtain(() -> Optional.of(node.catalog().cluster()));
-    Snapshot latest = node.obtain(() -> Optional.of(current(node.catalog())));
+    UUID cluster = node.retryUntilPresent(() -> Optional.of(node.catalog().cluster()));
+    Snapshot latest = node.retryUntilPresent(() -> Optional.of(current(node.catalog())));
     if (lineage.isLegacy()) {
       LOG.info("upgrading the segments of release 0.1 in {}", segments.path());
       new SegmentMigration(segments, cluster, expectations(latest)).run();
     }
     SegmentStore store = node.own(SegmentStore.open(segments, cluster));
     boolean remembers = !lineage.read().isEmpty();
-    node.persevere(
+    node.retryUntil(
         () -> {
           requireKnown(node, store, remembers);
           return true;

@@ -34,7 +34,7 @@ final class ClientConnection implements AutoCloseable {
   private static final RateLimiter LOGGED_REFUSALS = RateLimiter.create(1);
 
   private final Socket plain;
-  private final Optional<Certificates.Front> front;
+  private final Optional<Certificates.ServerTls> front;
   private final GatewayServices services;
   private final SessionRegistry sessions;
   private Socket socket;
@@ -44,7 +44,7 @@ final class ClientConnection implements AutoCloseable {
 
   ClientConnection(
       Socket plain,
-      Optional<Certificates.Front> front,
+      Optional<Certificates.ServerTls> front,
       GatewayServices services,
       SessionRegistry sessions) {
     this.plain = plain;
@@ -53,7 +53,7 @@ final class ClientConnection implements AutoCloseable {
     this.sessions = sessions;
   }
 
-  void serve(PreAuthConnections.Stay stay) throws IOException {
+  void serve(PreAuthConnections.PendingLogin stay) throws IOException {
     plain.setTcpNoDelay(true);
     keepAlive();
     use(plain);
@@ -112,7 +112,7 @@ final class ClientConnection implements AutoCloseable {
     return socket instanceof SSLSocket;
   }
 
-  private AccessControl logIn(StartupMessage.Open open, PreAuthConnections.Stay stay)
+  private AccessControl logIn(StartupMessage.Open open, PreAuthConnections.PendingLogin stay)
       throws IOException {
     if (front.isPresent() && !isEncrypted()) {
       throw new SqlException(
@@ -127,7 +127,7 @@ final class ClientConnection implements AutoCloseable {
           ScramLogin.perform(
               services.catalog(),
               user,
-              front.map(Certificates.Front::hash).orElse(""),
+              front.map(Certificates.ServerTls::hash).orElse(""),
               input,
               outbox,
               stay);
@@ -160,7 +160,7 @@ final class ClientConnection implements AutoCloseable {
     }
   }
 
-  private static SqlException tooSlow(PreAuthConnections.Stay stay) {
+  private static SqlException tooSlow(PreAuthConnections.PendingLogin stay) {
     return stay.wasHeldUp()
         ? new SqlException(
             SqlState.UNAVAILABLE,

@@ -26,13 +26,13 @@ public final class PgServer implements AutoCloseable {
   private static final Duration ACCEPT_PAUSE = Duration.ofMillis(100);
 
   private final GatewayServices services;
-  private final Optional<Certificates.Front> front;
+  private final Optional<Certificates.ServerTls> front;
   private final ServerSocket listener = new ServerSocket();
   private final Set<ClientConnection> callers = ConcurrentHashMap.newKeySet();
   private final PreAuthConnections preAuth = new PreAuthConnections(MAX_STRANGERS, LOGIN_LIMIT);
   private final SessionRegistry sessions = new SessionRegistry();
 
-  private PgServer(Optional<Certificates.Front> front, GatewayServices services)
+  private PgServer(Optional<Certificates.ServerTls> front, GatewayServices services)
       throws IOException {
     this.front = front;
     this.services = services;
@@ -40,7 +40,7 @@ public final class PgServer implements AutoCloseable {
 
   /** Binds the address, and serves until it is closed. With a front, every client must use TLS. */
   public static PgServer start(
-      InetSocketAddress address, Optional<Certificates.Front> front, GatewayServices services)
+      InetSocketAddress address, Optional<Certificates.ServerTls> front, GatewayServices services)
       throws IOException {
     PgServer server = new PgServer(front, services);
     server.listener.setReuseAddress(true);
@@ -59,7 +59,8 @@ public final class PgServer implements AutoCloseable {
         Socket socket = listener.accept();
         ClientConnection caller = new ClientConnection(socket, front, services, sessions);
         callers.add(caller);
-        PreAuthConnections.Stay stay = preAuth.enter(socket.getInetAddress(), caller::evict);
+        PreAuthConnections.PendingLogin stay =
+            preAuth.enter(socket.getInetAddress(), caller::evict);
         Thread.ofVirtual().name("pgwire").start(() -> serve(caller, stay));
       } catch (IOException | OutOfMemoryError failure) {
         if (!listener.isClosed()) {
@@ -70,7 +71,7 @@ public final class PgServer implements AutoCloseable {
     }
   }
 
-  private void serve(ClientConnection caller, PreAuthConnections.Stay stay) {
+  private void serve(ClientConnection caller, PreAuthConnections.PendingLogin stay) {
     try (caller;
         stay) {
       if (!listener.isClosed()) {

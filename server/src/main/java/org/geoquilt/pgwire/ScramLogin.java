@@ -21,11 +21,11 @@ final class ScramLogin {
       String channel,
       DataInputStream input,
       MessageWriter outbox,
-      PreAuthConnections.Stay stay)
+      PreAuthConnections.PendingLogin stay)
       throws IOException {
     outbox.offerMechanisms(ScramExchange.mechanisms(channel));
     FrontendMessage first = response(input);
-    User user = stay.excusing(() -> AccessControl.claimedBy(catalog, name));
+    User user = stay.untimed(() -> AccessControl.claimedBy(catalog, name));
     ScramExchange exchange = new ScramExchange(user.verifier(), channel);
     outbox.challenge(exchange.challenge(first.string(), first.sizedString()));
     outbox.proof(

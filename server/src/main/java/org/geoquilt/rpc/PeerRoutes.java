@@ -24,7 +24,7 @@ import java.util.function.Supplier;
  */
 public final class PeerRoutes {
   /** After this long without an answer, relays are tried. A busy peer should answer sooner. */
-  public static final Duration PATIENCE = Duration.ofSeconds(2);
+  public static final Duration RELAY_DELAY = Duration.ofSeconds(2);
 
   private static final int RELAYS_TRIED = 3;
 
@@ -101,7 +101,7 @@ public final class PeerRoutes {
     }
 
     A run() throws InterruptedException {
-      long searchAt = System.nanoTime() + PATIENCE.toNanos();
+      long searchAt = System.nanoTime() + RELAY_DELAY.toNanos();
       List.of(peer, lastRoute(peer)).stream()
           .distinct()
           .forEach(route -> attempts.add(ended.submit(() -> arrive(route))));

@@ -24,7 +24,7 @@ public record Certificates(Path directory) {
    *
    * @param hash of its certificate in base 64, to which a login can be bound
    */
-  public record Front(SSLContext context, String hash) {}
+  public record ServerTls(SSLContext context, String hash) {}
 
   public Certificates {
     directory = directory.toAbsolutePath();
@@ -54,7 +54,7 @@ public record Certificates(Path directory) {
   }
 
   /** From {@code front.pem}, where an operator may put a key and a chain that browsers trust. */
-  public Front front() {
+  public ServerTls serverTls() {
     Path own = directory.resolve("front.pem");
     Path file = Files.exists(own) ? own : member();
     try {
@@ -64,7 +64,7 @@ public record Certificates(Path directory) {
           PemReader.loadKeyStore(file.toFile(), file.toFile(), Optional.empty()), new char[0]);
       SSLContext context = SSLContext.getInstance(PROTOCOL);
       context.init(keys.getKeyManagers(), null, null);
-      return new Front(
+      return new ServerTls(
           context, ScramVerifier.encode(TlsServerEndpoint.getChannelBindingHash(first(file))));
     } catch (IOException | GeneralSecurityException failure) {
       throw unusable(failure);

@@ -26,11 +26,11 @@ public final class PreAuthConnections {
 
   private final int capacity;
   private final Duration patience;
-  private final Map<Object, SequencedSet<Stay>> byOrigin = new HashMap<>();
+  private final Map<Object, SequencedSet<PendingLogin>> byOrigin = new HashMap<>();
   private int size;
 
   /** One connection's. Closing it leaves the lobby. */
-  public final class Stay implements AutoCloseable {
+  public final class PendingLogin implements AutoCloseable {
     private final Object origin;
     private final Runnable eviction;
     private Future<?> nextTick;
@@ -38,7 +38,7 @@ public final class PreAuthConnections {
     private volatile boolean excused;
     private volatile boolean heldUp;
 
-    private Stay(Object origin, Runnable eviction) {
+    private PendingLogin(Object origin, Runnable eviction) {
       this.origin = origin;
       this.eviction = eviction;
       scheduleTick();
@@ -64,7 +64,7 @@ public final class PreAuthConnections {
     }
 
     /** Does work of our own, which must have its own limit, without counting the time. */
-    public <T> T excusing(Supplier<T> work) {
+    public <T> T untimed(Supplier<T> work) {
       excused = true;
       try {
         return work.get();
@@ -95,18 +95,18 @@ public final class PreAuthConnections {
   }
 
   /** The eviction must not block. It runs at most once, and never after the stay was left. */
-  public synchronized Stay enter(Object origin, Runnable eviction) {
+  public synchronized PendingLogin enter(Object origin, Runnable eviction) {
     if (size == capacity) {
       end(Collections.max(byOrigin.values(), Comparator.comparingInt(Set::size)).getFirst(), true);
     }
-    Stay stay = new Stay(origin, eviction);
+    PendingLogin stay = new PendingLogin(origin, eviction);
     byOrigin.computeIfAbsent(origin, _ -> new LinkedHashSet<>()).add(stay);
     size++;
     return stay;
   }
 
-  private synchronized boolean end(Stay stay, boolean byForce) {
-    Set<Stay> neighbours = byOrigin.get(stay.origin);
+  private synchronized boolean end(PendingLogin stay, boolean byForce) {
+    Set<PendingLogin> neighbours = byOrigin.get(stay.origin);
     if (neighbours == null || !neighbours.remove(stay)) {
       return false;
     }

@@ -16,10 +16,10 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.metadata.proto.CatalogProto;
-import org.geoquilt.metadata.zookeeper.LedgerCopy;
 import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
 import org.geoquilt.metadata.zookeeper.MemoryEnsemble.Fault;
 import org.geoquilt.metadata.zookeeper.MetadataStore;
+import org.geoquilt.metadata.zookeeper.StoreCopy;
 import org.geoquilt.node.StoredRelease;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -36,7 +36,7 @@ class CatalogMigrationTest {
   @BeforeAll
   static void read(@TempDir Path directory) throws IOException {
     StoredRelease.FIRST.unpackInto(directory);
-    RUNNING.putAll(LedgerCopy.read(directory.resolve("coordinator-1/zookeeper"), CatalogPaths.TOP));
+    RUNNING.putAll(StoreCopy.read(directory.resolve("coordinator-1/zookeeper"), CatalogPaths.TOP));
   }
 
   private static Map<String, String> bytesIn(MemoryEnsemble ensemble) {

@@ -57,11 +57,12 @@ class LargeLayoutTest {
                 () -> {});
         Catalog writer =
             new Catalog(
-                new ZooKeeperStore(ensemble.servers(), ZooKeeperStore.PATIENCE, Optional.empty()));
+                new ZooKeeperStore(
+                    ensemble.servers(), ZooKeeperStore.USUAL_TIMEOUT, Optional.empty()));
         Catalog reader =
             new Catalog(
                 new ZooKeeperStore(
-                    ensemble.servers(), ZooKeeperStore.PATIENCE, Optional.empty()))) {
+                    ensemble.servers(), ZooKeeperStore.USUAL_TIMEOUT, Optional.empty()))) {
       writer.create();
       install(writer, layout);
 

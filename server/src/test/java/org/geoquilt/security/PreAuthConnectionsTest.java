@@ -15,25 +15,25 @@ class PreAuthConnectionsTest {
   void aFloodFromElsewhereNeverEvictsTheOldestStay() {
     PreAuthConnections preAuth = new PreAuthConnections(3, Duration.ofHours(1));
     List<Integer> evicted = new ArrayList<>();
-    PreAuthConnections.Stay honest = preAuth.enter("office", () -> evicted.add(0));
-    List<PreAuthConnections.Stay> flood =
+    PreAuthConnections.PendingLogin honest = preAuth.enter("office", () -> evicted.add(0));
+    List<PreAuthConnections.PendingLogin> flood =
         IntStream.rangeClosed(1, 5)
             .mapToObj(k -> preAuth.enter("attacker", () -> evicted.add(k)))
             .toList();
     assertThat(evicted).containsExactly(1, 2, 3);
     assertThat(honest.leave()).isTrue();
-    assertThat(flood.stream().map(PreAuthConnections.Stay::leave))
+    assertThat(flood.stream().map(PreAuthConnections.PendingLogin::leave))
         .containsExactly(false, false, false, true, true);
   }
 
   @Test
   void ourOwnWaitIsNotCountedAgainstTheClient() throws InterruptedException {
     CountDownLatch evicted = new CountDownLatch(1);
-    PreAuthConnections.Stay stay =
+    PreAuthConnections.PendingLogin stay =
         new PreAuthConnections(1, Duration.ofSeconds(1)).enter("a", evicted::countDown);
 
     boolean evictedMeanwhile =
-        stay.excusing(() -> Uninterruptibles.awaitUninterruptibly(evicted, Duration.ofSeconds(2)));
+        stay.untimed(() -> Uninterruptibles.awaitUninterruptibly(evicted, Duration.ofSeconds(2)));
 
     assertThat(evictedMeanwhile).isFalse();
     assertThat(stay.wasHeldUp()).isTrue();

@@ -58,7 +58,8 @@ class QuorumRejoinTest {
   private boolean hasTable(int server) {
     String address = cluster.ensemble().server(server);
     try (Catalog catalog =
-            new Catalog(new ZooKeeperStore(address, ZooKeeperStore.PATIENCE, Optional.empty()));
+            new Catalog(
+                new ZooKeeperStore(address, ZooKeeperStore.USUAL_TIMEOUT, Optional.empty()));
         SnapshotPin pin = catalog.pin()) {
       return pin.snapshot().table("acknowledged").isPresent();
     }

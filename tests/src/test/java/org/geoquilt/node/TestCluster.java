@@ -83,7 +83,7 @@ public final class TestCluster implements AutoCloseable {
     start(names.toArray(String[]::new));
     catalog =
         new Catalog(
-            new ZooKeeperStore(ensemble.servers(), ZooKeeperStore.PATIENCE, Optional.empty()));
+            new ZooKeeperStore(ensemble.servers(), ZooKeeperStore.USUAL_TIMEOUT, Optional.empty()));
     await(() -> catalog.refreshLayout().workers().size() >= workers);
   }
 
@@ -129,7 +129,7 @@ public final class TestCluster implements AutoCloseable {
             Optional.of(ensemble),
             clients,
             Optional.of(FreePorts.onLoopback(consolePort(number))),
-            ControlSettings.DEFAULT_PATIENCE,
+            ControlSettings.DEFAULT_GRACE_PERIOD,
             forceRecover,
             Optional.of(() -> PASSWORD)));
   }

@@ -191,7 +191,7 @@ public final class LocalCluster {
   private static List<String> workerOptions(Machine machine, int workers, Request request) {
     JvmSize size = machine.worker(workers).overridden(request.memory, request.threads);
     List<String> options = new ArrayList<>(size.workerOptions());
-    if (!machine.canRehearse(workers)) {
+    if (!machine.canWarmUp(workers)) {
       options.add("-D" + JitWarmUp.SKIP_PROPERTY + "=true");
     }
     return options;
@@ -214,7 +214,7 @@ public final class LocalCluster {
 
   /** Once there is data, new workers get their share in the background, and nobody waits. */
   private void awaitPlacement(ClusterTopology shape, Integer minTiles) throws InterruptedException {
-    try (Catalog catalog = connect(shape, ZooKeeperStore.PATIENCE)) {
+    try (Catalog catalog = connect(shape, ZooKeeperStore.USUAL_TIMEOUT)) {
       catalog.requireMigrated();
       if (minTiles != null) {
         catalog.setMinTiles(minTiles);

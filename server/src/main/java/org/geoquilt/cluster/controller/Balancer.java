@@ -68,7 +68,7 @@ final class Balancer {
   /** Rebalances if the workers or the rows have changed enough. It is cheap when they have not. */
   void watch() {
     Snapshot snapshot = look();
-    EligibleWorkers roster = detector.patientRoster(snapshot.layout());
+    EligibleWorkers roster = detector.eligibleWithinGrace(snapshot.layout());
     long started = nanos.getAsLong();
     if (!roster.equals(lastRoster)) {
       lastRoster = roster;
@@ -80,7 +80,7 @@ final class Balancer {
       return;
     }
     if (snapshot.layout().workers().equals(roster.hosts().keySet())
-        && LayoutReservation.standing(catalog).isPresent()) {
+        && LayoutReservation.active(catalog).isPresent()) {
       return;
     }
     settled = correct(snapshot, weigh(snapshot), situation) ? situation : null;
@@ -108,7 +108,7 @@ final class Balancer {
   /** Makes room for rows that loads are about to write, if they would upset the layout. */
   void prepare(List<LoadAnnouncement> announcements) {
     Snapshot snapshot = look();
-    EligibleWorkers roster = detector.patientRoster(snapshot.layout());
+    EligibleWorkers roster = detector.eligibleWithinGrace(snapshot.layout());
     Sample stored = weigh(snapshot);
     announcements.forEach(load -> weights.announce(load.load(), load.rows()));
     if (!roster.hosts().isEmpty()) {
@@ -127,7 +127,7 @@ final class Balancer {
   boolean rebalance() {
     catalog.pin().close();
     Snapshot snapshot = look();
-    EligibleWorkers roster = detector.presentRoster(snapshot.layout());
+    EligibleWorkers roster = detector.eligibleNow(snapshot.layout());
     CopyRate pace = CopyRate.throttled(catalog, Math.max(2, roster.hosts().size() / 2));
     return !roster.hosts().isEmpty()
         && place(snapshot.layout(), weigh(snapshot), Sample.NONE, roster, pace);
@@ -157,6 +157,6 @@ final class Balancer {
   }
 
   private Sample weigh(Snapshot snapshot) {
-    return weights.weigh(snapshot, fleet.census());
+    return weights.weigh(snapshot, fleet.reports());
   }
 }

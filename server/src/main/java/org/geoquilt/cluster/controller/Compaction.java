@@ -80,26 +80,27 @@ record Compaction(long table, List<Part> sources) {
         .map(tier -> new Compaction(table.id(), tier));
   }
 
-  static boolean isBulky(Part part, int workers) {
+  static boolean isLarge(Part part, int workers) {
     return part.rows() >= BULKY_ROWS_PER_WORKER * workers;
   }
 
   /** Whether a merge is due that queries would notice. */
-  static boolean isBulkyAndInPieces(Table table, int workers) {
+  static boolean hasLargeMergeDue(Table table, int workers) {
     return choose(table, QUIET, workers)
         .filter(next -> rows(next.sources) >= BULKY_ROWS_PER_WORKER * workers)
         .isPresent();
   }
 
   /** Whether a load's parts are about to merge with a bulky one that came while the load ran. */
-  static boolean joinsRivals(List<Part> added, Snapshot base, Snapshot now, int workers) {
+  static boolean mergesWithConcurrentLoad(
+      List<Part> added, Snapshot base, Snapshot now, int workers) {
     return now.tables().stream()
         .flatMap(table -> choose(table, QUIET, workers).stream())
         .filter(next -> !Collections.disjoint(next.sources, added))
         .flatMap(next -> next.sources.stream())
         .anyMatch(
             part ->
-                isBulky(part, workers) && !added.contains(part) && !base.parts().contains(part));
+                isLarge(part, workers) && !added.contains(part) && !base.parts().contains(part));
   }
 
   private static List<Part> smallestTier(

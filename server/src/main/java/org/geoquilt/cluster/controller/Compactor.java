@@ -62,7 +62,7 @@ final class Compactor {
           Compaction.choose(table, Duration.ofNanos(now - seen.since), workers);
       if (needed.isPresent()
           && now - seen.nextTryAt >= 0
-          && table.id() < LayoutReservation.standing(catalog).orElse(Long.MAX_VALUE)
+          && table.id() < LayoutReservation.active(catalog).orElse(Long.MAX_VALUE)
           && !catalog.isFrozen(table.id())
           && !compact(needed.get())) {
         long failedAt = nanos.getAsLong();
@@ -88,7 +88,7 @@ final class Compactor {
             RepairPlan.copies(before.layout(), List.of(merged), reports);
         if (!copies.isEmpty()) {
           fleet.copy(copies, CopyRate.UNLIMITED);
-          reports = fleet.census();
+          reports = fleet.reports();
         }
         Snapshot after = commit(write, compaction, merged, reports);
         if (after.parts().contains(merged)) {
@@ -109,7 +109,7 @@ final class Compactor {
   private ReplicaReports merge(Compaction compaction, Part merged, Layout layout) {
     Map<String, KeyRanges> assigned = layout.rangesByWorker();
     Map<String, Replicas.Merge> merges = new TreeMap<>();
-    for (String worker : fleet.census().inventories().keySet()) {
+    for (String worker : fleet.reports().inventories().keySet()) {
       KeyRanges ranges =
           assigned.getOrDefault(worker, KeyRanges.NONE).intersection(merged.footprint());
       merges.put(worker, new Replicas.Merge(compaction.sources(), merged.id(), ranges));

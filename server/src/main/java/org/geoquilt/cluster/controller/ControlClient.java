@@ -65,7 +65,7 @@ public final class ControlClient implements LoadPreparation {
   @Override
   public void prepare(long load, Sample rows) {
     if (rows.weight() >= Math.max(LEAST_WEIGHT, LEAST_FRACTION * catalog.layout().weight())
-        && LayoutReservation.standing(catalog).isEmpty()) {
+        && LayoutReservation.active(catalog).isEmpty()) {
       long share = (long) rows.weight() / Math.max(1, catalog.members().workers().size());
       Duration limit = PREPARE_LIMIT.plus(PREPARE_LIMIT_PER_POINT.multipliedBy(share));
       announce(new LoadAnnouncement(load, rows), limit);
@@ -87,7 +87,7 @@ public final class ControlClient implements LoadPreparation {
 
   /** Called before a commit. Waits a moment if a move is about to flip. */
   @Override
-  public void giveWay() {
+  public void yieldToCutover() {
     CutoverPriority.respect(catalog);
   }
 
@@ -96,10 +96,10 @@ public final class ControlClient implements LoadPreparation {
     long deadline = System.nanoTime() + Comparators.min(loadTook, MERGE_LIMIT).toNanos();
     try {
       int workers = Math.max(1, catalog.members().workers().size());
-      if (added.stream().anyMatch(part -> Compaction.isBulky(part, workers))
-          && LayoutReservation.standing(catalog).isEmpty()) {
+      if (added.stream().anyMatch(part -> Compaction.isLarge(part, workers))
+          && LayoutReservation.active(catalog).isEmpty()) {
         while (System.nanoTime() - deadline < 0
-            && Compaction.joinsRivals(added, base, catalog.latest(), workers)) {
+            && Compaction.mergesWithConcurrentLoad(added, base, catalog.latest(), workers)) {
           LockSupport.parkNanos(PAUSE.toNanos());
         }
       }
@@ -119,7 +119,7 @@ public final class ControlClient implements LoadPreparation {
     while (System.nanoTime() - deadline < 0
         && catalog.latest().tables().stream()
             .filter(table -> tables.contains(table.name()))
-            .anyMatch(table -> Compaction.isBulkyAndInPieces(table, workers))) {
+            .anyMatch(table -> Compaction.hasLargeMergeDue(table, workers))) {
       checkpoint.run();
       LockSupport.parkNanos(PAUSE.toNanos());
     }
@@ -240,7 +240,7 @@ public final class ControlClient implements LoadPreparation {
   }
 
   /** What the workers hold now. Take it after the snapshot that it is to be compared with. */
-  public ReplicaReports census() {
-    return fleet.census();
+  public ReplicaReports replicaReports() {
+    return fleet.reports();
   }
 }

@@ -7,9 +7,9 @@ import java.util.function.IntSupplier;
  * What an operator may choose.
  *
  * @param minTiles the fewest tiles, if more are wanted than balance needs; it may change
- * @param patience how long a worker may be down before its tiles are rebuilt on others
+ * @param gracePeriod how long a worker may be down before its tiles are rebuilt on others
  */
-public record ControlSettings(IntSupplier minTiles, Duration patience) {
+public record ControlSettings(IntSupplier minTiles, Duration gracePeriod) {
   /** Longer than a restart or a long pause, since rebuilding copies all that the worker held. */
-  public static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(90);
+  public static final Duration DEFAULT_GRACE_PERIOD = Duration.ofSeconds(90);
 }

@@ -51,7 +51,7 @@ public final class Controller implements AutoCloseable {
       new RpcMethod.Unary<>("control/Rebalance", Ticket.class, Answer.class);
 
   /** A rebalance that takes longer is answered with {@link Progress#WORKING}. */
-  static final Duration REBALANCE_WAIT = PeerRoutes.PATIENCE.dividedBy(2);
+  static final Duration REBALANCE_WAIT = PeerRoutes.RELAY_DELAY.dividedBy(2);
 
   /** The same for a load. It can land on any layout, so it does not wait out a long move. */
   static final Duration PREPARE_WAIT = Duration.ofMinutes(2);
@@ -87,7 +87,8 @@ public final class Controller implements AutoCloseable {
     this.catalog = catalog;
     this.settings = settings;
     fleet = new WorkerFanOut(catalog.members(), new RemoteReplicas(routes));
-    detector = new FailureDetector(catalog.members(), fleet, settings.patience(), System::nanoTime);
+    detector =
+        new FailureDetector(catalog.members(), fleet, settings.gracePeriod(), System::nanoTime);
     surveys =
         (worker, request) ->
             routes.call(worker, WeightSurvey.METHOD, request, WorkerFanOut.WORK_LIMIT);
@@ -155,7 +156,7 @@ public final class Controller implements AutoCloseable {
   }
 
   private void campaign() {
-    detector.take();
+    detector.poll();
     if (catalog.controller().filter(other -> !other.equals(name)).isEmpty()) {
       catalog.tryLead(name).ifPresent(this::lead);
     }
@@ -165,7 +166,7 @@ public final class Controller implements AutoCloseable {
     LOG.info("{} is the controller", name);
     try (Lease term = lease) {
       fleet.forgetSilence();
-      detector.take();
+      detector.poll();
       leading = true;
       Reconciler reconciler =
           new Reconciler(

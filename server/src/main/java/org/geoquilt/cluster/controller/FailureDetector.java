@@ -35,7 +35,7 @@ final class FailureDetector {
   }
 
   /** Notes who is absent now, and returns the workers, with the absent ones as down. */
-  List<Member> take() {
+  List<Member> poll() {
     long now = nanos.getAsLong();
     List<Member> workers =
         members.workers().stream()
@@ -52,8 +52,8 @@ final class FailureDetector {
   }
 
   /** With the workers that have not been absent for long. */
-  EligibleWorkers patientRoster(Layout layout) {
-    List<Member> workers = take();
+  EligibleWorkers eligibleWithinGrace(Layout layout) {
+    List<Member> workers = poll();
     long now = nanos.getAsLong();
     Set<String> awaited =
         absentSince.keySet().stream()
@@ -63,10 +63,10 @@ final class FailureDetector {
   }
 
   /** Of the workers that answer now. */
-  EligibleWorkers presentRoster(Layout layout) {
-    members.doubt();
-    fleet.callRoll();
-    List<Member> workers = take();
+  EligibleWorkers eligibleNow(Layout layout) {
+    members.invalidate();
+    fleet.retrySilent();
+    List<Member> workers = poll();
     return EligibleWorkers.of(workers, layout.workers(), spared(workers));
   }
 

@@ -20,7 +20,7 @@ final class LayoutReservation {
   }
 
   /** The write of the one that stands, if any does. */
-  static OptionalLong standing(Catalog catalog) {
+  static OptionalLong active(Catalog catalog) {
     return catalog.note(NOTE).stream()
         .mapToLong(Long::longValue)
         .filter(write -> catalog.openWrites().contains(write))

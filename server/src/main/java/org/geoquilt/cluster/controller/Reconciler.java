@@ -49,7 +49,7 @@ final class Reconciler {
   void step() {
     if (routine.isDue(catalog.members().workers().size())) {
       CutoverPriority.release(catalog);
-      cleanUp();
+      collectGarbage();
     }
     balancer.watch();
   }
@@ -66,8 +66,8 @@ final class Reconciler {
     return done;
   }
 
-  private void cleanUp() {
-    ReplicaReports reports = fleet.census();
+  private void collectGarbage() {
+    ReplicaReports reports = fleet.reports();
     Retention retention = catalog.retention();
     // If the term outlasted that read, any successor moves at a later version, which voids this.
     if (term.isHeld()) {

@@ -38,9 +38,9 @@ final class Repairer {
     Snapshot snapshot = catalog.latest();
     News news = new News(snapshot.version(), catalog.members().workers());
     if (routine.isDue(news.workers.size()) || !news.workers.equals(handled.workers)) {
-      RepairPlan.copies(catalog.retention(), fleet.census()).forEach(this::start);
+      RepairPlan.copies(catalog.retention(), fleet.reports()).forEach(this::start);
     } else if (news.version != handled.version) {
-      RepairPlan.copies(snapshot.layout(), snapshot.parts(), fleet.census()).forEach(this::start);
+      RepairPlan.copies(snapshot.layout(), snapshot.parts(), fleet.reports()).forEach(this::start);
     }
     handled = news;
   }

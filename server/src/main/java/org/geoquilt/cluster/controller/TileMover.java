@@ -63,13 +63,13 @@ final class TileMover {
    * Has the workers fetch what a layout gives them of a snapshot, and returns what they then hold.
    */
   ReplicaReports fill(Layout layout, Snapshot snapshot, CopyRate pace) {
-    ReplicaReports reports = fleet.census(snapshot.version());
+    ReplicaReports reports = fleet.reports(snapshot.version());
     Map<String, List<Replicas.Copy>> copies = RepairPlan.copies(layout, snapshot.parts(), reports);
     if (copies.isEmpty()) {
       return reports;
     }
     fleet.copy(copies, pace);
-    return fleet.census(snapshot.version());
+    return fleet.reports(snapshot.version());
   }
 
   private CatalogChange flip(Snapshot base, Layout target, ReplicaReports reports) {

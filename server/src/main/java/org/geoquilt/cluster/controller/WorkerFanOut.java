@@ -52,12 +52,12 @@ class WorkerFanOut {
   }
 
   /** What the workers hold, for a decision that an old discard could not make unsafe. */
-  ReplicaReports census() {
-    return census(0);
+  ReplicaReports reports() {
+    return reports(0);
   }
 
   /** No discard that was decided before this catalog version acts on what is reported. */
-  ReplicaReports census(long version) {
+  ReplicaReports reports(long version) {
     Map<Boolean, List<String>> up =
         members.workers().stream()
             .filter(Member::isAlive)
@@ -75,10 +75,10 @@ class WorkerFanOut {
   }
 
   /** Gives the workers that are up, but silent, two more chances to answer in the usual time. */
-  void callRoll() {
+  void retrySilent() {
     for (int chance = 0; chance < 2; chance++) {
       silent.replaceAll((_, _) -> 0);
-      census();
+      reports();
     }
   }
 

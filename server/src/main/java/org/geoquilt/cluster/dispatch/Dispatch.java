@@ -78,8 +78,8 @@ final class Dispatch implements BatchSource {
    * divided alike each time.
    */
   void start(KeyRanges ranges, String worker) {
-    routing.beSteady();
-    if (dispatcher.peers().outlook().usable().contains(worker)) {
+    routing.ignoreLoad();
+    if (dispatcher.peers().health().usable().contains(worker)) {
       launch(worker, ranges);
     } else {
       send(ranges);
@@ -186,10 +186,10 @@ final class Dispatch implements BatchSource {
   }
 
   private void send(KeyRanges ranges) {
-    KeyRanges left = launch(ranges, routing.divide(ranges, dispatcher.peers().outlook()));
+    KeyRanges left = launch(ranges, routing.divide(ranges, dispatcher.peers().health()));
     while (!left.isEmpty()) {
       routing.follow(scope.await(dispatcher.directory()::refreshLayout));
-      left = launch(left, routing.divide(left, dispatcher.peers().outlook()));
+      left = launch(left, routing.divide(left, dispatcher.peers().health()));
       Division lastResort = routing.divideAmongAll(left);
       left = launch(left, lastResort);
       if (!left.isEmpty()) {
@@ -214,11 +214,11 @@ final class Dispatch implements BatchSource {
           Thread.sleep(PAUSE);
           return null;
         });
-    routing.forgive();
+    routing.clearFailures();
   }
 
   private void hedgeStragglers() {
-    ClusterHealth health = dispatcher.peers().outlook();
+    ClusterHealth health = dispatcher.peers().health();
     boolean healthyAreDone = running.stream().noneMatch(other -> health.isHealthy(other.worker));
     HedgingPolicy stragglers = new HedgingPolicy(health, healthyAreDone, slowestAcceptedNanos);
     int awaited = workersOf(running).size();

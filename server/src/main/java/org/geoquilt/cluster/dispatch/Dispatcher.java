@@ -13,7 +13,7 @@ public record Dispatcher(
     RpcClient rpc,
     ClusterDirectory directory,
     PeerMonitor peers,
-    ShuffleFiles outboxes) {
+    ShuffleFiles shuffleFiles) {
   public Dispatcher(
       String node, RpcClient rpc, ClusterDirectory directory, Supplier<WorkerLoad> ownPressure) {
     this(node, rpc, directory, new PeerMonitor(rpc, directory, ownPressure), new ShuffleFiles());

@@ -34,7 +34,7 @@ final class KeyRouting {
   }
 
   /** Divides the same keys alike from now on, however busy the workers are. */
-  void beSteady() {
+  void ignoreLoad() {
     steady = true;
   }
 
@@ -44,7 +44,7 @@ final class KeyRouting {
   }
 
   /** Gives every replica another chance. */
-  void forgive() {
+  void clearFailures() {
     failed.clear();
   }
 

@@ -144,7 +144,7 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
 
   @Override
   public final List<KeyRanges> divide(KeyRanges ranges) {
-    Division division = newRouting(isNarrow(ranges)).divide(ranges, dispatcher.peers().outlook());
+    Division division = newRouting(isNarrow(ranges)).divide(ranges, dispatcher.peers().health());
     lastDivision.clear();
     division.shares().forEach((worker, share) -> lastDivision.put(share, worker));
     return Stream.concat(
@@ -179,7 +179,7 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
 
   @Override
   public final ShuffleFiles outboxes() {
-    return dispatcher.outboxes();
+    return dispatcher.shuffleFiles();
   }
 
   public final Dispatcher dispatcher() {
@@ -209,23 +209,23 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
     return new KeyRouting(layout(), narrow ? NARROW_COMPACT_WEIGHT : Terms.USUAL.compactWeight());
   }
 
-  final Task task(TaskTemplate work, KeyRanges ranges) {
+  final Task task(TaskTemplate template, KeyRanges ranges) {
     long age = System.nanoTime() - origin.started;
     return new Task(
         origin.query,
         age,
-        work.narrow(),
+        template.narrow(),
         origin.depth,
         snapshot().version(),
-        work.tables(),
-        work.plan(),
+        template.tables(),
+        template.plan(),
         ranges);
   }
 
   /** For an error message. */
-  final String tableNames(TaskTemplate work) {
+  final String tableNames(TaskTemplate template) {
     return snapshot().tables().stream()
-        .filter(table -> work.tables().containsKey(table.id()))
+        .filter(table -> template.tables().containsKey(table.id()))
         .map(Table::name)
         .collect(Collectors.joining("\", \"", "\"", "\""));
   }

@@ -127,8 +127,8 @@ final class TaskAttempt implements AutoCloseable {
   }
 
   private TaskReply.Outcome end(TaskReply.Ending ending) {
-    workerIsDegraded = ending.pressure().degraded();
-    scope.dispatcher().peers().heardFrom(worker, ending.pressure());
+    workerIsDegraded = ending.load().degraded();
+    scope.dispatcher().peers().heardFrom(worker, ending.load());
     // Reads the end of the stream, which would otherwise have to be cancelled.
     call.next();
     return ending.outcome();

@@ -15,7 +15,7 @@ import org.geoquilt.geometry.KeyRanges;
  */
 public record TaskReply(List<byte[]> batches, ResourceUsage usage, double progress, Ending ending) {
   /** How the attempt ended, and how its worker is faring. */
-  public record Ending(Outcome outcome, WorkerLoad pressure) {}
+  public record Ending(Outcome outcome, WorkerLoad load) {}
 
   /** Whether the rows count. */
   public sealed interface Outcome {}

@@ -33,7 +33,7 @@ import org.geoquilt.rpc.RpcServer;
 /** A gateway's way to run queries. Thread-safe. */
 public final class QueryDriver {
   /** A node that takes longer is left out of a system table. */
-  private static final Duration SURVEY_LIMIT = Duration.ofSeconds(2);
+  private static final Duration ANSWER_LIMIT = Duration.ofSeconds(2);
 
   /** Ids count up from a random multiple of this, so that gateways need not agree on them. */
   private static final long ID_BLOCK = 1_000_000_000;
@@ -96,19 +96,19 @@ public final class QueryDriver {
   public List<QueryStatus> queries() {
     Set<String> others = new HashSet<>(dispatcher.directory().liveGateways());
     others.remove(dispatcher.node());
-    List<QueryLog.Page> pages = new ArrayList<>(survey(others, QueryLog.READ).values());
+    List<QueryLog.Page> pages = new ArrayList<>(askAll(others, QueryLog.READ).values());
     pages.add(log.read());
     return QueryLog.merge(pages);
   }
 
   /** The CPU time that each reachable worker has spent on tasks since it started, by name. */
   public Map<String, Double> workerCpuMillis() {
-    return survey(dispatcher.directory().liveWorkers(), WorkerStatus.ASK).entrySet().stream()
+    return askAll(dispatcher.directory().liveWorkers(), WorkerStatus.ASK).entrySet().stream()
         .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().cpuNanos() / 1e6));
   }
 
   /** Asks all the nodes at once, and returns the answers of those that gave one. */
-  private <A> Map<String, A> survey(Set<String> nodes, RpcMethod.Unary<EmptyMessage, A> method) {
+  private <A> Map<String, A> askAll(Set<String> nodes, RpcMethod.Unary<EmptyMessage, A> method) {
     Map<String, A> answers = new ConcurrentHashMap<>();
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       for (String node : nodes) {
@@ -116,7 +116,7 @@ public final class QueryDriver {
             () -> {
               try {
                 answers.put(
-                    node, dispatcher.rpc().call(node, method, new EmptyMessage(), SURVEY_LIMIT));
+                    node, dispatcher.rpc().call(node, method, new EmptyMessage(), ANSWER_LIMIT));
               } catch (RpcException _) {
                 // A system table must be readable when nodes are down, which is when it is needed.
               }

@@ -64,7 +64,7 @@ public final class PeerMonitor {
     try {
       WorkerStatus status =
           rpc.call(worker, WorkerStatus.ASK, new EmptyMessage(), AdaptiveTimeout.MOST);
-      outdateIf(peer.answered(status.pressure(), System.nanoTime()));
+      outdateIf(peer.answered(status.load(), System.nanoTime()));
     } catch (RpcException | SqlException _) {
       couldNotReach(worker);
     } finally {
@@ -72,7 +72,7 @@ public final class PeerMonitor {
     }
   }
 
-  public ClusterHealth outlook() {
+  public ClusterHealth health() {
     Dated dated = latest;
     long now = System.nanoTime();
     if (dated == null || now - dated.made > OUTLOOK_NANOS) {
@@ -93,7 +93,7 @@ public final class PeerMonitor {
           if (live.contains(worker) && peer.isSuspect(now, patience)) {
             suspects.add(worker);
           } else if (live.contains(worker)) {
-            peer.pressure(now).ifPresent(pressure -> news.put(worker, pressure));
+            peer.load(now).ifPresent(pressure -> news.put(worker, pressure));
           }
         });
     Set<String> usable = suspects.isEmpty() ? live : Sets.difference(live, suspects);

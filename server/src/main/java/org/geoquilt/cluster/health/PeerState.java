@@ -22,7 +22,7 @@ final class PeerState {
   private boolean beingAsked;
   private long askedAt;
   private long answerNanos;
-  private WorkerLoad pressure;
+  private WorkerLoad load;
   private boolean suspect;
 
   PeerState(long now) {
@@ -47,14 +47,14 @@ final class PeerState {
   synchronized boolean answered(WorkerLoad latest, long now) {
     answerNanos = now - askedAt;
     quietNanos = Math.min(2 * quietNanos, MOST_QUIET_NANOS);
-    pressure = latest;
+    load = latest;
     return note(latest.degraded(), now);
   }
 
   synchronized boolean endedTask(WorkerLoad latest, long now) {
     answerNanos = now - askedAt - answerNanos > MEMORY_NANOS ? 0 : answerNanos;
     quietNanos = LEAST_QUIET_NANOS;
-    pressure = latest;
+    load = latest;
     return note(latest.degraded(), now);
   }
 
@@ -84,8 +84,8 @@ final class PeerState {
     return LongStream.of(Math.max(answerNanos, beingAsked ? now - askedAt : 0));
   }
 
-  synchronized Optional<WorkerLoad> pressure(long now) {
-    return Optional.ofNullable(isRecent(now) ? pressure : null);
+  synchronized Optional<WorkerLoad> load(long now) {
+    return Optional.ofNullable(isRecent(now) ? load : null);
   }
 
   private boolean isRecent(long now) {

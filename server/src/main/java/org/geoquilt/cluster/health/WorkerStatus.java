@@ -8,7 +8,7 @@ import org.geoquilt.rpc.RpcMethod;
  *
  * @param cpuNanos of all its tasks since it started
  */
-public record WorkerStatus(WorkerLoad pressure, long cpuNanos) {
+public record WorkerStatus(WorkerLoad load, long cpuNanos) {
   public static final RpcMethod.Unary<EmptyMessage, WorkerStatus> ASK =
       new RpcMethod.Unary<>("query/WorkerStatus", EmptyMessage.class, WorkerStatus.class);
 }

@@ -117,7 +117,7 @@ public final class JitWarmUp implements AutoCloseable {
           if (!awaitIdleness()) {
             return;
           }
-          tasks.rehearse(store, map, task, WarmUpTables.someKeys(random));
+          tasks.runWarmUpTask(store, map, task, WarmUpTables.someKeys(random));
         }
       }
     }

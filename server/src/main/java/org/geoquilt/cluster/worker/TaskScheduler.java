@@ -44,8 +44,8 @@ final class TaskScheduler {
   private final Executor threads;
 
   // Guarded by this. While a core is free, nothing is ready or outside.
-  private final ReadyQueue<Turn> ready = new ReadyQueue<>(turn -> turn.priority);
-  private final ReadyQueue<Turn> outside = new ReadyQueue<>(turn -> turn.priority);
+  private final ReadyQueue<TaskHandle> ready = new ReadyQueue<>(turn -> turn.priority);
+  private final ReadyQueue<TaskHandle> outside = new ReadyQueue<>(turn -> turn.priority);
   private int running;
   private int tasks;
   private DiskHealth disk = DiskHealth.SOUND;
@@ -66,8 +66,8 @@ final class TaskScheduler {
             factory);
   }
 
-  /** One task's dealings with the scheduler. Any thread may {@link #hurry} it. */
-  final class Turn {
+  /** One task's dealings with the scheduler. Any thread may {@link #expedite} it. */
+  final class TaskHandle {
     private final Semaphore core = new Semaphore(0);
     private Runnable body;
     private long cpuNanos;
@@ -77,7 +77,7 @@ final class TaskScheduler {
     // Guarded by the scheduler.
     private TaskPriority priority;
 
-    private Turn(TaskPriority priority) {
+    private TaskHandle(TaskPriority priority) {
       this.priority = priority;
     }
 
@@ -88,7 +88,7 @@ final class TaskScheduler {
      */
     boolean submit(Runnable task, boolean urgent) {
       body = task;
-      Turn next;
+      TaskHandle next;
       synchronized (TaskScheduler.this) {
         if (tasks == MAX_TASKS) {
           return false;
@@ -107,7 +107,7 @@ final class TaskScheduler {
         return;
       }
       account();
-      Turn next;
+      TaskHandle next;
       synchronized (TaskScheduler.this) {
         priority = priority.after(cpuNanos, wallMark);
         if (ready.firstRank(wallMark) >= priority.rank(wallMark)) {
@@ -130,7 +130,7 @@ final class TaskScheduler {
       }
     }
 
-    private Turn requeue() {
+    private TaskHandle requeue() {
       synchronized (TaskScheduler.this) {
         priority = priority.after(cpuNanos, wallMark);
         ready.add(this);
@@ -138,14 +138,14 @@ final class TaskScheduler {
       }
     }
 
-    private void awaitCoreAfterWaking(Turn next) {
+    private void awaitCoreAfterWaking(TaskHandle next) {
       wake(next);
       core.acquireUninterruptibly();
       wallMark = System.nanoTime();
     }
 
     /** Lets a cancelled task run next, so that it notices and frees what it holds. */
-    void hurry() {
+    void expedite() {
       synchronized (TaskScheduler.this) {
         boolean queued = ready.remove(this) || outside.remove(this);
         priority = FIRST;
@@ -171,7 +171,7 @@ final class TaskScheduler {
     }
 
     /** Runs the task to its end, and returns the one that has its core then, or null. */
-    private Turn run() {
+    private TaskHandle run() {
       Runnable task = body;
       body = null;
       wallMark = System.nanoTime();
@@ -189,8 +189,8 @@ final class TaskScheduler {
     }
   }
 
-  Turn newTurn(long queryAgeNanos, boolean narrow) {
-    return new Turn(TaskPriority.onArrival(System.nanoTime(), queryAgeNanos, narrow));
+  TaskHandle newHandle(long queryAgeNanos, boolean narrow) {
+    return new TaskHandle(TaskPriority.onArrival(System.nanoTime(), queryAgeNanos, narrow));
   }
 
   /**
@@ -198,10 +198,10 @@ final class TaskScheduler {
    * other. So all that are admitted run, and those that need no disk get through.
    */
   void follow(DiskHealth latest) {
-    List<Turn> started = new ArrayList<>();
+    List<TaskHandle> started = new ArrayList<>();
     synchronized (this) {
       disk = latest;
-      for (Turn next = fillFreeCore(); next != null; next = fillFreeCore()) {
+      for (TaskHandle next = fillFreeCore(); next != null; next = fillFreeCore()) {
         started.add(next);
       }
     }
@@ -216,7 +216,7 @@ final class TaskScheduler {
     return disk.stalled() ? ADMITTED_PER_CORE * cores : cores;
   }
 
-  WorkerLoad pressure() {
+  WorkerLoad load() {
     double slowness = speedometer.slowness(System.nanoTime());
     synchronized (this) {
       return new WorkerLoad(
@@ -237,7 +237,7 @@ final class TaskScheduler {
     return running + ready.size() < ADMITTED_PER_CORE * cores;
   }
 
-  private synchronized Turn leaveCore() {
+  private synchronized TaskHandle leaveCore() {
     running--;
     if (outside.size() > 0 && hasRoom()) {
       ready.add(outside.poll(System.nanoTime()));
@@ -246,22 +246,22 @@ final class TaskScheduler {
   }
 
   /** The task that now has a core, which the caller must wake, or null. */
-  private Turn fillFreeCore() {
-    Turn next = running < runningLimit() ? ready.poll(System.nanoTime()) : null;
+  private TaskHandle fillFreeCore() {
+    TaskHandle next = running < runningLimit() ? ready.poll(System.nanoTime()) : null;
     running += next == null ? 0 : 1;
     return next;
   }
 
   /** A thread that has finished one task starts the next, which saves waking another. */
-  private void runWhileNew(Turn first) {
-    Turn turn = first;
+  private void runWhileNew(TaskHandle first) {
+    TaskHandle turn = first;
     while (turn != null && turn.body != null) {
       turn = turn.run();
     }
     wake(turn);
   }
 
-  private void wake(Turn turn) {
+  private void wake(TaskHandle turn) {
     if (turn != null && turn.body != null) {
       begin(() -> runWhileNew(turn));
     } else if (turn != null) {

@@ -55,7 +55,7 @@ public final class TaskService {
     this.store = store;
     this.memory = memory;
     this.scheduler = new TaskScheduler(cores);
-    this.dispatcher = new Dispatcher(name, rpc, directory, scheduler::pressure);
+    this.dispatcher = new Dispatcher(name, rpc, directory, scheduler::load);
   }
 
   /** Of all tasks since the worker started. */
@@ -65,13 +65,12 @@ public final class TaskService {
 
   /** The tasks that are running or waiting, for each core. */
   public double queue() {
-    return scheduler.pressure().queue();
+    return scheduler.load().queue();
   }
 
   public void serveOn(RpcServer server) {
     server.serveDetached(Task.RUN, this::queue);
-    server.serve(
-        WorkerStatus.ASK, _ -> new WorkerStatus(scheduler.pressure(), scheduler.cpuNanos()));
+    server.serve(WorkerStatus.ASK, _ -> new WorkerStatus(scheduler.load(), scheduler.cpuNanos()));
   }
 
   /** Tells those who send tasks, with every answer, whether they had better go elsewhere. */
@@ -93,7 +92,7 @@ public final class TaskService {
    * Sends this worker a task over other rows than its own, by the way that all tasks come, and
    * discards its output. It must need no other worker. For one thread.
    */
-  public void rehearse(SegmentStore rows, Snapshot snapshot, Plan plan, KeyRanges ranges) {
+  public void runWarmUpTask(SegmentStore rows, Snapshot snapshot, Plan plan, KeyRanges ranges) {
     if (rehearsal == null || !rehearsal.store.equals(rows)) {
       rehearsal = new Stage(rows, new TaskScheduler(1));
     }
@@ -116,7 +115,7 @@ public final class TaskService {
 
   private void queue(Task task, IncomingCall<Task, TaskReply> call) {
     Stage stage = task.query() == REHEARSAL ? rehearsal : new Stage(store, scheduler);
-    TaskScheduler.Turn turn = stage.scheduler.newTurn(task.queryAgeNanos(), task.narrow());
+    TaskScheduler.TaskHandle turn = stage.scheduler.newHandle(task.queryAgeNanos(), task.narrow());
     WorkerScope scope =
         new WorkerScope(
             dispatcher, task, call::send, turn, stage.store.newRefs(), moveIn(task.query()));
@@ -128,19 +127,22 @@ public final class TaskService {
     call.onCancel(
         () -> {
           scope.cancel(new SqlException(SqlState.QUERY_CANCELED, "the task was cancelled"));
-          turn.hurry();
+          turn.expedite();
         });
   }
 
   private void run(
-      Task task, TaskScheduler.Turn turn, WorkerScope scope, IncomingCall<Task, TaskReply> call) {
+      Task task,
+      TaskScheduler.TaskHandle turn,
+      WorkerScope scope,
+      IncomingCall<Task, TaskReply> call) {
     TaskRunner run = new TaskRunner(scope);
     TaskReply.Outcome outcome = run.run(task.plan());
     turn.account();
     SqlState failure = outcome instanceof TaskReply.Failed failed ? failed.state() : null;
     if (failure == SqlState.DISK_FULL) {
       // They can be computed again, and those of this query would keep the room for minutes.
-      dispatcher.outboxes().close();
+      dispatcher.shuffleFiles().close();
     } else if (failure == SqlState.OUT_OF_MEMORY && scheduler.isStalled()) {
       outcome = new TaskReply.Unable("tasks that wait for its disk hold its memory");
     }
@@ -154,7 +156,7 @@ public final class TaskService {
       List<byte[]> batches,
       TaskReply.Outcome outcome) {
     moveOut(task.query());
-    TaskReply.Ending ending = new TaskReply.Ending(outcome, scheduler.pressure());
+    TaskReply.Ending ending = new TaskReply.Ending(outcome, scheduler.load());
     call.finish(new TaskReply(batches, scope.unreportedUsage(), 1, ending));
   }
 

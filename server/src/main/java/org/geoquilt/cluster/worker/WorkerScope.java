@@ -44,7 +44,7 @@ final class WorkerScope extends QueryScope {
 
   private final Task task;
   private final Consumer<TaskReply> caller;
-  private final TaskScheduler.Turn turn;
+  private final TaskScheduler.TaskHandle turn;
   private final SegmentRefs refs;
   private final Map<Long, Table> tables = new HashMap<>();
   private final Map<Long, TableSegments> views = new HashMap<>();
@@ -56,7 +56,7 @@ final class WorkerScope extends QueryScope {
       Dispatcher dispatcher,
       Task task,
       Consumer<TaskReply> caller,
-      TaskScheduler.Turn turn,
+      TaskScheduler.TaskHandle turn,
       SegmentRefs refs,
       MemoryBudget memory) {
     super(

@@ -105,7 +105,7 @@ public final class Load implements AutoCloseable {
 
   /** Sends the rows written so far to the workers, and returns a snapshot that includes them. */
   public Snapshot snapshot() {
-    List<QuorumWriter.Cargo> cargo = seal();
+    List<QuorumWriter.StagedPart> cargo = seal();
     boolean onlyAtNewReplicas = deliver(cargo) && !deliverToOldReplicas(cargo);
     Snapshot own = TableEdit.applyAll(edits.values(), base);
     return onlyAtNewReplicas ? own.withLayout(catalog.layout()) : own;
@@ -245,7 +245,7 @@ public final class Load implements AutoCloseable {
     if (earlier.isPresent()) {
       return outcome(earlier.get(), request);
     }
-    List<QuorumWriter.Cargo> cargo = seal();
+    List<QuorumWriter.StagedPart> cargo = seal();
     for (int round = 0; round < MAX_KEY_SEARCHES; round++) {
       earlier = searchKeys(cargo, label, search);
       try {
@@ -275,7 +275,7 @@ public final class Load implements AutoCloseable {
 
   /** Returns the load that has committed this label meanwhile: its rows are no duplicates. */
   private Optional<LoadRecord> searchKeys(
-      List<QuorumWriter.Cargo> cargo, String label, KeySearch search) {
+      List<QuorumWriter.StagedPart> cargo, String label, KeySearch search) {
     if (edits.values().stream().noneMatch(UniqueKeyCheck::concerns)) {
       return Optional.empty();
     }
@@ -293,13 +293,13 @@ public final class Load implements AutoCloseable {
     }
   }
 
-  private Outcome deliverAndPublish(List<QuorumWriter.Cargo> cargo, LoadRequest request) {
+  private Outcome deliverAndPublish(List<QuorumWriter.StagedPart> cargo, LoadRequest request) {
     for (int round = 0; round < MAX_COMMIT_ROUNDS; round++) {
       deliver(cargo);
-      preparation.giveWay();
+      preparation.yieldToCutover();
       try {
         Outcome outcome = outcome(publish(cargo, request), request);
-        List<Part> added = cargo.stream().map(QuorumWriter.Cargo::part).toList();
+        List<Part> added = cargo.stream().map(QuorumWriter.StagedPart::part).toList();
         preparation.awaitMerging(added, base, Duration.ofNanos(System.nanoTime() - began));
         return outcome;
       } catch (Overtaken _) {
@@ -322,7 +322,7 @@ public final class Load implements AutoCloseable {
     return new Outcome(load.version(), load.rows(), repeated);
   }
 
-  private List<QuorumWriter.Cargo> seal() {
+  private List<QuorumWriter.StagedPart> seal() {
     spools.sealAll();
     try {
       preparation.prepare(lease.id(), spools.takeSample());
@@ -331,14 +331,14 @@ public final class Load implements AutoCloseable {
     }
     return edits.values().stream()
         .flatMap(edit -> edit.added().stream())
-        .map(part -> new QuorumWriter.Cargo(part, spools.of(part)))
+        .map(part -> new QuorumWriter.StagedPart(part, spools.of(part)))
         .toList();
   }
 
   /** A load without rows asks nothing of the workers, so lost tables can always be dropped. */
-  private boolean deliver(List<QuorumWriter.Cargo> cargo) {
+  private boolean deliver(List<QuorumWriter.StagedPart> cargo) {
     if (!cargo.isEmpty()) {
-      writer.deliver(cargo, catalog::latest, this::keptParts);
+      writer.replicate(cargo, catalog::latest, this::keptParts);
     }
     return !cargo.isEmpty();
   }
@@ -347,14 +347,14 @@ public final class Load implements AutoCloseable {
    * Parts that were merged or removed since the snapshot do not move with their tiles, and a query
    * needs them on one worker with this load's. False if that was not needed, or not possible.
    */
-  private boolean deliverToOldReplicas(List<QuorumWriter.Cargo> cargo) {
+  private boolean deliverToOldReplicas(List<QuorumWriter.StagedPart> cargo) {
     Snapshot latest = catalog.latest();
     if (latest.layout().equals(base.layout())
         || Set.copyOf(latest.parts()).containsAll(base.parts())) {
       return false;
     }
     try {
-      writer.deliver(cargo, () -> base, this::keptParts);
+      writer.replicate(cargo, () -> base, this::keptParts);
       return true;
     } catch (SqlException e) {
       if (e.state() != SqlState.UNAVAILABLE && e.state() != SqlState.DISK_FULL) {
@@ -375,7 +375,7 @@ public final class Load implements AutoCloseable {
         .toList();
   }
 
-  private LoadRecord publish(List<QuorumWriter.Cargo> cargo, LoadRequest request) {
+  private LoadRecord publish(List<QuorumWriter.StagedPart> cargo, LoadRequest request) {
     mayBeVisible = true;
     try {
       return catalog.commit(

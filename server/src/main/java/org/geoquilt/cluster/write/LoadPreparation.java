@@ -12,7 +12,7 @@ public interface LoadPreparation {
   void prepare(long load, Sample rows);
 
   /** Called before a commit, so that a stream of small loads cannot starve a move. */
-  void giveWay();
+  void yieldToCutover();
 
   /**
    * Called after a commit, and never fails. A large load that ran beside others waits a while for

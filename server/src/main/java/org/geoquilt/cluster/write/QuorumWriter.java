@@ -43,7 +43,7 @@ final class QuorumWriter {
   private static final Duration GRACE = Duration.ofMillis(500);
 
   /** A spooled part, as the catalog will list it. */
-  record Cargo(Part part, PartSorter spool) {}
+  record StagedPart(Part part, PartSorter spool) {}
 
   private final Catalog catalog;
   private final Transport transport;
@@ -64,8 +64,8 @@ final class QuorumWriter {
    * @param target gives the snapshot whose layout counts, and is asked again and again
    * @param kept of a snapshot, the committed parts that the load will leave in it
    */
-  void deliver(
-      List<Cargo> cargo, Supplier<Snapshot> target, Function<Snapshot, List<PartRef>> kept) {
+  void replicate(
+      List<StagedPart> cargo, Supplier<Snapshot> target, Function<Snapshot, List<PartRef>> kept) {
     recipients.values().forEach(ReplicaState::forgetProbe);
     long started = transport.nanoTime();
     Watch hopeless = new Watch();
@@ -99,7 +99,7 @@ final class QuorumWriter {
   }
 
   /** The members on whose disks the cargo is saved under this layout; empty if it is not. */
-  Optional<List<Member>> witnesses(List<Cargo> cargo, Layout current) {
+  Optional<List<Member>> witnesses(List<StagedPart> cargo, Layout current) {
     look(current);
     if (unsaved(cargo).isPresent()) {
       return Optional.empty();
@@ -134,24 +134,25 @@ final class QuorumWriter {
     return recipients.computeIfAbsent(worker, _ -> new ReplicaState());
   }
 
-  private KeyRanges synced(String worker, Cargo cargo) {
+  private KeyRanges synced(String worker, StagedPart cargo) {
     Member member = members.get(worker);
     return member == null ? KeyRanges.NONE : recipient(worker).synced(member, cargo.part.id());
   }
 
-  private Optional<Tile> unsaved(List<Cargo> cargo) {
+  private Optional<Tile> unsaved(List<StagedPart> cargo) {
     return shortfall(cargo, this::synced);
   }
 
   /** A tile that would lack a quorum even if every worker that has not failed came through. */
-  private Optional<Tile> unsavable(List<Cargo> cargo) {
+  private Optional<Tile> unsavable(List<StagedPart> cargo) {
     return shortfall(
         cargo,
         (worker, each) ->
             recipient(worker).failure() == null ? KeyRanges.ALL : synced(worker, each));
   }
 
-  private Optional<Tile> shortfall(List<Cargo> cargo, BiFunction<String, Cargo, KeyRanges> has) {
+  private Optional<Tile> shortfall(
+      List<StagedPart> cargo, BiFunction<String, StagedPart, KeyRanges> has) {
     // The list of members may be older than the layout.
     int needed = WriteQuorum.needed(Math.max(members.size(), assigned.size()));
     return cargo.stream()
@@ -173,7 +174,7 @@ final class QuorumWriter {
             hopeful && recipient(worker).isUnheard() ? KeyRanges.ALL : recipient(worker).current());
   }
 
-  private void dispatch(List<Cargo> cargo, List<PartRef> committed, boolean probeAgain) {
+  private void dispatch(List<StagedPart> cargo, List<PartRef> committed, boolean probeAgain) {
     // Loads that began with the same workers would all wait for those few.
     List<String> workers = new ArrayList<>(assigned.keySet());
     Collections.shuffle(workers, new SplittableRandom(cargo.getFirst().part.id()));
@@ -184,7 +185,7 @@ final class QuorumWriter {
           if (replica.beginProbe(transport.nanoTime(), probeAgain)) {
             transport.start(new ReplicaRequest.Probe(worker, committed));
           }
-          for (Cargo each : cargo) {
+          for (StagedPart each : cargo) {
             KeyRanges lacking =
                 keys.intersection(each.part.footprint()).minus(synced(worker, each));
             if (!lacking.isEmpty() && replica.beginShipment(each.part.id())) {

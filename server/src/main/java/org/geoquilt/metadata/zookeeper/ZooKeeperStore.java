@@ -29,7 +29,7 @@ public final class ZooKeeperStore implements MetadataStore {
   public static final Duration SESSION_TIMEOUT = Duration.ofSeconds(10);
 
   /** Long enough for a paused server to be given up and another leader to be elected. */
-  public static final Duration PATIENCE = Duration.ofSeconds(20);
+  public static final Duration USUAL_TIMEOUT = Duration.ofSeconds(20);
 
   /** Room to replace a layout of several times production size in one transaction. */
   static final int MAX_TRANSACTION_BYTES = 16 << 20;

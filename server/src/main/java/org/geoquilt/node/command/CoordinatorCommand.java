@@ -40,7 +40,7 @@ public final class CoordinatorCommand extends NodeCommand {
       names = "--repair-after",
       paramLabel = "SECONDS",
       description = "How long a worker may be down before its tiles are rebuilt on others.")
-  long repairAfter = ControlSettings.DEFAULT_PATIENCE.toSeconds();
+  long repairAfter = ControlSettings.DEFAULT_GRACE_PERIOD.toSeconds();
 
   @Option(
       names = "--force-recover",

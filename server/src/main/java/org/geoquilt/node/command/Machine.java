@@ -79,7 +79,7 @@ public record Machine(int processors, long memory, long threadLimit) {
         heap(memory * HEAP_SHARE * 0.7 / workers), threads, new MemorySize(memory / workers));
   }
 
-  public boolean canRehearse(int workers) {
+  public boolean canWarmUp(int workers) {
     return workers <= MOST_REHEARSING * processors;
   }
 

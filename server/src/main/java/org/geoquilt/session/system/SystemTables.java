@@ -83,7 +83,7 @@ public record SystemTables(GatewayServices services, AccessControl access) {
         }
       }
       List<Member> workers = services.catalog().members().workers();
-      Map<String, Inventory> disks = services.control().census().inventories();
+      Map<String, Inventory> disks = services.control().replicaReports().inventories();
       Map<String, Double> cpu = services.driver().workerCpuMillis();
       return workers.stream()
           .map(
@@ -124,7 +124,7 @@ public record SystemTables(GatewayServices services, AccessControl access) {
     try (SnapshotPin pin = services.catalog().pin()) {
       Snapshot snapshot = pin.snapshot();
       int[] healthy =
-          services.control().census().healthyReplicas(snapshot.layout(), snapshot.parts());
+          services.control().replicaReports().healthyReplicas(snapshot.layout(), snapshot.parts());
       return IntStream.range(0, healthy.length)
           .mapToObj(at -> tile(snapshot.layout().tiles().get(at), healthy[at]));
     }

@@ -214,10 +214,10 @@ class DecisionsTest {
     Snapshot empty = snapshot(layout("abc"), List.of());
     Snapshot both = snapshot(layout("abc"), List.of(own, other));
     Snapshot merged = snapshot(layout("abc"), List.of(part(3, false, 10_000_000)));
-    assertThat(Compaction.joinsRivals(List.of(own), empty, both, 3)).isTrue();
-    assertThat(Compaction.joinsRivals(List.of(own), empty, merged, 3)).isFalse();
+    assertThat(Compaction.mergesWithConcurrentLoad(List.of(own), empty, both, 3)).isTrue();
+    assertThat(Compaction.mergesWithConcurrentLoad(List.of(own), empty, merged, 3)).isFalse();
     Snapshot afterOther = snapshot(layout("abc"), List.of(other));
-    assertThat(Compaction.joinsRivals(List.of(own), afterOther, both, 3)).isFalse();
+    assertThat(Compaction.mergesWithConcurrentLoad(List.of(own), afterOther, both, 3)).isFalse();
   }
 
   @Test

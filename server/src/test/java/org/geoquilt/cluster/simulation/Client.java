@@ -15,7 +15,7 @@ import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.cluster.write.LoadPreparation;
-import org.geoquilt.cluster.write.SimulatedCourier;
+import org.geoquilt.cluster.write.SimulatedTransport;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
@@ -79,7 +79,7 @@ final class Client implements LoadPreparation {
     int kind = world.random().nextInt(6);
     List<SimulatedRow> removed = kind < 3 ? List.of() : read(snapshot);
     long table = snapshot.table(TABLE).orElseThrow().id();
-    try (Load writes = SimulatedCourier.begin(world, catalog, snapshot, this)) {
+    try (Load writes = SimulatedTransport.begin(world, catalog, snapshot, this)) {
       if (kind == 3) {
         writes.truncate(table);
       } else {
@@ -116,7 +116,7 @@ final class Client implements LoadPreparation {
   public void awaitMerging(List<Part> added, Snapshot base, Duration loadTook) {}
 
   @Override
-  public void giveWay() {
+  public void yieldToCutover() {
     world.time().sleep(world.latency() + world.random().nextLong(200));
   }
 

@@ -21,13 +21,13 @@ class TaskSchedulerTest {
   private final TaskScheduler scheduler = new TaskScheduler(1);
 
   private static CompletableFuture<Void> start(
-      TaskScheduler.Turn turn, boolean urgent, Consumer<TaskScheduler.Turn> task) {
+      TaskScheduler.TaskHandle turn, boolean urgent, Consumer<TaskScheduler.TaskHandle> task) {
     return CompletableFuture.runAsync(
         () -> task.accept(turn), body -> assertThat(turn.submit(body, urgent)).isTrue());
   }
 
-  private CompletableFuture<Void> start(long age, Consumer<TaskScheduler.Turn> task) {
-    return start(scheduler.newTurn(age, false), false, task);
+  private CompletableFuture<Void> start(long age, Consumer<TaskScheduler.TaskHandle> task) {
+    return start(scheduler.newHandle(age, false), false, task);
   }
 
   @Test
@@ -40,7 +40,7 @@ class TaskSchedulerTest {
             });
     Semaphore done = new Semaphore(0);
     for (int task = 0; task < 2; task++) {
-      starved.newTurn(0, false).submit(done::release, false);
+      starved.newHandle(0, false).submit(done::release, false);
       done.acquireUninterruptibly();
     }
     assertThat(starved.cpuNanos()).isZero();
@@ -53,7 +53,7 @@ class TaskSchedulerTest {
     CompletableFuture<Void> behind = start(0, _ -> {});
     scheduler.follow(new DiskHealth(true, Optional.empty()));
     behind.join();
-    assertThat(scheduler.pressure().degraded()).isTrue();
+    assertThat(scheduler.load().degraded()).isTrue();
     disk.release();
     stuck.join();
   }
@@ -61,7 +61,7 @@ class TaskSchedulerTest {
   @Test
   void aSmallTaskPassesALargeOneOfAnOlderQuery() {
     AtomicBoolean smallIsDone = new AtomicBoolean();
-    TaskScheduler.Turn turn = scheduler.newTurn(5 * SECOND, false);
+    TaskScheduler.TaskHandle turn = scheduler.newHandle(5 * SECOND, false);
     CompletableFuture<Void> large =
         start(
             turn,
@@ -81,15 +81,15 @@ class TaskSchedulerTest {
     CompletableFuture<Void> gate = new CompletableFuture<>();
     var _ = start(0, _ -> gate.join());
     List<String> order = new CopyOnWriteArrayList<>();
-    TaskScheduler.Turn old = scheduler.newTurn(SECOND, false);
-    TaskScheduler.Turn young = scheduler.newTurn(0, false);
-    TaskScheduler.Turn cancelled = scheduler.newTurn(0, false);
+    TaskScheduler.TaskHandle old = scheduler.newHandle(SECOND, false);
+    TaskScheduler.TaskHandle young = scheduler.newHandle(0, false);
+    TaskScheduler.TaskHandle cancelled = scheduler.newHandle(0, false);
     CompletableFuture<Void> all =
         CompletableFuture.allOf(
             start(young, false, _ -> order.add("young")),
             start(cancelled, false, _ -> order.add("cancelled")),
             start(old, false, _ -> order.add("old")));
-    cancelled.hurry();
+    cancelled.expedite();
     gate.complete(null);
     all.join();
     assertThat(order).containsExactly("cancelled", "old", "young");
@@ -105,12 +105,12 @@ class TaskSchedulerTest {
   }
 
   @SuppressWarnings("ThreadPriorityCheck") // Only to give a second thread its chance to intrude.
-  private void nest(TaskScheduler.Turn turn, int levels, AtomicInteger onCore) {
+  private void nest(TaskScheduler.TaskHandle turn, int levels, AtomicInteger onCore) {
     assertThat(onCore.incrementAndGet()).isOne();
     Thread.yield();
     onCore.decrementAndGet();
     if (levels > 0) {
-      TaskScheduler.Turn inner = scheduler.newTurn(0, false);
+      TaskScheduler.TaskHandle inner = scheduler.newHandle(0, false);
       turn.idle(start(inner, true, _ -> nest(inner, levels - 1, onCore))::join);
     }
   }

@@ -116,7 +116,7 @@ class TlsTest {
 
   @Test
   void onlyMembersReachTheCatalog() {
-    assertThat(canCommit(Optional.of(member), ZooKeeperStore.PATIENCE)).isTrue();
+    assertThat(canCommit(Optional.of(member), ZooKeeperStore.USUAL_TIMEOUT)).isTrue();
     assertThat(canCommit(Optional.of(stranger), PATIENCE)).isFalse();
     assertThat(canCommit(Optional.empty(), PATIENCE)).isFalse();
   }

@@ -79,7 +79,9 @@ class ControllerTest {
 
     commit(load -> load.drop(table));
     await(
-        () -> control.census().inventories().values().stream().allMatch(disk -> disk.bytes() == 0));
+        () ->
+            control.replicaReports().inventories().values().stream()
+                .allMatch(disk -> disk.bytes() == 0));
   }
 
   @Test
@@ -114,7 +116,7 @@ class ControllerTest {
     assertThat(catalog.refreshLayout().workers()).hasSize(5).doesNotContain("worker-1");
     await(() -> catalog.latest().parts().size() <= 2 && isTidy());
     assertThat(catalog.latest().parts().stream().mapToLong(Part::rows).sum()).isEqualTo(rows);
-    assertThat(control.census().inventories().get("worker-1").bytes()).isZero();
+    assertThat(control.replicaReports().inventories().get("worker-1").bytes()).isZero();
 
     control.drain("worker-2", () -> {});
     control.drain("worker-3", () -> {});
@@ -129,7 +131,7 @@ class ControllerTest {
   void aMoveKeepsToItsThrottle() {
     append(1, 20_000);
     await(this::isTidy);
-    long bytes = control.census().inventories().get("worker-1").bytes();
+    long bytes = control.replicaReports().inventories().get("worker-1").bytes();
     control.throttle(bytes / 16);
     long started = System.nanoTime();
 
@@ -171,7 +173,7 @@ class ControllerTest {
       Snapshot old = pin.snapshot();
       await(
           () ->
-              Arrays.stream(control.census().healthyReplicas(old.layout(), old.parts()))
+              Arrays.stream(control.replicaReports().healthyReplicas(old.layout(), old.parts()))
                   .allMatch(healthy -> healthy == 3));
     }
   }
@@ -205,7 +207,7 @@ class ControllerTest {
   /** Whether every worker holds all that the layout gives it, and nothing else. */
   private boolean isTidy() {
     Snapshot snapshot = catalog.latest();
-    ReplicaReports reports = control.census();
+    ReplicaReports reports = control.replicaReports();
     Map<String, KeyRanges> assigned = snapshot.layout().rangesByWorker();
     Map<Long, KeyRanges> footprints =
         snapshot.parts().stream().collect(Collectors.toMap(Part::id, Part::footprint));

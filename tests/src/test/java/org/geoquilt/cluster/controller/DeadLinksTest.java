@@ -83,7 +83,8 @@ class DeadLinksTest {
 
   private boolean isWhole() {
     Snapshot snapshot = catalog.latest();
-    return Arrays.stream(control.census().healthyReplicas(snapshot.layout(), snapshot.parts()))
+    return Arrays.stream(
+            control.replicaReports().healthyReplicas(snapshot.layout(), snapshot.parts()))
         .allMatch(healthy -> healthy == 3);
   }
 }

@@ -128,7 +128,7 @@ class QueriesOnClusterTest {
             .node("coordinator-1")
             .client()
             .call(worker, WorkerStatus.ASK, new EmptyMessage(), Duration.ofMinutes(1));
-    return status.pressure().queue() == 0;
+    return status.load().queue() == 0;
   }
 
   @Test

@@ -60,7 +60,8 @@ class EmbeddedZooKeeperTest {
 
   private void commitThrough(int number) {
     try (ZooKeeperStore store =
-        new ZooKeeperStore(ensemble.server(number), ZooKeeperStore.PATIENCE, Optional.empty())) {
+        new ZooKeeperStore(
+            ensemble.server(number), ZooKeeperStore.USUAL_TIMEOUT, Optional.empty())) {
       await(store::canCommit);
     }
   }

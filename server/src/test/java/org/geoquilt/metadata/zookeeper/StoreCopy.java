@@ -10,8 +10,8 @@ import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 
 /** Reads a stopped coordinator's copy of the ledger, without a server. */
-public final class LedgerCopy {
-  private LedgerCopy() {}
+public final class StoreCopy {
+  private StoreCopy() {}
 
   /** The entry at a path and all below it, by path. */
   public static Map<String, MetadataStore.Entry> read(Path directory, String top)

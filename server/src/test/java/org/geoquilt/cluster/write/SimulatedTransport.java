@@ -26,7 +26,7 @@ import org.geoquilt.storage.write.PartSorter;
 import org.geoquilt.storage.write.TestSegments;
 
 /** Takes a real {@link Load}'s errands to simulated workers, late or not at all. */
-public final class SimulatedCourier implements Transport {
+public final class SimulatedTransport implements Transport {
   private static final SortSpace ROOM =
       new SortSpace(Volume.of(Path.of(System.getProperty("java.io.tmpdir"))));
 
@@ -36,14 +36,14 @@ public final class SimulatedCourier implements Transport {
   private final List<ReplicaRequest.Report> reports = new ArrayList<>();
   private final PriorityQueue<Long> arrivals = new PriorityQueue<>();
 
-  private SimulatedCourier(World world) {
+  private SimulatedTransport(World world) {
     this.world = world;
     time = world.time();
   }
 
   public static Load begin(
       World world, Catalog catalog, Snapshot snapshot, LoadPreparation control) {
-    return new Load(catalog, snapshot, null, control, new SimulatedCourier(world), ROOM);
+    return new Load(catalog, snapshot, null, control, new SimulatedTransport(world), ROOM);
   }
 
   @Override
