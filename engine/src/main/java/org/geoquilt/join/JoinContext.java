@@ -18,7 +18,7 @@ public final class JoinContext {
 
   private final Map<Long, StoredTable> tables = new HashMap<>();
 
-  JoinContext(TaskContext context, Function<Plan, BatchSource> opener) {
+  public JoinContext(TaskContext context, Function<Plan, BatchSource> opener) {
     this.context = context;
     this.opener = opener;
   }
@@ -27,7 +27,7 @@ public final class JoinContext {
     return tables.computeIfAbsent(id, _ -> new StoredTable(id, context));
   }
 
-  List<SegmentScan> pieces(Scan scan) {
+  public List<SegmentScan> pieces(Scan scan) {
     return SegmentScan.all(scan, table(scan.table()), context);
   }
 }

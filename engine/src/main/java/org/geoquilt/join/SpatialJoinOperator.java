@@ -35,7 +35,7 @@ public final class SpatialJoinOperator implements AutoCloseable {
   public final TaskContext context;
 
   /** Null if the partner is computed. */
-  final JoinSide.IndexedSide stored;
+  public final JoinSide.IndexedSide stored;
 
   private final JoinContext task;
   private final ProbeDispatcher probing;
@@ -44,7 +44,7 @@ public final class SpatialJoinOperator implements AutoCloseable {
   private final List<BatchSource> delegated = new ArrayList<>();
   private final Map<Segment, List<JoinIndex.Lookup>> joinIndexes = new HashMap<>();
   private final PairList scratch = new PairList();
-  private JoinSideState partner;
+  private LookupSourceFactory partner;
 
   public SpatialJoinOperator(JoinEdge plan, JoinContext task) {
     this.plan = plan;
@@ -56,8 +56,8 @@ public final class SpatialJoinOperator implements AutoCloseable {
     stored = plan.side() instanceof JoinSide.IndexedSide table ? table : null;
   }
 
-  public JoinSideState partner() {
-    partner = partner == null ? new JoinSideState(plan, task) : partner;
+  public LookupSourceFactory partner() {
+    partner = partner == null ? new LookupSourceFactory(plan, task) : partner;
     return partner;
   }
 
@@ -76,7 +76,7 @@ public final class SpatialJoinOperator implements AutoCloseable {
   }
 
   /** Whether a stored point in the task's ranges has all its possible partners at its own key. */
-  boolean isLocalForPoints(Segment points) {
+  public boolean isLocalForPoints(Segment points) {
     if (stored != null) {
       return plan.findsIndexedMatchesAtPoints();
     }
@@ -167,7 +167,7 @@ public final class SpatialJoinOperator implements AutoCloseable {
         && srids().accepts(probes.segment.srids());
   }
 
-  SridCheck srids() {
+  public SridCheck srids() {
     return partner().srids;
   }
 

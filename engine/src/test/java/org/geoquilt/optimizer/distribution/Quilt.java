@@ -19,7 +19,7 @@ import org.geoquilt.geometry.Cell;
 import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.join.RandomTable;
-import org.geoquilt.join.SpatialOperators;
+import org.geoquilt.join.pipeline.SpatialOperators;
 import org.geoquilt.join.remote.BroadcastSubjoin;
 import org.geoquilt.operator.OperatorFactory;
 import org.geoquilt.operator.TaskContext;

@@ -20,7 +20,7 @@ import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.KeyRanges;
-import org.geoquilt.join.SpatialOperators;
+import org.geoquilt.join.pipeline.SpatialOperators;
 import org.geoquilt.join.remote.BroadcastSubjoin;
 import org.geoquilt.operator.OperatorFactory;
 import org.geoquilt.operator.TaskContext;

@@ -1,4 +1,4 @@
-package org.geoquilt.join;
+package org.geoquilt.join.pipeline;
 
 import com.google.common.collect.Iterators;
 import java.util.ArrayDeque;
@@ -14,6 +14,8 @@ import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.SpatialForm;
+import org.geoquilt.join.JoinContext;
+import org.geoquilt.join.SpatialJoinOperator;
 import org.geoquilt.join.preaggregate.PreAggregation;
 import org.geoquilt.join.probe.FilteredSegmentIndex;
 import org.geoquilt.operator.TaskContext;

@@ -19,7 +19,7 @@ import org.geoquilt.plan.SpatialPredicate.Reach;
 import org.geoquilt.scan.SegmentScan;
 
 /** All that one task holds of a link's partner. */
-public final class JoinSideState implements AutoCloseable {
+public final class LookupSourceFactory implements AutoCloseable {
   final List<SideIndex> layers = new ArrayList<>();
   final SridCheck srids;
 
@@ -29,7 +29,7 @@ public final class JoinSideState implements AutoCloseable {
   private final JoinContext task;
   private final List<SpatialJoinOperator> links = new ArrayList<>();
 
-  JoinSideState(JoinEdge edge, JoinContext task) {
+  LookupSourceFactory(JoinEdge edge, JoinContext task) {
     this.task = task;
     Reach reach = edge.predicate().reach();
     switch (edge.side()) {

@@ -1,4 +1,4 @@
-package org.geoquilt.join;
+package org.geoquilt.join.pipeline;
 
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -7,6 +7,7 @@ import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.PackedRTree;
 import org.geoquilt.geometry.SpatialForm;
+import org.geoquilt.join.SpatialJoinOperator;
 import org.geoquilt.join.index.BlockSummary;
 import org.geoquilt.join.index.JoinIndex;
 import org.geoquilt.join.probe.FilteredSegmentIndex;

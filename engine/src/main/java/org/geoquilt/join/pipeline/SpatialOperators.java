@@ -1,7 +1,8 @@
-package org.geoquilt.join;
+package org.geoquilt.join.pipeline;
 
 import java.util.function.Function;
 import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.join.JoinContext;
 import org.geoquilt.join.nearest.NearestJoinOperator;
 import org.geoquilt.join.remote.RemoteProbeHandler;
 import org.geoquilt.operator.TaskContext;
