@@ -2,13 +2,17 @@ package org.geoquilt.join;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.join.probe.BatchIndex;
 import org.geoquilt.join.probe.FilteredSegmentIndex;
+import org.geoquilt.join.probe.LookupSource;
+import org.geoquilt.join.probe.Refinement;
 import org.geoquilt.join.probe.SideIndex;
 import org.geoquilt.join.probe.SridCheck;
 import org.geoquilt.operator.Projection;
@@ -18,32 +22,50 @@ import org.geoquilt.plan.JoinSide;
 import org.geoquilt.plan.SpatialPredicate.Reach;
 import org.geoquilt.scan.SegmentScan;
 
-/** All that one task holds of a link's partner. */
-public final class LookupSourceFactory implements AutoCloseable {
-  final List<SideIndex> layers = new ArrayList<>();
-  final SridCheck srids;
-
-  /** Holds the reach of every row, here or elsewhere. */
-  public final Box extent;
-
+/**
+ * Opens the searched side of a join edge for one task. An indexed side may have edges of its own, a
+ * subjoin, so this and {@link SpatialJoinOperator} recurse as the plan does.
+ */
+public final class LookupSourceFactory {
+  private final JoinEdge edge;
   private final JoinContext task;
+  private final List<SideIndex> layers = new ArrayList<>();
   private final List<SpatialJoinOperator> links = new ArrayList<>();
 
-  LookupSourceFactory(JoinEdge edge, JoinContext task) {
+  private LookupSourceFactory(JoinEdge edge, JoinContext task) {
+    this.edge = edge;
     this.task = task;
+  }
+
+  /** The caller closes it. */
+  public static LookupSource open(JoinEdge edge, JoinContext task) {
+    return new LookupSourceFactory(edge, task).open();
+  }
+
+  private LookupSource open() {
     Reach reach = edge.predicate().reach();
-    switch (edge.side()) {
+    return switch (edge.side()) {
       case JoinSide.BroadcastSide computed -> {
         BatchIndex layer = open(computed, reach);
-        srids = new SridCheck(reach, layer.srids());
-        extent = layer.extent();
+        yield source(layer.srids(), layer.extent(), KeyRanges.ALL);
       }
       case JoinSide.IndexedSide stored -> {
         open(stored, reach);
-        srids = new SridCheck(reach, stored.geometry().srids());
-        extent = stored.geometry().extent();
+        KeyRanges held = task.table(stored.scan().table()).view.held();
+        yield source(stored.geometry().srids(), stored.geometry().extent(), held);
       }
-    }
+    };
+  }
+
+  private LookupSource source(Set<Integer> srids, Box extent, KeyRanges held) {
+    return new LookupSource(
+        layers,
+        new Refinement(edge.predicate()),
+        !edge.kind().outputsRight() && edge.residual().equals(Expr.TRUE),
+        new SridCheck(edge.predicate().reach(), srids),
+        extent,
+        held,
+        this::release);
   }
 
   private BatchIndex open(JoinSide.BroadcastSide computed, Reach reach) {
@@ -60,7 +82,7 @@ public final class LookupSourceFactory implements AutoCloseable {
   }
 
   private void open(JoinSide.IndexedSide stored, Reach reach) {
-    stored.edges().forEach(edge -> links.add(new SpatialJoinOperator(edge, task)));
+    stored.edges().forEach(nested -> links.add(new SpatialJoinOperator(nested, task)));
     Projection outputs = new Projection(stored.outputs());
     for (SegmentScan piece : task.pieces(stored.scan())) {
       FilteredSegmentIndex layer = new FilteredSegmentIndex(piece, reach);
@@ -96,8 +118,7 @@ public final class LookupSourceFactory implements AutoCloseable {
         };
   }
 
-  @Override
-  public void close() {
+  private void release() {
     links.forEach(SpatialJoinOperator::close);
     layers.forEach(SideIndex::close);
   }

@@ -7,36 +7,46 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.KeyRanges;
-import org.geoquilt.geometry.PointTree.Where;
 import org.geoquilt.geometry.SpatialForm;
-import org.geoquilt.join.index.JoinIndex;
+import org.geoquilt.join.index.PairList;
 import org.geoquilt.join.probe.BatchIndex;
 import org.geoquilt.join.probe.FactorizedRows;
 import org.geoquilt.join.probe.JoinIndexLookup;
+import org.geoquilt.join.probe.LookupSource;
 import org.geoquilt.join.probe.Matches;
 import org.geoquilt.join.probe.PointSearch;
 import org.geoquilt.join.probe.ShapeSearch;
 import org.geoquilt.join.probe.ShapeSearch.Scope;
 import org.geoquilt.join.probe.SridCheck;
 import org.geoquilt.join.remote.RemoteProber;
+import org.geoquilt.join.remote.RemoteTasks;
+import org.geoquilt.operator.TaskContext;
 import org.geoquilt.operator.hashjoin.CandidatePairs;
 import org.geoquilt.plan.Determinism;
+import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.JoinOperand;
+import org.geoquilt.plan.JoinSide;
 import org.geoquilt.scan.DistinctRows;
 import org.geoquilt.scan.StoredColumn;
 
 /**
- * Chooses how the probes of a batch find their partners. The cheapest way that is sure to be
- * complete goes first: a join index; then a test against what is held here; then other workers.
+ * Finds the matches of each batch of probes, by the {@link ProbeStrategy} that is chosen for it.
  */
 final class ProbeDispatcher {
-  private final SpatialJoinOperator link;
+  private final JoinEdge edge;
+  private final Supplier<LookupSource> side;
+  private final JoinIndexes joinIndexes;
+  private final RemoteTasks remoteTasks;
+  private final TaskContext context;
+  private final PairList scratch = new PairList();
   private final Evaluator geometry;
 
   /** Null if the probes supply none. */
@@ -44,9 +54,18 @@ final class ProbeDispatcher {
 
   private final boolean distanceVaries;
 
-  ProbeDispatcher(SpatialJoinOperator link) {
-    this.link = link;
-    JoinOperand probe = link.plan.probe();
+  ProbeDispatcher(
+      JoinEdge edge,
+      Supplier<LookupSource> side,
+      JoinIndexes joinIndexes,
+      RemoteTasks remoteTasks,
+      TaskContext context) {
+    this.edge = edge;
+    this.side = side;
+    this.joinIndexes = joinIndexes;
+    this.remoteTasks = remoteTasks;
+    this.context = context;
+    JoinOperand probe = edge.probe();
     geometry = Evaluator.compile(probe.geometry());
     distance = probe.distance() == null ? null : Evaluator.compile(probe.distance());
     distanceVaries = distance != null && !probe.distance().inputs().isEmpty();
@@ -56,37 +75,46 @@ final class ProbeDispatcher {
   Iterator<CandidatePairs> pairs(Batch batch) {
     Vector probes = geometry.evaluate(batch);
     StoredColumn stored = StoredColumn.tiledBehind(probes);
-    if ((stored == null || !link.srids().accepts(stored.segment.srids()))
-        && !link.srids().accepts(SridCheck.sridsOf(probes))) {
+    SridCheck srids = side.get().srids();
+    if ((stored == null || !srids.accepts(stored.segment.srids()))
+        && !srids.accepts(SridCheck.sridsOf(probes))) {
       int[] eligible = eligible(batch);
       if (eligible.length == 0) {
         return Collections.emptyIterator();
       } else if (eligible.length < batch.size()) {
         return renumber(pairs(batch.take(eligible)), eligible);
       }
-      link.srids().verify(probes);
+      srids.verify(probes);
     }
-    if (stored != null
-        && stored.segment.onlyPoints()
-        && link.isLocalForPoints(stored.segment)
-        && (link.stored == null
-            || stored.homes.equals(link.context.ranges())
-            || PointSearch.areWithin(stored, link.held()))) {
-      return ofPoints(stored);
-    }
-    Vector distances = distance == null ? null : distance.evaluate(batch);
-    if (stored == null || distanceVaries) {
-      return tested(link.index(probes, distances));
-    }
-    // Earlier links repeat a row for each of its partners; it need only probe once.
-    DistinctRows distinct = DistinctRows.of(stored.rows);
+    return switch (ProbeStrategy.choose(edge, side.get(), stored, context.ranges())) {
+      case POINT_JOIN_INDEX -> lookUpPoints(stored);
+      case POINT_SEARCH -> searchPoints(stored);
+      case SHAPE_JOIN_INDEX -> onceForEachRow(stored, this::lookUpShapes);
+      case BROADCAST_SEARCH, REFERENCE_POINT_SEARCH, LOCAL_THEN_REMOTE -> {
+        Vector distances = distance == null ? null : distance.evaluate(batch);
+        yield stored == null || distanceVaries
+            ? search(probes, distances)
+            : onceForEachRow(stored, some -> search(some, firstOf(distances, some.size())));
+      }
+    };
+  }
+
+  /** Of distances that are all the same, or null. */
+  private static Vector firstOf(Vector distances, int count) {
+    return distances == null || distances.size() == count
+        ? distances
+        : distances.take(new int[count]);
+  }
+
+  /** Earlier edges repeat a row for each of its matches; it need only probe once. */
+  private static Iterator<CandidatePairs> onceForEachRow(
+      StoredColumn probes, Function<StoredColumn, Iterator<CandidatePairs>> search) {
+    DistinctRows distinct = DistinctRows.of(probes.rows);
     if (distinct.isIdentity()) {
-      return ofShapes(stored, distances);
+      return search.apply(probes);
     }
-    Vector sameDistance =
-        distances == null ? null : distances.take(new int[distinct.values().length]);
     FactorizedRows repeats = new FactorizedRows(distinct.positions(), distinct.values().length);
-    Iterator<CandidatePairs> once = ofShapes(stored.at(distinct.values()), sameDistance);
+    Iterator<CandidatePairs> once = search.apply(probes.at(distinct.values()));
     return Iterators.concat(Iterators.transform(once, pairs -> repeat(pairs, repeats)));
   }
 
@@ -95,31 +123,31 @@ final class ProbeDispatcher {
     BitSet columns = new BitSet();
     columns.set(0, batch.columns().size());
     List<Expr> own =
-        link.plan.residual().conjuncts().stream()
+        edge.residual().conjuncts().stream()
             .filter(condition -> Determinism.canPushTo(columns, condition))
             .toList();
     return Evaluator.compile(Expr.and(own)).select(batch);
   }
 
-  private Iterator<CandidatePairs> ofPoints(StoredColumn points) {
-    Function<StoredColumn, Iterator<CandidatePairs>> test =
-        some -> expand(new PointSearch(link, some).find());
-    List<JoinIndex.Lookup> indexes = link.pointIndexes(points);
-    if (indexes == null) {
-      return test.apply(points);
-    }
-    JoinIndexLookup search = new JoinIndexLookup(link, points, indexes);
-    return Iterators.concat(expand(search.find()), ofSome(points, search.unindexed(), test));
+  private Iterator<CandidatePairs> lookUpPoints(StoredColumn points) {
+    JoinIndexLookup search = lookup(points);
+    return Iterators.concat(
+        expand(search.find()), ofSome(points, search.unindexed(), this::searchPoints));
   }
 
-  private Iterator<CandidatePairs> ofShapes(StoredColumn shapes, Vector distances) {
-    if (!link.test.isContact() || !link.canUseIndex(shapes) || shapes.segment.onlyPoints()) {
-      return tested(link.index(shapes, distances));
-    }
-    KeyRanges region = link.plan.atReferencePoint() ? link.context.ranges() : link.held();
+  private Iterator<CandidatePairs> searchPoints(StoredColumn points) {
+    return expand(new PointSearch(side.get(), points, context::checkpoint).find());
+  }
+
+  private JoinIndexLookup lookup(StoredColumn probes) {
+    return new JoinIndexLookup(
+        side.get().indexes(), probes, joinIndexes.of(probes, side.get()), scratch);
+  }
+
+  private Iterator<CandidatePairs> lookUpShapes(StoredColumn shapes) {
+    KeyRanges region = edge.atReferencePoint() ? context.ranges() : side.get().held();
     int[] interior = JoinIndexLookup.interior(shapes, region);
-    JoinIndexLookup search =
-        new JoinIndexLookup(link, shapes.take(interior), link.joinIndexes(shapes, Where.ANYWHERE));
+    JoinIndexLookup search = lookup(shapes.take(interior));
     BitSet rest = new BitSet();
     rest.set(0, shapes.size());
     for (int probe : interior) {
@@ -128,7 +156,7 @@ final class ProbeDispatcher {
     Arrays.stream(search.unindexed()).forEach(position -> rest.set(interior[position]));
     // The border is asked first, so that its answers come while the rest is looked up.
     Iterator<CandidatePairs> others =
-        ofSome(shapes, rest.stream().toArray(), some -> tested(link.index(some, null)));
+        ofSome(shapes, rest.stream().toArray(), some -> search(some, null));
     return Iterators.concat(renumber(expand(search.find()), interior), others);
   }
 
@@ -144,32 +172,42 @@ final class ProbeDispatcher {
         : renumber(search.apply(probes.take(positions)), positions);
   }
 
-  private Iterator<CandidatePairs> tested(BatchIndex probes) {
-    if (link.stored == null) {
-      return expand(new ShapeSearch(link, probes, KeyRanges.ALL, Scope.ALL).find());
+  /** By whichever strategy serves any probes. The distances may be null. */
+  private Iterator<CandidatePairs> search(Vector shapes, Vector distances) {
+    BatchIndex probes = BatchIndex.ofProbes(edge, shapes, distances);
+    ProbeStrategy strategy = ProbeStrategy.bySearch(edge);
+    if (strategy == ProbeStrategy.BROADCAST_SEARCH) {
+      return expand(searchIn(KeyRanges.ALL, Scope.ALL, probes).find());
     }
+    KeyRanges held = side.get().held();
     KeyRanges region =
-        probes.stored == null
-            ? link.held()
-            : link.held().intersection(probes.stored.table.view.held());
-    if (!link.plan.atReferencePoint()) {
-      return new RemoteProber(link, new ShapeSearch(link, probes, region, Scope.ALL)).pairs();
-    }
-    KeyRanges ranges = link.context.ranges();
-    Iterator<CandidatePairs> owned =
-        expand(new ShapeSearch(link, probes, ranges, Scope.ORDINARY_PAIRS).find());
+        probes.stored == null ? held : held.intersection(probes.stored.table.view.held());
+    return strategy == ProbeStrategy.REFERENCE_POINT_SEARCH
+        ? searchAtReferencePoints(probes, region)
+        : withRemoteProbes(searchIn(region, Scope.ALL, probes));
+  }
+
+  private Iterator<CandidatePairs> searchAtReferencePoints(BatchIndex probes, KeyRanges region) {
+    KeyRanges ranges = context.ranges();
+    Iterator<CandidatePairs> owned = expand(searchIn(ranges, Scope.ORDINARY_PAIRS, probes).find());
     // The other pairs have no reference point, and belong to the probe's home.
-    boolean onlyOrdinary =
-        link.stored.geometry().giants() == 0 && !link.stored.geometry().hasPoints();
+    GeometrySummary table = ((JoinSide.IndexedSide) edge.side()).geometry();
+    boolean onlyOrdinary = table.giants() == 0 && !table.hasPoints();
     ShapeSearch others =
-        new ShapeSearch(link, probes, region, Scope.OTHER_PAIRS)
+        searchIn(region, Scope.OTHER_PAIRS, probes)
             .without(
                 probe ->
                     (onlyOrdinary && probes.storedForm(probe) == SpatialForm.ORDINARY)
                         || !ranges.contains(probes.homeKey(probe)));
-    return others.hasProbes()
-        ? Iterators.concat(owned, new RemoteProber(link, others).pairs())
-        : owned;
+    return others.hasProbes() ? Iterators.concat(owned, withRemoteProbes(others)) : owned;
+  }
+
+  private ShapeSearch searchIn(KeyRanges region, Scope scope, BatchIndex probes) {
+    return new ShapeSearch(side.get(), probes, region, scope, context::checkpoint);
+  }
+
+  private Iterator<CandidatePairs> withRemoteProbes(ShapeSearch local) {
+    return new RemoteProber(edge, local, remoteTasks).pairs();
   }
 
   private static Iterator<CandidatePairs> expand(Iterator<Matches> found) {

@@ -96,7 +96,7 @@ public final class NearestJoinOperator implements BatchSource {
     Search(Batch batch) {
       this.batch = batch;
       best = new NearestHeaps(plan, batch.size(), memory);
-      Box extent = link.partner().extent;
+      Box extent = link.side().extent();
       double farthest = farthest(batch, extent);
       radii =
           new SearchRadii(batch.size(), Math.max(firstRadius(extent), farthest * 1e-9), farthest);
@@ -104,7 +104,7 @@ public final class NearestJoinOperator implements BatchSource {
 
     NearestHeaps run() {
       int[] all = RowNumbers.range(0, batch.size());
-      if (link.partner().extent.isEmpty()) {
+      if (link.side().extent().isEmpty()) {
         wanting.addElements(0, all);
       } else {
         searchFar(widen(all, NEAR_ROUNDS));

@@ -16,6 +16,7 @@ import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.SpatialForm;
 import org.geoquilt.join.JoinContext;
 import org.geoquilt.join.SpatialJoinOperator;
+import org.geoquilt.join.index.JoinIndex;
 import org.geoquilt.join.preaggregate.PreAggregation;
 import org.geoquilt.join.probe.FilteredSegmentIndex;
 import org.geoquilt.operator.TaskContext;
@@ -90,8 +91,24 @@ final class JoinPipeline implements BatchSource {
   private Iterator<Batch> batches(SegmentScan piece, RowRanges spans) {
     TaskContext context = task.context;
     return source instanceof PreAggregate preAggregate
-        ? new PreAggregation(preAggregate, piece, spans, links, context)
+        ? new PreAggregation(
+            preAggregate, piece, spans, pointIndexes(piece, preAggregate.geometry()), context)
         : Iterators.transform(piece.passing(spans), rows -> piece.batch(rows, context.ranges()));
+  }
+
+  /** Of every edge that probes with this column; null if some edge has none for these points. */
+  private List<JoinIndex.Lookup> pointIndexes(SegmentScan piece, int geometry) {
+    List<JoinIndex.Lookup> all = new ArrayList<>();
+    for (SpatialJoinOperator link : links) {
+      if (link.plan.probesWith(geometry)) {
+        List<JoinIndex.Lookup> own = link.pointIndexes(piece.geometry(new int[0]));
+        if (own == null) {
+          return null;
+        }
+        all.addAll(own);
+      }
+    }
+    return all;
   }
 
   /** One for each link that drops rows and can tell beforehand which. */
@@ -104,7 +121,7 @@ final class JoinPipeline implements BatchSource {
       if (link.plan.needsMatch()
           && link.plan.probesWith(tiled)
           && pieces.stream().allMatch(piece -> link.isLocalForPoints(piece.segment))
-          && pieces.stream().allMatch(piece -> link.srids().accepts(piece.segment.srids()))
+          && pieces.stream().allMatch(piece -> link.side().srids().accepts(piece.segment.srids()))
           && (points
               ? !isDense(link.plan.side())
               : computed && link.plan.predicate().reach() != Reach.GEODESIC)) {

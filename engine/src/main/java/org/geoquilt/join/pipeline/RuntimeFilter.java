@@ -13,6 +13,7 @@ import org.geoquilt.join.index.JoinIndex;
 import org.geoquilt.join.probe.FilteredSegmentIndex;
 import org.geoquilt.join.probe.GeometryIndex;
 import org.geoquilt.join.probe.SideIndex;
+import org.geoquilt.plan.JoinSide;
 import org.geoquilt.scan.BlockFilter;
 import org.geoquilt.scan.SegmentIndex;
 import org.geoquilt.scan.SegmentScan;
@@ -32,8 +33,8 @@ public final class RuntimeFilter implements BlockFilter {
   RuntimeFilter(SpatialJoinOperator link, KeyRanges ranges) {
     this.link = link;
     this.ranges = ranges;
-    layers = link.partners().stream().map(Near::new).toList();
-    if (link.stored != null && !link.stored.edges().isEmpty()) {
+    layers = link.side().indexes().stream().map(Near::new).toList();
+    if (link.plan.side() instanceof JoinSide.IndexedSide table && !table.edges().isEmpty()) {
       // All at once, so that a branch asks each neighbour once and its dead rows are known.
       layers.forEach(Near::rows);
     }

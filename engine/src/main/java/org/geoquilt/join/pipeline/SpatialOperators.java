@@ -3,6 +3,7 @@ package org.geoquilt.join.pipeline;
 import java.util.function.Function;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.join.JoinContext;
+import org.geoquilt.join.LookupSourceFactory;
 import org.geoquilt.join.nearest.NearestJoinOperator;
 import org.geoquilt.join.remote.RemoteProbeHandler;
 import org.geoquilt.operator.TaskContext;
@@ -27,7 +28,12 @@ public final class SpatialOperators {
     return switch (plan) {
       case Scan _, SpatialJoin _ -> new JoinPipeline(plan, task);
       case NearestSearch search -> new NearestJoinOperator(search, task);
-      case RemoteProbe question -> new RemoteProbeHandler(question, task);
+      case RemoteProbe question ->
+          new RemoteProbeHandler(
+              question,
+              () -> LookupSourceFactory.open(question.edge(), task),
+              task::table,
+              context);
       default -> throw new IllegalArgumentException("not a spatial operator: " + plan.getClass());
     };
   }

@@ -2,13 +2,11 @@ package org.geoquilt.join.preaggregate;
 
 import com.google.common.collect.AbstractIterator;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
-import org.geoquilt.join.SpatialJoinOperator;
 import org.geoquilt.join.index.JoinIndex;
 import org.geoquilt.join.index.JoinIndexBlock;
 import org.geoquilt.operator.TaskContext;
@@ -55,11 +53,16 @@ public final class PreAggregation extends AbstractIterator<Batch> {
    */
   record Classes(int[] sizes, int[] members, IntArrayList filled, IntArrayList stretchEnds) {}
 
+  /**
+   * For some rows of a segment.
+   *
+   * @param indexes those of every edge that probes with the points; null if some edge has none
+   */
   public PreAggregation(
       PreAggregate plan,
       SegmentScan piece,
       RowRanges spans,
-      List<SpatialJoinOperator> links,
+      List<JoinIndex.Lookup> indexes,
       TaskContext context) {
     this.piece = piece;
     this.spans = spans;
@@ -72,21 +75,7 @@ public final class PreAggregation extends AbstractIterator<Batch> {
         plan.totals().stream()
             .map(total -> new PreAggregateTotal(total, plan.scan(), piece.segment, most))
             .toList();
-    indexes = indexes(links, plan.geometry());
-  }
-
-  private List<JoinIndex.Lookup> indexes(List<SpatialJoinOperator> links, int geometry) {
-    List<JoinIndex.Lookup> all = new ArrayList<>();
-    for (SpatialJoinOperator link : links) {
-      if (link.plan.probesWith(geometry)) {
-        List<JoinIndex.Lookup> own = link.pointIndexes(piece.geometry(new int[0]));
-        if (own == null) {
-          return null;
-        }
-        all.addAll(own);
-      }
-    }
-    return all;
+    this.indexes = indexes;
   }
 
   @Override

@@ -11,11 +11,14 @@ import org.geoquilt.data.vector.Vector;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.GeodesicShape;
 import org.geoquilt.geometry.Geodesy;
+import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.PackedRTree;
 import org.geoquilt.geometry.PreparedShape;
 import org.geoquilt.geometry.Presence;
 import org.geoquilt.geometry.SpatialForm;
+import org.geoquilt.plan.JoinEdge;
+import org.geoquilt.plan.JoinSide;
 import org.geoquilt.plan.SpatialPredicate.Reach;
 import org.geoquilt.scan.SegmentIndex;
 import org.geoquilt.scan.StoredColumn;
@@ -74,6 +77,15 @@ public final class BatchIndex implements GeometryIndex {
       leaves[leaf] = reaches[order[leaf]];
     }
     tree = PackedRTree.over(leaves);
+  }
+
+  /** The probes of an edge. The distance may be null. */
+  public static BatchIndex ofProbes(JoinEdge edge, Vector geometry, Vector distance) {
+    Reach reach = edge.predicate().reach();
+    return edge.side() instanceof JoinSide.IndexedSide table
+        ? new BatchIndex(geometry, distance, new EnvelopeExpansion(reach, table.geometry()), true)
+        : new BatchIndex(
+            geometry, distance, new EnvelopeExpansion(reach, GeometrySummary.NONE), false);
   }
 
   private Box measure(int row) {

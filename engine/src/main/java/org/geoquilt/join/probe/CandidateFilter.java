@@ -18,7 +18,6 @@ import org.geoquilt.geometry.PointTree.Where;
 import org.geoquilt.geometry.PreparedShape;
 import org.geoquilt.geometry.SpatialForm;
 import org.geoquilt.join.index.PairList;
-import org.geoquilt.operator.TaskContext;
 
 /**
  * Collects the pairs of some probes with one layer of a partner, and has the doubtful ones decided.
@@ -162,7 +161,7 @@ final class CandidateFilter {
   }
 
   /** Calls {@code add} for each item, and gives what is found in pieces of about a batch. */
-  Iterator<Matches> collect(int[] items, IntConsumer add, TaskContext context) {
+  Iterator<Matches> collect(int[] items, IntConsumer add, Runnable checkpoint) {
     return new AbstractIterator<>() {
       private int next;
 
@@ -171,7 +170,7 @@ final class CandidateFilter {
         if (next == items.length) {
           return endOfData();
         }
-        context.checkpoint();
+        checkpoint.run();
         int end = Math.min(items.length, next + ITEMS_A_STEP);
         while (next < end && certain.size() + doubtful.size() < Batch.TARGET_ROWS) {
           add.accept(items[next++]);

@@ -13,7 +13,6 @@ import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.SpatialForm;
-import org.geoquilt.join.SpatialJoinOperator;
 import org.geoquilt.join.index.JoinIndex;
 import org.geoquilt.join.index.JoinIndexBlock;
 import org.geoquilt.join.index.PairList;
@@ -30,19 +29,26 @@ public final class JoinIndexLookup {
   /** Probes [from, to) are in the block that starts at this row. */
   private record Run(int from, int to, int firstRow, JoinIndexBlock[] byLayer) {}
 
-  private final SpatialJoinOperator link;
+  private final PairList scratch;
   private final StoredColumn probes;
   private final List<SideIndex> partners;
   private final List<Run> runs = new ArrayList<>();
   private final IntArrayList left = new IntArrayList();
   private final Set<Witnessed> witnessed = new HashSet<>();
 
-  /** For a stored partner that has only shapes. */
+  /**
+   * For an indexed side that has only shapes.
+   *
+   * @param scratch an empty list, which is empty again between any two calls
+   */
   public JoinIndexLookup(
-      SpatialJoinOperator link, StoredColumn probes, List<JoinIndex.Lookup> indexes) {
-    this.link = link;
+      List<SideIndex> partners,
+      StoredColumn probes,
+      List<JoinIndex.Lookup> indexes,
+      PairList scratch) {
+    this.scratch = scratch;
     this.probes = probes;
-    partners = link.partners();
+    this.partners = partners;
 
     int shift = indexes.isEmpty() ? 0 : indexes.getFirst().index().blockShift;
     int[] rows = probes.rows;
@@ -93,7 +99,7 @@ public final class JoinIndexLookup {
 
       @Override
       public Matches next() {
-        PairList pairs = link.scratch();
+        PairList pairs = scratch;
         while (remaining.hasNext() && pairs.size() < 2 * Batch.TARGET_ROWS) {
           Run run = remaining.next();
           run.byLayer[layer].addPairs(

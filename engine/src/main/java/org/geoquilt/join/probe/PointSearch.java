@@ -11,7 +11,6 @@ import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.PointTree;
 import org.geoquilt.geometry.PointTree.Where;
 import org.geoquilt.geometry.PreparedShape;
-import org.geoquilt.join.SpatialJoinOperator;
 import org.geoquilt.scan.StoredColumn;
 
 /**
@@ -19,12 +18,14 @@ import org.geoquilt.scan.StoredColumn;
  * the point's key, so this asks nobody, and no point moves.
  */
 public final class PointSearch {
-  private final SpatialJoinOperator link;
+  private final LookupSource side;
+  private final Runnable checkpoint;
   private final StoredColumn probes;
   private final Supplier<PointTree> tree;
 
-  public PointSearch(SpatialJoinOperator link, StoredColumn probes) {
-    this.link = link;
+  public PointSearch(LookupSource side, StoredColumn probes, Runnable checkpoint) {
+    this.side = side;
+    this.checkpoint = checkpoint;
     this.probes = probes;
     tree = Suppliers.memoize(probes::points);
   }
@@ -36,12 +37,12 @@ public final class PointSearch {
   }
 
   public Iterator<Matches> find() {
-    return Iterators.concat(Iterators.transform(link.partners().iterator(), this::find));
+    return Iterators.concat(Iterators.transform(side.indexes().iterator(), this::find));
   }
 
   /** The pairs with a window that has all the points in its interior; otherwise null. */
   private Matches withEnclosingWindow(SideIndex partner) {
-    Where where = link.test.wherePointMustBeInArea(true);
+    Where where = side.refinement().wherePointMustBeInArea(true);
     if (!(partner.layer() instanceof BatchIndex windows && windows.size() == 1)
         || where == null
         || where == Where.BOUNDARY) {
@@ -64,9 +65,9 @@ public final class PointSearch {
     int[] rows = partner.resolve(partner.layer().search(points::mayTouch));
     CandidateFilter candidates =
         new CandidateFilter(
-            link.test, new CandidateFilter.Probes(probes::take, _ -> null), partner);
+            side.refinement(), new CandidateFilter.Probes(probes::take, _ -> null), partner);
     Iterator<Matches> found =
-        candidates.collect(rows, row -> candidates.addProbePoints(points, row), link.context);
+        candidates.collect(rows, row -> candidates.addProbePoints(points, row), checkpoint);
     return partner.piece() == null || partner.piece().isAllOfItsPart
         ? found
         : Iterators.transform(found, some -> keepOwn(probes, some));

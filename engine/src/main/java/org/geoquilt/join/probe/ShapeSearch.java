@@ -14,7 +14,6 @@ import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.PointTree;
 import org.geoquilt.geometry.PreparedShape;
 import org.geoquilt.geometry.SpatialForm;
-import org.geoquilt.join.SpatialJoinOperator;
 import org.geoquilt.scan.SegmentScan;
 
 /** Finds the pairs of a batch of probes that a region owns or witnesses, from what is held here. */
@@ -29,19 +28,22 @@ public final class ShapeSearch {
   /** A pair with a giant, which more than one place may see. */
   public record Witnessed(int probe, long partnerRowId) {}
 
+  public final LookupSource side;
   public final BatchIndex probes;
   public final KeyRanges region;
   public final Scope scope;
 
-  private final SpatialJoinOperator link;
+  private final Runnable checkpoint;
 
   /** The probes that need no partners, or no more. */
   private final BitSet settled = new BitSet();
 
   private final Set<Witnessed> tested = new HashSet<>();
 
-  public ShapeSearch(SpatialJoinOperator link, BatchIndex probes, KeyRanges region, Scope scope) {
-    this.link = link;
+  public ShapeSearch(
+      LookupSource side, BatchIndex probes, KeyRanges region, Scope scope, Runnable checkpoint) {
+    this.side = side;
+    this.checkpoint = checkpoint;
     this.probes = probes;
     this.region = region;
     this.scope = scope;
@@ -64,7 +66,7 @@ public final class ShapeSearch {
 
   /** Notes that a probe has a partner, which may be all that it needs. */
   public void hasPartner(int probe) {
-    if (link.wantsOnePartner()) {
+    if (side.firstMatchSuffices()) {
       settled.set(probe);
     }
   }
@@ -84,12 +86,12 @@ public final class ShapeSearch {
     Iterator<Matches> found =
         Iterators.concat(
             Iterators.transform(
-                link.partners().iterator(),
+                side.indexes().iterator(),
                 partner ->
                     partner.piece() != null && partner.piece().segment.onlyPoints()
                         ? amongPoints(partner)
                         : amongShapes(partner)));
-    return link.wantsOnePartner() ? Iterators.transform(found, this::settle) : found;
+    return side.firstMatchSuffices() ? Iterators.transform(found, this::settle) : found;
   }
 
   private Matches settle(Matches found) {
@@ -99,7 +101,7 @@ public final class ShapeSearch {
 
   private CandidateFilter candidates(SideIndex partner) {
     return new CandidateFilter(
-        link.test, new CandidateFilter.Probes(probes::geometry, probes::distance), partner);
+        side.refinement(), new CandidateFilter.Probes(probes::geometry, probes::distance), partner);
   }
 
   private Iterator<Matches> amongShapes(SideIndex partner) {
@@ -112,7 +114,7 @@ public final class ShapeSearch {
     return candidates.collect(
         partner.resolve(near),
         row -> new PartnerRow(partner, row, candidates).meetProbes(),
-        link.context);
+        checkpoint);
   }
 
   /** One row of the partner, and what all the probes near it need to know of it. */
@@ -146,7 +148,8 @@ public final class ShapeSearch {
         return;
       }
       shape =
-          shape == null && (link.test.needsContact() || link.test.isPlanarDistance())
+          shape == null
+                  && (side.refinement().needsContact() || side.refinement().isPlanarDistance())
               ? layer.shape(row)
               : shape;
       if (candidates.addShapes(probes, probe, row, shape)) {
@@ -194,7 +197,7 @@ public final class ShapeSearch {
                 candidates.addPartnerPoints(points, rows, probes, probe);
               }
             },
-            link.context);
+            checkpoint);
     return Iterators.transform(found, ShapeSearch::keepResolved);
   }
 

@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
@@ -13,11 +15,12 @@ import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.geometry.KeyRanges;
-import org.geoquilt.join.JoinContext;
-import org.geoquilt.join.SpatialJoinOperator;
+import org.geoquilt.join.probe.BatchIndex;
+import org.geoquilt.join.probe.LookupSource;
 import org.geoquilt.join.probe.Matches;
 import org.geoquilt.join.probe.ShapeSearch;
 import org.geoquilt.join.probe.ShapeSearch.Scope;
+import org.geoquilt.operator.TaskContext;
 import org.geoquilt.operator.hashjoin.CandidatePairs;
 import org.geoquilt.plan.RemoteProbe;
 import org.geoquilt.scan.SegmentIndex;
@@ -29,14 +32,27 @@ import org.geoquilt.storage.TableSegments.Split;
 /** Answers another worker's {@link RemoteProber}, for the ranges of this task alone. */
 public final class RemoteProbeHandler implements BatchSource {
   private final RemoteProbe question;
-  private final JoinContext task;
-  private final SpatialJoinOperator link;
+  private final Supplier<LookupSource> opener;
+  private final LongFunction<StoredTable> tables;
+  private final TaskContext context;
+  private LookupSource side;
   private Iterator<Batch> answers;
 
-  public RemoteProbeHandler(RemoteProbe question, JoinContext task) {
+  /**
+   * Prepares a response.
+   *
+   * @param opener opens the side of the request's edge, which this closes
+   * @param tables by id
+   */
+  public RemoteProbeHandler(
+      RemoteProbe question,
+      Supplier<LookupSource> opener,
+      LongFunction<StoredTable> tables,
+      TaskContext context) {
     this.question = question;
-    this.task = task;
-    link = new SpatialJoinOperator(question.edge(), task);
+    this.opener = opener;
+    this.tables = tables;
+    this.context = context;
   }
 
   @Override
@@ -46,7 +62,7 @@ public final class RemoteProbeHandler implements BatchSource {
       answers =
           question.table() == RemoteProbe.INLINE
               ? answer(probes.column(0), probes.column(1), RowNumbers.range(0, probes.size()))
-              : answerNamed(task.table(question.table()));
+              : answerNamed(tables.apply(question.table()));
     }
     return answers.hasNext() ? answers.next() : null;
   }
@@ -80,8 +96,10 @@ public final class RemoteProbeHandler implements BatchSource {
 
   private Iterator<Batch> answer(Vector geometry, Vector distance, int[] positions) {
     Scope scope = question.skipOrdinaryPairs() ? Scope.OTHER_PAIRS : Scope.ALL;
+    side = side == null ? opener.get() : side;
+    BatchIndex probes = BatchIndex.ofProbes(question.edge(), geometry, distance);
     ShapeSearch search =
-        new ShapeSearch(link, link.index(geometry, distance), task.context.ranges(), scope);
+        new ShapeSearch(side, probes, context.ranges(), scope, context::checkpoint);
     return Iterators.concat(
         Iterators.transform(
             search.find(),
@@ -103,7 +121,7 @@ public final class RemoteProbeHandler implements BatchSource {
       owned[i] = !search.isWitnessed(found.partner(), probe, row);
       witnessed[i] = owned[i] ? 0 : found.partner().piece().segment.rowId(row);
     }
-    KeyRanges ranges = task.context.ranges();
+    KeyRanges ranges = context.ranges();
     List<Vector> columns =
         List.of(
             new LongVector(position),
@@ -114,6 +132,8 @@ public final class RemoteProbeHandler implements BatchSource {
 
   @Override
   public void close() {
-    link.close();
+    if (side != null) {
+      side.close();
+    }
   }
 }

@@ -21,13 +21,13 @@ import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Cell;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.SpatialForm;
-import org.geoquilt.join.SpatialJoinOperator;
 import org.geoquilt.join.probe.BatchIndex;
 import org.geoquilt.join.probe.Matches;
 import org.geoquilt.join.probe.ShapeSearch;
 import org.geoquilt.join.probe.ShapeSearch.Scope;
 import org.geoquilt.join.probe.ShapeSearch.Witnessed;
 import org.geoquilt.operator.hashjoin.CandidatePairs;
+import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.RemoteProbe;
 import org.geoquilt.scan.StoredColumn;
 
@@ -48,7 +48,8 @@ public final class RemoteProber {
   private record Share(KeyRanges ranges, int[] probes) {}
 
   private final Deque<Share> shares = new ArrayDeque<>();
-  private final SpatialJoinOperator link;
+  private final JoinEdge edge;
+  private final RemoteTasks tasks;
   private final ShapeSearch search;
   private final BatchIndex probes;
   private final Box extent;
@@ -56,10 +57,11 @@ public final class RemoteProber {
   /** For each pair with a giant, the one witness whose report counts. */
   private final Map<Witnessed, Long> witnesses = new HashMap<>();
 
-  public RemoteProber(SpatialJoinOperator link, ShapeSearch search) {
-    this.link = link;
+  public RemoteProber(JoinEdge edge, ShapeSearch search, RemoteTasks tasks) {
+    this.edge = edge;
+    this.tasks = tasks;
     this.search = search;
-    extent = link.partner().extent;
+    extent = search.side.extent();
     probes = search.probes;
   }
 
@@ -67,7 +69,7 @@ public final class RemoteProber {
   public Iterator<CandidatePairs> pairs() {
     Iterator<CandidatePairs> here =
         Iterators.concat(Iterators.transform(search.find(), this::noteWitnessed));
-    if (!link.wantsOnePartner()) {
+    if (!search.side.firstMatchSuffices()) {
       findShares();
       return Iterators.concat(here, ask(shares.size()));
     }
@@ -111,7 +113,7 @@ public final class RemoteProber {
             .toArray();
     KeyRanges beyond = reachOf(reaching).minus(search.region);
     int first = 0;
-    for (KeyRanges ranges : beyond.isEmpty() ? List.<KeyRanges>of() : link.context.divide(beyond)) {
+    for (KeyRanges ranges : beyond.isEmpty() ? List.<KeyRanges>of() : tasks.divide(beyond)) {
       int[] there = Arrays.stream(reaching).filter(probe -> reaches(probe, ranges)).toArray();
       if (Arrays.stream(there).allMatch(probe -> probes.form(probe) == SpatialForm.GIANT)) {
         shares.addLast(new Share(ranges, there));
@@ -132,10 +134,10 @@ public final class RemoteProber {
       int[] named = Arrays.stream(open).filter(this::canBeNamed).toArray();
       int[] inline = Arrays.stream(open).filter(probe -> !canBeNamed(probe)).toArray();
       if (named.length > 0) {
-        answers.add(new Answers(named, link.delegate(share.ranges, byName(named))));
+        answers.add(new Answers(named, tasks.send(share.ranges, byName(named))));
       }
       if (inline.length > 0) {
-        answers.add(new Answers(inline, link.delegate(share.ranges, inline(inline))));
+        answers.add(new Answers(inline, tasks.send(share.ranges, inline(inline))));
       }
     }
     return Iterators.concat(answers.iterator());
@@ -166,7 +168,7 @@ public final class RemoteProber {
 
   /** Whoever holds a key that a stored shape touches has the shape already. */
   private boolean canBeNamed(int probe) {
-    return link.test.needsContact()
+    return search.side.refinement().needsContact()
         && probes.stored != null
         && probes.storedForm(probe) != SpatialForm.POINT;
   }
@@ -188,7 +190,7 @@ public final class RemoteProber {
 
   private RemoteProbe question(long table, Vector first, Vector second) {
     Batch sent = new Batch(first.size(), List.of(first, second));
-    return new RemoteProbe(link.plan, table, sent, search.scope == Scope.OTHER_PAIRS);
+    return new RemoteProbe(edge, table, sent, search.scope == Scope.OTHER_PAIRS);
   }
 
   private final class Answers extends AbstractIterator<CandidatePairs> {
@@ -204,7 +206,7 @@ public final class RemoteProber {
     protected CandidatePairs computeNext() {
       Batch batch = source.next();
       if (batch == null) {
-        link.finished(source);
+        tasks.finished(source);
         return endOfData();
       }
       long[] positions = ((LongVector) batch.column(RemoteProbe.POSITION).flat()).values();

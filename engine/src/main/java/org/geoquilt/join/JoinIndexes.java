@@ -1,0 +1,53 @@
+package org.geoquilt.join;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.geoquilt.geometry.PointTree.Where;
+import org.geoquilt.join.index.JoinIndex;
+import org.geoquilt.join.probe.LookupSource;
+import org.geoquilt.operator.TaskContext;
+import org.geoquilt.plan.JoinEdge;
+import org.geoquilt.scan.StoredColumn;
+import org.geoquilt.storage.Segment;
+
+/** The join indexes that one edge uses in one task: those of each probing segment with its side. */
+final class JoinIndexes {
+  private final TaskContext context;
+  private final Map<Segment, List<JoinIndex.Lookup>> byProbes = new HashMap<>();
+
+  JoinIndexes(TaskContext context) {
+    this.context = context;
+  }
+
+  /** Whether join indexes decide the edge for stored points. */
+  static boolean decideForPoints(JoinEdge edge, LookupSource side, Segment probes) {
+    return probes.onlyPoints()
+        && side.refinement().wherePointMustBeInArea(true) != null
+        && applyTo(edge, side, probes);
+  }
+
+  /** Whether they decide it for those stored shapes that reach nothing but what is held here. */
+  static boolean decideForShapes(JoinEdge edge, LookupSource side, Segment probes) {
+    return !probes.onlyPoints() && side.refinement().isContact() && applyTo(edge, side, probes);
+  }
+
+  private static boolean applyTo(JoinEdge edge, LookupSource side, Segment probes) {
+    return edge.findsIndexedMatchesAtPoints() && side.srids().accepts(probes.srids());
+  }
+
+  /** One for each of the side's indexes, in their order. */
+  List<JoinIndex.Lookup> of(StoredColumn probes, LookupSource side) {
+    Where where =
+        probes.segment.onlyPoints()
+            ? side.refinement().wherePointMustBeInArea(true)
+            : Where.ANYWHERE;
+    return byProbes.computeIfAbsent(
+        probes.segment,
+        segment ->
+            side.indexes().stream()
+                .map(layer -> layer.piece().segment)
+                .map(shapes -> JoinIndex.of(segment, shapes, where).use(probes, shapes, context))
+                .toList());
+  }
+}

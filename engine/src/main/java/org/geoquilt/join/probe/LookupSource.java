@@ -1,0 +1,30 @@
+package org.geoquilt.join.probe;
+
+import java.util.List;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.KeyRanges;
+
+/**
+ * The searched side of one join edge, as one task holds it: all that a search needs besides its
+ * probes.
+ *
+ * @param indexes one for a broadcast side; for an indexed side, one for each segment held here
+ * @param firstMatchSuffices whether a probe's first match decides its fate, as in a semi-join
+ * @param extent holds the envelope of every row of the side, here or elsewhere
+ * @param held the keys at which this node has all of the side
+ * @param release frees the indexes and whatever feeds them
+ */
+public record LookupSource(
+    List<SideIndex> indexes,
+    Refinement refinement,
+    boolean firstMatchSuffices,
+    SridCheck srids,
+    Box extent,
+    KeyRanges held,
+    Runnable release)
+    implements AutoCloseable {
+  @Override
+  public void close() {
+    release.run();
+  }
+}
