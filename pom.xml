@@ -28,8 +28,10 @@
     <maven.compiler.parameters>true</maven.compiler.parameters>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <protobuf.version>4.36.2</protobuf.version>
-    <!-- Tests that need PostGIS and other programs; `./geoquilt test` has an option for them. -->
-    <excludedGroups>peers</excludedGroups>
+    <!-- JUnit tags: "peers" need PostGIS or another program, "slow" take long. `./geoquilt test` has options for both. -->
+    <excludedGroups>peers,slow</excludedGroups>
+    <!-- What a test prints goes to MODULE/target/surefire-reports/CLASS-output.txt. -->
+    <maven.test.redirectTestOutputToFile>true</maven.test.redirectTestOutputToFile>
   </properties>
 
   <dependencyManagement>
@@ -285,7 +287,10 @@
           <workingDirectory>${maven.multiModuleProjectDirectory}</workingDirectory>
           <!-- So that -Dtest=Name finds its module by itself. -->
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <!-- A test may run a whole cluster against deadlines, so each JVM gets eight cores, or all there are. -->
           <forkCount>0.125C</forkCount>
+          <!-- The same on every machine, and it starts the longest tests (peers, node) early. -->
+          <runOrder>reversealphabetical</runOrder>
           <argLine>-Xmx4g -Dorg.slf4j.simpleLogger.defaultLogLevel=warn --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
         </configuration>
       </plugin>
@@ -305,6 +310,19 @@
   </build>
 
   <profiles>
+    <!-- A test that is asked for by name runs even if it is slow, and prints to the terminal. -->
+    <profile>
+      <id>named-tests</id>
+      <activation>
+        <property>
+          <name>test</name>
+        </property>
+      </activation>
+      <properties>
+        <excludedGroups>peers</excludedGroups>
+        <maven.test.redirectTestOutputToFile>false</maven.test.redirectTestOutputToFile>
+      </properties>
+    </profile>
     <!-- Formatting and Error Prone: on, unless the launcher only wants something to run. -->
     <profile>
       <id>checks</id>

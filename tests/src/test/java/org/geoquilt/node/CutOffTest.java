@@ -9,8 +9,10 @@ import java.sql.DriverManager;
 import java.util.Optional;
 import org.geoquilt.metadata.Member;
 import org.geoquilt.session.SqlClient;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class CutOffTest {
   private static final String COUNT = "SELECT count(*) FROM numbers";
 

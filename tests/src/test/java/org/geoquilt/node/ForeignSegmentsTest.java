@@ -18,10 +18,12 @@ import org.geoquilt.catalog.Part;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.Lineage;
 import org.geoquilt.session.SqlClient;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Segments with the ids of this cluster's parts, and other rows. */
+@Tag("slow")
 class ForeignSegmentsTest {
   private static final String WORKER = "worker-1";
   private static final String COORDINATOR = "coordinator-1";

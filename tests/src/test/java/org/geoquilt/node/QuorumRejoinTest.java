@@ -29,9 +29,11 @@ import org.geoquilt.metadata.zookeeper.EmbeddedZooKeeper;
 import org.geoquilt.metadata.zookeeper.ZooKeeperDirectory;
 import org.geoquilt.metadata.zookeeper.ZooKeeperStore;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Real ZooKeeper servers that return with old, empty and damaged directories. */
+@Tag("slow")
 class QuorumRejoinTest {
   private static final String ONE = "coordinator-1";
   private static final String TWO = "coordinator-2";

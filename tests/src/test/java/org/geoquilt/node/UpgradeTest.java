@@ -17,6 +17,7 @@ import org.geoquilt.client.backup.Manifest;
 import org.geoquilt.client.backup.Restore;
 import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -52,6 +53,7 @@ class UpgradeTest {
   }
 
   @Test
+  @Tag("slow")
   void threeCoordinatorsUpgradeAndLateComersFollow() throws Exception {
     StoredRelease.FIRST.unpackInto(directory);
     StoredRelease.FIRST.unpackInto(directory.resolve("old"));

@@ -21,6 +21,7 @@ import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
@@ -98,6 +99,7 @@ class HostileConnectionsTest {
   }
 
   @Test
+  @Tag("slow")
   void sendingAByteNowAndThenBuysNoTime() throws IOException {
     List<Socket> slow =
         List.of(
@@ -162,6 +164,7 @@ class HostileConnectionsTest {
   }
 
   @Test
+  @Tag("slow")
   void aClientThatStopsReadingIsDroppedAndItsQueryWithIt() throws SQLException {
     eve("-c idle_in_transaction_session_timeout=500")
         .copying()

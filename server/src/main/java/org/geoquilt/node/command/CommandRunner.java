@@ -42,7 +42,7 @@ public final class CommandRunner {
         .getCommandSpec()
         .usageMessage()
         .footer(
-            "%n`./geoquilt test [--peers]` runs the tests, and `./geoquilt release` makes the release archive.");
+            "%n`./geoquilt test [--all]` runs the tests, and `./geoquilt release` makes the release archive.");
     System.exit(
         commands
             .registerConverter(HostAndPort.class, HostAndPort::fromString)

@@ -16,9 +16,11 @@ import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.routing.ReplicaSelector;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The hard cases in small, judged by rows and bytes. Each case checks its own answers. */
+@Tag("slow")
 class HardCasesTest {
   private static final int WORKERS = 8;
 

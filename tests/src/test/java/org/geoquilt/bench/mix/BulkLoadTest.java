@@ -14,8 +14,10 @@ import org.geoquilt.client.load.LoadProgress;
 import org.geoquilt.client.load.RowSource;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.session.SqlClient;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class BulkLoadTest {
   private static final Atlas ATLAS = new Atlas(0.00025, 1);
 

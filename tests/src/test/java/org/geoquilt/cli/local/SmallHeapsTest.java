@@ -10,10 +10,12 @@ import org.geoquilt.bench.hard.Hostile;
 import org.geoquilt.bench.mix.BenchServer;
 import org.geoquilt.node.FreePorts;
 import org.geoquilt.node.command.MemorySize;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Workers in processes of their own, since a heap is shared by all that is in one. */
+@Tag("slow")
 class SmallHeapsTest {
   private static final List<String> TOO_LARGE =
       List.of(

@@ -40,10 +40,12 @@ import org.geoquilt.security.Secrets;
 import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A cluster of real processes, since ZooKeeper takes its TLS settings for a whole process. */
+@Tag("slow")
 class TlsTest {
   private static final Duration PATIENCE = Duration.ofSeconds(3);
   private static final int PORT = FreePorts.take(30);

@@ -39,6 +39,7 @@ import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -64,6 +65,7 @@ class ControllerTest {
   }
 
   @Test
+  @Tag("slow")
   void parallelLoadsLandBalancedAndBecomeOnePart() {
     IntStream.range(0, 4)
         .mapToObj(
@@ -95,6 +97,7 @@ class ControllerTest {
   }
 
   @Test
+  @Tag("slow")
   void tilesMoveWhileSmallLoadsNeverStop() {
     append(1, 20_000);
     AtomicBoolean stop = new AtomicBoolean();
@@ -128,6 +131,7 @@ class ControllerTest {
 
   /** A slow machine only takes longer, so this cannot fail for want of speed. */
   @Test
+  @Tag("slow")
   void aMoveKeepsToItsThrottle() {
     append(1, 20_000);
     await(this::isTidy);
@@ -143,6 +147,7 @@ class ControllerTest {
 
   /** A move copies only the parts that exist by then, so older ones stay where they were. */
   @Test
+  @Tag("slow")
   void aSnapshotOutlivesItsPartsAndTheMoveOfAllItsTiles() throws SQLException {
     String join = "SELECT count(*) FROM discs a JOIN discs b ON ST_Intersects(a.g, b.g)";
     String discs =

@@ -19,9 +19,11 @@ import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Repairs and moves on a real cluster in which every node is up, but some links are silent. */
+@Tag("slow")
 class DeadLinksTest {
   private static final String CONTROLLER = "coordinator-1";
 

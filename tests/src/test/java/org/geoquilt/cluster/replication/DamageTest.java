@@ -20,6 +20,7 @@ import org.geoquilt.node.TestCluster;
 import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** What a client sees when segment files go bad and workers go away. */
@@ -75,6 +76,7 @@ class DamageTest {
   }
 
   @Test
+  @Tag("slow")
   void lostTablesAreNamedAndGivenUpOnlyByTheAdministrator() throws SQLException {
     analyst.run("CREATE TABLE notes (id bigint)");
     String[] workers = {"worker-1", "worker-2", "worker-3"};

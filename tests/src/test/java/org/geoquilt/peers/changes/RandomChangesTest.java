@@ -46,8 +46,7 @@ class RandomChangesTest {
         try {
           new Script(seed, stage, tally).run();
         } catch (AssertionError failure) {
-          System.out.println(failure.getMessage());
-          failures.add("seed " + seed);
+          failures.add("seed " + seed + ": " + failure.getMessage());
         }
       }
     }
