@@ -1,9 +1,10 @@
 #!/usr/bin/env bash
 # Shows that the simulation finds bugs: plants each patch in a copy of the sources, and expects
-# SimulationTest to fail. Run it from anywhere, with JAVA_HOME set, after `./geoquilt test`.
+# SimulationTest to fail. Run it from anywhere, with JAVA_HOME set to a JDK 25.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
-classes='target/classes:target/test-classes:target/lib/*'
+mvn -q -B -Dquick -pl server -am test-compile dependency:build-classpath -Dmdep.outputFile=target/libraries
+classes=server/target/classes:server/target/test-classes:$(cat server/target/libraries)
 work=$(mktemp -d)
 trap 'rm -r "$work"' EXIT
 survivors=0
