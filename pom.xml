@@ -67,6 +67,12 @@
           </exclusion>
         </exclusions>
       </dependency>
+      <!-- ZooKeeper's version, rather than Calcite's older one. -->
+      <dependency>
+        <groupId>commons-io</groupId>
+        <artifactId>commons-io</artifactId>
+        <version>2.17.0</version>
+      </dependency>
       <dependency>
         <groupId>com.google.protobuf</groupId>
         <artifactId>protobuf-java</artifactId>
@@ -244,7 +250,7 @@
       <plugins>
         <plugin>
           <artifactId>maven-dependency-plugin</artifactId>
-          <version>3.8.1</version>
+          <version>3.9.0</version>
           <executions>
             <execution>
               <phase>prepare-package</phase>

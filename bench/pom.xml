@@ -13,6 +13,11 @@
   <dependencies>
     <dependency>
       <groupId>org.geoquilt</groupId>
+      <artifactId>geoquilt-core</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.geoquilt</groupId>
       <artifactId>geoquilt-engine</artifactId>
       <version>${project.version}</version>
     </dependency>
@@ -20,6 +25,22 @@
       <groupId>org.geoquilt</groupId>
       <artifactId>geoquilt-client</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.locationtech.jts</groupId>
+      <artifactId>jts-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.google.guava</groupId>
+      <artifactId>guava</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.postgresql</groupId>
+      <artifactId>postgresql</artifactId>
     </dependency>
   </dependencies>
 </project>

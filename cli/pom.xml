@@ -13,7 +13,22 @@
   <dependencies>
     <dependency>
       <groupId>org.geoquilt</groupId>
+      <artifactId>geoquilt-core</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.geoquilt</groupId>
+      <artifactId>geoquilt-engine</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.geoquilt</groupId>
       <artifactId>geoquilt-server</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.geoquilt</groupId>
+      <artifactId>geoquilt-client</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -24,6 +39,14 @@
     <dependency>
       <groupId>me.tongfei</groupId>
       <artifactId>progressbar</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.google.guava</groupId>
+      <artifactId>guava</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>
