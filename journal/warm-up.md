@@ -96,7 +96,7 @@ parcels with parcels. A load from one connection has no merge, so queries that f
 **What failed.** The first writer's part is a whole table until the second commits, and two workers in six spent 2 to 3 s indexing it.
 Hence the rule about segments being written.
 
-**Is the rehearsal still worth it?** It is the main reason that a small load costs more than at the tag `baseline`: at 0.0025 on eight
+**Is the rehearsal still worth it?** It is the main reason that a small load costs more than at `baseline` (3229cea): at 0.0025 on eight
 one-core workers it takes 80 of the 250 s of CPU that the cluster has used by the end of the load. Two runs each, likewise shared:
 
 | made-up maps | a worker's CPU by the end of the load | p99 of the first 10 s | `viewport` p99 |
