@@ -7,8 +7,8 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.geoquilt.bench.atlas.Atlas;
-import org.geoquilt.bench.mix.AtlasFeed;
 import org.geoquilt.bench.mix.AtlasLoader;
+import org.geoquilt.bench.mix.AtlasRowSource;
 import org.geoquilt.bench.mix.Audit;
 import org.geoquilt.bench.mix.SoloRun;
 import org.geoquilt.bench.operator.GroupingBenchmark;
@@ -94,10 +94,10 @@ final class BenchCommand implements Callable<Integer> {
       @Option(names = "--label", defaultValue = "atlas", description = "Under which it resumes.")
           String label)
       throws IOException, SQLException, InterruptedException {
-    BulkLoad.Crew crew = new BulkLoad.Crew(label, share.machine, share.machines);
+    BulkLoad.WriterGroup group = new BulkLoad.WriterGroup(label, share.machine, share.machines);
     new AtlasLoader(target.server(), data.atlas(), writers).createMissingTables();
-    RowSource feed = new AtlasFeed(data.atlas(), crew, writers);
-    return new LoadReport(label, "Atlas").of(LoadCommand.runInBulk(crew, feed, target.server()));
+    RowSource source = new AtlasRowSource(data.atlas(), group, writers);
+    return new LoadReport(label, "Atlas").of(LoadCommand.runInBulk(group, source, target.server()));
   }
 
   @Command(description = "Check totals and sampled windows, at any scale, on regenerated rows.")

@@ -129,7 +129,8 @@ final class LoadCommand implements Callable<Integer> {
 
   private int loadInBulk(FileLoad load, LoadReport report)
       throws IOException, SQLException, InterruptedException {
-    BulkLoad.Crew crew = new BulkLoad.Crew(load.label(), share.machine, share.machines);
+    BulkLoad.WriterGroup group =
+        new BulkLoad.WriterGroup(load.label(), share.machine, share.machines);
     if (writers < 1) {
       throw new IllegalArgumentException("--writers must be at least 1");
     } else if (replace) {
@@ -137,30 +138,31 @@ final class LoadCommand implements Callable<Integer> {
     } else if (label == null && share.machines > 1) {
       throw new IllegalArgumentException("give all the machines the same --label");
     }
-    FileRowSource feed;
+    FileRowSource source;
     try (Connection connection = target.server().open(APPLICATION);
         RowBar progress = new RowBar()) {
       if (share.machines == 1) {
         report.created(load.createTable(connection, progress));
       }
-      feed = load.feed(connection, writers, share.machines);
+      source = load.source(connection, writers, share.machines);
     }
-    FileLoad.Outcome outcome = runInBulk(crew, feed, target.server());
+    FileLoad.Outcome outcome = runInBulk(group, source, target.server());
     int code = report.of(outcome);
     if (outcome instanceof FileLoad.Loaded) {
-      report.setAside(feed.rejected(), rejects == null ? null : rejects + ".*");
+      report.setAside(source.rejected(), rejects == null ? null : rejects + ".*");
     }
     return code;
   }
 
-  static FileLoad.Outcome runInBulk(BulkLoad.Crew crew, RowSource feed, BenchServer server)
+  static FileLoad.Outcome runInBulk(
+      BulkLoad.WriterGroup group, RowSource source, BenchServer server)
       throws IOException, SQLException, InterruptedException {
-    try (TallyLines lines = new TallyLines()) {
+    try (LoadProgressLines lines = new LoadProgressLines()) {
       BulkLoad load =
-          new BulkLoad(crew, feed, number -> server.open(number, APPLICATION), lines.tally());
+          new BulkLoad(group, source, number -> server.open(number, APPLICATION), lines.progress());
       System.err.printf(
           "If this is cut short, resume it with --label %s, or give up with %s%n",
-          crew.label(), load.givingUp());
+          group.label(), load.givingUp());
       return load.run();
     }
   }

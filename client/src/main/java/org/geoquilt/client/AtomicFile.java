@@ -9,7 +9,8 @@ import java.nio.file.StandardOpenOption;
 import java.util.UUID;
 
 /**
- * A file that is written under another name. Closed without {@link #publish}, it leaves nothing.
+ * Write and rename: a file that is written under another name. Closed without {@link #publish}, it
+ * leaves nothing.
  */
 public final class AtomicFile implements AutoCloseable {
   private final Path target;

@@ -28,7 +28,7 @@ final class Assets {
 
   private Assets() {}
 
-  static void serve(HttpExchangeRequest request) throws IOException {
+  static void serve(ConsoleRequest request) throws IOException {
     Matcher path = PATH.matcher(request.path().equals("/") ? "/index.html" : request.path());
     try (InputStream file = request.method().equals("GET") && path.matches() ? open(path) : null) {
       if (file == null) {

@@ -29,14 +29,14 @@ public final class Console implements AutoCloseable {
   private final HttpListener listener;
   private final OriginGuard guard;
   private final GatewayServices services;
-  private final ConsoleSessions visits;
+  private final ConsoleSessions sessions;
   private final HttpAuthenticator logins;
 
   private Console(HttpListener listener, OriginGuard guard, GatewayServices services) {
     this.listener = listener;
     this.guard = guard;
     this.services = services;
-    this.visits = new ConsoleSessions(services);
+    this.sessions = new ConsoleSessions(services);
     this.logins = new HttpAuthenticator(services.catalog());
   }
 
@@ -62,7 +62,7 @@ public final class Console implements AutoCloseable {
 
   /** If it throws, the server cuts the connection, so that half an answer never looks whole. */
   private void handle(HttpExchange exchange) throws IOException {
-    HttpExchangeRequest request = new HttpExchangeRequest(exchange);
+    ConsoleRequest request = new ConsoleRequest(exchange);
     Optional<String> objection = guard.objection(request.path(), exchange.getRequestHeaders());
     if (objection.isPresent()) {
       request.refuse(HttpURLConnection.HTTP_FORBIDDEN, objection.get());
@@ -76,7 +76,7 @@ public final class Console implements AutoCloseable {
     exchange.close();
   }
 
-  private void route(HttpExchangeRequest request) throws IOException {
+  private void route(ConsoleRequest request) throws IOException {
     if (!request.path().startsWith("/api/")) {
       Assets.serve(request);
       return;
@@ -90,27 +90,27 @@ public final class Console implements AutoCloseable {
     }
   }
 
-  /** Each request is a visit, so that a user can have only so many, however slowly they go. */
-  private void admit(HttpExchangeRequest request, AccessControl access) throws IOException {
+  /** Each request is a session, so that a user can have only so many, however slowly they go. */
+  private void admit(ConsoleRequest request, AccessControl access) throws IOException {
     if (request.path().equals("/api/cancel")) {
-      request.answer(visits.cancel(access, request.parameter("id")));
+      request.answer(sessions.cancel(access, request.parameter("id")));
       return;
     }
-    try (ConsoleSession visit =
-        visits.open(access, request.find("id").orElseGet(Secrets::random))) {
-      PlatformThread.run("console", () -> serve(request, access, visit));
+    try (ConsoleSession session =
+        sessions.open(access, request.find("id").orElseGet(Secrets::random))) {
+      PlatformThread.run("console", () -> serve(request, access, session));
     }
   }
 
-  private void serve(HttpExchangeRequest request, AccessControl access, ConsoleSession visit)
+  private void serve(ConsoleRequest request, AccessControl access, ConsoleSession session)
       throws IOException {
     switch (request.method() + " " + request.path()) {
       case "GET /api/tables" -> request.answer(overview(access));
       case "GET /api/system" -> request.answer(systemTable(request, access));
-      case "GET /api/tile" -> tile(request, access, visit);
-      case "POST /api/run" -> run(request, visit);
-      case "POST /api/plan" -> request.answer(visit.plan(request.text()));
-      case "POST /api/download" -> Download.send(visit, request);
+      case "GET /api/tile" -> tile(request, access, session);
+      case "POST /api/run" -> run(request, session);
+      case "POST /api/plan" -> request.answer(session.plan(request.text()));
+      case "POST /api/download" -> Download.send(session, request);
 
       default -> Assets.serve(request);
     }
@@ -126,7 +126,7 @@ public final class Console implements AutoCloseable {
   }
 
   /** Not through SQL: a page that polls would push everybody's queries out of the log. */
-  private Listing systemTable(HttpExchangeRequest request, AccessControl access) {
+  private Listing systemTable(ConsoleRequest request, AccessControl access) {
     access.require(Optional.of(Role.READER));
     String name = request.parameter("table");
     VirtualTable table =
@@ -140,7 +140,7 @@ public final class Console implements AutoCloseable {
     return new Listing(cells.headings(), cells.of(table.rows().get()));
   }
 
-  private void tile(HttpExchangeRequest request, AccessControl access, ConsoleSession visit)
+  private void tile(ConsoleRequest request, AccessControl access, ConsoleSession session)
       throws IOException {
     access.require(Optional.of(Role.READER));
     String name = request.parameter("table");
@@ -149,18 +149,18 @@ public final class Console implements AutoCloseable {
     try (SnapshotPin pin = access.pin()) {
       layer = MapLayer.of(pin.snapshot().requireTable(name));
     }
-    request.answer(VectorTile.MEDIA_TYPE, new TileRenderer(visit, layer, tile).draw());
+    request.answer(VectorTile.MEDIA_TYPE, new TileRenderer(session, layer, tile).draw());
   }
 
-  private static void run(HttpExchangeRequest request, ConsoleSession visit) throws IOException {
+  private static void run(ConsoleRequest request, ConsoleSession session) throws IOException {
     String sql = request.text();
-    new QueryRun(visit, request.stream("application/x-ndjson")).execute(sql);
+    new QueryRun(session, request.stream("application/x-ndjson")).execute(sql);
   }
 
   /** Stops listening, and cancels what the browsers have started. */
   @Override
   public void close() {
     listener.close();
-    visits.cancelAll();
+    sessions.cancelAll();
   }
 }

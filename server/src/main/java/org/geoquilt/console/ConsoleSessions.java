@@ -7,7 +7,7 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.session.access.AccessControl;
 import org.geoquilt.session.state.GatewayServices;
 
-/** The visits in progress, by their users and the ids under which those can cancel them. */
+/** The sessions in progress, by their users and the ids under which those can cancel them. */
 final class ConsoleSessions {
   /** Further ones are refused with 53300. */
   private static final int MAX_VISITS = 200;
@@ -30,24 +30,24 @@ final class ConsoleSessions {
       throw new SqlException(
           SqlState.TOO_MANY_CONNECTIONS, "this console is busy; try again, or use another gateway");
     } else if (open.containsKey(key)) {
-      throw HttpExchangeRequest.invalid("the id is in use");
+      throw ConsoleRequest.invalid("the id is in use");
     }
-    ConsoleSession visit = new ConsoleSession(services, access, () -> forget(key));
-    open.put(key, visit);
-    return visit;
+    ConsoleSession session = new ConsoleSession(services, access, () -> forget(key));
+    open.put(key, session);
+    return session;
   }
 
   private synchronized void forget(Key key) {
     open.remove(key);
   }
 
-  /** Whether there was such a visit. */
+  /** Whether there was such a session. */
   synchronized boolean cancel(AccessControl access, String id) {
-    ConsoleSession visit = open.get(new Key(access.name(), id));
-    if (visit != null) {
-      visit.cancel();
+    ConsoleSession session = open.get(new Key(access.name(), id));
+    if (session != null) {
+      session.cancel();
     }
-    return visit != null;
+    return session != null;
   }
 
   synchronized void cancelAll() {

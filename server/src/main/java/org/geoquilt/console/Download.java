@@ -13,21 +13,21 @@ import org.geoquilt.session.statement.StatementResult;
 final class Download {
   private Download() {}
 
-  static void send(ConsoleSession visit, HttpExchangeRequest request) throws IOException {
+  static void send(ConsoleSession session, ConsoleRequest request) throws IOException {
     String format = request.parameter("format");
     if (!format.equals("csv") && !format.equals("geojson")) {
-      throw HttpExchangeRequest.invalid("the format must be csv or geojson");
+      throw ConsoleRequest.invalid("the format must be csv or geojson");
     }
-    StatementResult.Rows rows = visit.query(request.text());
+    StatementResult.Rows rows = session.query(request.text());
     try (BatchSource _ = rows.source()) {
       // Most errors come before the first batch, while they can still be explained.
-      Batch batch = visit.next(rows);
+      Batch batch = session.next(rows);
       OutputStream out = request.stream("application/octet-stream");
       RowWriter file =
           format.equals("csv")
               ? new SpreadsheetOutput(rows.columns(), out)
               : new GeoJsonOutput(rows.columns(), out);
-      for (; batch != null; batch = visit.next(rows)) {
+      for (; batch != null; batch = session.next(rows)) {
         Batch flat = batch.flat();
         for (int row = 0; row < flat.size(); row++) {
           file.row(values(flat, row));

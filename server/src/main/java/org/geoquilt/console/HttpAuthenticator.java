@@ -19,8 +19,9 @@ import org.geoquilt.security.User;
 import org.geoquilt.session.access.AccessControl;
 
 /**
- * Tells who sent a request. It carries a name and a password, or a token that was given for them.
- * Neither is a cookie, so a browser never adds them to a request that another site has made.
+ * Basic and bearer authentication: tells who sent a request. It carries a name and a password, or a
+ * token that was given for them. Neither is a cookie, so a browser never adds them to a request
+ * that another site has made.
  *
  * <p>A token is signed and not stored. It ends with time, with this gateway, or with the password.
  */

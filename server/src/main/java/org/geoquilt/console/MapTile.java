@@ -14,8 +14,7 @@ record MapTile(int zoom, int column, int row) {
 
   MapTile {
     if (zoom < 0 || zoom > MAX_ZOOM || (column | row) >>> zoom != 0) {
-      throw HttpExchangeRequest.invalid(
-          "there is no map tile %d/%d/%d".formatted(zoom, column, row));
+      throw ConsoleRequest.invalid("there is no map tile %d/%d/%d".formatted(zoom, column, row));
     }
   }
 

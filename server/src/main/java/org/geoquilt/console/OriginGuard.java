@@ -6,7 +6,8 @@ import com.sun.net.httpserver.Headers;
 import java.util.Optional;
 
 /**
- * Keeps other sites from using an analyst's browser as their way into the cluster.
+ * A check of Host and Origin, against request forgery and DNS rebinding: keeps other sites from
+ * using an analyst's browser as their way into the cluster.
  *
  * @param hostName the only name, other than localhost, that may lead to this console
  * @param certified whether the browser checks the name against a certificate, so that any will do

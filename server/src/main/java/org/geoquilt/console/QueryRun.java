@@ -26,14 +26,14 @@ final class QueryRun {
 
   private static final Duration PULSE = Duration.ofMillis(200);
 
-  private final ConsoleSession visit;
+  private final ConsoleSession session;
   private final OutputStream page;
   private final CountDownLatch ended = new CountDownLatch(1);
   private volatile Query current;
   private boolean truncated;
 
-  QueryRun(ConsoleSession visit, OutputStream page) {
-    this.visit = visit;
+  QueryRun(ConsoleSession session, OutputStream page) {
+    this.session = session;
     this.page = page;
   }
 
@@ -43,15 +43,15 @@ final class QueryRun {
     try {
       String tag = "";
       for (Command command : Command.parse(sql)) {
-        StatementResult result = visit.execute(command);
+        StatementResult result = session.execute(command);
         tag =
             result instanceof StatementResult.Rows rows
                 ? show(rows)
                 : ((StatementResult.Done) result).tag();
       }
-      outcome = new RunEvent.Done(tag, truncated, visit.finish());
+      outcome = new RunEvent.Done(tag, truncated, session.finish());
     } catch (RuntimeException | StackOverflowError | OutOfMemoryError failure) {
-      outcome = RunEvent.Failure.of(ClientErrors.explain(failure, visit.activity()));
+      outcome = RunEvent.Failure.of(ClientErrors.explain(failure, session.activity()));
     } finally {
       ended.countDown();
       Uninterruptibles.joinUninterruptibly(pulse);
@@ -69,7 +69,7 @@ final class QueryRun {
       truncated = false;
       int sent = 0;
       long bytes = 0;
-      for (Batch batch = visit.next(rows); batch != null; batch = visit.next(rows)) {
+      for (Batch batch = session.next(rows); batch != null; batch = session.next(rows)) {
         for (int from = 0; from < batch.size(); ) {
           if (sent == MAX_ROWS || bytes > MAX_BYTES) {
             truncated = true;
@@ -92,7 +92,7 @@ final class QueryRun {
         send(progress());
       }
     } catch (IOException _) {
-      visit.cancel();
+      session.cancel();
     }
   }
 
@@ -108,7 +108,7 @@ final class QueryRun {
 
   /** Returns how many bytes it took. */
   private synchronized int send(RunEvent event) throws IOException {
-    byte[] line = HttpExchangeRequest.JSON.writeValueAsBytes(event);
+    byte[] line = ConsoleRequest.JSON.writeValueAsBytes(event);
     page.write(line);
     page.write('\n');
     page.flush();

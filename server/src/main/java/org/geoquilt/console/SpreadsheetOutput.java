@@ -9,8 +9,8 @@ import org.geoquilt.data.format.export.RowWriter;
 import org.geoquilt.data.type.Column;
 
 /**
- * CSV that is safe to open with a double click. A spreadsheet would run a text that begins like a
- * formula, so that gets an apostrophe in front.
+ * A guard against formula injection: CSV that is safe to open with a double click. A spreadsheet
+ * would run a text that begins like a formula, so that gets an apostrophe in front.
  */
 final class SpreadsheetOutput implements RowWriter {
   private static final Pattern FORMULA = Pattern.compile("(?![+-][\\d.]*+\\z)\\s*+[=+@-]");

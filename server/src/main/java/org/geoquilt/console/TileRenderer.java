@@ -20,7 +20,7 @@ import org.locationtech.jts.geom.GeometryFactory;
  * their first attributes as text. If not, the workers count them on a grid, and the layer is {@code
  * density}: for each power of two, the cells with {@code at_least} so many rows.
  */
-record TileRenderer(ConsoleSession visit, MapLayer layer, MapTile tile) {
+record TileRenderer(ConsoleSession session, MapLayer layer, MapTile tile) {
   static final int MAX_POINTS = 4000;
   private static final int MAX_SHAPES = 20_000;
   private static final int MAX_ATTRIBUTES = 12;
@@ -42,7 +42,7 @@ record TileRenderer(ConsoleSession visit, MapLayer layer, MapTile tile) {
     if (window.isEmpty()) {
       return new VectorTile("rows").toBytes();
     }
-    visit.execute(Command.parse("SET application_name = 'console map'").getFirst());
+    session.execute(Command.parse("SET application_name = 'console map'").getFirst());
     Box own = new Reprojection().box(window, Geometries.WGS_84, place.srid());
     String source =
         " FROM %s WHERE %s && ST_MakeEnvelope(%s, %s, %s, %s, %d)"
@@ -56,7 +56,7 @@ record TileRenderer(ConsoleSession visit, MapLayer layer, MapTile tile) {
                 place.srid());
     int limit = place.points() ? MAX_POINTS : MAX_SHAPES;
     List<Object[]> rows =
-        visit.read("SELECT " + selection(window) + source + " LIMIT " + (limit + 1));
+        session.read("SELECT " + selection(window) + source + " LIMIT " + (limit + 1));
     return (rows.size() <= limit ? features(rows) : density(source)).toBytes();
   }
 
@@ -112,7 +112,7 @@ record TileRenderer(ConsoleSession visit, MapLayer layer, MapTile tile) {
                 source);
     GeometryFactory factory = Geometries.factory(0);
     Map<Long, List<Geometry>> squares = new TreeMap<>();
-    for (Object[] cell : visit.read(sql)) {
+    for (Object[] cell : session.read(sql)) {
       double x = (Double) cell[0] * CELL;
       double y = (Double) cell[1] * CELL;
       squares

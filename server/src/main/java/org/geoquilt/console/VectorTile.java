@@ -153,14 +153,14 @@ final class VectorTile {
 
     Pen dots(List<Coordinate> places) {
       if (!places.isEmpty()) {
-        visit(MOVE, places);
+        session(MOVE, places);
       }
       return this;
     }
 
     void line(List<Coordinate> path) {
-      visit(MOVE, path.subList(0, 1));
-      visit(DRAW, path.subList(1, path.size()));
+      session(MOVE, path.subList(0, 1));
+      session(DRAW, path.subList(1, path.size()));
     }
 
     void ring(List<Coordinate> path) {
@@ -168,7 +168,7 @@ final class VectorTile {
       strokes.varint(1 << 3 | CLOSE);
     }
 
-    private void visit(int command, List<Coordinate> places) {
+    private void session(int command, List<Coordinate> places) {
       strokes.varint(places.size() << 3 | command);
       for (Coordinate place : places) {
         int toX = (int) Math.round(place.x);

@@ -39,7 +39,7 @@ final class ClientConnection implements AutoCloseable {
   private final SessionRegistry sessions;
   private Socket socket;
   private DataInputStream input;
-  private MessageWriter outbox;
+  private MessageWriter writer;
   private volatile boolean evicted;
 
   ClientConnection(
@@ -65,14 +65,14 @@ final class ClientConnection implements AutoCloseable {
             throw new ProtocolException("encryption was asked for too often");
       }
     } catch (ProtocolException violation) {
-      outbox.fatal(new SqlException(SqlState.PROTOCOL_VIOLATION, violation.getMessage()));
+      writer.fatal(new SqlException(SqlState.PROTOCOL_VIOLATION, violation.getMessage()));
     } catch (SqlException refusal) {
-      outbox.fatal(refusal);
+      writer.fatal(refusal);
     } catch (IOException broken) {
       if (!evicted) {
         throw broken;
       }
-      outbox.fatal(tooSlow(stay));
+      writer.fatal(tooSlow(stay));
     }
   }
 
@@ -80,7 +80,7 @@ final class ClientConnection implements AutoCloseable {
   private void use(Socket next) throws IOException {
     socket = next;
     input = new DataInputStream(next.getInputStream());
-    outbox = new MessageWriter(next.getOutputStream(), this::close);
+    writer = new MessageWriter(next.getOutputStream(), this::close);
   }
 
   /** A client whose machine vanished would otherwise hold its snapshot and its load for long. */
@@ -94,7 +94,7 @@ final class ClientConnection implements AutoCloseable {
 
   /** The first message, after at most one request for each of the two kinds of encryption. */
   private StartupMessage startup() throws IOException {
-    StartupMessage startup = StartupMessage.read(input, outbox);
+    StartupMessage startup = StartupMessage.read(input, writer);
     for (int asked = 0;
         asked < 2 && !isEncrypted() && startup instanceof StartupMessage.Encrypt(boolean byTls);
         asked++) {
@@ -103,7 +103,7 @@ final class ClientConnection implements AutoCloseable {
       if (agreed) {
         use(front.get().context().getSocketFactory().createSocket(plain, null, true));
       }
-      startup = StartupMessage.read(input, outbox);
+      startup = StartupMessage.read(input, writer);
     }
     return startup;
   }
@@ -129,7 +129,7 @@ final class ClientConnection implements AutoCloseable {
               user,
               front.map(Certificates.ServerTls::hash).orElse(""),
               input,
-              outbox,
+              writer,
               stay);
       if (!stay.leave()) {
         throw tooSlow(stay);
@@ -148,12 +148,12 @@ final class ClientConnection implements AutoCloseable {
   }
 
   private void converse(AccessControl access, Map<String, String> parameters) throws IOException {
-    try (ProtocolHandler conversation =
-        new ProtocolHandler(services, access, parameters, socket.getInputStream(), outbox)) {
-      CancelKey key = sessions.add(access, conversation);
+    try (ProtocolHandler handler =
+        new ProtocolHandler(services, access, parameters, socket.getInputStream(), writer)) {
+      CancelKey key = sessions.add(access, handler);
       try {
-        outbox.welcome(key);
-        PlatformThread.run("pgwire", conversation::run);
+        writer.welcome(key);
+        PlatformThread.run("pgwire", handler::run);
       } finally {
         sessions.remove(key);
       }

@@ -20,14 +20,14 @@ final class ExtendedQueries {
 
   private final Session session;
   private final DataInputStream input;
-  private final MessageWriter outbox;
+  private final MessageWriter writer;
   private final Map<String, PreparedCommand> statements = new HashMap<>();
   private final Map<String, Portal> portals = new HashMap<>();
 
-  ExtendedQueries(Session session, DataInputStream input, MessageWriter outbox) {
+  ExtendedQueries(Session session, DataInputStream input, MessageWriter writer) {
     this.session = session;
     this.input = input;
-    this.outbox = outbox;
+    this.writer = writer;
   }
 
   void parse(FrontendMessage message) {
@@ -49,7 +49,7 @@ final class ExtendedQueries {
             statement,
             Math.max(message.size(), SessionMemory.sizeOf(commands.getFirst().statement())));
     statements.put(name, statement);
-    outbox.send(Signal.PARSE_COMPLETE);
+    writer.send(Signal.PARSE_COMPLETE);
   }
 
   void bind(FrontendMessage message) {
@@ -58,29 +58,29 @@ final class ExtendedQueries {
     Portal portal = statement(message.string()).bind(message);
     session.memory().keep(portal, message.size());
     portals.put(name, portal);
-    outbox.send(Signal.BIND_COMPLETE);
+    writer.send(Signal.BIND_COMPLETE);
   }
 
   void describe(FrontendMessage message) {
     boolean isStatement = message.character() == 'S';
     String name = message.string();
     if (isStatement) {
-      statement(name).describe(outbox);
+      statement(name).describe(writer);
     } else if (!portals.containsKey(name)) {
-      outbox.describeRows(session.cursorColumns(name), FormatCodes.TEXT);
-    } else if (!portal(name).describe(outbox)) {
-      outbox.send(Signal.NO_DATA);
+      writer.describeRows(session.cursorColumns(name), FormatCodes.TEXT);
+    } else if (!portal(name).describe(writer)) {
+      writer.send(Signal.NO_DATA);
     }
   }
 
   void execute(FrontendMessage message) throws IOException {
     Portal portal = portal(message.string());
     int maxRows = message.integer();
-    String tag = portal.execute(maxRows > 0 ? maxRows : Long.MAX_VALUE, input, outbox);
+    String tag = portal.execute(maxRows > 0 ? maxRows : Long.MAX_VALUE, input, writer);
     if (tag == null) {
-      outbox.send(Signal.PORTAL_SUSPENDED);
+      writer.send(Signal.PORTAL_SUSPENDED);
     } else {
-      outbox.commandComplete(tag);
+      writer.commandComplete(tag);
     }
   }
 
@@ -90,7 +90,7 @@ final class ExtendedQueries {
     } else {
       forget(portals, message.string());
     }
-    outbox.send(Signal.CLOSE_COMPLETE);
+    writer.send(Signal.CLOSE_COMPLETE);
   }
 
   /** DEALLOCATE: forgets one prepared statement, or all of them if the name is null. */

@@ -11,8 +11,8 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
 
 /**
- * A client's bytes, read a little ahead by a thread of their own. Only a read can tell that a
- * client has gone, and the connection's thread does not read while it waits for a query.
+ * Read-ahead: a client's bytes, read a little ahead by a thread of their own. Only a read can tell
+ * that a client has gone, and the connection's thread does not read while it waits for a query.
  */
 final class MessageReader extends InputStream {
   private static final int CHUNK_BYTES = 1 << 16;
@@ -27,7 +27,7 @@ final class MessageReader extends InputStream {
   private Duration patience = Duration.ZERO;
 
   MessageReader(InputStream socket, Runnable onDisconnect) {
-    Thread.ofVirtual().name("pgwire-inbox").start(() -> readAhead(socket, onDisconnect));
+    Thread.ofVirtual().name("pgwire-reader").start(() -> readAhead(socket, onDisconnect));
   }
 
   private void readAhead(InputStream socket, Runnable onDisconnect) {

@@ -22,8 +22,9 @@ import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.system.CatalogType;
 
 /**
- * The server's messages. They gather in a buffer until they are flushed or it is full; then the
- * write blocks while the client does not read, which is the back-pressure on its query.
+ * A write buffer with back pressure: the server's messages. They gather in a buffer until they are
+ * flushed or it is full; then the write blocks while the client does not read, which is the
+ * back-pressure on its query.
  */
 final class MessageWriter {
   private static final int FLUSH_BYTES = 1 << 16;

@@ -44,9 +44,9 @@ final class Portal implements AutoCloseable {
   }
 
   /** Describes the rows, and says whether there are any. Nothing is computed or changed yet. */
-  boolean describe(MessageWriter outbox) {
+  boolean describe(MessageWriter writer) {
     if (command.returnsRows() && start() instanceof StatementResult.Rows rows) {
-      outbox.describeRows(rows.columns(), formats);
+      writer.describeRows(rows.columns(), formats);
       return true;
     }
     return false;
@@ -57,13 +57,13 @@ final class Portal implements AutoCloseable {
    *
    * @return the tag that reports its completion, or null if the limit was reached
    */
-  String execute(long maxRows, DataInputStream input, MessageWriter outbox) throws IOException {
+  String execute(long maxRows, DataInputStream input, MessageWriter writer) throws IOException {
     session.authorize(command);
     return switch (start()) {
       case StatementResult.Done done -> done.tag();
-      case StatementResult.Rows rows -> sendRows(rows, maxRows, outbox);
-      case StatementResult.CopyIn copy -> finish("COPY " + receive(copy, input, outbox));
-      case StatementResult.CopyOut copy -> finish("COPY " + send(copy, outbox));
+      case StatementResult.Rows rows -> sendRows(rows, maxRows, writer);
+      case StatementResult.CopyIn copy -> finish("COPY " + receive(copy, input, writer));
+      case StatementResult.CopyOut copy -> finish("COPY " + send(copy, writer));
     };
   }
 
@@ -85,12 +85,12 @@ final class Portal implements AutoCloseable {
     return tag;
   }
 
-  private String sendRows(StatementResult.Rows rows, long maxRows, MessageWriter outbox)
+  private String sendRows(StatementResult.Rows rows, long maxRows, MessageWriter writer)
       throws IOException {
     long count = 0;
     BatchSource source = cursor.next(maxRows);
     for (Batch batch = source.next(); batch != null; batch = source.next()) {
-      outbox.rows(batch, rows.columns(), formats);
+      writer.rows(batch, rows.columns(), formats);
       count += batch.size();
       session.checkpoint();
     }
@@ -98,24 +98,24 @@ final class Portal implements AutoCloseable {
   }
 
   private static long receive(
-      StatementResult.CopyIn copy, DataInputStream input, MessageWriter outbox) throws IOException {
-    outbox.beginCopyIn(copy.columnCount());
+      StatementResult.CopyIn copy, DataInputStream input, MessageWriter writer) throws IOException {
+    writer.beginCopyIn(copy.columnCount());
     try (CopyInput data = new CopyInput(input)) {
       return copy.receiver().applyAsLong(data);
     }
   }
 
-  private long send(StatementResult.CopyOut copy, MessageWriter outbox) throws IOException {
+  private long send(StatementResult.CopyOut copy, MessageWriter writer) throws IOException {
     long count = 0;
     try (BatchSource source = copy.source()) {
-      outbox.beginCopyOut(copy.writer());
+      writer.beginCopyOut(copy.writer());
       for (Batch batch = source.next(); batch != null; batch = source.next()) {
-        outbox.copyRows(batch, copy.writer());
+        writer.copyRows(batch, copy.writer());
         count += batch.size();
         session.checkpoint();
       }
     }
-    outbox.send(Signal.COPY_DONE);
+    writer.send(Signal.COPY_DONE);
     return count;
   }
 

@@ -44,18 +44,18 @@ final class PreparedCommand {
     this.declaredOids = List.copyOf(declaredOids);
   }
 
-  void describe(MessageWriter outbox) {
+  void describe(MessageWriter writer) {
     List<Type> types = description().parameters();
     List<Integer> oids = new ArrayList<>();
     for (int i = 0; i < types.size(); i++) {
       oids.add(declaredType(i) == Type.UNKNOWN ? types.get(i).oid() : declaredOids.get(i));
     }
-    outbox.describeParameters(oids);
+    writer.describeParameters(oids);
     if (command.returnsRows()) {
       requireSameTypes(description().columns());
-      outbox.describeRows(description().columns(), FormatCodes.TEXT);
+      writer.describeRows(description().columns(), FormatCodes.TEXT);
     } else {
-      outbox.send(Signal.NO_DATA);
+      writer.send(Signal.NO_DATA);
     }
   }
 

@@ -22,7 +22,10 @@ import org.geoquilt.session.state.GatewayServices;
 import org.geoquilt.session.state.StatementObserver;
 import org.geoquilt.session.statement.Notice;
 
-/** One client's messages and their answers, from the end of startup until it leaves. */
+/**
+ * The protocol's message loop: one client's messages and their answers, from the end of startup
+ * until it leaves.
+ */
 final class ProtocolHandler implements SessionListener, AutoCloseable {
 
   /** Of a long literal: as text, as a token, in the syntax tree, and as a value. */
@@ -30,9 +33,9 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
 
   private static final int SMALL_MESSAGE_BYTES = 16 << 10;
 
-  private final MessageReader inbox;
+  private final MessageReader reader;
   private final DataInputStream input;
-  private final MessageWriter outbox;
+  private final MessageWriter writer;
   private final Session session;
   private final StatementObserver activity;
   private final ExtendedQueries extended;
@@ -50,13 +53,13 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
       AccessControl access,
       Map<String, String> parameters,
       InputStream socket,
-      MessageWriter outbox) {
-    this.outbox = outbox;
+      MessageWriter writer) {
+    this.writer = writer;
     this.activity = services.activity();
     this.session = new Session(services, access, parameters, this);
-    this.inbox = new MessageReader(socket, session::disconnect);
-    this.input = new DataInputStream(inbox);
-    this.extended = new ExtendedQueries(session, input, outbox);
+    this.reader = new MessageReader(socket, session::disconnect);
+    this.input = new DataInputStream(reader);
+    this.extended = new ExtendedQueries(session, input, writer);
   }
 
   Session session() {
@@ -98,7 +101,7 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
   synchronized void dismiss() {
     dismissed = true;
     if (idle) {
-      inbox.end();
+      reader.end();
     }
   }
 
@@ -129,9 +132,9 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
         throw error;
       }
       session.fail();
-      outbox.error(error);
+      writer.error(error);
       skipping = !endsCycle;
-      outbox.flush();
+      writer.flush();
     } finally {
       session.endWork();
       session.memory().release(this);
@@ -139,7 +142,7 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
     if (endsCycle) {
       ready();
     } else {
-      outbox.flushIfFull();
+      writer.flushIfFull();
     }
   }
 
@@ -164,7 +167,7 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
       case 'D' -> extended.describe(message);
       case 'E' -> extended.execute(message);
       case 'C' -> extended.close(message);
-      case 'H' -> outbox.flush();
+      case 'H' -> writer.flush();
       case 'S' -> session.endImplicitTransaction();
       case 'F' -> throw SqlException.unsupported("the function call message");
       default -> throw new ProtocolException("invalid frontend message type " + type);
@@ -179,13 +182,13 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
       }
       String tag;
       try (Portal portal = new Portal(session, commands.get(i))) {
-        portal.describe(outbox);
-        tag = portal.execute(Long.MAX_VALUE, input, outbox);
+        portal.describe(writer);
+        tag = portal.execute(Long.MAX_VALUE, input, writer);
       }
       if (i == commands.size() - 1) {
         session.endImplicitTransaction();
       }
-      outbox.commandComplete(tag);
+      writer.commandComplete(tag);
     }
   }
 
@@ -196,8 +199,8 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
 
   private void bePatient() {
     Duration limit = session.clientTimeout(idle);
-    inbox.setPatience(limit);
-    outbox.setPatience(limit);
+    reader.setPatience(limit);
+    writer.setPatience(limit);
   }
 
   private void ready() throws IOException {
@@ -205,12 +208,12 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
       idle = session.status() == TransactionStatus.IDLE;
     }
     bePatient();
-    outbox.ready(session.takeChangedSettings(), session.status());
+    writer.ready(session.takeChangedSettings(), session.status());
   }
 
   @Override
   public void notice(Notice notice) {
-    outbox.notice(notice);
+    writer.notice(notice);
   }
 
   @Override
@@ -225,7 +228,7 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
 
   @Override
   public void close() {
-    inbox.close();
+    reader.close();
     session.close();
   }
 }

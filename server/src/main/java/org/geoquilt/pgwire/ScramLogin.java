@@ -9,7 +9,10 @@ import org.geoquilt.security.ScramExchange;
 import org.geoquilt.security.User;
 import org.geoquilt.session.access.AccessControl;
 
-/** Has a client prove its user's password, which itself never crosses the connection. */
+/**
+ * SASL with SCRAM-SHA-256: has a client prove its user's password, which itself never crosses the
+ * connection.
+ */
 final class ScramLogin {
 
   private ScramLogin() {}
@@ -20,15 +23,15 @@ final class ScramLogin {
       String name,
       String channel,
       DataInputStream input,
-      MessageWriter outbox,
+      MessageWriter writer,
       PreAuthConnections.PendingLogin stay)
       throws IOException {
-    outbox.offerMechanisms(ScramExchange.mechanisms(channel));
+    writer.offerMechanisms(ScramExchange.mechanisms(channel));
     FrontendMessage first = response(input);
     User user = stay.untimed(() -> AccessControl.claimedBy(catalog, name));
     ScramExchange exchange = new ScramExchange(user.verifier(), channel);
-    outbox.challenge(exchange.challenge(first.string(), first.sizedString()));
-    outbox.proof(
+    writer.challenge(exchange.challenge(first.string(), first.sizedString()));
+    writer.proof(
         exchange.conclude(response(input).rest()).orElseThrow(() -> AccessControl.refusal(name)));
     return new AccessControl(catalog, user);
   }

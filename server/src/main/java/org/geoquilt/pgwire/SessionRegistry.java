@@ -25,13 +25,13 @@ final class SessionRegistry {
   private final Multiset<String> users = HashMultiset.create();
   private final SecureRandom random = new SecureRandom();
 
-  private record Entry(String user, ProtocolHandler conversation) {}
+  private record Entry(String user, ProtocolHandler handler) {}
 
   /**
    * Throws 53300 if there is no room. Both halves of the key are random, since it is all that a
    * cancel request shows.
    */
-  synchronized CancelKey add(AccessControl access, ProtocolHandler conversation) {
+  synchronized CancelKey add(AccessControl access, ProtocolHandler handler) {
     boolean full =
         access.holds(Role.ADMINISTRATOR)
             ? open.size() >= MAX_SESSIONS
@@ -41,7 +41,7 @@ final class SessionRegistry {
       throw new SqlException(SqlState.TOO_MANY_CONNECTIONS, "sorry, too many clients already");
     }
     CancelKey key = new CancelKey(random.nextInt(1, Integer.MAX_VALUE), random.nextInt());
-    open.put(key, new Entry(access.name(), conversation));
+    open.put(key, new Entry(access.name(), handler));
     users.add(access.name());
     return key;
   }
@@ -55,11 +55,11 @@ final class SessionRegistry {
   }
 
   synchronized void dismissAll() {
-    open.values().forEach(entry -> entry.conversation.dismiss());
+    open.values().forEach(entry -> entry.handler.dismiss());
   }
 
   void cancel(CancelKey key) {
-    find(key).ifPresent(entry -> entry.conversation.session().cancel());
+    find(key).ifPresent(entry -> entry.handler.session().cancel());
   }
 
   private synchronized Optional<Entry> find(CancelKey key) {

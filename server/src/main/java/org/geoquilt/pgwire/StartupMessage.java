@@ -29,7 +29,7 @@ sealed interface StartupMessage {
   /** A request for TLS, or else for GSSAPI. Another of these messages follows it. */
   record Encrypt(boolean byTls) implements StartupMessage {}
 
-  static StartupMessage read(DataInputStream input, MessageWriter outbox) throws IOException {
+  static StartupMessage read(DataInputStream input, MessageWriter writer) throws IOException {
     FrontendMessage message = FrontendMessage.read(input, MAX_BYTES);
     int code = message.integer();
     if (code == CANCEL_CODE) {
@@ -37,12 +37,12 @@ sealed interface StartupMessage {
     } else if (code == SSL_CODE || code == GSS_CODE) {
       return new Encrypt(code == SSL_CODE);
     } else if (code >>> 16 == VERSION >>> 16) {
-      return open(code, message, outbox);
+      return open(code, message, writer);
     }
     throw new ProtocolException("unsupported frontend protocol: the server speaks 3.0");
   }
 
-  private static Open open(int version, FrontendMessage message, MessageWriter outbox) {
+  private static Open open(int version, FrontendMessage message, MessageWriter writer) {
     Map<String, String> parameters = new LinkedHashMap<>();
     List<String> extensions = new ArrayList<>();
     for (String name = message.string(); !name.isEmpty(); name = message.string()) {
@@ -59,7 +59,7 @@ sealed interface StartupMessage {
       }
     }
     if (version != VERSION || !extensions.isEmpty()) {
-      outbox.negotiateProtocol(VERSION, extensions);
+      writer.negotiateProtocol(VERSION, extensions);
     }
     return new Open(parameters);
   }

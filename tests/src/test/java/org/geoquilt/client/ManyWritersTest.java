@@ -61,24 +61,25 @@ class ManyWritersTest {
     ParallelClients.run(
         2,
         machine ->
-            assertThat(load(machine + 1, 2, feed(2, null, files.get(machine))).run())
+            assertThat(load(machine + 1, 2, source(2, null, files.get(machine))).run())
                 .isEqualTo(new FileLoad.Loaded(4 * ROWS, 0, List.of())));
 
     assertThat(totals()).containsExactly("2000|2000");
-    assertThat(load(2, 2, feed(2, null, files.getLast())).run()).isEqualTo(new FileLoad.Repeated());
-    assertThatThrownBy(load(2, 2, feed(2, null, files.getFirst()))::run)
+    assertThat(load(2, 2, source(2, null, files.getLast())).run())
+        .isEqualTo(new FileLoad.Repeated());
+    assertThatThrownBy(load(2, 2, source(2, null, files.getFirst()))::run)
         .hasMessageContaining("other files");
   }
 
   @Test
   void aLoadThatFailedShowsNothingAndResumesWithTheSameFiles() throws Exception {
     List<Path> files = List.of(file(0), write("1.csv", "x,1,1\n"));
-    assertThatThrownBy(load(1, 1, feed(1, null, files))::run).hasMessageContaining("line 2");
+    assertThatThrownBy(load(1, 1, source(1, null, files))::run).hasMessageContaining("line 2");
     assertThat(totals()).containsExactly("0|0");
 
-    assertThatThrownBy(load(1, 1, feed(1, null, List.of(file(2), file(1))))::run)
+    assertThatThrownBy(load(1, 1, source(1, null, List.of(file(2), file(1))))::run)
         .hasMessageContaining("other files");
-    load(1, 1, feed(1, null, List.of(files.getFirst(), file(1)))).run();
+    load(1, 1, source(1, null, List.of(files.getFirst(), file(1)))).run();
 
     assertThat(totals()).containsExactly("1000|1000");
   }
@@ -86,11 +87,11 @@ class ManyWritersTest {
   @Test
   void sharesThatWereGivenUpAreSentAgain() throws Exception {
     List<Path> files = List.of(file(0), write("1.csv", "x,1,1\n7777,1,1\n"));
-    BulkLoad failed = load(1, 1, feed(1, null, files));
+    BulkLoad failed = load(1, 1, source(1, null, files));
     assertThatThrownBy(failed::run).hasMessageContaining("line 2");
     analyst.run(failed.givingUp());
 
-    load(1, 1, feed(1, directory.resolve("bad"), files)).run();
+    load(1, 1, source(1, directory.resolve("bad"), files)).run();
 
     assertThat(totals()).containsExactly("501|501");
     assertThat(Files.readAllLines(directory.resolve("bad.2"))).hasSize(2);
@@ -99,7 +100,7 @@ class ManyWritersTest {
 
   @Test
   void aShareIsStoredOnceThoughItsConnectionBreaksBeforeAndAfterTheCommit() throws Exception {
-    RowSource files = feed(1, null, List.of(file(0)));
+    RowSource files = source(1, null, List.of(file(0)));
     RowSource.Share whole = files.shares().getFirst();
     AtomicInteger attempts = new AtomicInteger();
     RowSource.Rows breaking =
@@ -133,7 +134,7 @@ class ManyWritersTest {
   void aTableWithAKeyIsRefusedBeforeAnyRowIsSent() throws Exception {
     table = "keyed";
     analyst.run("CREATE TABLE keyed (id bigint PRIMARY KEY, geom geometry(Point, 4326))");
-    assertThatThrownBy(load(1, 1, feed(1, null, List.of(file(0))))::run)
+    assertThatThrownBy(load(1, 1, source(1, null, List.of(file(0))))::run)
         .hasMessageContaining("constraint");
     assertThat(analyst.run("SELECT label FROM system.loads WHERE label LIKE 'keyed%share%'"))
         .isEmpty();
@@ -162,19 +163,19 @@ class ManyWritersTest {
     return Files.writeString(directory.resolve(name), "id,lon,lat\n" + rows);
   }
 
-  private RowSource feed(int machines, Path rejects, List<Path> files) throws SQLException {
+  private RowSource source(int machines, Path rejects, List<Path> files) throws SQLException {
     InputOptions none = new InputOptions(null, null, null, null);
     List<InputFile> inputs = files.stream().map(file -> new InputFile(file, none)).toList();
     try (Connection connection = cluster.connect()) {
       return new FileLoad(table, inputs, 4326, false, false, rejects, table)
-          .feed(connection, 2, machines);
+          .source(connection, 2, machines);
     }
   }
 
-  private BulkLoad load(int machine, int machines, RowSource feed) {
+  private BulkLoad load(int machine, int machines, RowSource source) {
     return new BulkLoad(
-        new BulkLoad.Crew(table, machine, machines),
-        feed,
+        new BulkLoad.WriterGroup(table, machine, machines),
+        source,
         _ -> cluster.connect(),
         new LoadProgress(_ -> {}));
   }

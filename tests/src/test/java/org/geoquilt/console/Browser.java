@@ -131,13 +131,13 @@ final class Browser implements AutoCloseable {
       HttpRequest.BodyPublisher content =
           body == null
               ? BodyPublishers.noBody()
-              : BodyPublishers.ofByteArray(HttpExchangeRequest.JSON.writeValueAsBytes(body));
+              : BodyPublishers.ofByteArray(ConsoleRequest.JSON.writeValueAsBytes(body));
       HttpRequest request = HttpRequest.newBuilder(URI.create(url)).method(method, content).build();
       HttpResponse<String> response = http.sendAsync(request, BodyHandlers.ofString()).join();
       if (response.statusCode() != 200) {
         throw new AssertionError(url + " " + body + " gave " + response.body());
       }
-      return HttpExchangeRequest.JSON.readTree(response.body()).get("value");
+      return ConsoleRequest.JSON.readTree(response.body()).get("value");
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

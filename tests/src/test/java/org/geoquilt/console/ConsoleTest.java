@@ -75,7 +75,7 @@ class ConsoleTest {
 
   private static JsonNode json(String text) {
     try {
-      return HttpExchangeRequest.JSON.readTree(text);
+      return ConsoleRequest.JSON.readTree(text);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

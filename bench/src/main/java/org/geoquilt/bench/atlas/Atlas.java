@@ -125,28 +125,31 @@ public final class Atlas {
   }
 
   private AtlasRow sighting(long id) {
-    SplitMix64 dice = land.dice(Stream.SIGHTING, id);
-    AtlasShape place = sightingPlace(dice);
-    return new AtlasRow(id, dice.zipf(SPECIES) + "," + day(dice) + "," + dice.zipf(200), place);
+    SplitMix64 random = land.random(Stream.SIGHTING, id);
+    AtlasShape place = sightingPlace(random);
+    return new AtlasRow(
+        id, random.zipf(SPECIES) + "," + day(random) + "," + random.zipf(200), place);
   }
 
   /** 40% in cities (a tenth of those on a few exact spots), 25% by reserves, the rest anywhere. */
-  private AtlasShape sightingPlace(SplitMix64 dice) {
-    double kind = dice.unit();
+  private AtlasShape sightingPlace(SplitMix64 random) {
+    double kind = random.unit();
     if (kind < 0.40) {
-      SplitMix64 place = kind < 0.04 ? land.dice(Stream.HOTSPOT, dice.zipf(1_000)) : dice;
+      SplitMix64 place = kind < 0.04 ? land.random(Stream.HOTSPOT, random.zipf(1_000)) : random;
       int cell = land.cityCell((int) place.below(land.cityCells()));
       int row = cell / land.columns;
       return new AtlasShape.Point(
           WEST + (cell % land.columns + place.unit()) * CELL, SOUTH + (row + place.unit()) * CELL);
     }
     if (kind < 0.65) {
-      Disc reserve = reserveDisc(land.dice(Stream.RESERVE, dice.below(ids(AtlasTable.RESERVES))));
+      Disc reserve =
+          reserveDisc(land.random(Stream.RESERVE, random.below(ids(AtlasTable.RESERVES))));
       return new AtlasShape.Point(
-          reserve.x() + reserve.radius() * dice.between(-1, 1),
-          reserve.y() + reserve.radius() * dice.between(-1, 1));
+          reserve.x() + reserve.radius() * random.between(-1, 1),
+          reserve.y() + reserve.radius() * random.between(-1, 1));
     }
-    return new AtlasShape.Point(WEST + land.width * dice.unit(), SOUTH + land.height * dice.unit());
+    return new AtlasShape.Point(
+        WEST + land.width * random.unit(), SOUTH + land.height * random.unit());
   }
 
   /** A cell of the grid, or a lot of a city cell; null for the id of the city cell itself. */
@@ -163,18 +166,18 @@ public final class Atlas {
     } else {
       shape = jitteredSquare(Stream.CORNER, CELL, id % land.columns, id / land.columns);
     }
-    SplitMix64 dice = land.dice(Stream.PARCEL, id);
-    String use = dice.oneOf(lot < 0 ? RURAL_USES : URBAN_USES);
-    return new AtlasRow(id, use + "," + Math.round(dice.logNormal(2e5, 1)), shape);
+    SplitMix64 random = land.random(Stream.PARCEL, id);
+    String use = random.oneOf(lot < 0 ? RURAL_USES : URBAN_USES);
+    return new AtlasRow(id, use + "," + Math.round(random.logNormal(2e5, 1)), shape);
   }
 
-  /** Each vertex is moved by its own dice, so neighbours share their edges exactly. */
+  /** Each vertex is moved by its own random numbers, so neighbours share their edges exactly. */
   private AtlasShape jitteredSquare(Stream stream, double side, long column, long row) {
     double[] ring = new double[PARCEL_STEPS.length];
     for (int i = 0; i < ring.length; i += 2) {
       long across = 2 * column + PARCEL_STEPS[i];
       long up = 2 * row + PARCEL_STEPS[i + 1];
-      SplitMix64 vertex = land.dice(stream, (across << 32) | up);
+      SplitMix64 vertex = land.random(stream, (across << 32) | up);
       ring[i] = WEST + side / 2 * (across + vertex.between(-0.24, 0.24));
       ring[i + 1] = SOUTH + side / 2 * (up + vertex.between(-0.24, 0.24));
     }
@@ -183,17 +186,17 @@ public final class Atlas {
 
   /** 80% of the burns fall in fire-prone zones, where they lie many deep. */
   private AtlasRow burn(long id) {
-    SplitMix64 dice = land.dice(Stream.BURN, id);
-    double x = WEST + land.width * dice.unit();
-    double y = SOUTH + land.height * dice.unit();
-    if (dice.unit() < 0.8) {
+    SplitMix64 random = land.random(Stream.BURN, id);
+    double x = WEST + land.width * random.unit();
+    double y = SOUTH + land.height * random.unit();
+    if (random.unit() < 0.8) {
       SplitMix64 zone =
-          land.dice(Stream.ZONE, dice.below(Math.max(1, Math.round(800 * land.scale))));
-      x = WEST + land.width * zone.between(0.05, 0.95) + dice.between(-0.072, 0.072);
-      y = SOUTH + land.height * zone.between(0.05, 0.95) + dice.between(-0.072, 0.072);
+          land.random(Stream.ZONE, random.below(Math.max(1, Math.round(800 * land.scale))));
+      x = WEST + land.width * zone.between(0.05, 0.95) + random.between(-0.072, 0.072);
+      y = SOUTH + land.height * zone.between(0.05, 0.95) + random.between(-0.072, 0.072);
     }
-    Disc disc = new Disc(x, y, Math.min(0.3, dice.logNormal(0.004, 0.9)));
-    return new AtlasRow(id, day(dice) + "," + (1 + dice.below(4)), Outlines.blob(disc, dice));
+    Disc disc = new Disc(x, y, Math.min(0.3, random.logNormal(0.004, 0.9)));
+    return new AtlasRow(id, day(random) + "," + (1 + random.below(4)), Outlines.blob(disc, random));
   }
 
   /** The first reserves are giants: one coast and a few rivers, each across the whole map. */
@@ -204,20 +207,20 @@ public final class Atlas {
     if (id <= RIVERS) {
       return new AtlasRow(id, "River " + id + ",river", Outlines.river(land, id));
     }
-    SplitMix64 dice = land.dice(Stream.RESERVE, id);
-    Disc disc = reserveDisc(dice);
+    SplitMix64 random = land.random(Stream.RESERVE, id);
+    Disc disc = reserveDisc(random);
     return new AtlasRow(
-        id, "Reserve " + id + "," + dice.oneOf(CATEGORIES), Outlines.blob(disc, dice));
+        id, "Reserve " + id + "," + random.oneOf(CATEGORIES), Outlines.blob(disc, random));
   }
 
-  private Disc reserveDisc(SplitMix64 dice) {
+  private Disc reserveDisc(SplitMix64 random) {
     return new Disc(
-        WEST + land.width * dice.unit(),
-        SOUTH + land.height * dice.unit(),
-        Math.min(0.6, dice.logNormal(0.006, 1.0)));
+        WEST + land.width * random.unit(),
+        SOUTH + land.height * random.unit(),
+        Math.min(0.6, random.logNormal(0.006, 1.0)));
   }
 
-  private static LocalDate day(SplitMix64 dice) {
-    return EPOCH.plusDays(dice.below(DAYS));
+  private static LocalDate day(SplitMix64 random) {
+    return EPOCH.plusDays(random.below(DAYS));
   }
 }

@@ -44,9 +44,9 @@ final class Land {
     height = rows * CELL;
     int wanted = Math.max(1, columns * rows / 1000);
     for (int rank = 1; urban.cardinality() < wanted; rank++) {
-      SplitMix64 dice = dice(Stream.CITY, rank);
+      SplitMix64 random = random(Stream.CITY, rank);
       int side = (int) Math.max(1, Math.sqrt(wanted / (5.0 * rank)));
-      int corner = (int) dice.below(rows - side) * columns + (int) dice.below(columns - side);
+      int corner = (int) random.below(rows - side) * columns + (int) random.below(columns - side);
       for (int row = 0; row < side; row++) {
         urban.set(corner + row * columns, corner + row * columns + side);
       }
@@ -54,7 +54,7 @@ final class Land {
     cityCells = urban.stream().toArray();
   }
 
-  SplitMix64 dice(Stream stream, long index) {
+  SplitMix64 random(Stream stream, long index) {
     return new SplitMix64(new SplitMix64(seed * 64 + stream.ordinal()).next() + index);
   }
 

@@ -13,17 +13,17 @@ final class Outlines {
   private Outlines() {}
 
   /** A ragged outline with more vertices the larger it is; one in five has a hole. */
-  static AtlasShape blob(Disc disc, SplitMix64 dice) {
-    double[] shell = ring(disc, dice);
+  static AtlasShape blob(Disc disc, SplitMix64 random) {
+    double[] shell = ring(disc, random);
     return new AtlasShape.Polygon(
-        dice.unit() < 0.2
-            ? List.of(shell, ring(new Disc(disc.x, disc.y, disc.radius / 5), dice))
+        random.unit() < 0.2
+            ? List.of(shell, ring(new Disc(disc.x, disc.y, disc.radius / 5), random))
             : List.of(shell));
   }
 
-  private static double[] ring(Disc disc, SplitMix64 dice) {
+  private static double[] ring(Disc disc, SplitMix64 random) {
     int vertices = (int) Math.max(12, disc.radius * 20_000);
-    long noise = dice.next();
+    long noise = random.next();
     double[] ring = new double[2 * vertices];
     for (int i = 0; i < vertices; i++) {
       double turn = (double) i / vertices;
@@ -37,7 +37,7 @@ final class Outlines {
   /** Everything south of a fractal shore line. */
   static AtlasShape coast(Land land) {
     int vertices = (int) (1e6 * Math.sqrt(land.scale));
-    long noise = land.dice(Land.Stream.GIANT, 0).next();
+    long noise = land.random(Land.Stream.GIANT, 0).next();
     double[] ring = new double[2 * vertices + 4];
     for (int i = 0; i < vertices; i++) {
       double along = i / (vertices - 1.0);
@@ -52,10 +52,10 @@ final class Outlines {
   /** A thin, meandering, diagonal band: its bounding box covers far more than it does. */
   static AtlasShape river(Land land, long id) {
     int bank = (int) (2e5 * Math.sqrt(land.scale));
-    SplitMix64 dice = land.dice(Land.Stream.GIANT, id);
-    long noise = dice.next();
-    double from = dice.between(0.1, 0.4);
-    double to = dice.between(0.6, 0.9);
+    SplitMix64 random = land.random(Land.Stream.GIANT, id);
+    long noise = random.next();
+    double from = random.between(0.1, 0.4);
+    double to = random.between(0.6, 0.9);
     double[] ring = new double[4 * bank];
     for (int i = 0; i < bank; i++) {
       double along = i / (bank - 1.0);

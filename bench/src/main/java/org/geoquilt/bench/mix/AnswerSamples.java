@@ -6,7 +6,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 
-/** A uniform sample of the answers given during a mix, to be checked afterwards. Thread-safe. */
+/**
+ * Reservoir sampling: a uniform sample of the answers given during a mix, to be checked afterwards.
+ * Thread-safe.
+ */
 final class AnswerSamples {
   /**
    * An answer, and the snapshots that it may rightly have come from.

@@ -13,7 +13,10 @@ import org.geoquilt.bench.atlas.AtlasTable;
 import org.geoquilt.bench.atlas.QueryParameters;
 import org.geoquilt.client.ParallelClients;
 
-/** One run of the main job: analysts with no think time, while new rows arrive. */
+/**
+ * A closed-loop benchmark: one run of the main job: analysts with no think time, while new rows
+ * arrive.
+ */
 public final class Mix {
   /**
    * The traffic.

@@ -7,8 +7,9 @@ import javax.net.SocketFactory;
 import jdk.net.ExtendedSocketOptions;
 
 /**
- * Sockets for the JDBC driver that notice within a minute when the other machine is gone. A
- * statement may rightly take any time, so only probes can tell; by default they begin after hours.
+ * TCP keep-alive: sockets for the JDBC driver that notice within a minute when the other machine is
+ * gone. A statement may rightly take any time, so only probes can tell; by default they begin after
+ * hours.
  */
 public class ProbedSockets extends SocketFactory {
   private static final int SECONDS_BETWEEN_PROBES = 10;

@@ -10,10 +10,11 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
 /**
- * What lets hundreds of workers fit on one machine. They map one archive of their classes, which is
- * made from a list that the first of them writes, and they do without the optimising compiler,
- * whose work and memory each would repeat. Once they serve, they give way to the coordinators and
- * to a worker that is starting, which would otherwise get one share in hundreds of a busy machine.
+ * Class data sharing: what lets hundreds of workers fit on one machine. They map one archive of
+ * their classes, which is made from a list that the first of them writes, and they do without the
+ * optimising compiler, whose work and memory each would repeat. Once they serve, they give way to
+ * the coordinators and to a worker that is starting, which would otherwise get one share in
+ * hundreds of a busy machine.
  */
 record DenseWorkers(NodeProcesses processes, StartupWatch startup, List<String> usualOptions) {
   static final int LEAST_WORKERS = 200;

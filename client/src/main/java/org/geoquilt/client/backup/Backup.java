@@ -79,9 +79,9 @@ public record Backup(Connection connection, Path directory, RowCounter progress)
     progress.begin(table, RowCounter.UNKNOWN_TOTAL);
     String sql = "COPY public." + Quoting.name(table) + " TO STDOUT";
     CopyOut copy = connection.unwrap(PGConnection.class).getCopyAPI().copyOut(sql);
-    try (AtomicFile draft = new AtomicFile(directory.resolve(file))) {
+    try (AtomicFile unpublished = new AtomicFile(directory.resolve(file))) {
       HashingOutputStream hashed =
-          new HashingOutputStream(Hashing.sha256(), Files.newOutputStream(draft.path()));
+          new HashingOutputStream(Hashing.sha256(), Files.newOutputStream(unpublished.path()));
       try (OutputStream out =
           new BufferedOutputStream(new ZstdOutputStream(hashed, 1), BUFFER_BYTES)) {
         for (byte[] row = copy.readFromCopy(); row != null; row = copy.readFromCopy()) {
@@ -89,7 +89,7 @@ public record Backup(Connection connection, Path directory, RowCounter progress)
           progress.row();
         }
       }
-      draft.publish();
+      unpublished.publish();
       return new Manifest.Rows(table, file, copy.getHandledRowCount(), hashed.hash().toString());
     }
   }

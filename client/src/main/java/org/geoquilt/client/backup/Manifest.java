@@ -60,9 +60,9 @@ public record Manifest(
   void writeTo(Path directory) throws IOException {
     JsonNode content = toJson();
     ObjectNode file = JSON.createObjectNode().put("format", FORMAT).put("sha256", digest(content));
-    try (AtomicFile draft = new AtomicFile(directory.resolve(FILE))) {
-      Files.writeString(draft.path(), file.set("backup", content).toPrettyString());
-      draft.publish();
+    try (AtomicFile unpublished = new AtomicFile(directory.resolve(FILE))) {
+      Files.writeString(unpublished.path(), file.set("backup", content).toPrettyString());
+      unpublished.publish();
     }
   }
 

@@ -27,12 +27,12 @@ public record Export(String sql, ExportFormat format) {
   /** Writes a file, which is untouched if anything fails, and says how many rows it has. */
   public long toFile(Connection connection, Path file, RowCounter progress)
       throws IOException, SQLException {
-    try (AtomicFile draft = new AtomicFile(file)) {
+    try (AtomicFile unpublished = new AtomicFile(file)) {
       long rows;
-      try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(draft.path()))) {
+      try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(unpublished.path()))) {
         rows = to(connection, out, progress);
       }
-      draft.publish();
+      unpublished.publish();
       return rows;
     }
   }

@@ -10,19 +10,19 @@ import org.geoquilt.error.SqlException;
 
 /** What becomes of bad rows: they go to a CSV file if there is one, and else end the load. */
 final class BadRows implements AutoCloseable {
-  private final AtomicFile draft;
+  private final AtomicFile unpublished;
   private final CsvWriter csv;
   private long count;
 
   /** The file may be null. */
   BadRows(Path file) throws IOException {
-    draft = file == null ? null : new AtomicFile(file);
+    unpublished = file == null ? null : new AtomicFile(file);
     csv =
         file == null
             ? null
             : CsvWriter.builder()
                 .lineDelimiter(LineDelimiter.LF)
-                .build(draft.path())
+                .build(unpublished.path())
                 .writeRecord("file", "place", "reason", "row");
   }
 
@@ -42,7 +42,7 @@ final class BadRows implements AutoCloseable {
   long publish() throws IOException {
     if (csv != null) {
       csv.flush();
-      draft.publish();
+      unpublished.publish();
     }
     return count;
   }
@@ -50,7 +50,7 @@ final class BadRows implements AutoCloseable {
   @Override
   public void close() throws IOException {
     if (csv != null) {
-      try (draft) {
+      try (unpublished) {
         csv.close();
       }
     }

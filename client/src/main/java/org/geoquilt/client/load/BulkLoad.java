@@ -13,10 +13,11 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 
 /**
- * One machine's part in an atomic load from many writers. Each machine reserves room for its own
- * rows. When all have, their writers fill the {@link StagingTables} tables, and the first machine
- * publishes those. The machines meet only in the {@link LoadLabels}. Every step is a load under a
- * label of its own, so a machine that starts again does just what is left.
+ * Staging and publishing: one machine's part in an atomic load from many writers. Each machine
+ * reserves room for its own rows. When all have, their writers fill the {@link StagingTables}
+ * tables, and the first machine publishes those. The machines meet only in the {@link LoadLabels}.
+ * Every step is a load under a label of its own, so a machine that starts again does just what is
+ * left.
  */
 public final class BulkLoad {
   private static final Duration GLANCE = Duration.ofMillis(500);
@@ -30,31 +31,32 @@ public final class BulkLoad {
   }
 
   /** Who takes part: this is the {@code machine}-th, from 1, of all that use the label. */
-  public record Crew(String label, int machine, int machines) {
-    public Crew {
+  public record WriterGroup(String label, int machine, int machines) {
+    public WriterGroup {
       if (machine < 1 || machine > machines) {
         throw new IllegalArgumentException("--machine must be from 1 to --machines");
       }
     }
   }
 
-  private final Crew crew;
-  private final RowSource feed;
+  private final WriterGroup group;
+  private final RowSource source;
   private final List<RowSource.Share> shares;
   private final StagingTables staging;
   private final GatewayFailover gateways;
-  private final LoadProgress tally;
+  private final LoadProgress progress;
 
-  /** The feed's tables must exist. */
-  public BulkLoad(Crew crew, RowSource feed, Connections connections, LoadProgress tally) {
-    this.crew = crew;
-    this.feed = feed;
-    this.tally = tally;
-    shares = feed.shares();
+  /** The source's tables must exist. */
+  public BulkLoad(
+      WriterGroup group, RowSource source, Connections connections, LoadProgress progress) {
+    this.group = group;
+    this.source = source;
+    this.progress = progress;
+    shares = source.shares();
     staging =
         new StagingTables(
-            crew.label, shares.stream().map(RowSource.Share::table).distinct().toList());
-    gateways = new GatewayFailover(connections, tally);
+            group.label, shares.stream().map(RowSource.Share::table).distinct().toList());
+    gateways = new GatewayFailover(connections, progress);
   }
 
   /**
@@ -86,7 +88,7 @@ public final class BulkLoad {
     if (!ledger().hasStored(this::slots)) {
       throw new IllegalArgumentException(
           "the label %s belongs to a load of other files, or with another number of writers or machines"
-              .formatted(crew.label));
+              .formatted(group.label));
     }
   }
 
@@ -96,16 +98,16 @@ public final class BulkLoad {
   }
 
   private long load(LoadLabels before) throws IOException, SQLException, InterruptedException {
-    try (TileReservation reserving =
-        new TileReservation(gateways, before.presentLabel(crew.machine))) {
-      long rows = reserve(reserving, before);
+    try (TileReservation reservation =
+        new TileReservation(gateways, before.presentLabel(group.machine))) {
+      long rows = reserve(reservation, before);
       await("to be ready", LoadLabels::isReady);
       long id = gateways.attempt(0, this::createStaging);
       write(id, rows);
       LoadLabels written = await("to write", (now, machine) -> now.hasAllShares(machine, id));
-      if (crew.machine == 1) {
+      if (group.machine == 1) {
         // Its label still shows, but the parts may now merge.
-        reserving.begin();
+        reservation.begin();
         publish(written, id);
       }
     }
@@ -115,20 +117,20 @@ public final class BulkLoad {
   }
 
   /** Returns how many rows this machine has yet to send, or 0 if that is not known. */
-  private long reserve(TileReservation reserving, LoadLabels before)
+  private long reserve(TileReservation reservation, LoadLabels before)
       throws IOException, SQLException, InterruptedException {
-    int workers = reserving.begin();
+    int workers = reservation.begin();
     RowSource.Forecast forecast = new RowSource.Forecast(List.of(), 0);
     // While other machines hold reservations, the rows that they have stored would count twice.
-    if (crew.machines == 1 || !before.isReady(crew.machine)) {
-      tally.begin("sampling");
+    if (group.machines == 1 || !before.isReady(group.machine)) {
+      progress.begin("sampling");
       List<LoadLabels.Slot> unsent = unsent(gateways.attempt(0, staging::id));
-      forecast = feed.forecast(unsent.stream().map(this::share).toList(), workers, tally::add);
+      forecast = source.forecast(unsent.stream().map(this::share).toList(), workers, progress::add);
     }
-    tally.begin("placing tiles");
-    reserving.place(forecast.specimens());
+    progress.begin("placing tiles");
+    reservation.place(forecast.sampleRows());
     // Publishing no rows shows, before any are sent, that the targets can take them.
-    StagingTables trial = new StagingTables(before.readyLabel(crew.machine), staging.targets());
+    StagingTables trial = new StagingTables(before.readyLabel(group.machine), staging.targets());
     gateways.attempt(0, connection -> tryOut(trial, connection));
     return forecast.rows();
   }
@@ -173,7 +175,8 @@ public final class BulkLoad {
   private LoadLabels.Slot slot(int number, long id) {
     RowSource.Share share = shares.get(number);
     String digest = StagingTables.digest(share.table() + "\0" + share.content());
-    return new LoadLabels.Slot(crew.machine, crew.machines, number + 1, shares.size(), digest, id);
+    return new LoadLabels.Slot(
+        group.machine, group.machines, number + 1, shares.size(), digest, id);
   }
 
   private RowSource.Share share(LoadLabels.Slot slot) {
@@ -182,21 +185,21 @@ public final class BulkLoad {
 
   private void write(long id, long rows) throws IOException, SQLException, InterruptedException {
     List<LoadLabels.Slot> unsent = unsent(id);
-    tally.begin("writing", rows, unsent.size());
+    progress.begin("writing", rows, unsent.size());
     ParallelClients.run(
         unsent.size(),
         number -> {
           LoadLabels.Slot slot = unsent.get(number);
-          gateways.attempt(crew.machine + number, connection -> send(slot, connection));
-          tally.shareStored();
+          gateways.attempt(group.machine + number, connection -> send(slot, connection));
+          progress.shareStored();
         });
   }
 
   private Void send(LoadLabels.Slot slot, Connection connection) throws IOException, SQLException {
-    if (LoadLabels.read(connection, crew.label, crew.machines).has(slot)) {
+    if (LoadLabels.read(connection, group.label, group.machines).has(slot)) {
       return null;
     }
-    new Statements(connection).label(slot.label(crew.label));
+    new Statements(connection).label(slot.label(group.label));
     RowSource.Share share = share(slot);
     AtomicLong unconfirmed = new AtomicLong();
     try {
@@ -207,24 +210,24 @@ public final class BulkLoad {
               staging.of(share.table()),
               rows -> {
                 unconfirmed.addAndGet(rows);
-                tally.add(rows);
+                progress.add(rows);
               });
       unconfirmed.set(0);
       return null;
     } finally {
-      tally.add(-unconfirmed.get());
+      progress.add(-unconfirmed.get());
     }
   }
 
   /** The count also finds a share that was sent again after its label had been forgotten. */
   private void publish(LoadLabels labels, long id)
       throws IOException, SQLException, InterruptedException {
-    tally.begin("merging and publishing");
+    progress.begin("merging and publishing");
     labels.requireAgreement(id, List.of());
     gateways.attempt(
         0,
         connection -> {
-          if (LoadLabels.read(connection, crew.label, crew.machines).published().isEmpty()) {
+          if (LoadLabels.read(connection, group.label, group.machines).published().isEmpty()) {
             requireRows(labels.storedRows(id), staging.rows(connection));
             staging.publish(connection);
           }
@@ -246,7 +249,7 @@ public final class BulkLoad {
     for (long lastSign = System.nanoTime(); ; Thread.sleep(GLANCE)) {
       LoadLabels labels = ledger();
       List<Integer> late =
-          IntStream.rangeClosed(1, crew.machines)
+          IntStream.rangeClosed(1, group.machines)
               .boxed()
               .filter(machine -> !done.test(labels, machine))
               .toList();
@@ -255,7 +258,7 @@ public final class BulkLoad {
       }
       List<Integer> silent = late.stream().filter(each -> !labels.isAtWork(each)).toList();
       String absent = silent.isEmpty() ? "" : "; no sign of " + silent;
-      tally.begin("waiting for machines " + late + " " + what + absent);
+      progress.begin("waiting for machines " + late + " " + what + absent);
       if (silent.isEmpty()) {
         lastSign = System.nanoTime();
       } else if (System.nanoTime() - lastSign > PATIENCE.toNanos()) {
@@ -268,6 +271,6 @@ public final class BulkLoad {
 
   private LoadLabels ledger() throws IOException, SQLException, InterruptedException {
     return gateways.attempt(
-        0, connection -> LoadLabels.read(connection, crew.label, crew.machines));
+        0, connection -> LoadLabels.read(connection, group.label, group.machines));
   }
 }

@@ -51,9 +51,9 @@ public record FileLoad(
     boolean creates = columns.isEmpty();
     if (creates) {
       progress.begin("Reading", RowCounter.UNKNOWN_TOTAL);
-      SchemaInference survey = new SchemaInference(files, progress);
-      columns = survey.columns(srid);
-      total = survey.rows();
+      SchemaInference inference = new SchemaInference(files, progress);
+      columns = inference.columns(srid);
+      total = inference.rows();
     }
     begin(connection);
     if (creates) {
@@ -86,7 +86,8 @@ public record FileLoad(
   }
 
   /** The same rows as one machine's part of a {@link BulkLoad}, into a table that exists. */
-  public FileRowSource feed(Connection connection, int writers, int machines) throws SQLException {
+  public FileRowSource source(Connection connection, int writers, int machines)
+      throws SQLException {
     List<Column> columns = new TargetTable(connection, table).columns();
     if (columns.isEmpty()) {
       throw new IllegalArgumentException(

@@ -94,14 +94,14 @@ public final class FileRowSource implements RowSource {
           }
         });
     return new Forecast(
-        Arrays.stream(samples).map(this::specimen).toList(),
+        Arrays.stream(samples).map(this::sampleRows).toList(),
         Arrays.stream(samples).mapToLong(RowSample::seen).sum());
   }
 
-  private Specimen specimen(RowSample sample) {
+  private SampleRows sampleRows(RowSample sample) {
     Rows rows =
         (connection, table, _) ->
             RowSender.send(new TargetTable(connection, table), columns, sample.rows());
-    return new Specimen(load.table(), sample.factor(), rows);
+    return new SampleRows(load.table(), sample.factor(), rows);
   }
 }

@@ -12,8 +12,8 @@ import org.geoquilt.data.type.Column;
 import org.geoquilt.error.SqlException;
 
 /**
- * Keeps each row of some files with the same chance, which is halved whenever too many are kept.
- * Bad rows are passed over; they are dealt with when they are sent.
+ * Bernoulli sampling: keeps each row of some files with the same chance, which is halved whenever
+ * too many are kept. Bad rows are passed over; they are dealt with when they are sent.
  */
 final class RowSample {
   /** About what a string takes beside its characters. */

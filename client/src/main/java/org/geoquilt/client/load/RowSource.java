@@ -23,10 +23,10 @@ public interface RowSource {
   record Share(String table, String content, Rows rows) {}
 
   /** Rows that each stand for {@code factor} like them. */
-  record Specimen(String table, double factor, Rows rows) {}
+  record SampleRows(String table, double factor, Rows rows) {}
 
   /** What some shares will bring: samples that the tiles are placed by, and how many rows. */
-  record Forecast(List<Specimen> specimens, long rows) {}
+  record Forecast(List<SampleRows> sampleRows, long rows) {}
 
   /** The same, in the same order, whenever the load is resumed. Every machine has every table. */
   List<Share> shares();

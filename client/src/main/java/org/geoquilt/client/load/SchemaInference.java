@@ -18,7 +18,10 @@ import org.geoquilt.error.SqlException;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.Point;
 
-/** A first reading of all the rows, which finds the columns of a table that can hold them. */
+/**
+ * Schema inference: a first reading of all the rows, which finds the columns of a table that can
+ * hold them.
+ */
 final class SchemaInference implements RowVisitor {
   private final RowCounter progress;
   private final Map<String, Type> types = new LinkedHashMap<>();

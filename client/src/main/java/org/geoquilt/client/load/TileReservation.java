@@ -29,15 +29,15 @@ final class TileReservation implements AutoCloseable {
         });
   }
 
-  void place(List<RowSource.Specimen> specimens)
+  void place(List<RowSource.SampleRows> sampleRows)
       throws IOException, SQLException, InterruptedException {
     gateways.attempt(
         0,
         _ -> {
           Statements statements = reopen();
-          for (RowSource.Specimen specimen : specimens) {
-            specimen.rows().copy(connection, specimen.table(), _ -> {});
-            statements.execute("CALL system.expect(" + specimen.factor() + ")");
+          for (RowSource.SampleRows sample : sampleRows) {
+            sample.rows().copy(connection, sample.table(), _ -> {});
+            statements.execute("CALL system.expect(" + sample.factor() + ")");
           }
           statements.execute("CALL system.reserve()");
           return null;

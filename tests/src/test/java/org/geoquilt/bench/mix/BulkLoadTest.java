@@ -35,10 +35,11 @@ class BulkLoadTest {
       ParallelClients.run(
           2,
           machine -> {
-            BulkLoad.Crew crew = new BulkLoad.Crew("atlas", machine + 1, 2);
+            BulkLoad.WriterGroup group = new BulkLoad.WriterGroup("atlas", machine + 1, 2);
             new AtlasLoader(server, ATLAS, 2).createMissingTables();
-            RowSource feed = new AtlasFeed(ATLAS, crew, 2);
-            new BulkLoad(crew, feed, _ -> cluster.connect(), new LoadProgress(out::println)).run();
+            RowSource source = new AtlasRowSource(ATLAS, group, 2);
+            new BulkLoad(group, source, _ -> cluster.connect(), new LoadProgress(out::println))
+                .run();
           });
       assertThat(new SoloRun(server, out).check(ATLAS.scale()))
           .as(printed.toString(UTF_8))

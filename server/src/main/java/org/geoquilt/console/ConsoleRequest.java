@@ -17,7 +17,7 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 
 /** One request of a browser, and its one answer. */
-record HttpExchangeRequest(HttpExchange exchange) {
+record ConsoleRequest(HttpExchange exchange) {
   static final ObjectMapper JSON = new ObjectMapper();
 
   private static final int MAX_BODY_BYTES = 1 << 20;

@@ -15,7 +15,8 @@ import org.geoquilt.client.load.RowSource;
  *
  * @param writers how many connections of each machine load sightings; the other tables get one
  */
-public record AtlasFeed(Atlas atlas, BulkLoad.Crew crew, int writers) implements RowSource {
+public record AtlasRowSource(Atlas atlas, BulkLoad.WriterGroup group, int writers)
+    implements RowSource {
   /** For each worker, the rows of one sample of sightings, and of the only sample of shapes. */
   private static final int SIGHTINGS_SAMPLED = 8192;
 
@@ -40,8 +41,8 @@ public record AtlasFeed(Atlas atlas, BulkLoad.Crew crew, int writers) implements
     for (AtlasTable table : AtlasTable.values()) {
       int each = table == AtlasTable.SIGHTINGS ? writers : 1;
       for (int writer = 0; writer < each; writer++) {
-        long part = (crew.machine() - 1L) * each + writer;
-        Atlas.Ids ids = atlas.ids(table, part, (long) crew.machines() * each);
+        long part = (group.machine() - 1L) * each + writer;
+        Atlas.Ids ids = atlas.ids(table, part, (long) group.machines() * each);
         String content = atlas.scale() + " " + atlas.seed() + " " + ids;
         shares.add(new Share(table.sqlName(), content, new Generated(atlas, table, ids)));
       }
@@ -51,7 +52,7 @@ public record AtlasFeed(Atlas atlas, BulkLoad.Crew crew, int writers) implements
 
   @Override
   public Forecast forecast(List<Share> shares, int workers, LongConsumer read) {
-    List<Specimen> specimens = new ArrayList<>();
+    List<SampleRows> sampleRows = new ArrayList<>();
     long rows = 0;
     for (AtlasTable table : AtlasTable.values()) {
       long unsent =
@@ -61,31 +62,31 @@ public record AtlasFeed(Atlas atlas, BulkLoad.Crew crew, int writers) implements
               .mapToLong(share -> share.ids.end() - share.ids.first())
               .sum();
       rows += unsent;
-      if (crew.machine() == 1 && unsent > 0) {
-        double left = Math.min(1, (double) unsent * crew.machines() / atlas.ids(table));
-        specimens.addAll(specimens(table, workers, left));
+      if (group.machine() == 1 && unsent > 0) {
+        double left = Math.min(1, (double) unsent * group.machines() / atlas.ids(table));
+        sampleRows.addAll(sampleRows(table, workers, left));
       }
     }
-    return new Forecast(specimens, rows);
+    return new Forecast(sampleRows, rows);
   }
 
   /** For a table of which only some fraction is left to be sent. */
-  private List<Specimen> specimens(AtlasTable table, long workers, double left) {
+  private List<SampleRows> sampleRows(AtlasTable table, long workers, double left) {
     long whole = table == AtlasTable.RESERVES ? FIRST_RESERVES : 0;
-    List<Specimen> specimens = new ArrayList<>();
-    specimens.add(specimen(table, new Atlas.Ids(0, whole, 1), 1));
+    List<SampleRows> sampleRows = new ArrayList<>();
+    sampleRows.add(sampleRows(table, new Atlas.Ids(0, whole, 1), 1));
     boolean points = table == AtlasTable.SIGHTINGS;
     int samples = points ? SIGHTING_SAMPLES : 1;
     long wanted = workers * samples * (points ? SIGHTINGS_SAMPLED : SHAPES_SAMPLED);
     long factor = Math.max(1, atlas.ids(table) / wanted);
     for (int sample = 0; sample < samples; sample++) {
       Atlas.Ids ids = new Atlas.Ids(whole + sample, atlas.ids(table), factor * samples);
-      specimens.add(specimen(table, ids, Math.max(1, factor * left)));
+      sampleRows.add(sampleRows(table, ids, Math.max(1, factor * left)));
     }
-    return specimens;
+    return sampleRows;
   }
 
-  private Specimen specimen(AtlasTable table, Atlas.Ids ids, double factor) {
-    return new Specimen(table.sqlName(), factor, new Generated(atlas, table, ids));
+  private SampleRows sampleRows(AtlasTable table, Atlas.Ids ids, double factor) {
+    return new SampleRows(table.sqlName(), factor, new Generated(atlas, table, ids));
   }
 }

@@ -8,26 +8,26 @@ import java.util.concurrent.TimeUnit;
 import org.geoquilt.client.load.LoadProgress;
 
 /** Shows a bulk load on standard error: a line for each event, and its counts as they change. */
-final class TallyLines implements AutoCloseable {
+final class LoadProgressLines implements AutoCloseable {
   private static final Duration ON_A_TERMINAL = Duration.ofMillis(250);
   private static final Duration IN_A_LOG = Duration.ofSeconds(5);
   private static final String ERASE_LINE = "\r\033[K";
 
   private final boolean watched = RowBar.isWatched();
   private final long started = System.nanoTime();
-  private final LoadProgress tally = new LoadProgress(news -> show(news, true));
+  private final LoadProgress progress = new LoadProgress(news -> show(news, true));
   private final ScheduledExecutorService clock = Executors.newSingleThreadScheduledExecutor();
   private String shown = "";
 
-  TallyLines() {
+  LoadProgressLines() {
     long millis = (watched ? ON_A_TERMINAL : IN_A_LOG).toMillis();
     var _ =
         clock.scheduleWithFixedDelay(
-            () -> show(tally.line(), !watched), millis, millis, TimeUnit.MILLISECONDS);
+            () -> show(progress.line(), !watched), millis, millis, TimeUnit.MILLISECONDS);
   }
 
-  LoadProgress tally() {
-    return tally;
+  LoadProgress progress() {
+    return progress;
   }
 
   private synchronized void show(String text, boolean stays) {
