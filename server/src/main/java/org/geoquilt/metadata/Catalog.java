@@ -28,7 +28,7 @@ public final class Catalog implements AutoCloseable {
   private static final String MIN_TILES = "min-tiles";
   private static final long IDS_SKIPPED_AFTER_LOSS = 100_000_000;
 
-  private final CatalogPaths entries;
+  private final CatalogEntries entries;
   private final VersionReader versions;
   private final SnapshotPins pins;
   private final Leases leases;
@@ -39,7 +39,7 @@ public final class Catalog implements AutoCloseable {
   private volatile UUID cluster;
 
   public Catalog(MetadataStore store) {
-    entries = new CatalogPaths(store);
+    entries = new CatalogEntries(store);
     versions = new VersionReader(entries);
     pins = new SnapshotPins(entries, versions);
     leases = new Leases(entries);
@@ -62,22 +62,23 @@ public final class Catalog implements AutoCloseable {
   /** Creates an empty catalog if there is none, and migrates one of release 0.1. */
   public void create() {
     migration.run();
-    CatalogPaths.retryUntil(() -> lineage().isPresent() || entries.apply(firstEntries()));
+    CatalogEntries.retryUntil(() -> lineage().isPresent() || entries.apply(firstEntries()));
   }
 
   private static List<StoreOperation> firstEntries() {
     List<StoreOperation> steps = new ArrayList<>();
     CatalogProto.Identity identity =
         CatalogProto.Identity.newBuilder().setCluster(UUID.randomUUID().toString()).build();
-    steps.add(new StoreOperation.Create(CatalogPaths.TOP, CatalogPaths.encode(identity), false));
-    CatalogPaths.DIRECTORIES.forEach(
-        path -> steps.add(new StoreOperation.Create(path, CatalogPaths.NO_DATA, false)));
+    steps.add(
+        new StoreOperation.Create(CatalogEntries.TOP, CatalogEntries.encode(identity), false));
+    CatalogEntries.DIRECTORIES.forEach(
+        path -> steps.add(new StoreOperation.Create(path, CatalogEntries.NO_DATA, false)));
     steps.add(
         new StoreOperation.Create(
-            CatalogPaths.IDS, CatalogPaths.encode(CatalogPaths.scalar(1)), false));
+            CatalogEntries.IDS, CatalogEntries.encode(CatalogEntries.scalar(1)), false));
     VersionWriter first = new VersionWriter();
     steps.add(
-        new StoreOperation.Create(CatalogPaths.HEAD, CatalogPaths.encode(first.root()), false));
+        new StoreOperation.Create(CatalogEntries.HEAD, CatalogEntries.encode(first.root()), false));
     steps.addAll(first.steps());
     return steps;
   }
@@ -99,7 +100,7 @@ public final class Catalog implements AutoCloseable {
   }
 
   private Optional<CatalogProto.Identity> identity() {
-    return entries.value(CatalogPaths.TOP, CatalogProto.Identity.parser());
+    return entries.value(CatalogEntries.TOP, CatalogProto.Identity.parser());
   }
 
   /** What tells this cluster from all others. Only the first call asks the catalog. */
@@ -112,7 +113,7 @@ public final class Catalog implements AutoCloseable {
 
   /** For a coordinator, before it makes any version; see {@link Lineage.Start}. */
   public void noteStart() {
-    CatalogPaths.retryUntil(() -> CoordinatorStarts.tryToAdd(entries, versions.readHead()));
+    CatalogEntries.retryUntil(() -> CoordinatorStarts.tryToAdd(entries, versions.readHead()));
   }
 
   /**
@@ -123,7 +124,7 @@ public final class Catalog implements AutoCloseable {
     leases.takeIds(IDS_SKIPPED_AFTER_LOSS);
     CatalogProto.Identity before = identity().orElseThrow();
     entries.put(
-        CatalogPaths.TOP,
+        CatalogEntries.TOP,
         before.toBuilder().setRecoveries(before.getRecoveries() + 1).build(),
         false);
   }
@@ -219,9 +220,9 @@ public final class Catalog implements AutoCloseable {
    * @throws SqlException 08007 if the outcome is unknown; after any other, nothing has changed
    */
   public Snapshot update(Lease lease, Function<Snapshot, CatalogChange> decide) {
-    return CatalogPaths.retry(
+    return CatalogEntries.retry(
         () -> {
-          CatalogPaths.Read<CatalogProto.Root> head = versions.head();
+          CatalogEntries.Read<CatalogProto.Root> head = versions.head();
           Snapshot base = versions.load(head.value()).snapshot();
           CatalogChange change = decide.apply(base);
           if (change.next().equals(base)) {
@@ -238,12 +239,12 @@ public final class Catalog implements AutoCloseable {
    * latest snapshot: any change after that one is decided on an {@link #isFrozen} that knows.
    */
   public Snapshot freeze(Lease write, Set<Long> tables) {
-    CatalogPaths.retryUntil(
+    CatalogEntries.retryUntil(
         () -> {
-          CatalogPaths.Read<CatalogProto.Root> head = versions.head();
+          CatalogEntries.Read<CatalogProto.Root> head = versions.head();
           StoreOperation touch =
               new StoreOperation.Replace(
-                  CatalogPaths.HEAD, CatalogPaths.encode(head.value()), head.revision());
+                  CatalogEntries.HEAD, CatalogEntries.encode(head.value()), head.revision());
           requireHeld(write);
           return entries.apply(List.of(Leases.freezing(write, tables), touch));
         });
@@ -261,16 +262,16 @@ public final class Catalog implements AutoCloseable {
    */
   public LoadRecord commit(
       Lease load, LoadRequest request, Function<Snapshot, CatalogChange> decide) {
-    return CatalogPaths.retry(
+    return CatalogEntries.retry(
         () -> {
           // In this order, so that nothing is decided on a head that already has the label's load.
-          CatalogPaths.Read<CatalogProto.Root> head = versions.head();
+          CatalogEntries.Read<CatalogProto.Root> head = versions.head();
           return loads.labelled(request.label()).or(() -> tryCommit(head, load, request, decide));
         });
   }
 
   private Optional<LoadRecord> tryCommit(
-      CatalogPaths.Read<CatalogProto.Root> head,
+      CatalogEntries.Read<CatalogProto.Root> head,
       Lease lease,
       LoadRequest request,
       Function<Snapshot, CatalogChange> decide) {
@@ -332,12 +333,14 @@ public final class Catalog implements AutoCloseable {
 
   /** A number that is kept outside the versions, such as a setting. */
   public Optional<Long> note(String name) {
-    return entries.number(CatalogPaths.escapedPath(CatalogPaths.NOTES, name));
+    return entries.number(CatalogEntries.escapedPath(CatalogEntries.NOTES, name));
   }
 
   public void putNote(String name, long value) {
     entries.put(
-        CatalogPaths.escapedPath(CatalogPaths.NOTES, name), CatalogPaths.scalar(value), false);
+        CatalogEntries.escapedPath(CatalogEntries.NOTES, name),
+        CatalogEntries.scalar(value),
+        false);
   }
 
   /** The fewest tiles that the administrator wants, however little data there is. */

@@ -20,12 +20,12 @@ import org.geoquilt.metadata.zookeeper.StoreOperation;
  *   <li>The identity goes last, and says that it is done.
  * </ol>
  */
-record CatalogMigration(CatalogPaths entries) {
+record CatalogMigration(CatalogEntries entries) {
   private static final int ENTRIES_PER_BATCH = 100;
 
   /** Fails with 58000 until the catalog has been migrated. */
   void requireDone() {
-    if (isLegacy(CatalogPaths.TOP)) {
+    if (isLegacy(CatalogEntries.TOP)) {
       throw new SqlException(
           SqlState.UNAVAILABLE,
           "the catalog is still that of release 0.1. To upgrade it, stop every node, and then start"
@@ -35,28 +35,29 @@ record CatalogMigration(CatalogPaths entries) {
 
   /** The members that keep it from starting. */
   List<String> obstacles() {
-    return isLegacy(CatalogPaths.HEAD) ? entries.store().list(CatalogPaths.ALIVE) : List.of();
+    return isLegacy(CatalogEntries.HEAD) ? entries.store().list(CatalogEntries.ALIVE) : List.of();
   }
 
   /** Does what is left of it, if anything is. Fails with 58000 while there are obstacles. */
   void run() {
-    if (!isLegacy(CatalogPaths.TOP)) {
+    if (!isLegacy(CatalogEntries.TOP)) {
       return;
     } else if (!obstacles().isEmpty()) {
       requireDone();
     }
-    rewrite(List.of(CatalogPaths.HEAD, CatalogPaths.IDS, CatalogPaths.CONTROLLER));
-    for (String directory : CatalogPaths.DIRECTORIES) {
+    rewrite(List.of(CatalogEntries.HEAD, CatalogEntries.IDS, CatalogEntries.CONTROLLER));
+    for (String directory : CatalogEntries.DIRECTORIES) {
       List<String> names = entries.store().list(directory);
       Lists.partition(
-              Lists.transform(names, name -> CatalogPaths.path(directory, name)), ENTRIES_PER_BATCH)
+              Lists.transform(names, name -> CatalogEntries.path(directory, name)),
+              ENTRIES_PER_BATCH)
           .forEach(this::rewrite);
     }
-    rewrite(List.of(CatalogPaths.TOP));
+    rewrite(List.of(CatalogEntries.TOP));
   }
 
   private void rewrite(List<String> paths) {
-    CatalogPaths.retryUntil(
+    CatalogEntries.retryUntil(
         () -> {
           List<StoreOperation> steps =
               paths.stream().flatMap(path -> replacement(path).stream()).toList();

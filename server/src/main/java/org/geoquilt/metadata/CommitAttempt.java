@@ -20,26 +20,26 @@ import org.geoquilt.metadata.zookeeper.StoreOperation;
 final class CommitAttempt {
   private static final int MAX_SENDS = 10;
 
-  private final CatalogPaths entries;
+  private final CatalogEntries entries;
   private final VersionReader versions;
   private final VersionWriter writer;
   private final List<StoreOperation> steps = new ArrayList<>();
 
   CommitAttempt(
-      CatalogPaths entries,
+      CatalogEntries entries,
       VersionReader versions,
-      CatalogPaths.Read<CatalogProto.Root> head,
+      CatalogEntries.Read<CatalogProto.Root> head,
       CatalogChange change) {
     this.entries = entries;
     this.versions = versions;
     writer = new VersionWriter(versions.load(head.value()), change.next());
     steps.add(
         new StoreOperation.Replace(
-            CatalogPaths.HEAD, CatalogPaths.encode(writer.root()), head.revision()));
+            CatalogEntries.HEAD, CatalogEntries.encode(writer.root()), head.revision()));
     for (Member member : change.reliedOn()) {
       steps.add(
           new StoreOperation.Check(
-              CatalogPaths.path(CatalogPaths.MEMBERS, member.name()), member.revision()));
+              CatalogEntries.path(CatalogEntries.MEMBERS, member.name()), member.revision()));
     }
     steps.addAll(writer.steps());
   }

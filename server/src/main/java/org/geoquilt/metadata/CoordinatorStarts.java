@@ -10,18 +10,18 @@ import org.geoquilt.metadata.zookeeper.StoreOperation;
 
 /** The catalog's list of its coordinators' latest {@linkplain Start starts}. */
 final class CoordinatorStarts {
-  private static final String PATH = CatalogPaths.escapedPath(CatalogPaths.NOTES, "starts");
+  private static final String PATH = CatalogEntries.escapedPath(CatalogEntries.NOTES, "starts");
 
   /** A node that was away for more of them than this has only the version to go by. */
   private static final int KEPT = 64;
 
   private CoordinatorStarts() {}
 
-  static List<Start> read(CatalogPaths entries) {
+  static List<Start> read(CatalogEntries entries) {
     return listed(entries.read(PATH, CatalogProto.Starts.parser()));
   }
 
-  private static List<Start> listed(Optional<CatalogPaths.Read<CatalogProto.Starts>> stored) {
+  private static List<Start> listed(Optional<CatalogEntries.Read<CatalogProto.Starts>> stored) {
     return stored.isEmpty()
         ? List.of(Start.CREATION)
         : stored.get().value().getStartsList().stream()
@@ -30,8 +30,8 @@ final class CoordinatorStarts {
   }
 
   /** Adds one, unless another start or another version comes first. */
-  static boolean tryToAdd(CatalogPaths entries, CatalogPaths.Read<CatalogProto.Root> head) {
-    Optional<CatalogPaths.Read<CatalogProto.Starts>> stored =
+  static boolean tryToAdd(CatalogEntries entries, CatalogEntries.Read<CatalogProto.Root> head) {
+    Optional<CatalogEntries.Read<CatalogProto.Starts>> stored =
         entries.read(PATH, CatalogProto.Starts.parser());
     List<Start> starts = new ArrayList<>(listed(stored));
     long token = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
@@ -44,12 +44,12 @@ final class CoordinatorStarts {
           .setToken(start.token())
           .setVersion(start.version());
     }
-    byte[] data = CatalogPaths.encode(latest.build());
+    byte[] data = CatalogEntries.encode(latest.build());
     StoreOperation write =
         stored.isPresent()
             ? new StoreOperation.Replace(PATH, data, stored.get().revision())
             : new StoreOperation.Create(PATH, data, false);
     return entries.apply(
-        List.of(new StoreOperation.Check(CatalogPaths.HEAD, head.revision()), write));
+        List.of(new StoreOperation.Check(CatalogEntries.HEAD, head.revision()), write));
   }
 }

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.metadata.legacy.LegacyEntries;
 
 /**
  * The bytes of an entry in the ledger: a message of {@code catalog.proto}, framed.

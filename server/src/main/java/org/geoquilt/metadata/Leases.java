@@ -19,26 +19,27 @@ import org.slf4j.LoggerFactory;
 final class Leases {
   private static final Logger LOG = LoggerFactory.getLogger(Leases.class);
 
-  private final CatalogPaths entries;
+  private final CatalogEntries entries;
   private final Queue<Lease> unreleased = new ConcurrentLinkedQueue<>();
 
-  Leases(CatalogPaths entries) {
+  Leases(CatalogEntries entries) {
     this.entries = entries;
   }
 
-  private CatalogPaths.Read<CatalogProto.Scalar> counter() {
-    return entries.read(CatalogPaths.IDS, CatalogProto.Scalar.parser()).orElseThrow();
+  private CatalogEntries.Read<CatalogProto.Scalar> counter() {
+    return entries.read(CatalogEntries.IDS, CatalogProto.Scalar.parser()).orElseThrow();
   }
 
   private static StoreOperation advance(
-      CatalogPaths.Read<CatalogProto.Scalar> counter, long count) {
-    byte[] advanced = CatalogPaths.encode(CatalogPaths.scalar(counter.value().getValue() + count));
-    return new StoreOperation.Replace(CatalogPaths.IDS, advanced, counter.revision());
+      CatalogEntries.Read<CatalogProto.Scalar> counter, long count) {
+    byte[] advanced =
+        CatalogEntries.encode(CatalogEntries.scalar(counter.value().getValue() + count));
+    return new StoreOperation.Replace(CatalogEntries.IDS, advanced, counter.revision());
   }
 
   /** The first of so many new ids. */
   long takeIds(long count) {
-    return CatalogPaths.retry(
+    return CatalogEntries.retry(
         () ->
             Optional.of(counter())
                 .filter(counter -> entries.apply(List.of(advance(counter, count))))
@@ -46,8 +47,8 @@ final class Leases {
   }
 
   Lease openWrite(String label, boolean load) {
-    return CatalogPaths.retry(
-        () -> tryOpen(label, load, id -> List.of(CatalogPaths.path(CatalogPaths.WRITES, id))));
+    return CatalogEntries.retry(
+        () -> tryOpen(label, load, id -> List.of(CatalogEntries.path(CatalogEntries.WRITES, id))));
   }
 
   Optional<Lease> tryLead(String name) {
@@ -56,18 +57,19 @@ final class Leases {
         : tryOpen(
             name,
             false,
-            id -> List.of(CatalogPaths.path(CatalogPaths.TERMS, id), CatalogPaths.CONTROLLER));
+            id ->
+                List.of(CatalogEntries.path(CatalogEntries.TERMS, id), CatalogEntries.CONTROLLER));
   }
 
   Optional<String> controller() {
     return entries
-        .value(CatalogPaths.CONTROLLER, CatalogProto.Lease.parser())
+        .value(CatalogEntries.CONTROLLER, CatalogProto.Lease.parser())
         .map(CatalogProto.Lease::getName);
   }
 
   /** Takes an id and creates the lease's entries in the same transaction. */
   private Optional<Lease> tryOpen(String name, boolean load, LongFunction<List<String>> paths) {
-    CatalogPaths.Read<CatalogProto.Scalar> counter = counter();
+    CatalogEntries.Read<CatalogProto.Scalar> counter = counter();
     long id = counter.value().getValue();
     CatalogProto.Lease.Builder draft = CatalogProto.Lease.newBuilder();
     Optional.ofNullable(name).ifPresent(draft::setName);
@@ -77,7 +79,8 @@ final class Leases {
     lease
         .paths()
         .forEach(
-            path -> steps.add(new StoreOperation.Create(path, CatalogPaths.encode(holder), true)));
+            path ->
+                steps.add(new StoreOperation.Create(path, CatalogEntries.encode(holder), true)));
     MetadataStore.Outcome outcome = entries.store().apply(steps);
     if (outcome == MetadataStore.Outcome.UNKNOWN) {
       release(lease);
@@ -96,11 +99,11 @@ final class Leases {
   static StoreOperation freezing(Lease lease, Set<Long> tables) {
     CatalogProto.Lease holder = lease.holder().toBuilder().addAllFrozenTables(tables).build();
     return new StoreOperation.Replace(
-        lease.path(), CatalogPaths.encode(holder), StoreOperation.ANY);
+        lease.path(), CatalogEntries.encode(holder), StoreOperation.ANY);
   }
 
   boolean isFrozen(long table) {
-    return entries.values(CatalogPaths.WRITES, CatalogProto.Lease.parser()).stream()
+    return entries.values(CatalogEntries.WRITES, CatalogProto.Lease.parser()).stream()
         .anyMatch(holder -> holder.getFrozenTablesList().contains(table));
   }
 
@@ -141,6 +144,6 @@ final class Leases {
   }
 
   List<Long> openWrites() {
-    return entries.numbers(CatalogPaths.WRITES);
+    return entries.numbers(CatalogEntries.WRITES);
   }
 }

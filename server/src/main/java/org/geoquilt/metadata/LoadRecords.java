@@ -15,39 +15,39 @@ import org.geoquilt.metadata.zookeeper.StoreOperation;
 
 /** The records of recent loads. */
 final class LoadRecords {
-  private final CatalogPaths entries;
+  private final CatalogEntries entries;
 
   /** Those that the last listing found, by version. They never change. */
   private volatile Map<Long, LoadRecord> known = Map.of();
 
-  LoadRecords(CatalogPaths entries) {
+  LoadRecords(CatalogEntries entries) {
     this.entries = entries;
   }
 
   /** Steps that store the record, and that are refused if its label is taken. */
   static List<StoreOperation> store(LoadRecord load) {
-    byte[] data = CatalogPaths.encode(message(load));
+    byte[] data = CatalogEntries.encode(message(load));
     return pathsOf(load).stream()
         .<StoreOperation>map(path -> new StoreOperation.Create(path, data, false))
         .toList();
   }
 
   private static List<String> pathsOf(LoadRecord load) {
-    String byVersion = CatalogPaths.path(CatalogPaths.LOADS, load.version());
+    String byVersion = CatalogEntries.path(CatalogEntries.LOADS, load.version());
     return load.label() == null
         ? List.of(byVersion)
-        : List.of(byVersion, CatalogPaths.escapedPath(CatalogPaths.LABELS, load.label()));
+        : List.of(byVersion, CatalogEntries.escapedPath(CatalogEntries.LABELS, load.label()));
   }
 
   Optional<LoadRecord> labelled(String label) {
     return label == null
         ? Optional.empty()
-        : read(CatalogPaths.escapedPath(CatalogPaths.LABELS, label));
+        : read(CatalogEntries.escapedPath(CatalogEntries.LABELS, label));
   }
 
   private Optional<LoadRecord> at(long version) {
     return Optional.ofNullable(known.get(version))
-        .or(() -> read(CatalogPaths.path(CatalogPaths.LOADS, version)));
+        .or(() -> read(CatalogEntries.path(CatalogEntries.LOADS, version)));
   }
 
   private Optional<LoadRecord> read(String path) {
@@ -102,15 +102,15 @@ final class LoadRecords {
    */
   List<LoadRecord> all() {
     Map<Long, LoadRecord> running = new LinkedHashMap<>();
-    for (long id : entries.numbers(CatalogPaths.WRITES)) {
+    for (long id : entries.numbers(CatalogEntries.WRITES)) {
       entries
-          .value(CatalogPaths.path(CatalogPaths.WRITES, id), CatalogProto.Lease.parser())
+          .value(CatalogEntries.path(CatalogEntries.WRITES, id), CatalogProto.Lease.parser())
           .filter(CatalogProto.Lease::getLoad)
           .map(lease -> running(id, lease))
           .ifPresent(load -> running.put(id, load));
     }
     List<LoadRecord> loads = new ArrayList<>();
-    entries.numbers(CatalogPaths.LOADS).forEach(version -> at(version).ifPresent(loads::add));
+    entries.numbers(CatalogEntries.LOADS).forEach(version -> at(version).ifPresent(loads::add));
     Map<Long, LoadRecord> byVersion = new HashMap<>();
     for (LoadRecord load : loads) {
       running.remove(load.id());
@@ -129,7 +129,7 @@ final class LoadRecords {
   }
 
   void keepLast(int count) {
-    List<Long> versions = entries.numbers(CatalogPaths.LOADS);
+    List<Long> versions = entries.numbers(CatalogEntries.LOADS);
     for (long version : versions.subList(0, Math.max(0, versions.size() - count))) {
       at(version)
           .map(

@@ -25,7 +25,7 @@ public final class Members {
       Comparator.comparingInt((Member member) -> member.name().length())
           .thenComparing(Member::name);
 
-  private final CatalogPaths entries;
+  private final CatalogEntries entries;
   private final MetadataStore store;
   private final Map<String, Member> known = new ConcurrentHashMap<>();
   private final Set<String> stale = ConcurrentHashMap.newKeySet();
@@ -38,7 +38,7 @@ public final class Members {
   /** What this node's entry among the living says of its sickness; null if that is not known. */
   private volatile String shownSickness = "";
 
-  Members(CatalogPaths entries) {
+  Members(CatalogEntries entries) {
     this.entries = entries;
     store = entries.store();
   }
@@ -106,15 +106,15 @@ public final class Members {
 
   private void watch() {
     if (watching.compareAndSet(false, true)) {
-      store.watch(CatalogPaths.MEMBERS, stale::add, this::invalidate);
-      store.watch(CatalogPaths.ALIVE, stale::add, this::invalidate);
+      store.watch(CatalogEntries.MEMBERS, stale::add, this::invalidate);
+      store.watch(CatalogEntries.ALIVE, stale::add, this::invalidate);
     }
   }
 
   private void list() {
     listed = true;
     try {
-      stale.addAll(store.list(CatalogPaths.MEMBERS));
+      stale.addAll(store.list(CatalogEntries.MEMBERS));
     } catch (RuntimeException e) {
       listed = false;
       throw e;
@@ -137,7 +137,7 @@ public final class Members {
         .map(
             read -> {
               Registration node = registration(read.value());
-              String path = CatalogPaths.path(CatalogPaths.ALIVE, name);
+              String path = CatalogEntries.path(CatalogEntries.ALIVE, name);
               Optional<byte[]> alive = store.read(path).map(MetadataStore.Entry::data);
               Optional<String> sickness =
                   alive
@@ -159,9 +159,9 @@ public final class Members {
             });
   }
 
-  private Optional<CatalogPaths.Read<CatalogProto.Member>> standing(String name) {
+  private Optional<CatalogEntries.Read<CatalogProto.Member>> standing(String name) {
     return entries.read(
-        CatalogPaths.path(CatalogPaths.MEMBERS, name), CatalogProto.Member.parser());
+        CatalogEntries.path(CatalogEntries.MEMBERS, name), CatalogProto.Member.parser());
   }
 
   private static CatalogProto.Member message(Registration node, boolean draining) {
@@ -195,12 +195,12 @@ public final class Members {
 
   /** Joins as this node, in place of any earlier process of its name. */
   public void join(Registration node) {
-    String path = CatalogPaths.path(CatalogPaths.MEMBERS, node.name());
-    CatalogPaths.retryUntil(
+    String path = CatalogEntries.path(CatalogEntries.MEMBERS, node.name());
+    CatalogEntries.retryUntil(
         () -> {
-          Optional<CatalogPaths.Read<CatalogProto.Member>> old = standing(node.name());
+          Optional<CatalogEntries.Read<CatalogProto.Member>> old = standing(node.name());
           byte[] data =
-              CatalogPaths.encode(
+              CatalogEntries.encode(
                   message(node, old.isPresent() && old.get().value().getDraining()));
           return announce(
               node,
@@ -222,9 +222,9 @@ public final class Members {
    * @return false if another process has joined under its name since, so that this one must stop
    */
   public boolean rejoin(Registration node) {
-    Optional<CatalogPaths.Read<CatalogProto.Member>> current =
+    Optional<CatalogEntries.Read<CatalogProto.Member>> current =
         standing(node.name()).filter(read -> registration(read.value()).equals(node));
-    String path = CatalogPaths.path(CatalogPaths.MEMBERS, node.name());
+    String path = CatalogEntries.path(CatalogEntries.MEMBERS, node.name());
     current.ifPresent(read -> announce(node, new StoreOperation.Check(path, read.revision())));
     return current.isPresent();
   }
@@ -239,9 +239,9 @@ public final class Members {
       shownSickness = null;
       byte[] data =
           text.isEmpty()
-              ? CatalogPaths.NO_DATA
-              : CatalogPaths.encode(CatalogProto.Sickness.newBuilder().setReason(text).build());
-      String path = CatalogPaths.path(CatalogPaths.ALIVE, name);
+              ? CatalogEntries.NO_DATA
+              : CatalogEntries.encode(CatalogProto.Sickness.newBuilder().setReason(text).build());
+      String path = CatalogEntries.path(CatalogEntries.ALIVE, name);
       store
           .read(path)
           .filter(entry -> entry.owner() == announcedIn)
@@ -253,12 +253,12 @@ public final class Members {
   }
 
   private boolean announce(Registration node, StoreOperation condition) {
-    String alive = CatalogPaths.path(CatalogPaths.ALIVE, node.name());
+    String alive = CatalogEntries.path(CatalogEntries.ALIVE, node.name());
     List<StoreOperation> steps = new ArrayList<>(List.of(condition));
     store
         .read(alive)
         .ifPresent(_ -> steps.add(new StoreOperation.Delete(alive, StoreOperation.ANY)));
-    steps.add(new StoreOperation.Create(alive, CatalogPaths.NO_DATA, true));
+    steps.add(new StoreOperation.Create(alive, CatalogEntries.NO_DATA, true));
     long session = store.session();
     boolean applied = entries.apply(steps);
     announcedIn = applied ? session : 0;
@@ -271,15 +271,16 @@ public final class Members {
    * Marks a worker as one that should hold nothing, or takes the mark away. It survives restarts.
    */
   public void setDraining(String name, boolean draining) {
-    CatalogPaths.retryUntil(
+    CatalogEntries.retryUntil(
         () -> {
-          CatalogPaths.Read<CatalogProto.Member> old =
+          CatalogEntries.Read<CatalogProto.Member> old =
               named(name)
                   .flatMap(_ -> standing(name))
                   .orElseThrow(
                       () -> new SqlException(SqlState.UNDEFINED_OBJECT, name + " is not a member"));
-          byte[] data = CatalogPaths.encode(old.value().toBuilder().setDraining(draining).build());
-          String path = CatalogPaths.path(CatalogPaths.MEMBERS, name);
+          byte[] data =
+              CatalogEntries.encode(old.value().toBuilder().setDraining(draining).build());
+          String path = CatalogEntries.path(CatalogEntries.MEMBERS, name);
           return entries.apply(List.of(new StoreOperation.Replace(path, data, old.revision())));
         });
     stale.add(name);

@@ -11,21 +11,21 @@ import org.geoquilt.metadata.zookeeper.StoreOperation;
  * all transactions, so concurrent loads never conflict over one, and an aborted load leaves a gap.
  */
 public final class Sequences {
-  private final CatalogPaths entries;
+  private final CatalogEntries entries;
 
-  Sequences(CatalogPaths entries) {
+  Sequences(CatalogEntries entries) {
     this.entries = entries;
   }
 
   /** The first of so many new numbers, all greater than {@code used} and than any taken before. */
   public long take(long table, int count, long used) {
-    String path = CatalogPaths.path(CatalogPaths.SEQUENCES, table);
-    return CatalogPaths.retry(
+    String path = CatalogEntries.path(CatalogEntries.SEQUENCES, table);
+    return CatalogEntries.retry(
         () -> {
-          Optional<CatalogPaths.Read<CatalogProto.Scalar>> read =
+          Optional<CatalogEntries.Read<CatalogProto.Scalar>> read =
               entries.read(path, CatalogProto.Scalar.parser());
           long last = Math.max(used, read.map(counter -> counter.value().getValue()).orElse(0L));
-          byte[] next = CatalogPaths.encode(CatalogPaths.scalar(Math.addExact(last, count)));
+          byte[] next = CatalogEntries.encode(CatalogEntries.scalar(Math.addExact(last, count)));
           StoreOperation step =
               read.isPresent()
                   ? new StoreOperation.Replace(path, next, read.get().revision())
@@ -36,17 +36,17 @@ public final class Sequences {
 
   /** The greatest number that has been taken or used; 0 if none. */
   public long last(long table) {
-    return entries.number(CatalogPaths.path(CatalogPaths.SEQUENCES, table)).orElse(0L);
+    return entries.number(CatalogEntries.path(CatalogEntries.SEQUENCES, table)).orElse(0L);
   }
 
   /** Deletes the counters of tables that are gone, or whose creation was aborted. */
   void forgetDropped(long firstOpenId, Snapshot latest) {
-    for (long table : entries.numbers(CatalogPaths.SEQUENCES)) {
+    for (long table : entries.numbers(CatalogEntries.SEQUENCES)) {
       if (table < firstOpenId && latest.table(table).isEmpty()) {
         entries.apply(
             List.of(
                 new StoreOperation.Delete(
-                    CatalogPaths.path(CatalogPaths.SEQUENCES, table), StoreOperation.ANY)));
+                    CatalogEntries.path(CatalogEntries.SEQUENCES, table), StoreOperation.ANY)));
       }
     }
   }

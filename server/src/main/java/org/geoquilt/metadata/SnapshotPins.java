@@ -16,9 +16,9 @@ import org.geoquilt.metadata.proto.CatalogProto;
 final class SnapshotPins {
   private static final long NONE = Long.MAX_VALUE;
 
-  private final CatalogPaths entries;
+  private final CatalogEntries entries;
   private final VersionReader versions;
-  private final String path = CatalogPaths.path(CatalogPaths.PINS, UUID.randomUUID());
+  private final String path = CatalogEntries.path(CatalogEntries.PINS, UUID.randomUUID());
 
   /** Held for a whole round. Fair, so that nobody waits for more than two. */
   private final ReentrantLock writing = new ReentrantLock(true);
@@ -35,7 +35,7 @@ final class SnapshotPins {
     RuntimeException failure;
   }
 
-  SnapshotPins(CatalogPaths entries, VersionReader versions) {
+  SnapshotPins(CatalogEntries entries, VersionReader versions) {
     this.entries = entries;
     this.versions = versions;
   }
@@ -87,7 +87,7 @@ final class SnapshotPins {
   private void publish(long floor) {
     // Until the write is known to be done, the ledger may hold either floor.
     published = null;
-    entries.put(path, CatalogPaths.scalar(floor), true);
+    entries.put(path, CatalogEntries.scalar(floor), true);
     published = new Published(floor, entries.store().session());
   }
 
@@ -110,7 +110,7 @@ final class SnapshotPins {
 
   /** The oldest version that any node has pinned or will pin, given a head that was read before. */
   long oldestAnywhere(long head) {
-    return entries.values(CatalogPaths.PINS, CatalogProto.Scalar.parser()).stream()
+    return entries.values(CatalogEntries.PINS, CatalogProto.Scalar.parser()).stream()
         .mapToLong(CatalogProto.Scalar::getValue)
         .reduce(head, Math::min);
   }

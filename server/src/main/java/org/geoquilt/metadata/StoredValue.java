@@ -2,7 +2,7 @@ package org.geoquilt.metadata;
 
 import java.util.List;
 import java.util.stream.Stream;
-import org.geoquilt.metadata.ContentDefinedChunking.Chunk;
+import org.geoquilt.metadata.ListChunking.Chunk;
 
 /**
  * A table or the layout, with the chunks that it is stored in; {@code catalog.proto} has their

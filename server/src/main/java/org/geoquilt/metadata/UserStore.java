@@ -27,13 +27,13 @@ import org.geoquilt.security.Secrets;
  * snapshot may keep a right alive. A small stamp beside them tells whether they have changed.
  */
 public final class UserStore {
-  private static final String STAMP = CatalogPaths.path(CatalogPaths.NOTES, "users-stamp");
-  private static final String ACCOUNTS = CatalogPaths.path(CatalogPaths.NOTES, "users");
+  private static final String STAMP = CatalogEntries.path(CatalogEntries.NOTES, "users-stamp");
+  private static final String ACCOUNTS = CatalogEntries.path(CatalogEntries.NOTES, "users");
 
   /** A login waits this long for the catalog, and then goes by the copy. */
   private static final Duration PATIENCE = Duration.ofSeconds(8);
 
-  private final CatalogPaths entries;
+  private final CatalogEntries entries;
   private final ReentrantLock catchingUp = new ReentrantLock(true);
   private final AtomicLong roundsBegun = new AtomicLong();
   private final Set<Runnable> listeners = ConcurrentHashMap.newKeySet();
@@ -41,7 +41,7 @@ public final class UserStore {
 
   private record Stamped(String stamp, Accounts accounts) {}
 
-  UserStore(CatalogPaths entries) {
+  UserStore(CatalogEntries entries) {
     this.entries = entries;
   }
 
@@ -81,7 +81,7 @@ public final class UserStore {
     try {
       if (entries.store().session() != 0
           && roundsBegun.compareAndSet(begunBefore, begunBefore + 1)) {
-        CatalogPaths.retryUntil(entries::catchUp);
+        CatalogEntries.retryUntil(entries::catchUp);
         refresh();
       }
     } catch (SqlException failure) {
@@ -113,7 +113,7 @@ public final class UserStore {
 
   /** Makes the first administrator, unless there are users. Only then is the password asked for. */
   public void bootstrap(Supplier<ScramVerifier> verifier) {
-    CatalogPaths.retryUntil(
+    CatalogEntries.retryUntil(
         () ->
             stamp().isPresent()
                 || entries.apply(steps(Optional.empty(), Accounts.none().readmit(verifier.get()))));
@@ -126,16 +126,16 @@ public final class UserStore {
    * @throws SqlException 08007 if the outcome is unknown; after any other, nothing has changed
    */
   public void update(UnaryOperator<Accounts> decide) {
-    CatalogPaths.retryUntil(() -> entries.catchUp() && tryUpdate(decide));
+    CatalogEntries.retryUntil(() -> entries.catchUp() && tryUpdate(decide));
   }
 
   private boolean tryUpdate(UnaryOperator<Accounts> decide) {
-    Optional<CatalogPaths.Read<CatalogProto.Accounts>> old =
+    Optional<CatalogEntries.Read<CatalogProto.Accounts>> old =
         entries.read(ACCOUNTS, CatalogProto.Accounts.parser());
     Accounts next =
         decide.apply(
             old.map(read -> AccountMessages.accounts(read.value())).orElseGet(Accounts::none));
-    return switch (entries.store().apply(steps(old.map(CatalogPaths.Read::revision), next))) {
+    return switch (entries.store().apply(steps(old.map(CatalogEntries.Read::revision), next))) {
       case APPLIED -> true;
       case REFUSED -> false;
       case UNKNOWN ->
@@ -150,13 +150,13 @@ public final class UserStore {
   private static List<StoreOperation> steps(Optional<Integer> revision, Accounts next) {
     CatalogProto.AccountsStamp stamp =
         CatalogProto.AccountsStamp.newBuilder().setRandom(Secrets.random()).build();
-    byte[] accounts = CatalogPaths.encode(AccountMessages.message(stamp.getRandom(), next));
+    byte[] accounts = CatalogEntries.encode(AccountMessages.message(stamp.getRandom(), next));
     return revision.isPresent()
         ? List.of(
             new StoreOperation.Replace(ACCOUNTS, accounts, revision.get()),
-            new StoreOperation.Replace(STAMP, CatalogPaths.encode(stamp), StoreOperation.ANY))
+            new StoreOperation.Replace(STAMP, CatalogEntries.encode(stamp), StoreOperation.ANY))
         : List.of(
             new StoreOperation.Create(ACCOUNTS, accounts, false),
-            new StoreOperation.Create(STAMP, CatalogPaths.encode(stamp), false));
+            new StoreOperation.Create(STAMP, CatalogEntries.encode(stamp), false));
   }
 }

@@ -12,7 +12,7 @@ import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.metadata.ContentDefinedChunking.Chunk;
+import org.geoquilt.metadata.ListChunking.Chunk;
 import org.geoquilt.metadata.proto.CatalogProto;
 import org.geoquilt.metadata.zookeeper.StoreOperation;
 import org.geoquilt.tiling.Layout;
@@ -23,19 +23,19 @@ import org.geoquilt.tiling.Tile;
  * layout that has not changed is the very same object in the next snapshot.
  */
 final class VersionReader {
-  private final CatalogPaths entries;
+  private final CatalogEntries entries;
   private final Map<Long, Object> decoded = new MapMaker().weakValues().makeMap();
   private volatile CatalogVersion newest;
   private volatile StoredValue<Layout, Tile> lastLayout;
 
-  VersionReader(CatalogPaths entries) {
+  VersionReader(CatalogEntries entries) {
     this.entries = entries;
   }
 
   /** The head, unless it is older than a version that this process has seen. */
-  CatalogPaths.Read<CatalogProto.Root> head() {
+  CatalogEntries.Read<CatalogProto.Root> head() {
     long seen = highestSeen();
-    CatalogPaths.Read<CatalogProto.Root> head = readHead();
+    CatalogEntries.Read<CatalogProto.Root> head = readHead();
     if (head.value().getVersion() < seen) {
       throw new SqlException(
           SqlState.UNAVAILABLE,
@@ -46,15 +46,15 @@ final class VersionReader {
     return head;
   }
 
-  CatalogPaths.Read<CatalogProto.Root> readHead() {
+  CatalogEntries.Read<CatalogProto.Root> readHead() {
     return entries
-        .read(CatalogPaths.HEAD, CatalogProto.Root.parser())
+        .read(CatalogEntries.HEAD, CatalogProto.Root.parser())
         .orElseThrow(() -> new SqlException(SqlState.UNAVAILABLE, "there is no catalog yet"));
   }
 
   Optional<CatalogProto.Root> root(long version) {
     return entries.value(
-        CatalogPaths.path(CatalogPaths.VERSIONS, version), CatalogProto.Root.parser());
+        CatalogEntries.path(CatalogEntries.VERSIONS, version), CatalogProto.Root.parser());
   }
 
   /** The highest version that this node has read or written. */
@@ -156,7 +156,7 @@ final class VersionReader {
 
   private <T> T chunk(long id, Parser<T> type) {
     return entries
-        .value(CatalogPaths.path(CatalogPaths.CHUNKS, id), type)
+        .value(CatalogEntries.path(CatalogEntries.CHUNKS, id), type)
         .orElseThrow(VersionReader::forgotten);
   }
 
@@ -167,7 +167,7 @@ final class VersionReader {
 
   /** Deletes the versions before this one, oldest first, and the chunks that only they use. */
   void forgetBefore(long limit) {
-    for (long version : entries.numbers(CatalogPaths.VERSIONS)) {
+    for (long version : entries.numbers(CatalogEntries.VERSIONS)) {
       Optional<CatalogProto.Root> next = version < limit ? root(version + 1) : Optional.empty();
       if (next.isEmpty()) {
         return;
@@ -175,11 +175,11 @@ final class VersionReader {
       List<StoreOperation> steps = new ArrayList<>();
       steps.add(
           new StoreOperation.Delete(
-              CatalogPaths.path(CatalogPaths.VERSIONS, version), StoreOperation.ANY));
+              CatalogEntries.path(CatalogEntries.VERSIONS, version), StoreOperation.ANY));
       for (long chunk : next.get().getDroppedList()) {
         steps.add(
             new StoreOperation.Delete(
-                CatalogPaths.path(CatalogPaths.CHUNKS, chunk), StoreOperation.ANY));
+                CatalogEntries.path(CatalogEntries.CHUNKS, chunk), StoreOperation.ANY));
       }
       if (!entries.apply(steps)) {
         return;

@@ -10,7 +10,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
-import org.geoquilt.metadata.ContentDefinedChunking.Chunk;
+import org.geoquilt.metadata.ListChunking.Chunk;
 import org.geoquilt.metadata.proto.CatalogProto;
 import org.geoquilt.metadata.zookeeper.StoreOperation;
 import org.geoquilt.tiling.Layout;
@@ -69,7 +69,7 @@ final class VersionWriter {
 
   private StoredValue<Table, Part> store(Table table, List<Chunk<Part>> old) {
     List<Chunk<Part>> runs =
-        ContentDefinedChunking.cut(
+        ListChunking.cut(
             table.parts(),
             old,
             PARTS_PER_CHUNK,
@@ -80,7 +80,7 @@ final class VersionWriter {
 
   private StoredValue<Layout, Tile> store(Layout layout, List<Chunk<Tile>> old) {
     List<Chunk<Tile>> runs =
-        ContentDefinedChunking.cut(
+        ListChunking.cut(
             layout.tiles(),
             old,
             TILES_PER_CHUNK,
@@ -97,7 +97,7 @@ final class VersionWriter {
     long id = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
     steps.add(
         new StoreOperation.Create(
-            CatalogPaths.path(CatalogPaths.CHUNKS, id), CatalogPaths.encode(value), false));
+            CatalogEntries.path(CatalogEntries.CHUNKS, id), CatalogEntries.encode(value), false));
     return id;
   }
 
@@ -111,8 +111,8 @@ final class VersionWriter {
             .setLayout(version.layout().id())
             .addAllDropped(earlierChunks.stream().filter(id -> !used.contains(id)).toList())
             .build();
-    String path = CatalogPaths.path(CatalogPaths.VERSIONS, version.number());
-    steps.add(new StoreOperation.Create(path, CatalogPaths.encode(stored), false));
+    String path = CatalogEntries.path(CatalogEntries.VERSIONS, version.number());
+    steps.add(new StoreOperation.Create(path, CatalogEntries.encode(stored), false));
     return stored;
   }
 }

@@ -31,12 +31,13 @@ class CatalogMigrationTest {
   private static final Map<String, MetadataStore.Entry> RUNNING = new TreeMap<>();
 
   private static final Map<String, MetadataStore.Entry> STOPPED =
-      Maps.filterKeys(RUNNING, path -> !path.startsWith(CatalogPaths.ALIVE + "/"));
+      Maps.filterKeys(RUNNING, path -> !path.startsWith(CatalogEntries.ALIVE + "/"));
 
   @BeforeAll
   static void read(@TempDir Path directory) throws IOException {
     StoredRelease.FIRST.unpackInto(directory);
-    RUNNING.putAll(StoreCopy.read(directory.resolve("coordinator-1/zookeeper"), CatalogPaths.TOP));
+    RUNNING.putAll(
+        StoreCopy.read(directory.resolve("coordinator-1/zookeeper"), CatalogEntries.TOP));
   }
 
   private static Map<String, String> bytesIn(MemoryEnsemble ensemble) {
@@ -112,7 +113,7 @@ class CatalogMigrationTest {
       assertThatThrownBy(next::lineage).hasMessageContaining("still that of release 0.1");
     }
     // Release 0.1 needs the head to start: it gets that only while nothing at all has changed.
-    if (EntryFormat.isLegacy(ensemble.entries().get(CatalogPaths.HEAD).data())) {
+    if (EntryFormat.isLegacy(ensemble.entries().get(CatalogEntries.HEAD).data())) {
       assertThat(bytesIn(ensemble)).isEqualTo(bytesIn(new MemoryEnsemble(STOPPED)));
     }
     next.create();
@@ -158,7 +159,7 @@ class CatalogMigrationTest {
   @Test
   void chunksAndUsersAreWrittenAsTheyWereMigrated() {
     MemoryEnsemble ensemble = migrated();
-    CatalogPaths entries = new CatalogPaths(ensemble.connect());
+    CatalogEntries entries = new CatalogEntries(ensemble.connect());
     CatalogProto.Root root = new VersionReader(entries).head().value();
     for (long id : root.getTablesList()) {
       CatalogProto.TableIndex index = chunk(entries, id, CatalogProto.TableIndex.parser());
@@ -172,18 +173,20 @@ class CatalogMigrationTest {
       }
     }
     CatalogProto.Accounts users =
-        entries.value(CatalogPaths.NOTES + "/users", CatalogProto.Accounts.parser()).orElseThrow();
+        entries
+            .value(CatalogEntries.NOTES + "/users", CatalogProto.Accounts.parser())
+            .orElseThrow();
     assertThat(AccountMessages.message(users.getStamp(), AccountMessages.accounts(users)))
         .isEqualTo(users);
   }
 
-  private static <T> T chunk(CatalogPaths entries, long id, Parser<T> parser) {
-    return entries.value(CatalogPaths.path(CatalogPaths.CHUNKS, id), parser).orElseThrow();
+  private static <T> T chunk(CatalogEntries entries, long id, Parser<T> parser) {
+    return entries.value(CatalogEntries.path(CatalogEntries.CHUNKS, id), parser).orElseThrow();
   }
 
   @Test
   void anEntryThatIsDamagedOrOfALaterFormatIsRefused() {
-    byte[] entry = EntryFormat.encode(CatalogPaths.scalar(300));
+    byte[] entry = EntryFormat.encode(CatalogEntries.scalar(300));
     assertThat(HexFormat.of().formatHex(entry)).startsWith("475143540000000208ac02");
     for (int bit = 0; bit < Byte.SIZE * entry.length; bit++) {
       byte[] changed = entry.clone();

@@ -1,4 +1,4 @@
-package org.geoquilt.metadata;
+package org.geoquilt.metadata.legacy;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;

@@ -1,4 +1,4 @@
-package org.geoquilt.metadata;
+package org.geoquilt.metadata.legacy;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Map.entry;
@@ -20,7 +20,7 @@ import org.geoquilt.storage.store.LegacyFormat;
  * only tell the kinds apart. Its fields follow, as {@link LegacyInput} spells them, in the order in
  * which they are read here.
  */
-final class LegacyEntries {
+public final class LegacyEntries {
   private static final Map<Integer, Function<LegacyEntries, MessageLite>> KINDS =
       Map.ofEntries(
           entry(0x790F4FC3, LegacyEntries::identity),
@@ -49,11 +49,11 @@ final class LegacyEntries {
     this.in = in;
   }
 
-  static boolean recognises(byte[] entry) {
+  public static boolean recognises(byte[] entry) {
     return entry.length >= Integer.BYTES && KINDS.containsKey(littleEndian(entry).getInt());
   }
 
-  static MessageLite read(byte[] entry) {
+  public static MessageLite read(byte[] entry) {
     ByteBuffer bytes = littleEndian(entry);
     MessageLite message =
         KINDS.get(bytes.getInt()).apply(new LegacyEntries(new LegacyInput(bytes)));

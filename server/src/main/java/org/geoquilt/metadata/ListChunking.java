@@ -7,11 +7,11 @@ import java.util.Map;
 import java.util.function.Function;
 
 /** Cuts a list into chunks, so that a small change to it rewrites few of them. */
-final class ContentDefinedChunking {
+final class ListChunking {
   /** A run of a list's elements, stored once under an id that is never used again. */
   record Chunk<T>(long id, List<T> elements) {}
 
-  private ContentDefinedChunking() {}
+  private ListChunking() {}
 
   /**
    * Chunks of at most {@code size} elements that add up to the list. An old chunk is kept if it is

@@ -19,7 +19,7 @@ import org.geoquilt.metadata.zookeeper.MetadataStore;
 import org.geoquilt.metadata.zookeeper.StoreOperation;
 
 /** Where the catalog keeps what in the ledger, and how it reads and writes messages there. */
-record CatalogPaths(MetadataStore store) {
+record CatalogEntries(MetadataStore store) {
   /** The Identity. */
   static final String TOP = "/geoquilt";
 
