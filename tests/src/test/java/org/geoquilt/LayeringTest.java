@@ -6,13 +6,19 @@ import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.sli
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.core.domain.Dependency;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -58,6 +64,34 @@ class LayeringTest {
   @Test
   void noPackagesOrSubpackagesFormACycle() {
     slices().matching("org.geoquilt.(**)").should().beFreeOfCycles().check(CODE);
+  }
+
+  @Test
+  void theGatewaysAndTheWorkersHalvesOfAQueryLieApart() {
+    slices()
+        .matching("org.geoquilt.cluster.(gateway|worker)..")
+        .should()
+        .notDependOnEachOther()
+        .check(CODE);
+  }
+
+  @Test
+  void dispatchHoldsOnlyWhatBothHalvesUse() {
+    String dispatch = "org.geoquilt.cluster.dispatch";
+    for (String half : List.of("org.geoquilt.cluster.gateway", "org.geoquilt.cluster.worker")) {
+      Set<JavaClass> unused = new HashSet<>(CODE.getPackage(dispatch).getClasses());
+      Deque<JavaClass> users = new ArrayDeque<>(CODE.getPackage(half).getClasses());
+      while (!users.isEmpty()) {
+        users.remove().getDirectDependenciesFromSelf().stream()
+            .map(Dependency::getTargetClass)
+            .filter(unused::remove)
+            .forEach(users::add);
+      }
+      assertThat(unused)
+          .filteredOn(type -> type.isTopLevelClass() && !type.getName().endsWith("package-info"))
+          .as("not used by " + half)
+          .isEmpty();
+    }
   }
 
   @Test
