@@ -1,0 +1,252 @@
+package org.geoquilt.cluster.write;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.geoquilt.catalog.Part;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.cluster.write.Load.KeySearch;
+import org.geoquilt.cluster.write.Load.Outcome;
+import org.geoquilt.cluster.write.QuorumWriter.StagedPart;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.CatalogChange;
+import org.geoquilt.metadata.Lease;
+import org.geoquilt.metadata.LoadRecord;
+import org.geoquilt.metadata.LoadRequest;
+import org.geoquilt.metadata.LoadSignature;
+import org.geoquilt.metadata.SnapshotPin;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Commits a {@link Load}, by quorum writes and optimistic concurrency control:
+ *
+ * <ol>
+ *   <li>A label that has been committed before ends it: the load is a retry, or is refused.
+ *   <li>{@link QuorumWriter} gets the parts synced on two replicas of every tile that they touch.
+ *   <li>Keys are searched for duplicates, where {@link UniqueKeyCheck} says that there may be any.
+ *   <li>{@link #publish} applies the write set to the latest version, by one compare-and-set in the
+ *       catalog. That is the commit point, and where conflicts are found.
+ * </ol>
+ *
+ * <p>It goes back a step when a move, a restart or another load has come between. Parts are taken
+ * back from the workers only when it is certain that no version names them.
+ */
+final class LoadCommitter {
+  private static final Logger LOG = LoggerFactory.getLogger(LoadCommitter.class);
+
+  /** Each round sends only what a new layout or a restart left lacking, so they get shorter. */
+  private static final int MAX_COMMIT_ROUNDS = 20;
+
+  /** A search is repeated when another load commits first, which one of several writers does. */
+  private static final int MAX_KEY_SEARCHES = 100;
+
+  /** Another load may have written the same keys since they were searched. */
+  private static final class StaleKeySearchException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  /** The quorum was lost between replication and commit. */
+  private static final class QuorumLostException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  private final Catalog catalog;
+  private final Lease lease;
+  private final WriteSet writes;
+  private final PartSorters spools;
+  private final LoadPreparation preparation;
+  private final QuorumWriter writer;
+  private final UniqueKeyCheck keys = new UniqueKeyCheck();
+  private final long began;
+  private boolean mayBeVisible;
+
+  /** The load began at that time, on {@link System#nanoTime}'s scale. */
+  LoadCommitter(
+      Catalog catalog,
+      Lease lease,
+      WriteSet writes,
+      PartSorters spools,
+      LoadPreparation preparation,
+      Transport transport,
+      long began) {
+    this.catalog = catalog;
+    this.lease = lease;
+    this.writes = writes;
+    this.spools = spools;
+    this.preparation = preparation;
+    this.began = began;
+    writer = new QuorumWriter(catalog, transport);
+  }
+
+  void noteChosenKeys(long table) {
+    keys.noteChosenValues(table);
+  }
+
+  /** See {@link Load#commit(String, LoadSignature, KeySearch)}. */
+  Outcome commit(String label, LoadSignature signature, KeySearch search) {
+    spools.sealAll();
+    LoadRequest request = TableEdit.request(writes.edits(), label, signature);
+    Optional<LoadRecord> earlier = catalog.load(label);
+    if (earlier.isPresent()) {
+      return outcome(earlier.get(), request);
+    }
+    List<StagedPart> cargo = seal();
+    for (int round = 0; round < MAX_KEY_SEARCHES; round++) {
+      earlier = searchKeys(cargo, label, search);
+      try {
+        return earlier.isPresent()
+            ? outcome(earlier.get(), request)
+            : replicateAndPublish(cargo, request);
+      } catch (StaleKeySearchException _) {
+        LOG.debug("load {} searches its keys again", lease.id());
+      }
+    }
+    throw new SqlException(
+        SqlState.SERIALIZATION_FAILURE,
+        "could not serialize access: other transactions kept writing to a table that has a key",
+        "Nothing was changed. Run the transaction again.",
+        null);
+  }
+
+  /**
+   * Replicates the rows so far ahead of the commit, so that the load can read its own writes.
+   *
+   * @return whether they must be read by the latest layout, and not by that of the load's snapshot
+   */
+  boolean replicateForReading() {
+    List<StagedPart> cargo = seal();
+    return replicate(cargo) && !replicateToOldReplicas(cargo);
+  }
+
+  /** Returns the load that has committed this label meanwhile: its rows are no duplicates. */
+  private Optional<LoadRecord> searchKeys(List<StagedPart> cargo, String label, KeySearch search) {
+    if (writes.edits().stream().noneMatch(UniqueKeyCheck::concerns)) {
+      return Optional.empty();
+    }
+    replicate(cargo);
+    try (SnapshotPin pin = catalog.pin()) {
+      Optional<LoadRecord> earlier = catalog.load(label);
+      for (TableEdit edit : writes.edits()) {
+        if (earlier.isEmpty() && keys.needsSearch(edit, pin.snapshot())) {
+          Snapshot next = writes.applyTo(pin.snapshot());
+          search.run(next.table(edit.table().id()).orElseThrow(), next);
+          keys.noteSearch(edit, pin.snapshot());
+        }
+      }
+      return earlier;
+    }
+  }
+
+  private Outcome replicateAndPublish(List<StagedPart> cargo, LoadRequest request) {
+    for (int round = 0; round < MAX_COMMIT_ROUNDS; round++) {
+      replicate(cargo);
+      preparation.yieldToCutover();
+      try {
+        Outcome outcome = outcome(publish(cargo, request), request);
+        List<Part> added = cargo.stream().map(StagedPart::part).toList();
+        preparation.awaitMerging(added, writes.base(), Duration.ofNanos(System.nanoTime() - began));
+        return outcome;
+      } catch (QuorumLostException _) {
+        LOG.debug("load {} was overtaken by a move or a restart", lease.id());
+      }
+    }
+    throw new SqlException(
+        SqlState.SERIALIZATION_FAILURE,
+        "tiles moved or workers restarted " + MAX_COMMIT_ROUNDS + " times under this load",
+        "Nothing was changed. Try again.",
+        null);
+  }
+
+  private Outcome outcome(LoadRecord load, LoadRequest request) {
+    boolean repeated = load.id() != lease.id();
+    mayBeVisible = !repeated;
+    if (repeated) {
+      TableEdit.requireRetry(writes.edits(), request, load, writes.base());
+    }
+    return new Outcome(load.version(), load.rows(), repeated);
+  }
+
+  private List<StagedPart> seal() {
+    spools.sealAll();
+    try {
+      preparation.prepare(lease.id(), spools.takeSample());
+    } catch (SqlException e) {
+      LOG.info("load {} goes on with the tiles as they are: {}", lease.id(), e.getMessage());
+    }
+    return writes.edits().stream()
+        .flatMap(edit -> edit.added().stream())
+        .map(part -> new StagedPart(part, spools.of(part)))
+        .toList();
+  }
+
+  /** A load without rows asks nothing of the workers, so lost tables can always be dropped. */
+  private boolean replicate(List<StagedPart> cargo) {
+    if (!cargo.isEmpty()) {
+      writer.replicate(cargo, catalog::latest, writes::keptParts);
+    }
+    return !cargo.isEmpty();
+  }
+
+  /**
+   * Parts that were merged or removed since the snapshot do not move with their tiles, and a query
+   * needs them on one worker with this load's. False if that was not needed, or not possible.
+   */
+  private boolean replicateToOldReplicas(List<StagedPart> cargo) {
+    Snapshot latest = catalog.latest();
+    if (latest.layout().equals(writes.base().layout())
+        || Set.copyOf(latest.parts()).containsAll(writes.base().parts())) {
+      return false;
+    }
+    try {
+      writer.replicate(cargo, writes::base, writes::keptParts);
+      return true;
+    } catch (SqlException e) {
+      if (e.state() != SqlState.UNAVAILABLE && e.state() != SqlState.DISK_FULL) {
+        throw e;
+      }
+      LOG.info("load {} is read without its snapshot's replicas: {}", lease.id(), e.getMessage());
+      return false;
+    }
+  }
+
+  /** The commit point. The quorum is checked again, against the very version that is followed. */
+  private LoadRecord publish(List<StagedPart> cargo, LoadRequest request) {
+    mayBeVisible = true;
+    try {
+      return catalog.commit(
+          lease,
+          request,
+          head ->
+              new CatalogChange(
+                  validate(head),
+                  writer.witnesses(cargo, head.layout()).orElseThrow(QuorumLostException::new)));
+    } catch (SqlException e) {
+      mayBeVisible = e.state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN;
+      throw e;
+    } catch (QuorumLostException | StaleKeySearchException e) {
+      mayBeVisible = false;
+      throw e;
+    }
+  }
+
+  /** The next version, or an error if the write set conflicts with what others have committed. */
+  private Snapshot validate(Snapshot head) {
+    Snapshot next = writes.applyTo(head);
+    ViewConflicts.requireNone(next, writes.applyToBase(), head);
+    if (writes.edits().stream().anyMatch(edit -> keys.needsSearch(edit, head))) {
+      throw new StaleKeySearchException();
+    }
+    return keys.mark(next);
+  }
+
+  /** Asks the workers to delete what they were sent, unless the load has or may have committed. */
+  void retractUnlessVisible() {
+    if (!mayBeVisible) {
+      writer.retract();
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package org.geoquilt.cluster.write;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.geoquilt.catalog.Part;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.storage.store.PartRef;
+
+/** A load's write set: what it does to each table, on top of the snapshot that it began with. */
+final class WriteSet {
+  private final Snapshot base;
+  private final Map<Long, TableEdit> edits = new TreeMap<>();
+
+  WriteSet(Snapshot base) {
+    this.base = base;
+  }
+
+  Snapshot base() {
+    return base;
+  }
+
+  Collection<TableEdit> edits() {
+    return edits.values();
+  }
+
+  /** The table's edit, which is an empty one if the load has not written to it. */
+  TableEdit edit(long table) {
+    TableEdit edit = edits.get(table);
+    return edit != null
+        ? edit
+        : new TableEdit(base.table(table).orElseThrow(), TableEdit.Kind.KEEP, List.of());
+  }
+
+  void put(TableEdit edit) {
+    edits.put(edit.table().id(), edit);
+  }
+
+  void remove(long table) {
+    edits.remove(table);
+  }
+
+  /** What the load itself sees. */
+  Snapshot applyToBase() {
+    return applyTo(base);
+  }
+
+  /** The snapshot after the edits, or an error if another load has got in their way. */
+  Snapshot applyTo(Snapshot snapshot) {
+    return TableEdit.applyAll(edits.values(), snapshot);
+  }
+
+  /** Of a snapshot, the committed parts that the edits leave in it. */
+  List<PartRef> keptParts(Snapshot snapshot) {
+    return snapshot.tables().stream()
+        .filter(
+            table ->
+                !edits.containsKey(table.id()) || edit(table.id()).kind() == TableEdit.Kind.KEEP)
+        .flatMap(table -> table.parts().stream())
+        .map(Part::ref)
+        .toList();
+  }
+}
