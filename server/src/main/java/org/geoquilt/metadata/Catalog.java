@@ -66,21 +66,21 @@ public final class Catalog implements AutoCloseable {
   }
 
   private static List<StoreOperation> firstEntries() {
-    List<StoreOperation> steps = new ArrayList<>();
+    List<StoreOperation> operations = new ArrayList<>();
     CatalogProto.Identity identity =
         CatalogProto.Identity.newBuilder().setCluster(UUID.randomUUID().toString()).build();
-    steps.add(
+    operations.add(
         new StoreOperation.Create(CatalogEntries.TOP, CatalogEntries.encode(identity), false));
     CatalogEntries.DIRECTORIES.forEach(
-        path -> steps.add(new StoreOperation.Create(path, CatalogEntries.NO_DATA, false)));
-    steps.add(
+        path -> operations.add(new StoreOperation.Create(path, CatalogEntries.NO_DATA, false)));
+    operations.add(
         new StoreOperation.Create(
             CatalogEntries.IDS, CatalogEntries.encode(CatalogEntries.scalar(1)), false));
     VersionWriter first = new VersionWriter();
-    steps.add(
+    operations.add(
         new StoreOperation.Create(CatalogEntries.HEAD, CatalogEntries.encode(first.root()), false));
-    steps.addAll(first.steps());
-    return steps;
+    operations.addAll(first.operations());
+    return operations;
   }
 
   /**

@@ -125,8 +125,8 @@ record CatalogEntries(MetadataStore store) {
   }
 
   /** Whether the steps are known to have taken effect. */
-  boolean apply(List<StoreOperation> steps) {
-    return store.apply(steps) == MetadataStore.Outcome.APPLIED;
+  boolean apply(List<StoreOperation> operations) {
+    return store.apply(operations) == MetadataStore.Outcome.APPLIED;
   }
 
   /** Whether a transaction went through, so that reads now see all that came before this call. */

@@ -59,9 +59,9 @@ record CatalogMigration(CatalogEntries entries) {
   private void rewrite(List<String> paths) {
     CatalogEntries.retryUntil(
         () -> {
-          List<StoreOperation> steps =
+          List<StoreOperation> operations =
               paths.stream().flatMap(path -> replacement(path).stream()).toList();
-          return steps.isEmpty() || entries.apply(steps);
+          return operations.isEmpty() || entries.apply(operations);
         });
   }
 

@@ -23,7 +23,7 @@ final class CommitAttempt {
   private final CatalogEntries entries;
   private final VersionReader versions;
   private final VersionWriter writer;
-  private final List<StoreOperation> steps = new ArrayList<>();
+  private final List<StoreOperation> operations = new ArrayList<>();
 
   CommitAttempt(
       CatalogEntries entries,
@@ -33,15 +33,15 @@ final class CommitAttempt {
     this.entries = entries;
     this.versions = versions;
     writer = new VersionWriter(versions.load(head.value()), change.next());
-    steps.add(
+    operations.add(
         new StoreOperation.Replace(
             CatalogEntries.HEAD, CatalogEntries.encode(writer.root()), head.revision()));
     for (Member member : change.reliedOn()) {
-      steps.add(
+      operations.add(
           new StoreOperation.Check(
               CatalogEntries.path(CatalogEntries.MEMBERS, member.name()), member.revision()));
     }
-    steps.addAll(writer.steps());
+    operations.addAll(writer.operations());
   }
 
   long version() {
@@ -50,9 +50,9 @@ final class CommitAttempt {
 
   /** The new snapshot, or nothing if it was refused; 08007 if there is no telling. */
   Optional<Snapshot> send(List<StoreOperation> alongside) {
-    steps.addAll(alongside);
+    operations.addAll(alongside);
     boolean applied =
-        switch (entries.store().apply(steps)) {
+        switch (entries.store().apply(operations)) {
           case APPLIED -> true;
           case REFUSED -> false;
           case UNKNOWN -> resolve();
@@ -67,7 +67,7 @@ final class CommitAttempt {
   private boolean resolve() {
     try {
       for (int sent = 1; sent < MAX_SENDS; sent++) {
-        MetadataStore.Outcome outcome = entries.store().apply(steps);
+        MetadataStore.Outcome outcome = entries.store().apply(operations);
         if (outcome != MetadataStore.Outcome.UNKNOWN) {
           return outcome == MetadataStore.Outcome.APPLIED || wasAppliedEarlier();
         }

@@ -75,13 +75,14 @@ final class Leases {
     Optional.ofNullable(name).ifPresent(draft::setName);
     CatalogProto.Lease holder = draft.setLoad(load).setToken(UUID.randomUUID().toString()).build();
     Lease lease = new Lease(this, id, holder, paths.apply(id));
-    List<StoreOperation> steps = new ArrayList<>(List.of(advance(counter, 1)));
+    List<StoreOperation> operations = new ArrayList<>(List.of(advance(counter, 1)));
     lease
         .paths()
         .forEach(
             path ->
-                steps.add(new StoreOperation.Create(path, CatalogEntries.encode(holder), true)));
-    MetadataStore.Outcome outcome = entries.store().apply(steps);
+                operations.add(
+                    new StoreOperation.Create(path, CatalogEntries.encode(holder), true)));
+    MetadataStore.Outcome outcome = entries.store().apply(operations);
     if (outcome == MetadataStore.Outcome.UNKNOWN) {
       release(lease);
     }
@@ -119,12 +120,12 @@ final class Leases {
   }
 
   private void tryRelease(Lease lease) {
-    List<StoreOperation> steps =
+    List<StoreOperation> operations =
         lease.paths().stream()
             .<StoreOperation>map(path -> new StoreOperation.Delete(path, StoreOperation.ANY))
             .toList();
     // A lease that may not have been created could still be on its way; a write comes after it.
-    if (exists(lease) ? entries.apply(steps) : entries.catchUp() && !exists(lease)) {
+    if (exists(lease) ? entries.apply(operations) : entries.catchUp() && !exists(lease)) {
       unreleased.remove(lease);
     }
   }

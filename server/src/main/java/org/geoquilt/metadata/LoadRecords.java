@@ -137,7 +137,7 @@ final class LoadRecords {
                   pathsOf(load).stream()
                       .<StoreOperation>map(
                           path -> new StoreOperation.Delete(path, StoreOperation.ANY)))
-          .ifPresent(steps -> entries.apply(steps.toList()));
+          .ifPresent(operations -> entries.apply(operations.toList()));
     }
   }
 }

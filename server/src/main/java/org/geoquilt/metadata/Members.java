@@ -133,7 +133,7 @@ public final class Members {
   }
 
   private Optional<Member> read(String name) {
-    return standing(name)
+    return storedEntry(name)
         .map(
             read -> {
               Registration node = registration(read.value());
@@ -159,7 +159,7 @@ public final class Members {
             });
   }
 
-  private Optional<CatalogEntries.Read<CatalogProto.Member>> standing(String name) {
+  private Optional<CatalogEntries.Read<CatalogProto.Member>> storedEntry(String name) {
     return entries.read(
         CatalogEntries.path(CatalogEntries.MEMBERS, name), CatalogProto.Member.parser());
   }
@@ -198,7 +198,7 @@ public final class Members {
     String path = CatalogEntries.path(CatalogEntries.MEMBERS, node.name());
     CatalogEntries.retryUntil(
         () -> {
-          Optional<CatalogEntries.Read<CatalogProto.Member>> old = standing(node.name());
+          Optional<CatalogEntries.Read<CatalogProto.Member>> old = storedEntry(node.name());
           byte[] data =
               CatalogEntries.encode(
                   message(node, old.isPresent() && old.get().value().getDraining()));
@@ -223,7 +223,7 @@ public final class Members {
    */
   public boolean rejoin(Registration node) {
     Optional<CatalogEntries.Read<CatalogProto.Member>> current =
-        standing(node.name()).filter(read -> registration(read.value()).equals(node));
+        storedEntry(node.name()).filter(read -> registration(read.value()).equals(node));
     String path = CatalogEntries.path(CatalogEntries.MEMBERS, node.name());
     current.ifPresent(read -> announce(node, new StoreOperation.Check(path, read.revision())));
     return current.isPresent();
@@ -254,13 +254,13 @@ public final class Members {
 
   private boolean announce(Registration node, StoreOperation condition) {
     String alive = CatalogEntries.path(CatalogEntries.ALIVE, node.name());
-    List<StoreOperation> steps = new ArrayList<>(List.of(condition));
+    List<StoreOperation> operations = new ArrayList<>(List.of(condition));
     store
         .read(alive)
-        .ifPresent(_ -> steps.add(new StoreOperation.Delete(alive, StoreOperation.ANY)));
-    steps.add(new StoreOperation.Create(alive, CatalogEntries.NO_DATA, true));
+        .ifPresent(_ -> operations.add(new StoreOperation.Delete(alive, StoreOperation.ANY)));
+    operations.add(new StoreOperation.Create(alive, CatalogEntries.NO_DATA, true));
     long session = store.session();
-    boolean applied = entries.apply(steps);
+    boolean applied = entries.apply(operations);
     announcedIn = applied ? session : 0;
     shownSickness = "";
     stale.add(node.name());
@@ -275,7 +275,7 @@ public final class Members {
         () -> {
           CatalogEntries.Read<CatalogProto.Member> old =
               named(name)
-                  .flatMap(_ -> standing(name))
+                  .flatMap(_ -> storedEntry(name))
                   .orElseThrow(
                       () -> new SqlException(SqlState.UNDEFINED_OBJECT, name + " is not a member"));
           byte[] data =

@@ -26,11 +26,11 @@ public final class Sequences {
               entries.read(path, CatalogProto.Scalar.parser());
           long last = Math.max(used, read.map(counter -> counter.value().getValue()).orElse(0L));
           byte[] next = CatalogEntries.encode(CatalogEntries.scalar(Math.addExact(last, count)));
-          StoreOperation step =
+          StoreOperation operation =
               read.isPresent()
                   ? new StoreOperation.Replace(path, next, read.get().revision())
                   : new StoreOperation.Create(path, next, false);
-          return entries.apply(List.of(step)) ? Optional.of(last + 1) : Optional.empty();
+          return entries.apply(List.of(operation)) ? Optional.of(last + 1) : Optional.empty();
         });
   }
 

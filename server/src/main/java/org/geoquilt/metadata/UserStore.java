@@ -31,7 +31,7 @@ public final class UserStore {
   private static final String ACCOUNTS = CatalogEntries.path(CatalogEntries.NOTES, "users");
 
   /** A login waits this long for the catalog, and then goes by the copy. */
-  private static final Duration PATIENCE = Duration.ofSeconds(8);
+  private static final Duration WAIT_LIMIT = Duration.ofSeconds(8);
 
   private final CatalogEntries entries;
   private final ReentrantLock catchingUp = new ReentrantLock(true);
@@ -67,7 +67,7 @@ public final class UserStore {
     FutureTask<Void> round = new FutureTask<>(() -> catchUp(begunBefore), null);
     Thread.startVirtualThread(round);
     try {
-      Uninterruptibles.getUninterruptibly(round, PATIENCE);
+      Uninterruptibles.getUninterruptibly(round, WAIT_LIMIT);
     } catch (TimeoutException _) {
       // It goes on by itself, and the listeners hear of what it finds.
     } catch (ExecutionException failure) {
@@ -116,7 +116,8 @@ public final class UserStore {
     CatalogEntries.retryUntil(
         () ->
             stamp().isPresent()
-                || entries.apply(steps(Optional.empty(), Accounts.none().readmit(verifier.get()))));
+                || entries.apply(
+                    operations(Optional.empty(), Accounts.none().readmit(verifier.get()))));
   }
 
   /**
@@ -135,7 +136,9 @@ public final class UserStore {
     Accounts next =
         decide.apply(
             old.map(read -> AccountMessages.accounts(read.value())).orElseGet(Accounts::none));
-    return switch (entries.store().apply(steps(old.map(CatalogEntries.Read::revision), next))) {
+    return switch (entries
+        .store()
+        .apply(operations(old.map(CatalogEntries.Read::revision), next))) {
       case APPLIED -> true;
       case REFUSED -> false;
       case UNKNOWN ->
@@ -147,7 +150,7 @@ public final class UserStore {
     };
   }
 
-  private static List<StoreOperation> steps(Optional<Integer> revision, Accounts next) {
+  private static List<StoreOperation> operations(Optional<Integer> revision, Accounts next) {
     CatalogProto.AccountsStamp stamp =
         CatalogProto.AccountsStamp.newBuilder().setRandom(Secrets.random()).build();
     byte[] accounts = CatalogEntries.encode(AccountMessages.message(stamp.getRandom(), next));

@@ -172,16 +172,16 @@ final class VersionReader {
       if (next.isEmpty()) {
         return;
       }
-      List<StoreOperation> steps = new ArrayList<>();
-      steps.add(
+      List<StoreOperation> operations = new ArrayList<>();
+      operations.add(
           new StoreOperation.Delete(
               CatalogEntries.path(CatalogEntries.VERSIONS, version), StoreOperation.ANY));
       for (long chunk : next.get().getDroppedList()) {
-        steps.add(
+        operations.add(
             new StoreOperation.Delete(
                 CatalogEntries.path(CatalogEntries.CHUNKS, chunk), StoreOperation.ANY));
       }
-      if (!entries.apply(steps)) {
+      if (!entries.apply(operations)) {
         return;
       }
     }

@@ -27,7 +27,7 @@ final class VersionWriter {
   /** Few, because every load rewrites the last chunk. */
   private static final int PARTS_PER_CHUNK = 32;
 
-  private final List<StoreOperation> steps = new ArrayList<>();
+  private final List<StoreOperation> operations = new ArrayList<>();
   private final CatalogVersion version;
   private final CatalogProto.Root root;
 
@@ -63,8 +63,8 @@ final class VersionWriter {
   }
 
   /** All but the change of the head. */
-  List<StoreOperation> steps() {
-    return List.copyOf(steps);
+  List<StoreOperation> operations() {
+    return List.copyOf(operations);
   }
 
   private StoredValue<Table, Part> store(Table table, List<Chunk<Part>> old) {
@@ -95,7 +95,7 @@ final class VersionWriter {
 
   private long storeChunk(MessageLite value) {
     long id = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
-    steps.add(
+    operations.add(
         new StoreOperation.Create(
             CatalogEntries.path(CatalogEntries.CHUNKS, id), CatalogEntries.encode(value), false));
     return id;
@@ -112,7 +112,7 @@ final class VersionWriter {
             .addAllDropped(earlierChunks.stream().filter(id -> !used.contains(id)).toList())
             .build();
     String path = CatalogEntries.path(CatalogEntries.VERSIONS, version.number());
-    steps.add(new StoreOperation.Create(path, CatalogEntries.encode(stored), false));
+    operations.add(new StoreOperation.Create(path, CatalogEntries.encode(stored), false));
     return stored;
   }
 }

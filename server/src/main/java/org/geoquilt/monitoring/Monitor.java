@@ -19,15 +19,15 @@ public final class Monitor {
           Monitor.class.getPackage().getImplementationVersion(), "unreleased");
 
   private final Metrics metrics = new Metrics();
-  private final Supplier<Optional<String>> hindrance;
+  private final Supplier<Optional<String>> whyNotReady;
 
   /** The supplier says why the node should be sent no work just now, and never waits. */
-  public Monitor(Path directory, Supplier<Optional<String>> hindrance) {
-    this.hindrance = hindrance;
+  public Monitor(Path directory, Supplier<Optional<String>> whyNotReady) {
+    this.whyNotReady = whyNotReady;
     File disk = directory.toFile();
     Runtime runtime = Runtime.getRuntime();
     metrics.gauges("release", "Always 1.", List.of("version"), () -> Map.of(List.of(RELEASE), 1L));
-    metrics.gauge("ready", "1 while /ready says so.", () -> hindrance.get().isEmpty() ? 1 : 0);
+    metrics.gauge("ready", "1 while /ready says so.", () -> whyNotReady.get().isEmpty() ? 1 : 0);
     metrics.gauge("disk_free_bytes", "Left for the node's directory.", disk::getUsableSpace);
     metrics.gauge("disk_size_bytes", "Of the disk with the node's directory.", disk::getTotalSpace);
     metrics.gauge(
@@ -51,7 +51,7 @@ public final class Monitor {
     return switch (path) {
       case "/health" -> Page.line(200, "alive");
       case "/ready" ->
-          hindrance.get().map(why -> Page.line(503, why)).orElse(Page.line(200, "ready"));
+          whyNotReady.get().map(why -> Page.line(503, why)).orElse(Page.line(200, "ready"));
       case "/metrics" -> metrics.page();
       default -> Page.line(404, "there are /health, /ready and /metrics");
     };

@@ -69,25 +69,25 @@ public final class Gateway {
             MemoryBudget.ofNode(node.volume().resolve("spill")));
     driver.serveOn(node.server());
     ControlClient control = new ControlClient(catalog, node.client());
-    LoadFactory loader =
+    LoadFactory loads =
         new LoadFactory(catalog, node.client(), control, node.volume().resolve("scratch"));
     GatewayMetrics metrics = new GatewayMetrics(node.metrics());
     driver.reportTo(metrics::queryEnded);
-    GatewayServices services = new GatewayServices(catalog, driver, loader, control, metrics);
-    Optional<Certificates.ServerTls> front =
+    GatewayServices services = new GatewayServices(catalog, driver, loads, control, metrics);
+    Optional<Certificates.ServerTls> tls =
         node.options().certificates().map(Certificates::serverTls);
-    serveClients(node, clients, front, services);
-    console.ifPresent(address -> serveConsole(node, address, front, services));
+    serveClients(node, clients, tls, services);
+    console.ifPresent(address -> serveConsole(node, address, tls, services));
     return services;
   }
 
   private static void serveClients(
       Node node,
       InetSocketAddress clients,
-      Optional<Certificates.ServerTls> front,
+      Optional<Certificates.ServerTls> tls,
       GatewayServices services) {
     try {
-      PgServer server = node.own(PgServer.start(clients, front, services));
+      PgServer server = node.own(PgServer.start(clients, tls, services));
       node.finishesBy(server::finish);
       node.metrics().gauge("clients", "Connections that have logged in.", server::clients);
     } catch (IOException failure) {
@@ -99,10 +99,10 @@ public final class Gateway {
   private static void serveConsole(
       Node node,
       InetSocketAddress address,
-      Optional<Certificates.ServerTls> front,
+      Optional<Certificates.ServerTls> tls,
       GatewayServices services) {
     try {
-      node.own(Console.start(address, node.options().advertised().getHost(), front, services));
+      node.own(Console.start(address, node.options().advertised().getHost(), tls, services));
     } catch (IOException failure) {
       LOG.warn("No console: cannot listen on {}; choose another --console-port", address, failure);
     }

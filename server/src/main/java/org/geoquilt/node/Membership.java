@@ -57,12 +57,12 @@ final class Membership {
           catalog.members().join(self);
           return true;
         });
-    node.repeat("stay in the cluster", UPKEEP_PAUSE, () -> stay(self));
+    node.repeat("stay in the cluster", UPKEEP_PAUSE, () -> keepAlive(self));
     node.repeat("follow the catalog", LINEAGE_PAUSE, this::verify);
     node.directory().report(NodeStatus.SERVING);
   }
 
-  private void stay(Registration self) {
+  private void keepAlive(Registration self) {
     if (catalog.members().mayBeShownAsDown() && verify()) {
       LOG.info("{} lost its session with the catalog, and joins again", self.name());
       if (!catalog.members().rejoin(self)) {

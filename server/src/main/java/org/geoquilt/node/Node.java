@@ -69,7 +69,7 @@ public final class Node implements AutoCloseable {
     this.options = options;
     this.addressOf = addressOf;
     directory = own(new NodeDirectory(options.directory()));
-    monitor = new Monitor(options.directory(), this::hindrance);
+    monitor = new Monitor(options.directory(), this::whyNotReady);
     try {
       server = new RpcServer(options.name(), options.bind(), options.certificates());
     } catch (RuntimeException e) {
@@ -142,7 +142,7 @@ public final class Node implements AutoCloseable {
   }
 
   /** Why it should be sent no work just now, if it should not. */
-  private Optional<String> hindrance() {
+  private Optional<String> whyNotReady() {
     String status = closed.getCount() == 0 ? NodeStatus.STOPPING : directory.status();
     if (!status.equals(NodeStatus.SERVING)) {
       return Optional.of(status);
@@ -217,7 +217,7 @@ public final class Node implements AutoCloseable {
   }
 
   /** Runs a chore again and again, with a pause before each run, until the node stops. */
-  void repeat(String what, Duration pause, Runnable chore) {
+  void repeat(String what, Duration pause, Runnable job) {
     // Not a virtual thread, which would hold on to its carrier while the disk hangs.
     Thread.ofPlatform()
         .daemon()
@@ -227,7 +227,7 @@ public final class Node implements AutoCloseable {
               String lastFailure = null;
               while (pause(pause)) {
                 try {
-                  chore.run();
+                  job.run();
                   lastFailure = null;
                 } catch (SqlException e) {
                   // Once, and not every second of an outage.

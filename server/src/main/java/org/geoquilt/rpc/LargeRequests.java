@@ -25,7 +25,7 @@ final class LargeRequests {
   private static final int MOST_ON_THEIR_WAY = (int) ((Runtime.getRuntime().maxMemory() / 4) >> 20);
 
   /** Then a request goes anyway, so that a peer that has stopped reading holds up no other. */
-  private static final Duration PATIENCE = Duration.ofMillis(500);
+  private static final Duration WAIT_LIMIT = Duration.ofMillis(500);
 
   private static final Semaphore ROOM = new Semaphore(MOST_ON_THEIR_WAY, true);
 
@@ -39,7 +39,7 @@ final class LargeRequests {
     }
     headers.put(MEBIBYTES, Integer.toString(mebibytes));
     int wanted = Math.min(mebibytes, MOST_ON_THEIR_WAY);
-    boolean granted = Uninterruptibles.tryAcquireUninterruptibly(ROOM, wanted, PATIENCE);
+    boolean granted = Uninterruptibles.tryAcquireUninterruptibly(ROOM, wanted, WAIT_LIMIT);
     AtomicInteger held = new AtomicInteger(granted ? wanted : 0);
     return () -> ROOM.release(held.getAndSet(0));
   }

@@ -37,9 +37,9 @@ public final class RpcClient implements AutoCloseable {
 
   private final Function<String, Optional<String>> addresses;
   private final Optional<SslContext> tls;
-  private final Map<String, Link> links = new ConcurrentHashMap<>();
+  private final Map<String, PeerChannel> connections = new ConcurrentHashMap<>();
 
-  private record Link(String address, InetSocketAddress resolved, ManagedChannel channel) {}
+  private record PeerChannel(String address, InetSocketAddress resolved, ManagedChannel channel) {}
 
   /** The function gives a node's {@code host:port}. It is asked on every call, so it caches. */
   public RpcClient(
@@ -91,28 +91,28 @@ public final class RpcClient implements AutoCloseable {
       CallOptions options,
       int requestBytes,
       Consumer<OutgoingCall<Q, A>> onArrival) {
-    Link link = linkTo(peer);
+    PeerChannel connection = connectionTo(peer);
     OutgoingCall<Q, A> call =
         new OutgoingCall<>(
-            peer, method, link.channel.newCall(WireFormat.describe(method), options));
-    call.start(requestBytes, status -> reconsider(peer, link, status), onArrival);
+            peer, method, connection.channel.newCall(WireFormat.describe(method), options));
+    call.start(requestBytes, status -> reconsider(peer, connection, status), onArrival);
     return call;
   }
 
-  private Link linkTo(String peer) {
+  private PeerChannel connectionTo(String peer) {
     String address =
         addresses.apply(peer).orElseThrow(() -> new RpcException(peer, "no known address", null));
-    Link known = links.get(peer);
+    PeerChannel known = connections.get(peer);
     if (known != null && known.address.equals(address)) {
       return known;
     } else if (known != null) {
       drop(peer, known);
     }
-    return links.computeIfAbsent(
+    return connections.computeIfAbsent(
         peer,
         _ -> {
           InetSocketAddress resolved = resolve(address);
-          return new Link(address, resolved, connect(resolved));
+          return new PeerChannel(address, resolved, connect(resolved));
         });
   }
 
@@ -121,24 +121,24 @@ public final class RpcClient implements AutoCloseable {
    * repeat, so the next call tries afresh and reaches a peer that has just restarted. A silent peer
    * would make every such call wait, so there the calls keep failing while the channel tries again.
    */
-  private void reconsider(String peer, Link link, Status status) {
+  private void reconsider(String peer, PeerChannel connection, Status status) {
     if (status.getCode() != Status.Code.UNAVAILABLE) {
       return;
     }
     Throwable cause = status.getCause();
     if (cause instanceof ConnectException && !(cause instanceof ConnectTimeoutException)) {
-      drop(peer, link);
+      drop(peer, connection);
     } else {
-      link.channel.resetConnectBackoff();
-      Thread.startVirtualThread(() -> dropIfMoved(peer, link));
+      connection.channel.resetConnectBackoff();
+      Thread.startVirtualThread(() -> dropIfMoved(peer, connection));
     }
   }
 
   /** A machine that is replaced may pass on its name, and leave its old address silent. */
-  private void dropIfMoved(String peer, Link link) {
-    InetSocketAddress now = resolve(link.address);
-    if (!now.isUnresolved() && !now.equals(link.resolved)) {
-      drop(peer, link);
+  private void dropIfMoved(String peer, PeerChannel connection) {
+    InetSocketAddress now = resolve(connection.address);
+    if (!now.isUnresolved() && !now.equals(connection.resolved)) {
+      drop(peer, connection);
     }
   }
 
@@ -147,9 +147,9 @@ public final class RpcClient implements AutoCloseable {
     return new InetSocketAddress(target.getHost(), target.getPort());
   }
 
-  private void drop(String peer, Link link) {
-    if (links.remove(peer, link)) {
-      link.channel.shutdown();
+  private void drop(String peer, PeerChannel connection) {
+    if (connections.remove(peer, connection)) {
+      connection.channel.shutdown();
     }
   }
 
@@ -177,6 +177,6 @@ public final class RpcClient implements AutoCloseable {
   /** Cancels the calls in progress. */
   @Override
   public void close() {
-    links.values().forEach(link -> link.channel.shutdownNow());
+    connections.values().forEach(connection -> connection.channel.shutdownNow());
   }
 }

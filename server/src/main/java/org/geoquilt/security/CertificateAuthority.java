@@ -67,7 +67,7 @@ public record CertificateAuthority(Path directory) {
     Files.createDirectories(issued.directory());
     try {
       if (!Files.exists(file())) {
-        found();
+        createRoot();
       }
       X509Certificate own = Certificates.first(file());
       KeyPair keys = newKeys();
@@ -85,14 +85,15 @@ public record CertificateAuthority(Path directory) {
     return directory.resolve("authority.pem");
   }
 
-  private void found() throws IOException, GeneralSecurityException, OperatorCreationException {
+  private void createRoot()
+      throws IOException, GeneralSecurityException, OperatorCreationException {
     KeyPair keys = newKeys();
     X500Name name = new X500Name("CN=Geoquilt cluster " + Secrets.random());
-    X509v3CertificateBuilder draft =
-        draft(name, name, keys.getPublic(), OWN_LIFE)
+    X509v3CertificateBuilder builder =
+        builder(name, name, keys.getPublic(), OWN_LIFE)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
-    Secrets.save(file(), pem(keys) + sign(draft, keys.getPrivate()));
+    Secrets.save(file(), pem(keys) + sign(builder, keys.getPrivate()));
   }
 
   private static X509v3CertificateBuilder member(
@@ -110,7 +111,7 @@ public record CertificateAuthority(Path directory) {
             .toArray(GeneralName[]::new);
     KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
     X500Name issuerName = X500Name.getInstance(issuer.getSubjectX500Principal().getEncoded());
-    return draft(issuerName, new X500Name("CN=Geoquilt member"), key, life)
+    return builder(issuerName, new X500Name("CN=Geoquilt member"), key, life)
         .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
         .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
         .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
@@ -121,7 +122,7 @@ public record CertificateAuthority(Path directory) {
             new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(issuer.getPublicKey()));
   }
 
-  private static X509v3CertificateBuilder draft(
+  private static X509v3CertificateBuilder builder(
       X500Name issuer, X500Name subject, PublicKey key, Duration life)
       throws IOException, GeneralSecurityException {
     Instant now = Instant.now();
@@ -144,11 +145,11 @@ public record CertificateAuthority(Path directory) {
     return generator.generateKeyPair();
   }
 
-  private static String sign(X509v3CertificateBuilder draft, PrivateKey signer)
+  private static String sign(X509v3CertificateBuilder builder, PrivateKey signer)
       throws IOException, OperatorCreationException {
     return pem(
         "CERTIFICATE",
-        draft.build(new JcaContentSignerBuilder("SHA256withECDSA").build(signer)).getEncoded());
+        builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(signer)).getEncoded());
   }
 
   private static String pem(KeyPair keys) throws IOException {

@@ -25,7 +25,7 @@ public final class PreAuthConnections {
   private static final int TICKS = 20;
 
   private final int capacity;
-  private final Duration patience;
+  private final Duration timeout;
   private final Map<Object, SequencedSet<PendingLogin>> byOrigin = new HashMap<>();
   private int size;
 
@@ -35,7 +35,7 @@ public final class PreAuthConnections {
     private final Runnable eviction;
     private Future<?> nextTick;
     private int ticksLeft = TICKS;
-    private volatile boolean excused;
+    private volatile boolean clockStopped;
     private volatile boolean heldUp;
 
     private PendingLogin(Object origin, Runnable eviction) {
@@ -47,15 +47,15 @@ public final class PreAuthConnections {
     private void scheduleTick() {
       nextTick =
           ForkJoinPool.commonPool()
-              .schedule(this::tick, patience.toMillis() / TICKS, TimeUnit.MILLISECONDS);
+              .schedule(this::tick, timeout.toMillis() / TICKS, TimeUnit.MILLISECONDS);
     }
 
     private void tick() {
       synchronized (PreAuthConnections.this) {
-        if (excused) {
+        if (clockStopped) {
           heldUp = true;
         }
-        if (!excused && --ticksLeft == 0) {
+        if (!clockStopped && --ticksLeft == 0) {
           end(this, true);
         } else if (byOrigin.containsKey(origin) && byOrigin.get(origin).contains(this)) {
           scheduleTick();
@@ -65,11 +65,11 @@ public final class PreAuthConnections {
 
     /** Does work of our own, which must have its own limit, without counting the time. */
     public <T> T untimed(Supplier<T> work) {
-      excused = true;
+      clockStopped = true;
       try {
         return work.get();
       } finally {
-        excused = false;
+        clockStopped = false;
       }
     }
 
@@ -89,9 +89,9 @@ public final class PreAuthConnections {
     }
   }
 
-  public PreAuthConnections(int capacity, Duration patience) {
+  public PreAuthConnections(int capacity, Duration timeout) {
     this.capacity = capacity;
-    this.patience = patience;
+    this.timeout = timeout;
   }
 
   /** The eviction must not block. It runs at most once, and never after the stay was left. */
@@ -99,24 +99,24 @@ public final class PreAuthConnections {
     if (size == capacity) {
       end(Collections.max(byOrigin.values(), Comparator.comparingInt(Set::size)).getFirst(), true);
     }
-    PendingLogin stay = new PendingLogin(origin, eviction);
-    byOrigin.computeIfAbsent(origin, _ -> new LinkedHashSet<>()).add(stay);
+    PendingLogin login = new PendingLogin(origin, eviction);
+    byOrigin.computeIfAbsent(origin, _ -> new LinkedHashSet<>()).add(login);
     size++;
-    return stay;
+    return login;
   }
 
-  private synchronized boolean end(PendingLogin stay, boolean byForce) {
-    Set<PendingLogin> neighbours = byOrigin.get(stay.origin);
-    if (neighbours == null || !neighbours.remove(stay)) {
+  private synchronized boolean end(PendingLogin login, boolean byForce) {
+    Set<PendingLogin> neighbours = byOrigin.get(login.origin);
+    if (neighbours == null || !neighbours.remove(login)) {
       return false;
     }
     if (neighbours.isEmpty()) {
-      byOrigin.remove(stay.origin);
+      byOrigin.remove(login.origin);
     }
     size--;
-    stay.nextTick.cancel(false);
+    login.nextTick.cancel(false);
     if (byForce) {
-      stay.eviction.run();
+      login.eviction.run();
     }
     return true;
   }

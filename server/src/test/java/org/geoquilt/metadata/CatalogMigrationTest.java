@@ -77,7 +77,7 @@ class CatalogMigrationTest {
 
   /** The one kind of entry that the fixture lacks, since only a lost race writes it. */
   @Test
-  void aClaimedRightOfWayIsRead() {
+  void aClaimedCutoverPriorityIsRead() {
     assertThat(
             EntryFormat.decode(
                     "note", HexFormat.of().parseHex("f976c0cbc801"), CatalogProto.Scalar.parser())

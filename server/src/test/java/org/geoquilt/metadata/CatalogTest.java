@@ -185,7 +185,7 @@ class CatalogTest {
   }
 
   @Test
-  void cleanUpSparesPinsAndOpenWritesAndThenBoundsTheCatalog() {
+  void garbageCollectionSparesPinsAndOpenWritesAndThenBoundsTheCatalog() {
     load(other, null);
     Lease open = writer.openWrite();
     SnapshotPin pin = writer.pin();

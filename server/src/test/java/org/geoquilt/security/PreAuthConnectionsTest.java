@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 class PreAuthConnectionsTest {
   @Test
-  void aFloodFromElsewhereNeverEvictsTheOldestStay() {
+  void aFloodFromElsewhereNeverEvictsTheOldestLogin() {
     PreAuthConnections preAuth = new PreAuthConnections(3, Duration.ofHours(1));
     List<Integer> evicted = new ArrayList<>();
     PreAuthConnections.PendingLogin honest = preAuth.enter("office", () -> evicted.add(0));
@@ -29,14 +29,14 @@ class PreAuthConnectionsTest {
   @Test
   void ourOwnWaitIsNotCountedAgainstTheClient() throws InterruptedException {
     CountDownLatch evicted = new CountDownLatch(1);
-    PreAuthConnections.PendingLogin stay =
+    PreAuthConnections.PendingLogin login =
         new PreAuthConnections(1, Duration.ofSeconds(1)).enter("a", evicted::countDown);
 
     boolean evictedMeanwhile =
-        stay.untimed(() -> Uninterruptibles.awaitUninterruptibly(evicted, Duration.ofSeconds(2)));
+        login.untimed(() -> Uninterruptibles.awaitUninterruptibly(evicted, Duration.ofSeconds(2)));
 
     assertThat(evictedMeanwhile).isFalse();
-    assertThat(stay.wasHeldUp()).isTrue();
+    assertThat(login.wasHeldUp()).isTrue();
     evicted.await();
   }
 }

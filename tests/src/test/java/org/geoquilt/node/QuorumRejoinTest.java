@@ -80,7 +80,7 @@ class QuorumRejoinTest {
     Files.move(cluster.directory("old"), cluster.directory(TWO));
   }
 
-  private EmbeddedZooKeeper ungated(int number) {
+  private EmbeddedZooKeeper withoutRule(int number) {
     return new EmbeddedZooKeeper(
         new ZooKeeperDirectory(cluster.directory(Coordinator.name(number)).resolve("zookeeper")),
         cluster.ensemble(),
@@ -99,17 +99,17 @@ class QuorumRejoinTest {
   }
 
   @Test
-  void withoutTheGateAnOldDiskLosesACommit() throws IOException {
+  void withoutTheRuleAnOldDiskLosesACommit() throws IOException {
     leaveCommitOnlyOnTheFirst();
 
-    try (EmbeddedZooKeeper _ = ungated(2);
-        EmbeddedZooKeeper _ = ungated(3)) {
+    try (EmbeddedZooKeeper _ = withoutRule(2);
+        EmbeddedZooKeeper _ = withoutRule(3)) {
       assertThat(hasTable(2)).isFalse();
     }
   }
 
   @Test
-  void theGateWaitsForTheServerThatHasIt() throws IOException {
+  void rejoiningWaitsForTheServerThatHasIt() throws IOException {
     leaveCommitOnlyOnTheFirst();
 
     List<CompletableFuture<Void>> starts =

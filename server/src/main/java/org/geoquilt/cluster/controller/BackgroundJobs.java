@@ -14,12 +14,12 @@ final class BackgroundJobs {
   }
 
   /** Does nothing if the worker is busy. Whatever it then still needs is found by a later look. */
-  void start(String worker, Runnable chore) {
+  void start(String worker, Runnable job) {
     if (busy.add(worker)) {
       background.execute(
           () -> {
             try {
-              chore.run();
+              job.run();
             } finally {
               busy.remove(worker);
             }

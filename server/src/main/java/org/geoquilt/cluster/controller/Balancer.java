@@ -32,31 +32,31 @@ final class Balancer {
   private static final Logger LOG = LoggerFactory.getLogger(Balancer.class);
 
   /** All that the wanted layout depends on. */
-  private record Situation(
-      List<Part> parts, EligibleWorkers roster, boolean loading, int minTiles) {}
+  private record Inputs(
+      List<Part> parts, EligibleWorkers eligible, boolean loading, int minTiles) {}
 
   private final Catalog catalog;
-  private final WorkerFanOut fleet;
+  private final WorkerFanOut fanOut;
   private final TileMover mover;
   private final TileWeights weights;
   private final FailureDetector detector;
   private final IntSupplier minTiles;
   private final LongSupplier nanos;
 
-  private Situation settled;
-  private EligibleWorkers lastRoster;
+  private Inputs settled;
+  private EligibleWorkers lastEligible;
   private long nextLookAt;
 
   Balancer(
       Catalog catalog,
-      WorkerFanOut fleet,
+      WorkerFanOut fanOut,
       TileMover mover,
       TileWeights weights,
       FailureDetector detector,
       IntSupplier minTiles,
       LongSupplier nanos) {
     this.catalog = catalog;
-    this.fleet = fleet;
+    this.fanOut = fanOut;
     this.mover = mover;
     this.weights = weights;
     this.detector = detector;
@@ -68,39 +68,39 @@ final class Balancer {
   /** Rebalances if the workers or the rows have changed enough. It is cheap when they have not. */
   void watch() {
     Snapshot snapshot = look();
-    EligibleWorkers roster = detector.eligibleWithinGrace(snapshot.layout());
+    EligibleWorkers eligible = detector.eligibleWithinGrace(snapshot.layout());
     long started = nanos.getAsLong();
-    if (!roster.equals(lastRoster)) {
-      lastRoster = roster;
+    if (!eligible.equals(lastEligible)) {
+      lastEligible = eligible;
       nextLookAt = started + (snapshot.parts().isEmpty() ? 0 : PAUSE.toNanos());
     }
-    Situation situation =
-        new Situation(snapshot.parts(), roster, weights.anyAnnounced(), minTiles.getAsInt());
-    if (situation.equals(settled) || roster.hosts().isEmpty() || started - nextLookAt < 0) {
+    Inputs inputs =
+        new Inputs(snapshot.parts(), eligible, weights.anyAnnounced(), minTiles.getAsInt());
+    if (inputs.equals(settled) || eligible.hosts().isEmpty() || started - nextLookAt < 0) {
       return;
     }
-    if (snapshot.layout().workers().equals(roster.hosts().keySet())
+    if (snapshot.layout().workers().equals(eligible.hosts().keySet())
         && LayoutReservation.active(catalog).isPresent()) {
       return;
     }
-    settled = correct(snapshot, weigh(snapshot), situation) ? situation : null;
+    settled = correct(snapshot, weigh(snapshot), inputs) ? inputs : null;
     long ended = nanos.getAsLong();
     nextLookAt =
         ended + Math.clamp(REST_RATIO * (ended - started), PAUSE.toNanos(), LONGEST_REST.toNanos());
   }
 
-  private boolean correct(Snapshot snapshot, Sample rows, Situation situation) {
+  private boolean correct(Snapshot snapshot, Sample rows, Inputs inputs) {
     Layout layout = snapshot.layout();
-    EligibleWorkers roster = situation.roster;
-    CopyRate pace =
-        CopyRate.throttled(catalog, Math.max(2, roster.hosts().size() / WORKERS_PER_FETCHER));
-    return switch (LayoutDrift.of(layout, rows, roster.hosts(), minTiles.getAsInt())) {
+    EligibleWorkers eligible = inputs.eligible;
+    CopyRate rate =
+        CopyRate.throttled(catalog, Math.max(2, eligible.hosts().size() / WORKERS_PER_FETCHER));
+    return switch (LayoutDrift.of(layout, rows, eligible.hosts(), minTiles.getAsInt())) {
       case NONE -> true;
-      case WEIGHTS -> situation.loading || mover.move(layout.reweighed(rows), pace);
+      case WEIGHTS -> inputs.loading || mover.move(layout.reweighed(rows), rate);
       case PLACEMENT -> {
         // Mere imbalance can wait until a worker that is down has come back, or been given up.
-        boolean waits = !roster.whole() && layout.workers().equals(roster.hosts().keySet());
-        yield waits || place(layout, rows, Sample.NONE, roster, pace);
+        boolean waits = !eligible.whole() && layout.workers().equals(eligible.hosts().keySet());
+        yield waits || place(layout, rows, Sample.NONE, eligible, rate);
       }
     };
   }
@@ -108,16 +108,16 @@ final class Balancer {
   /** Makes room for rows that loads are about to write, if they would upset the layout. */
   void prepare(List<LoadAnnouncement> announcements) {
     Snapshot snapshot = look();
-    EligibleWorkers roster = detector.eligibleWithinGrace(snapshot.layout());
+    EligibleWorkers eligible = detector.eligibleWithinGrace(snapshot.layout());
     Sample stored = weigh(snapshot);
     announcements.forEach(load -> weights.announce(load.load(), load.rows()));
-    if (!roster.hosts().isEmpty()) {
+    if (!eligible.hosts().isEmpty()) {
       Sample incoming = Sample.merge(announcements.stream().map(LoadAnnouncement::rows).toList());
       Sample all = Sample.merge(List.of(stored, incoming));
       LayoutDrift drift =
-          LayoutDrift.of(snapshot.layout(), all, roster.hosts(), minTiles.getAsInt());
+          LayoutDrift.of(snapshot.layout(), all, eligible.hosts(), minTiles.getAsInt());
       if (drift == LayoutDrift.PLACEMENT) {
-        place(snapshot.layout(), stored, incoming, roster, CopyRate.UNLIMITED);
+        place(snapshot.layout(), stored, incoming, eligible, CopyRate.UNLIMITED);
       }
     }
     settled = null;
@@ -127,23 +127,24 @@ final class Balancer {
   boolean rebalance() {
     catalog.pin().close();
     Snapshot snapshot = look();
-    EligibleWorkers roster = detector.eligibleNow(snapshot.layout());
-    CopyRate pace = CopyRate.throttled(catalog, Math.max(2, roster.hosts().size() / 2));
-    return !roster.hosts().isEmpty()
-        && place(snapshot.layout(), weigh(snapshot), Sample.NONE, roster, pace);
+    EligibleWorkers eligible = detector.eligibleNow(snapshot.layout());
+    CopyRate rate = CopyRate.throttled(catalog, Math.max(2, eligible.hosts().size() / 2));
+    return !eligible.hosts().isEmpty()
+        && place(snapshot.layout(), weigh(snapshot), Sample.NONE, eligible, rate);
   }
 
   private boolean place(
-      Layout current, Sample stored, Sample incoming, EligibleWorkers roster, CopyRate pace) {
-    Layout target = Placement.plan(current, stored, incoming, roster.hosts(), minTiles.getAsInt());
+      Layout current, Sample stored, Sample incoming, EligibleWorkers eligible, CopyRate rate) {
+    Layout target =
+        Placement.plan(current, stored, incoming, eligible.hosts(), minTiles.getAsInt());
     long started = nanos.getAsLong();
-    boolean done = target.equals(current) || mover.move(target, pace);
+    boolean done = target.equals(current) || mover.move(target, rate);
     LOG.info(
         "{} {} tiles of weight {} on {} workers in {} ms",
         done ? "placed" : "partly placed",
         target.tiles().size(),
         Math.round(target.weight()),
-        roster.hosts().size(),
+        eligible.hosts().size(),
         Duration.ofNanos(nanos.getAsLong() - started).toMillis());
     return done;
   }
@@ -157,6 +158,6 @@ final class Balancer {
   }
 
   private Sample weigh(Snapshot snapshot) {
-    return weights.weigh(snapshot, fleet.reports());
+    return weights.weigh(snapshot, fanOut.reports());
   }
 }

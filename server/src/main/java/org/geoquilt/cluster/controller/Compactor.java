@@ -37,16 +37,16 @@ final class Compactor {
   private static final long NOTABLE_ROWS = 1_000_000;
   private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
 
-  private record Seen(List<Part> parts, long since, long nextTryAt) {}
+  private record TableState(List<Part> parts, long since, long nextTryAt) {}
 
   private final Catalog catalog;
-  private final WorkerFanOut fleet;
+  private final WorkerFanOut fanOut;
   private final LongSupplier nanos;
-  private final Map<Long, Seen> tables = new HashMap<>();
+  private final Map<Long, TableState> tables = new HashMap<>();
 
-  Compactor(Catalog catalog, WorkerFanOut fleet, LongSupplier nanos) {
+  Compactor(Catalog catalog, WorkerFanOut fanOut, LongSupplier nanos) {
     this.catalog = catalog;
-    this.fleet = fleet;
+    this.fanOut = fanOut;
     this.nanos = nanos;
   }
 
@@ -57,7 +57,7 @@ final class Compactor {
     int workers = Math.max(1, catalog.members().workers().size());
     for (Table table : snapshot.tables()) {
       long now = nanos.getAsLong();
-      Seen seen = tables.compute(table.id(), (_, before) -> seen(table, before, now));
+      TableState seen = tables.compute(table.id(), (_, before) -> seen(table, before, now));
       Optional<Compaction> needed =
           Compaction.choose(table, Duration.ofNanos(now - seen.since), workers);
       if (needed.isPresent()
@@ -67,15 +67,15 @@ final class Compactor {
           && !compact(needed.get())) {
         long failedAt = nanos.getAsLong();
         long rest = Math.max(LEAST_REST.toNanos(), REST_RATIO * (failedAt - now));
-        tables.put(table.id(), new Seen(seen.parts, seen.since, failedAt + rest));
+        tables.put(table.id(), new TableState(seen.parts, seen.since, failedAt + rest));
       }
     }
   }
 
-  private static Seen seen(Table table, Seen before, long now) {
+  private static TableState seen(Table table, TableState before, long now) {
     return before != null && before.parts.equals(table.parts())
         ? before
-        : new Seen(table.parts(), now, before == null ? now : before.nextTryAt);
+        : new TableState(table.parts(), now, before == null ? now : before.nextTryAt);
   }
 
   private boolean compact(Compaction compaction) {
@@ -87,8 +87,8 @@ final class Compactor {
         Map<String, List<Replicas.Copy>> copies =
             RepairPlan.copies(before.layout(), List.of(merged), reports);
         if (!copies.isEmpty()) {
-          fleet.copy(copies, CopyRate.UNLIMITED);
-          reports = fleet.reports();
+          fanOut.copy(copies, CopyRate.UNLIMITED);
+          reports = fanOut.reports();
         }
         Snapshot after = commit(write, compaction, merged, reports);
         if (after.parts().contains(merged)) {
@@ -109,12 +109,12 @@ final class Compactor {
   private ReplicaReports merge(Compaction compaction, Part merged, Layout layout) {
     Map<String, KeyRanges> assigned = layout.rangesByWorker();
     Map<String, Replicas.Merge> merges = new TreeMap<>();
-    for (String worker : fleet.reports().inventories().keySet()) {
+    for (String worker : fanOut.reports().inventories().keySet()) {
       KeyRanges ranges =
           assigned.getOrDefault(worker, KeyRanges.NONE).intersection(merged.footprint());
       merges.put(worker, new Replicas.Merge(compaction.sources(), merged.id(), ranges));
     }
-    return fleet.merge(merges);
+    return fanOut.merge(merges);
   }
 
   private Snapshot commit(Lease write, Compaction compaction, Part merged, ReplicaReports reports) {
@@ -122,12 +122,12 @@ final class Compactor {
     return catalog.update(
         write,
         base -> {
-          List<Member> witnesses = reports.witnesses(catalog.members().workers());
+          List<Member> reporters = reports.reporters(catalog.members().workers());
           return compaction
               .applied(base, merged)
               .filter(_ -> !catalog.isFrozen(compaction.table()))
-              .filter(_ -> Cutover.admits(base.layout(), merged, reports.of(witnesses)))
-              .map(next -> new CatalogChange(next, witnesses))
+              .filter(_ -> Cutover.admits(base.layout(), merged, reports.of(reporters)))
+              .map(next -> new CatalogChange(next, reporters))
               .orElseGet(() -> new CatalogChange(base));
         });
   }

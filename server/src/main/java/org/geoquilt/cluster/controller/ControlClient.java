@@ -46,13 +46,13 @@ public final class ControlClient implements LoadPreparation {
   private final Catalog catalog;
   private final RpcClient client;
   private final PeerRoutes routes;
-  private final WorkerFanOut fleet;
+  private final WorkerFanOut fanOut;
 
   public ControlClient(Catalog catalog, RpcClient client) {
     this.catalog = catalog;
     this.client = client;
     routes = new PeerRoutes(client, catalog.members()::workersUp);
-    fleet = new WorkerFanOut(catalog.members(), new RemoteReplicas(routes));
+    fanOut = new WorkerFanOut(catalog.members(), new RemoteReplicas(routes));
   }
 
   /**
@@ -241,6 +241,6 @@ public final class ControlClient implements LoadPreparation {
 
   /** What the workers hold now. Take it after the snapshot that it is to be compared with. */
   public ReplicaReports replicaReports() {
-    return fleet.reports();
+    return fanOut.reports();
   }
 }

@@ -65,13 +65,13 @@ public final class Controller implements AutoCloseable {
   private record Request(
       Optional<LoadAnnouncement> announcement, CompletableFuture<Progress> outcome) {}
 
-  private interface Chore {
+  private interface Job {
     void run() throws InterruptedException;
   }
 
   private final String name;
   private final Catalog catalog;
-  private final WorkerFanOut fleet;
+  private final WorkerFanOut fanOut;
   private final FailureDetector detector;
   private final BiFunction<String, WeightSurvey.Request, Sample> surveys;
   private final ControlSettings settings;
@@ -86,9 +86,9 @@ public final class Controller implements AutoCloseable {
     this.name = name;
     this.catalog = catalog;
     this.settings = settings;
-    fleet = new WorkerFanOut(catalog.members(), new RemoteReplicas(routes));
+    fanOut = new WorkerFanOut(catalog.members(), new RemoteReplicas(routes));
     detector =
-        new FailureDetector(catalog.members(), fleet, settings.gracePeriod(), System::nanoTime);
+        new FailureDetector(catalog.members(), fanOut, settings.gracePeriod(), System::nanoTime);
     surveys =
         (worker, request) ->
             routes.call(worker, WeightSurvey.METHOD, request, WorkerFanOut.WORK_LIMIT);
@@ -100,10 +100,10 @@ public final class Controller implements AutoCloseable {
     Controller controller = new Controller(name, catalog, routes, settings);
     server.serve(PREPARE, load -> await(controller.submit(Optional.of(load)), PREPARE_WAIT));
     server.serve(REBALANCE, controller::rebalance);
-    Compactor compactor = new Compactor(catalog, controller.fleet, System::nanoTime);
+    Compactor compactor = new Compactor(catalog, controller.fanOut, System::nanoTime);
     controller.repeat("controller", controller::campaign);
     Repairer repairer =
-        new Repairer(catalog, controller.fleet, controller::inBackground, System::nanoTime);
+        new Repairer(catalog, controller.fanOut, controller::inBackground, System::nanoTime);
     controller.repeat("repairer", () -> controller.ifLeading(repairer::step));
     controller.repeat("compactor", () -> controller.ifLeading(compactor::step));
     return controller;
@@ -119,22 +119,22 @@ public final class Controller implements AutoCloseable {
     return leading;
   }
 
-  private void repeat(String threadName, Chore chore) {
+  private void repeat(String threadName, Job job) {
     Runnable loop =
         () -> {
           while (!closed) {
             attempt(() -> Thread.sleep(TICK));
-            attempt(chore);
+            attempt(job);
           }
         };
     threads.add(Thread.ofPlatform().daemon().name(threadName).start(loop));
   }
 
   /** Whatever fails is looked at afresh on the next turn. */
-  private void attempt(Chore chore) {
+  private void attempt(Job job) {
     try {
       if (!closed) {
-        chore.run();
+        job.run();
       }
     } catch (SqlException e) {
       LOG.warn("the controller will try again: {}", e.getMessage());
@@ -165,14 +165,14 @@ public final class Controller implements AutoCloseable {
   private void lead(Lease lease) {
     LOG.info("{} is the controller", name);
     try (Lease term = lease) {
-      fleet.forgetSilence();
+      fanOut.forgetSilence();
       detector.poll();
       leading = true;
       Reconciler reconciler =
           new Reconciler(
               catalog,
               term,
-              fleet,
+              fanOut,
               surveys,
               detector,
               settings.minTiles(),

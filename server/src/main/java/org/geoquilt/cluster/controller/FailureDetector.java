@@ -22,15 +22,15 @@ final class FailureDetector {
   private static final int WORKERS_PER_SICK_ONE = 3;
 
   private final Members members;
-  private final WorkerFanOut fleet;
-  private final Duration patience;
+  private final WorkerFanOut fanOut;
+  private final Duration gracePeriod;
   private final LongSupplier nanos;
   private final Map<String, Long> absentSince = new HashMap<>();
 
-  FailureDetector(Members members, WorkerFanOut fleet, Duration patience, LongSupplier nanos) {
+  FailureDetector(Members members, WorkerFanOut fanOut, Duration gracePeriod, LongSupplier nanos) {
     this.members = members;
-    this.fleet = fleet;
-    this.patience = patience;
+    this.fanOut = fanOut;
+    this.gracePeriod = gracePeriod;
     this.nanos = nanos;
   }
 
@@ -39,7 +39,7 @@ final class FailureDetector {
     long now = nanos.getAsLong();
     List<Member> workers =
         members.workers().stream()
-            .map(worker -> fleet.isPresent(worker) ? worker : worker.asDown())
+            .map(worker -> fanOut.isPresent(worker) ? worker : worker.asDown())
             .toList();
     for (Member worker : workers) {
       if (worker.up()) {
@@ -57,7 +57,7 @@ final class FailureDetector {
     long now = nanos.getAsLong();
     Set<String> awaited =
         absentSince.keySet().stream()
-            .filter(worker -> now - absentSince.get(worker) < patience.toNanos())
+            .filter(worker -> now - absentSince.get(worker) < gracePeriod.toNanos())
             .collect(Collectors.toSet());
     return EligibleWorkers.of(workers, layout.workers(), Sets.union(awaited, spared(workers)));
   }
@@ -65,7 +65,7 @@ final class FailureDetector {
   /** Of the workers that answer now. */
   EligibleWorkers eligibleNow(Layout layout) {
     members.invalidate();
-    fleet.retrySilent();
+    fanOut.retrySilent();
     List<Member> workers = poll();
     return EligibleWorkers.of(workers, layout.workers(), spared(workers));
   }

@@ -19,16 +19,16 @@ import org.geoquilt.tiling.sampling.Sample;
 final class Reconciler {
   private final Catalog catalog;
   private final Lease term;
-  private final WorkerFanOut fleet;
+  private final WorkerFanOut fanOut;
   private final TileMover mover;
   private final Balancer balancer;
-  private final PollInterval routine;
+  private final PollInterval pollInterval;
   private final BackgroundJobs discarding;
 
   Reconciler(
       Catalog catalog,
       Lease term,
-      WorkerFanOut fleet,
+      WorkerFanOut fanOut,
       BiFunction<String, WeightSurvey.Request, Sample> surveys,
       FailureDetector detector,
       IntSupplier minTiles,
@@ -36,18 +36,18 @@ final class Reconciler {
       LongSupplier nanos) {
     this.catalog = catalog;
     this.term = term;
-    this.fleet = fleet;
-    routine = new PollInterval(nanos);
+    this.fanOut = fanOut;
+    pollInterval = new PollInterval(nanos);
     discarding = new BackgroundJobs(background);
-    mover = new TileMover(catalog, term, fleet);
+    mover = new TileMover(catalog, term, fanOut);
     balancer =
         new Balancer(
-            catalog, fleet, mover, new TileWeights(fleet, surveys), detector, minTiles, nanos);
+            catalog, fanOut, mover, new TileWeights(fanOut, surveys), detector, minTiles, nanos);
   }
 
   /** Does whatever is due. */
   void step() {
-    if (routine.isDue(catalog.members().workers().size())) {
+    if (pollInterval.isDue(catalog.members().workers().size())) {
       CutoverPriority.release(catalog);
       collectGarbage();
     }
@@ -67,12 +67,13 @@ final class Reconciler {
   }
 
   private void collectGarbage() {
-    ReplicaReports reports = fleet.reports();
+    ReplicaReports reports = fanOut.reports();
     Retention retention = catalog.retention();
     // If the term outlasted that read, any successor moves at a later version, which voids this.
     if (term.isHeld()) {
       GarbageCollection.discards(retention, reports)
-          .forEach((worker, order) -> discarding.start(worker, () -> fleet.discard(worker, order)));
+          .forEach(
+              (worker, order) -> discarding.start(worker, () -> fanOut.discard(worker, order)));
       catalog.trim();
     }
   }

@@ -14,20 +14,20 @@ import org.geoquilt.metadata.Member;
  * adds copies, so it waits for no move, and one worker's long rebuild holds up no other worker.
  */
 final class Repairer {
-  private record News(long version, List<Member> workers) {}
+  private record Observation(long version, List<Member> workers) {}
 
   private final Catalog catalog;
-  private final WorkerFanOut fleet;
+  private final WorkerFanOut fanOut;
   private final BackgroundJobs fetching;
-  private final PollInterval routine;
+  private final PollInterval pollInterval;
 
-  private News handled = new News(0, List.of());
+  private Observation handled = new Observation(0, List.of());
 
-  Repairer(Catalog catalog, WorkerFanOut fleet, Executor background, LongSupplier nanos) {
+  Repairer(Catalog catalog, WorkerFanOut fanOut, Executor background, LongSupplier nanos) {
     this.catalog = catalog;
-    this.fleet = fleet;
+    this.fanOut = fanOut;
     fetching = new BackgroundJobs(background);
-    routine = new PollInterval(nanos);
+    pollInterval = new PollInterval(nanos);
   }
 
   /**
@@ -36,16 +36,16 @@ final class Repairer {
    */
   void step() {
     Snapshot snapshot = catalog.latest();
-    News news = new News(snapshot.version(), catalog.members().workers());
-    if (routine.isDue(news.workers.size()) || !news.workers.equals(handled.workers)) {
-      RepairPlan.copies(catalog.retention(), fleet.reports()).forEach(this::start);
-    } else if (news.version != handled.version) {
-      RepairPlan.copies(snapshot.layout(), snapshot.parts(), fleet.reports()).forEach(this::start);
+    Observation observed = new Observation(snapshot.version(), catalog.members().workers());
+    if (pollInterval.isDue(observed.workers.size()) || !observed.workers.equals(handled.workers)) {
+      RepairPlan.copies(catalog.retention(), fanOut.reports()).forEach(this::start);
+    } else if (observed.version != handled.version) {
+      RepairPlan.copies(snapshot.layout(), snapshot.parts(), fanOut.reports()).forEach(this::start);
     }
-    handled = news;
+    handled = observed;
   }
 
   private void start(String worker, List<Replicas.Copy> copies) {
-    fetching.start(worker, () -> fleet.copy(Map.of(worker, copies), CopyRate.UNLIMITED));
+    fetching.start(worker, () -> fanOut.copy(Map.of(worker, copies), CopyRate.UNLIMITED));
   }
 }

@@ -48,7 +48,7 @@ public record ReplicaReports(Map<String, Inventory> inventories) {
   }
 
   /** Those of the members that have not restarted since they answered. */
-  List<Member> witnesses(List<Member> members) {
+  List<Member> reporters(List<Member> members) {
     return members.stream()
         .filter(member -> inventories.containsKey(member.name()))
         .filter(member -> inventories.get(member.name()).incarnation() == member.incarnation())
@@ -56,9 +56,9 @@ public record ReplicaReports(Map<String, Inventory> inventories) {
   }
 
   /** Only their answers. */
-  ReplicaReports of(List<Member> witnesses) {
+  ReplicaReports of(List<Member> reporters) {
     Map<String, Inventory> kept = new HashMap<>();
-    witnesses.forEach(member -> kept.put(member.name(), inventories.get(member.name())));
+    reporters.forEach(member -> kept.put(member.name(), inventories.get(member.name())));
     return new ReplicaReports(kept);
   }
 }

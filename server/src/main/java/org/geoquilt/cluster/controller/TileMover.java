@@ -19,28 +19,28 @@ final class TileMover {
 
   private final Catalog catalog;
   private final Lease term;
-  private final WorkerFanOut fleet;
+  private final WorkerFanOut fanOut;
 
-  TileMover(Catalog catalog, Lease term, WorkerFanOut fleet) {
+  TileMover(Catalog catalog, Lease term, WorkerFanOut fanOut) {
     this.catalog = catalog;
     this.term = term;
-    this.fleet = fleet;
+    this.fanOut = fanOut;
   }
 
   /**
    * Moves every tile that can be moved safely, and says whether that was all of them.
    *
-   * @param pace of the bulk; what is loaded meanwhile is fetched at full speed
+   * @param rate of the bulk; what is loaded meanwhile is fetched at full speed
    */
-  boolean move(Layout target, CopyRate pace) {
+  boolean move(Layout target, CopyRate rate) {
     // A new version puts every earlier discard, of any controller, behind the censuses that follow.
     Snapshot start =
         catalog.update(
             term,
             base ->
                 new CatalogChange(new Snapshot(base.version() + 1, base.tables(), base.layout())));
-    Snapshot flipped = start;
-    fill(target, start, pace);
+    Snapshot committed = start;
+    fill(target, start, rate);
     boolean overtaken = true;
     try {
       for (int round = 0; round < ROUNDS && overtaken; round++) {
@@ -49,32 +49,32 @@ final class TileMover {
         }
         Snapshot copied = catalog.latest();
         ReplicaReports reports = fill(target, copied, CopyRate.UNLIMITED);
-        flipped = catalog.update(term, base -> flip(base, target, reports));
+        committed = catalog.update(term, base -> cutOver(base, target, reports));
         overtaken =
-            !flipped.layout().equals(target) && !copied.parts().containsAll(flipped.parts());
+            !committed.layout().equals(target) && !copied.parts().containsAll(committed.parts());
       }
     } finally {
       CutoverPriority.release(catalog);
     }
-    return flipped.layout().equals(target);
+    return committed.layout().equals(target);
   }
 
   /**
    * Has the workers fetch what a layout gives them of a snapshot, and returns what they then hold.
    */
-  ReplicaReports fill(Layout layout, Snapshot snapshot, CopyRate pace) {
-    ReplicaReports reports = fleet.reports(snapshot.version());
+  ReplicaReports fill(Layout layout, Snapshot snapshot, CopyRate rate) {
+    ReplicaReports reports = fanOut.reports(snapshot.version());
     Map<String, List<Replicas.Copy>> copies = RepairPlan.copies(layout, snapshot.parts(), reports);
     if (copies.isEmpty()) {
       return reports;
     }
-    fleet.copy(copies, pace);
-    return fleet.reports(snapshot.version());
+    fanOut.copy(copies, rate);
+    return fanOut.reports(snapshot.version());
   }
 
-  private CatalogChange flip(Snapshot base, Layout target, ReplicaReports reports) {
-    List<Member> witnesses = reports.witnesses(catalog.members().workers());
-    Layout safe = Cutover.towards(base.layout(), target, base.parts(), reports.of(witnesses));
-    return new CatalogChange(base.withLayout(safe), witnesses);
+  private CatalogChange cutOver(Snapshot base, Layout target, ReplicaReports reports) {
+    List<Member> reporters = reports.reporters(catalog.members().workers());
+    Layout safe = Cutover.towards(base.layout(), target, base.parts(), reports.of(reporters));
+    return new CatalogChange(base.withLayout(safe), reporters);
   }
 }

@@ -31,14 +31,14 @@ final class TileWeights {
 
   private static final int MOST_DETAIL = 4;
 
-  private final WorkerFanOut fleet;
+  private final WorkerFanOut fanOut;
   private final BiFunction<String, WeightSurvey.Request, Sample> surveys;
   private final Map<Long, Sample> announced = new HashMap<>();
   private List<Part> surveyedParts = List.of();
   private Sample surveyed = Sample.NONE;
 
-  TileWeights(WorkerFanOut fleet, BiFunction<String, WeightSurvey.Request, Sample> surveys) {
-    this.fleet = fleet;
+  TileWeights(WorkerFanOut fanOut, BiFunction<String, WeightSurvey.Request, Sample> surveys) {
+    this.fanOut = fanOut;
     this.surveys = surveys;
   }
 
@@ -86,7 +86,7 @@ final class TileWeights {
       Map<String, KeyRanges> shares =
           ReplicaSelector.divide(snapshot.layout(), left, usable, lacking).shares();
       Map<String, Sample> answers =
-          fleet.each(
+          fanOut.each(
               shares.keySet(),
               SURVEY_LIMIT,
               worker ->

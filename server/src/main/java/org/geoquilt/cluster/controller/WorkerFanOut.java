@@ -36,8 +36,8 @@ class WorkerFanOut {
   /** A worker that is up but did not answer gets this long in the next few censuses. */
   private static final Duration DOUBTFUL_LIMIT = Duration.ofMillis(400);
 
-  private static final int DOUBTFUL_CENSUSES = 10;
-  private static final Duration GLANCE = Duration.ofMillis(200);
+  private static final int DOUBTFUL_POLLS = 10;
+  private static final Duration POLL_PAUSE = Duration.ofMillis(200);
   private static final Logger LOG = LoggerFactory.getLogger(WorkerFanOut.class);
 
   private final Members members;
@@ -69,7 +69,7 @@ class WorkerFanOut {
     up.get(true).forEach(worker -> silent.computeIfPresent(worker, (_, left) -> left - 1));
     up.get(false).stream()
         .filter(worker -> !answers.containsKey(worker))
-        .forEach(worker -> silent.put(worker, DOUBTFUL_CENSUSES));
+        .forEach(worker -> silent.put(worker, DOUBTFUL_POLLS));
     silent.keySet().removeAll(answers.keySet());
     return new ReplicaReports(answers);
   }
@@ -93,20 +93,20 @@ class WorkerFanOut {
   }
 
   /** Only so many workers make their copies at once. A sick one would only keep its peers busy. */
-  void copy(Map<String, List<Replicas.Copy>> copies, CopyRate pace) {
-    Semaphore turns = new Semaphore(pace.workers());
+  void copy(Map<String, List<Replicas.Copy>> copies, CopyRate rate) {
+    Semaphore permits = new Semaphore(rate.workers());
     each(
         copies.keySet().stream()
             .filter(worker -> members.named(worker).flatMap(Member::sickness).isEmpty())
             .toList(),
         WORK_LIMIT,
         worker -> {
-          turns.acquireUninterruptibly();
+          permits.acquireUninterruptibly();
           try {
-            replicas.copy(worker, copies.get(worker), pace.bytesPerSecond());
+            replicas.copy(worker, copies.get(worker), rate.bytesPerSecond());
             return worker;
           } finally {
-            turns.release();
+            permits.release();
           }
         });
   }
@@ -155,7 +155,7 @@ class WorkerFanOut {
   private static boolean allDone(Collection<? extends Future<?>> calls) {
     for (Future<?> call : calls) {
       try {
-        call.get(GLANCE.toNanos(), TimeUnit.NANOSECONDS);
+        call.get(POLL_PAUSE.toNanos(), TimeUnit.NANOSECONDS);
       } catch (ExecutionException | CancellationException _) {
         // It is done, and its outcome is read with the others.
       } catch (TimeoutException _) {

@@ -10,7 +10,7 @@ import java.util.function.BooleanSupplier;
  */
 final class Backpressure {
   /** An attempt that was let through loses that right when its worker is this quiet. */
-  private static final Duration PATIENCE = Duration.ofSeconds(1);
+  private static final Duration QUIET_LIMIT = Duration.ofSeconds(1);
 
   private final long limitBytes;
   private long heldBytes;
@@ -35,13 +35,13 @@ final class Backpressure {
   synchronized void awaitRoom(Object attempt, BooleanSupplier cancelled)
       throws InterruptedException {
     while (heldBytes > limitBytes && !letThrough(attempt) && !cancelled.getAsBoolean()) {
-      wait(PATIENCE.toMillis());
+      wait(QUIET_LIMIT.toMillis());
     }
   }
 
   private boolean letThrough(Object attempt) {
     long now = System.nanoTime();
-    boolean vacant = favoured == null || now - favouredLastSeen > PATIENCE.toNanos();
+    boolean vacant = favoured == null || now - favouredLastSeen > QUIET_LIMIT.toNanos();
     if (attempt.equals(favoured) || (vacant && readerWaits)) {
       favoured = attempt;
       favouredLastSeen = now;

@@ -37,13 +37,13 @@ final class Dispatch implements BatchSource {
 
   private static final Duration PAUSE = Duration.ofMillis(250);
 
-  private static final long SPOOL_AHEAD_BYTES = 1L << 30;
+  private static final long BUFFER_AHEAD_BYTES = 1L << 30;
 
   private final QueryScope scope;
   private final Dispatcher dispatcher;
-  private final TaskTemplate work;
+  private final TaskTemplate template;
   private final KeyRouting routing;
-  private final Backpressure backpressure = new Backpressure(SPOOL_AHEAD_BYTES);
+  private final Backpressure backpressure = new Backpressure(BUFFER_AHEAD_BYTES);
   private final Set<TaskAttempt> running = ConcurrentHashMap.newKeySet();
   private final BlockingQueue<TaskAttempt> ended = new LinkedBlockingQueue<>();
   private final Queue<AttemptBuffer> accepted = new ArrayDeque<>();
@@ -60,11 +60,11 @@ final class Dispatch implements BatchSource {
    */
   private SqlException taskFailure;
 
-  Dispatch(QueryScope scope, TaskTemplate work) {
+  Dispatch(QueryScope scope, TaskTemplate template) {
     this.scope = scope;
     this.dispatcher = scope.dispatcher();
-    this.work = work;
-    this.routing = scope.newRouting(work.narrow());
+    this.template = template;
+    this.routing = scope.newRouting(template.narrow());
   }
 
   /** Sends the keys to their replicas. */
@@ -207,7 +207,7 @@ final class Dispatch implements BatchSource {
       throw taskFailure;
     }
     if (chancesLeft-- == 0) {
-      throw routing.unavailable(division.stranded().getFirst(), scope.tableNames(work));
+      throw routing.unavailable(division.stranded().getFirst(), scope.tableNames(template));
     }
     scope.await(
         () -> {
@@ -220,15 +220,15 @@ final class Dispatch implements BatchSource {
   private void hedgeStragglers() {
     ClusterHealth health = dispatcher.peers().health();
     boolean healthyAreDone = running.stream().noneMatch(other -> health.isHealthy(other.worker));
-    HedgingPolicy stragglers = new HedgingPolicy(health, healthyAreDone, slowestAcceptedNanos);
+    HedgingPolicy policy = new HedgingPolicy(health, healthyAreDone, slowestAcceptedNanos);
     int awaited = workersOf(running).size();
     List<TaskAttempt> stuck =
         running.stream()
-            .filter(each -> stragglers.isStuck(each.quietNanos(), awaited, completed))
+            .filter(each -> policy.isStuck(each.quietNanos(), awaited, completed))
             .toList();
     for (TaskAttempt attempt : List.copyOf(running)) {
       dispatcher.peers().watch(attempt.worker);
-      if (stragglers.includes(attempt.worker, attempt.elapsedNanos())) {
+      if (policy.includes(attempt.worker, attempt.elapsedNanos())) {
         hedge(attempt, health.betterThan(attempt.worker));
       } else if (stuck.contains(attempt)) {
         // Without all of them, or two that share a tile would each count on the other.
@@ -236,15 +236,13 @@ final class Dispatch implements BatchSource {
       }
     }
     stealTail(health);
-    tryOtherLastResorts(stragglers);
+    tryOtherLastResorts(policy);
   }
 
   /** Where no replica is usable, one with a full disk may yet answer for one that hangs. */
-  private void tryOtherLastResorts(HedgingPolicy stragglers) {
+  private void tryOtherLastResorts(HedgingPolicy policy) {
     List<TaskAttempt> overdue =
-        running.stream()
-            .filter(each -> stragglers.isOverdue(each.worker, each.quietNanos()))
-            .toList();
+        running.stream().filter(each -> policy.isOverdue(each.worker, each.quietNanos())).toList();
     overdue.forEach(each -> hedge(each, routing.everyReplica().without(workersOf(overdue))));
   }
 
@@ -289,7 +287,7 @@ final class Dispatch implements BatchSource {
 
   private TaskAttempt launch(String worker, KeyRanges ranges) {
     TaskAttempt attempt = new TaskAttempt(scope, backpressure, worker, ranges);
-    attempt.start(scope.task(work, ranges), ended::add);
+    attempt.start(scope.task(template, ranges), ended::add);
     running.add(attempt);
     scope.meter().addTask();
     scope.throwIfCancelled();

@@ -15,7 +15,7 @@ public record Dispatcher(
     PeerMonitor peers,
     ShuffleFiles shuffleFiles) {
   public Dispatcher(
-      String node, RpcClient rpc, ClusterDirectory directory, Supplier<WorkerLoad> ownPressure) {
-    this(node, rpc, directory, new PeerMonitor(rpc, directory, ownPressure), new ShuffleFiles());
+      String node, RpcClient rpc, ClusterDirectory directory, Supplier<WorkerLoad> ownLoad) {
+    this(node, rpc, directory, new PeerMonitor(rpc, directory, ownLoad), new ShuffleFiles());
   }
 }

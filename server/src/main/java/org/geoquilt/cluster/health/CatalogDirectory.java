@@ -32,13 +32,13 @@ public final class CatalogDirectory implements ClusterDirectory {
   private static final long LAYOUT_LIFETIME_NANOS = Duration.ofSeconds(5).toNanos();
 
   /** A value that is read in the background, one read at a time. */
-  private static final class Reading<T> {
+  private static final class RefreshedValue<T> {
     private final Supplier<T> read;
     private volatile T value;
     private volatile long begun = System.nanoTime();
     private CompletableFuture<Void> current = CompletableFuture.completedFuture(null);
 
-    Reading(T initial, Supplier<T> read) {
+    RefreshedValue(T initial, Supplier<T> read) {
       this.value = initial;
       this.read = read;
     }
@@ -65,8 +65,8 @@ public final class CatalogDirectory implements ClusterDirectory {
   }
 
   private final Catalog catalog;
-  private final Reading<Layout> layout;
-  private final Reading<List<Member>> members;
+  private final RefreshedValue<Layout> layout;
+  private final RefreshedValue<List<Member>> members;
   private final boolean readsMembers;
 
   public static ClusterDirectory forGateway(Catalog catalog) {
@@ -84,8 +84,8 @@ public final class CatalogDirectory implements ClusterDirectory {
   private CatalogDirectory(Catalog catalog, boolean readsMembers) {
     this.catalog = catalog;
     this.readsMembers = readsMembers;
-    layout = new Reading<>(Layout.UNPLACED, catalog::refreshLayout);
-    members = new Reading<>(List.of(), catalog.members()::all);
+    layout = new RefreshedValue<>(Layout.UNPLACED, catalog::refreshLayout);
+    members = new RefreshedValue<>(List.of(), catalog.members()::all);
   }
 
   @Override
@@ -103,7 +103,8 @@ public final class CatalogDirectory implements ClusterDirectory {
 
   @Override
   public Layout layoutAt(long version) {
-    return new Reading<>(layout.value, () -> catalog.layoutAt(version)).within(PINNED_LAYOUT_WAIT);
+    return new RefreshedValue<>(layout.value, () -> catalog.layoutAt(version))
+        .within(PINNED_LAYOUT_WAIT);
   }
 
   @Override

@@ -32,21 +32,21 @@ public record ClusterHealth(Set<String> usable, Map<String, Double> speeds, Set<
 
   /** From the pressure on some of the usable workers, and what to assume of the others. */
   public static ClusterHealth of(
-      Set<String> usable, Map<String, WorkerLoad> pressures, WorkerLoad assumed) {
-    int others = usable.size() - pressures.size();
+      Set<String> usable, Map<String, WorkerLoad> loads, WorkerLoad assumed) {
+    int others = usable.size() - loads.size();
     WorkerLoad median =
-        others > pressures.size()
+        others > loads.size()
             ? assumed
             : WorkerLoad.median(
                 Stream.concat(
-                        pressures.values().stream(), Collections.nCopies(others, assumed).stream())
+                        loads.values().stream(), Collections.nCopies(others, assumed).stream())
                     .toList());
     double slack = Math.clamp(usable.size() / 2.0, LEAST_SLACK, MOST_SLACK);
     Map<String, Double> speeds = new HashMap<>();
     Set<String> lagging = new HashSet<>();
-    pressures.forEach(
-        (worker, pressure) -> {
-          double overMedian = pressure.over(median, slack);
+    loads.forEach(
+        (worker, load) -> {
+          double overMedian = load.over(median, slack);
           if (overMedian > TOLERANCE) {
             speeds.put(worker, TOLERANCE / overMedian);
           }

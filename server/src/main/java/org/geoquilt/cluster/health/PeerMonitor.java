@@ -21,15 +21,15 @@ import org.geoquilt.rpc.RpcException;
  * that this node deals with, not with the cluster. Thread-safe.
  */
 public final class PeerMonitor {
-  private static final long OUTLOOK_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long HEALTH_LIFETIME_NANOS = Duration.ofMillis(100).toNanos();
 
-  private record Dated(ClusterHealth health, long made) {}
+  private record CachedHealth(ClusterHealth health, long made) {}
 
   private final RpcClient rpc;
   private final ClusterDirectory directory;
   private final Supplier<WorkerLoad> assumed;
   private final Map<String, PeerState> peers = new ConcurrentHashMap<>();
-  private volatile Dated latest;
+  private volatile CachedHealth latest;
 
   /** The last parameter gives the pressure to assume for a worker of which there is no news. */
   public PeerMonitor(RpcClient rpc, ClusterDirectory directory, Supplier<WorkerLoad> assumed) {
@@ -38,15 +38,15 @@ public final class PeerMonitor {
     this.directory = directory;
   }
 
-  public void heardFrom(String worker, WorkerLoad pressure) {
-    outdateIf(peer(worker).endedTask(pressure, System.nanoTime()));
+  public void heardFrom(String worker, WorkerLoad load) {
+    invalidateIf(peer(worker).endedTask(load, System.nanoTime()));
   }
 
   public void couldNotReach(String worker) {
-    outdateIf(peer(worker).failed(System.nanoTime()));
+    invalidateIf(peer(worker).failed(System.nanoTime()));
   }
 
-  private void outdateIf(boolean changed) {
+  private void invalidateIf(boolean changed) {
     if (changed) {
       latest = null;
     }
@@ -64,7 +64,7 @@ public final class PeerMonitor {
     try {
       WorkerStatus status =
           rpc.call(worker, WorkerStatus.ASK, new EmptyMessage(), AdaptiveTimeout.MOST);
-      outdateIf(peer.answered(status.load(), System.nanoTime()));
+      invalidateIf(peer.answered(status.load(), System.nanoTime()));
     } catch (RpcException | SqlException _) {
       couldNotReach(worker);
     } finally {
@@ -73,27 +73,27 @@ public final class PeerMonitor {
   }
 
   public ClusterHealth health() {
-    Dated dated = latest;
+    CachedHealth cached = latest;
     long now = System.nanoTime();
-    if (dated == null || now - dated.made > OUTLOOK_NANOS) {
-      dated = new Dated(survey(directory.liveWorkers()), now);
-      latest = dated;
+    if (cached == null || now - cached.made > HEALTH_LIFETIME_NANOS) {
+      cached = new CachedHealth(assess(directory.liveWorkers()), now);
+      latest = cached;
     }
-    return dated.health;
+    return cached.health;
   }
 
-  private ClusterHealth survey(Set<String> live) {
+  private ClusterHealth assess(Set<String> live) {
     long now = System.nanoTime();
-    long patience =
+    long timeout =
         AdaptiveTimeout.nanos(peers.values().stream().flatMapToLong(peer -> peer.delay(now)));
     Set<String> suspects = new HashSet<>();
     Map<String, WorkerLoad> news = new HashMap<>();
     peers.forEach(
         (worker, peer) -> {
-          if (live.contains(worker) && peer.isSuspect(now, patience)) {
+          if (live.contains(worker) && peer.isSuspect(now, timeout)) {
             suspects.add(worker);
           } else if (live.contains(worker)) {
-            peer.load(now).ifPresent(pressure -> news.put(worker, pressure));
+            peer.load(now).ifPresent(load -> news.put(worker, load));
           }
         });
     Set<String> usable = suspects.isEmpty() ? live : Sets.difference(live, suspects);

@@ -71,8 +71,8 @@ final class PeerState {
   }
 
   /** It stays so until it is heard from, with a sound disk. */
-  synchronized boolean isSuspect(long now, long patienceNanos) {
-    suspect |= beingAsked && Math.min(now - askedAt, now - lastContact) > patienceNanos;
+  synchronized boolean isSuspect(long now, long timeoutNanos) {
+    suspect |= beingAsked && Math.min(now - askedAt, now - lastContact) > timeoutNanos;
     return suspect;
   }
 

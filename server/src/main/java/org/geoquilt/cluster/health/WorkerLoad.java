@@ -21,16 +21,14 @@ public record WorkerLoad(double queue, double slowness, boolean degraded) {
   }
 
   /** The median queue and the median slowness of some workers. */
-  static WorkerLoad median(Collection<WorkerLoad> pressures) {
-    return pressures.isEmpty()
+  static WorkerLoad median(Collection<WorkerLoad> loads) {
+    return loads.isEmpty()
         ? NONE
-        : new WorkerLoad(
-            median(pressures, WorkerLoad::queue), median(pressures, WorkerLoad::slowness));
+        : new WorkerLoad(median(loads, WorkerLoad::queue), median(loads, WorkerLoad::slowness));
   }
 
-  private static double median(
-      Collection<WorkerLoad> pressures, ToDoubleFunction<WorkerLoad> measure) {
-    return pressures.stream().mapToDouble(measure).sorted().toArray()[(pressures.size() - 1) / 2];
+  private static double median(Collection<WorkerLoad> loads, ToDoubleFunction<WorkerLoad> measure) {
+    return loads.stream().mapToDouble(measure).sorted().toArray()[(loads.size() - 1) / 2];
   }
 
   /**

@@ -9,10 +9,10 @@ import java.util.function.BooleanSupplier;
  * queries want the cores, and for all of it otherwise. For one thread.
  */
 final class BackgroundThrottle implements Runnable {
-  private static final long TURN_NANOS = Duration.ofMillis(25).toNanos();
+  private static final long SLICE_NANOS = Duration.ofMillis(25).toNanos();
 
   private final BooleanSupplier coresAreBusy;
-  private long turnStart = System.nanoTime();
+  private long sliceStart = System.nanoTime();
 
   BackgroundThrottle(BooleanSupplier coresAreBusy) {
     this.coresAreBusy = coresAreBusy;
@@ -20,11 +20,11 @@ final class BackgroundThrottle implements Runnable {
 
   @Override
   public void run() {
-    if (System.nanoTime() - turnStart >= TURN_NANOS) {
+    if (System.nanoTime() - sliceStart >= SLICE_NANOS) {
       if (coresAreBusy.getAsBoolean()) {
-        LockSupport.parkNanos(2 * TURN_NANOS);
+        LockSupport.parkNanos(2 * SLICE_NANOS);
       }
-      turnStart = System.nanoTime();
+      sliceStart = System.nanoTime();
     }
   }
 }

@@ -7,7 +7,7 @@ final class CpuSpeed {
   private static final double MEMORY_NANOS = (double) Duration.ofSeconds(2).toNanos();
 
   /** Counted as work at full speed, so one hiccup means little and an idle worker is forgiven. */
-  private static final double BENEFIT_OF_DOUBT_NANOS = (double) Duration.ofMillis(50).toNanos();
+  private static final double PRIOR_NANOS = (double) Duration.ofMillis(50).toNanos();
 
   private double recentWallNanos;
   private double recentCpuNanos;
@@ -15,7 +15,7 @@ final class CpuSpeed {
   private long updated = System.nanoTime();
 
   synchronized void record(long wallNanos, long cpuNanos, long now) {
-    fade(now);
+    decay(now);
     recentWallNanos += (double) wallNanos;
     recentCpuNanos += (double) cpuNanos;
     totalCpuNanos += cpuNanos;
@@ -23,15 +23,15 @@ final class CpuSpeed {
 
   /** See {@code WorkerLoad.slowness}. */
   synchronized double slowness(long now) {
-    fade(now);
-    return (recentWallNanos + BENEFIT_OF_DOUBT_NANOS) / (recentCpuNanos + BENEFIT_OF_DOUBT_NANOS);
+    decay(now);
+    return (recentWallNanos + PRIOR_NANOS) / (recentCpuNanos + PRIOR_NANOS);
   }
 
   synchronized long totalCpuNanos() {
     return totalCpuNanos;
   }
 
-  private void fade(long now) {
+  private void decay(long now) {
     double kept = Math.exp(-Math.max(0, now - updated) / MEMORY_NANOS);
     recentWallNanos *= kept;
     recentCpuNanos *= kept;

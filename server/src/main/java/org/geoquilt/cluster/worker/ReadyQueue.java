@@ -7,19 +7,19 @@ import java.util.function.Function;
 
 /** Tasks in the order of their standing, which must not change while they are here. */
 final class ReadyQueue<T> {
-  private final Function<T, TaskPriority> standing;
+  private final Function<T, TaskPriority> priority;
   private final Queue<T> small;
   private final Queue<T> others;
 
-  ReadyQueue(Function<T, TaskPriority> standing) {
-    this.standing = standing;
-    Comparator<T> oldestFirst = Comparator.comparingLong(task -> standing.apply(task).since());
+  ReadyQueue(Function<T, TaskPriority> priority) {
+    this.priority = priority;
+    Comparator<T> oldestFirst = Comparator.comparingLong(task -> priority.apply(task).since());
     small = new PriorityQueue<>(oldestFirst);
     others = new PriorityQueue<>(oldestFirst);
   }
 
   void add(T task) {
-    (standing.apply(task).small() ? small : others).add(task);
+    (priority.apply(task).small() ? small : others).add(task);
   }
 
   boolean remove(T task) {
@@ -37,7 +37,7 @@ final class ReadyQueue<T> {
   }
 
   private long firstRank(Queue<T> queue, long now) {
-    return queue.isEmpty() ? Long.MAX_VALUE : standing.apply(queue.element()).rank(now);
+    return queue.isEmpty() ? Long.MAX_VALUE : priority.apply(queue.element()).rank(now);
   }
 
   int size() {

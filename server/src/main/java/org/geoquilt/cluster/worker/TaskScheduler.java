@@ -40,12 +40,12 @@ final class TaskScheduler {
   private static final TaskPriority FIRST = new TaskPriority(Long.MIN_VALUE, false, Long.MAX_VALUE);
 
   private final int cores;
-  private final CpuSpeed speedometer = new CpuSpeed();
+  private final CpuSpeed cpuSpeed = new CpuSpeed();
   private final Executor threads;
 
   // Guarded by this. While a core is free, nothing is ready or outside.
-  private final ReadyQueue<TaskHandle> ready = new ReadyQueue<>(turn -> turn.priority);
-  private final ReadyQueue<TaskHandle> outside = new ReadyQueue<>(turn -> turn.priority);
+  private final ReadyQueue<TaskHandle> ready = new ReadyQueue<>(handle -> handle.priority);
+  private final ReadyQueue<TaskHandle> unadmitted = new ReadyQueue<>(handle -> handle.priority);
   private int running;
   private int tasks;
   private DiskHealth disk = DiskHealth.SOUND;
@@ -94,7 +94,7 @@ final class TaskScheduler {
           return false;
         }
         tasks++;
-        (urgent || hasRoom() ? ready : outside).add(this);
+        (urgent || hasRoom() ? ready : unadmitted).add(this);
         next = fillFreeCore();
       }
       wake(next);
@@ -147,7 +147,7 @@ final class TaskScheduler {
     /** Lets a cancelled task run next, so that it notices and frees what it holds. */
     void expedite() {
       synchronized (TaskScheduler.this) {
-        boolean queued = ready.remove(this) || outside.remove(this);
+        boolean queued = ready.remove(this) || unadmitted.remove(this);
         priority = FIRST;
         if (queued) {
           ready.add(this);
@@ -164,7 +164,7 @@ final class TaskScheduler {
     void account() {
       long now = System.nanoTime();
       long cpuNow = CPU_CLOCK.getCurrentThreadCpuTime();
-      speedometer.record(now - wallMark, cpuNow - cpuMark, now);
+      cpuSpeed.record(now - wallMark, cpuNow - cpuMark, now);
       cpuNanos += cpuNow - cpuMark;
       cpuMark = cpuNow;
       wallMark = now;
@@ -217,10 +217,12 @@ final class TaskScheduler {
   }
 
   WorkerLoad load() {
-    double slowness = speedometer.slowness(System.nanoTime());
+    double slowness = cpuSpeed.slowness(System.nanoTime());
     synchronized (this) {
       return new WorkerLoad(
-          (double) (running + ready.size() + outside.size()) / cores, slowness, disk.isDegraded());
+          (double) (running + ready.size() + unadmitted.size()) / cores,
+          slowness,
+          disk.isDegraded());
     }
   }
 
@@ -230,7 +232,7 @@ final class TaskScheduler {
 
   /** The CPU time of all tasks so far. */
   long cpuNanos() {
-    return speedometer.totalCpuNanos();
+    return cpuSpeed.totalCpuNanos();
   }
 
   private boolean hasRoom() {
@@ -239,8 +241,8 @@ final class TaskScheduler {
 
   private synchronized TaskHandle leaveCore() {
     running--;
-    if (outside.size() > 0 && hasRoom()) {
-      ready.add(outside.poll(System.nanoTime()));
+    if (unadmitted.size() > 0 && hasRoom()) {
+      ready.add(unadmitted.poll(System.nanoTime()));
     }
     return fillFreeCore();
   }
@@ -254,18 +256,18 @@ final class TaskScheduler {
 
   /** A thread that has finished one task starts the next, which saves waking another. */
   private void runWhileNew(TaskHandle first) {
-    TaskHandle turn = first;
-    while (turn != null && turn.body != null) {
-      turn = turn.run();
+    TaskHandle handle = first;
+    while (handle != null && handle.body != null) {
+      handle = handle.run();
     }
-    wake(turn);
+    wake(handle);
   }
 
-  private void wake(TaskHandle turn) {
-    if (turn != null && turn.body != null) {
-      begin(() -> runWhileNew(turn));
-    } else if (turn != null) {
-      turn.core.release();
+  private void wake(TaskHandle handle) {
+    if (handle != null && handle.body != null) {
+      begin(() -> runWhileNew(handle));
+    } else if (handle != null) {
+      handle.core.release();
     }
   }
 

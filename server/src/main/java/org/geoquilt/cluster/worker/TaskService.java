@@ -29,20 +29,20 @@ import org.geoquilt.storage.store.SegmentStore;
 /** A worker's service that runs tasks on the segments in its store. */
 public final class TaskService {
   /** One query's budget on this worker, and how many of its tasks are here. */
-  private record Tenant(MemoryBudget memory, int tasks) {}
+  private record QueryMemory(MemoryBudget memory, int tasks) {}
 
   /** The rows that a task reads, and the queue that it waits in and is accounted to. */
-  private record Stage(SegmentStore store, TaskScheduler scheduler) {}
+  private record Environment(SegmentStore store, TaskScheduler scheduler) {}
 
   /** In place of a query's id. */
-  private static final long REHEARSAL = -1;
+  private static final long WARM_UP = -1;
 
   private final Dispatcher dispatcher;
   private final SegmentStore store;
   private final MemoryBudget memory;
   private final TaskScheduler scheduler;
-  private final Map<Long, Tenant> tenants = new ConcurrentHashMap<>();
-  private volatile Stage rehearsal;
+  private final Map<Long, QueryMemory> queryMemory = new ConcurrentHashMap<>();
+  private volatile Environment warmUp;
 
   /** A service for the worker of this name, which runs as many tasks at once as it has cores. */
   public TaskService(
@@ -93,15 +93,15 @@ public final class TaskService {
    * discards its output. It must need no other worker. For one thread.
    */
   public void runWarmUpTask(SegmentStore rows, Snapshot snapshot, Plan plan, KeyRanges ranges) {
-    if (rehearsal == null || !rehearsal.store.equals(rows)) {
-      rehearsal = new Stage(rows, new TaskScheduler(1));
+    if (warmUp == null || !warmUp.store.equals(rows)) {
+      warmUp = new Environment(rows, new TaskScheduler(1));
     }
     Map<Long, byte[]> tables = new HashMap<>();
     snapshot
         .tables()
         .forEach(each -> tables.put(each.id(), RecordCodec.of(Table.class).encode(each)));
     byte[] encoded = RecordCodec.of(Plan.class).encode(plan);
-    Task task = new Task(REHEARSAL, 0, false, 0, snapshot.version(), tables, encoded, ranges);
+    Task task = new Task(WARM_UP, 0, false, 0, snapshot.version(), tables, encoded, ranges);
     try (OutgoingCall<Task, TaskReply> call =
         dispatcher.rpc().open(dispatcher.node(), Task.RUN, task)) {
       for (TaskReply reply = call.next(); reply != null; reply = call.next()) {
@@ -114,12 +114,18 @@ public final class TaskService {
   }
 
   private void queue(Task task, IncomingCall<Task, TaskReply> call) {
-    Stage stage = task.query() == REHEARSAL ? rehearsal : new Stage(store, scheduler);
-    TaskScheduler.TaskHandle turn = stage.scheduler.newHandle(task.queryAgeNanos(), task.narrow());
+    Environment environment = task.query() == WARM_UP ? warmUp : new Environment(store, scheduler);
+    TaskScheduler.TaskHandle handle =
+        environment.scheduler.newHandle(task.queryAgeNanos(), task.narrow());
     WorkerScope scope =
         new WorkerScope(
-            dispatcher, task, call::send, turn, stage.store.newRefs(), moveIn(task.query()));
-    if (!turn.submit(() -> run(task, turn, scope, call), task.depth() > 0 || task.narrow())) {
+            dispatcher,
+            task,
+            call::send,
+            handle,
+            environment.store.newRefs(),
+            acquireMemory(task.query()));
+    if (!handle.submit(() -> run(task, handle, scope, call), task.depth() > 0 || task.narrow())) {
       scope.close();
       finish(task, scope, call, List.of(), new TaskReply.Unable("it has too many tasks"));
       return;
@@ -127,18 +133,18 @@ public final class TaskService {
     call.onCancel(
         () -> {
           scope.cancel(new SqlException(SqlState.QUERY_CANCELED, "the task was cancelled"));
-          turn.expedite();
+          handle.expedite();
         });
   }
 
   private void run(
       Task task,
-      TaskScheduler.TaskHandle turn,
+      TaskScheduler.TaskHandle handle,
       WorkerScope scope,
       IncomingCall<Task, TaskReply> call) {
     TaskRunner run = new TaskRunner(scope);
     TaskReply.Outcome outcome = run.run(task.plan());
-    turn.account();
+    handle.account();
     SqlState failure = outcome instanceof TaskReply.Failed failed ? failed.state() : null;
     if (failure == SqlState.DISK_FULL) {
       // They can be computed again, and those of this query would keep the room for minutes.
@@ -155,24 +161,23 @@ public final class TaskService {
       IncomingCall<Task, TaskReply> call,
       List<byte[]> batches,
       TaskReply.Outcome outcome) {
-    moveOut(task.query());
+    releaseMemory(task.query());
     TaskReply.Ending ending = new TaskReply.Ending(outcome, scheduler.load());
     call.finish(new TaskReply(batches, scope.unreportedUsage(), 1, ending));
   }
 
-  private MemoryBudget moveIn(long query) {
-    return tenants.compute(
+  private MemoryBudget acquireMemory(long query) {
+    return queryMemory.compute(
             query,
-            (_, tenant) ->
-                tenant == null
-                    ? new Tenant(memory.forQuery(), 1)
-                    : new Tenant(tenant.memory, tenant.tasks + 1))
+            (_, held) ->
+                held == null
+                    ? new QueryMemory(memory.forQuery(), 1)
+                    : new QueryMemory(held.memory, held.tasks + 1))
         .memory;
   }
 
-  private void moveOut(long query) {
-    tenants.compute(
-        query,
-        (_, tenant) -> tenant.tasks == 1 ? null : new Tenant(tenant.memory, tenant.tasks - 1));
+  private void releaseMemory(long query) {
+    queryMemory.compute(
+        query, (_, held) -> held.tasks == 1 ? null : new QueryMemory(held.memory, held.tasks - 1));
   }
 }

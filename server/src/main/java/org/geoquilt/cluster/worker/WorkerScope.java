@@ -44,7 +44,7 @@ final class WorkerScope extends QueryScope {
 
   private final Task task;
   private final Consumer<TaskReply> caller;
-  private final TaskScheduler.TaskHandle turn;
+  private final TaskScheduler.TaskHandle handle;
   private final SegmentRefs refs;
   private final Map<Long, Table> tables = new HashMap<>();
   private final Map<Long, TableSegments> views = new HashMap<>();
@@ -56,7 +56,7 @@ final class WorkerScope extends QueryScope {
       Dispatcher dispatcher,
       Task task,
       Consumer<TaskReply> caller,
-      TaskScheduler.TaskHandle turn,
+      TaskScheduler.TaskHandle handle,
       SegmentRefs refs,
       MemoryBudget memory) {
     super(
@@ -65,7 +65,7 @@ final class WorkerScope extends QueryScope {
         memory);
     this.task = task;
     this.caller = caller;
-    this.turn = turn;
+    this.handle = handle;
     this.refs = refs;
   }
 
@@ -103,9 +103,9 @@ final class WorkerScope extends QueryScope {
 
   @Override
   public void checkpoint() {
-    turn.checkpoint();
+    handle.checkpoint();
     throwIfCancelled();
-    if (turn.cpuNanos() - reportedCpuNanos >= REPORT_CPU_NANOS) {
+    if (handle.cpuNanos() - reportedCpuNanos >= REPORT_CPU_NANOS) {
       send(List.of());
     }
   }
@@ -136,8 +136,8 @@ final class WorkerScope extends QueryScope {
   }
 
   ResourceUsage unreportedUsage() {
-    meter().addCpu(node(), turn.cpuNanos() - reportedCpuNanos);
-    reportedCpuNanos = turn.cpuNanos();
+    meter().addCpu(node(), handle.cpuNanos() - reportedCpuNanos);
+    reportedCpuNanos = handle.cpuNanos();
     return meter().drain();
   }
 
@@ -180,6 +180,6 @@ final class WorkerScope extends QueryScope {
 
   @Override
   public <T> T idle(Supplier<T> wait) {
-    return turn.idle(wait);
+    return handle.idle(wait);
   }
 }

@@ -35,7 +35,7 @@ public final class Load implements AutoCloseable {
 
   private final Catalog catalog;
   private final Transport transport;
-  private final PartSorters spools;
+  private final PartSorters sorters;
   private final WriteSet writes;
   private final LoadCommitter committer;
 
@@ -60,13 +60,13 @@ public final class Load implements AutoCloseable {
     writes = new WriteSet(base);
     this.transport = transport;
     lease = catalog.openLoad(label);
-    spools =
+    sorters =
         new PartSorters(
             catalog,
             lease.id(),
             room,
             (table, part) -> writes.put(writes.edit(table).adding(part)));
-    committer = new LoadCommitter(catalog, lease, writes, spools, preparation, transport, began);
+    committer = new LoadCommitter(catalog, lease, writes, sorters, preparation, transport, began);
   }
 
   /** The tables as this load has left them so far, though some of its rows may be lacking. */
@@ -110,7 +110,7 @@ public final class Load implements AutoCloseable {
   }
 
   private void remove(long table, TableEdit.Kind how) {
-    spools.abandon(table);
+    sorters.abandon(table);
     TableEdit edit = writes.edit(table);
     if (edit.kind() == TableEdit.Kind.CREATE) {
       writes.remove(table);
@@ -126,7 +126,7 @@ public final class Load implements AutoCloseable {
    * @return false if a conflict is certain already, which a newer snapshot would avoid
    */
   public boolean truncate(long table) {
-    spools.abandon(table);
+    sorters.abandon(table);
     TableEdit before = writes.edit(table);
     TableEdit edit = before.truncated();
     writes.put(edit);
@@ -157,7 +157,7 @@ public final class Load implements AutoCloseable {
 
   /** Adds valid rows, with all the table's columns. */
   public void append(long table, Batch rows) {
-    spools.add(
+    sorters.add(
         new PartSorters.Target(table, false),
         SegmentSchema.of(writes.edit(table).table().columns()),
         rows);
@@ -168,7 +168,7 @@ public final class Load implements AutoCloseable {
    * commit fails with 40001 if another load has deleted from the table since this one's snapshot.
    */
   public void delete(long table, Batch rows) {
-    spools.add(new PartSorters.Target(table, true), SegmentSchema.TOMBSTONES, rows);
+    sorters.add(new PartSorters.Target(table, true), SegmentSchema.TOMBSTONES, rows);
   }
 
   /** Says that a key of the table gets values that did not come from its counter. */
@@ -178,7 +178,7 @@ public final class Load implements AutoCloseable {
 
   /** Takes the rows that were added since the last call for a sample of so many times as many. */
   public void expect(double factor) {
-    expected = Sample.merge(List.of(expected, spools.takeSample().times(factor)));
+    expected = Sample.merge(List.of(expected, sorters.takeSample().times(factor)));
   }
 
   /** All that {@link #expect} was told of. */
@@ -223,6 +223,6 @@ public final class Load implements AutoCloseable {
     transport.close();
     lease.close();
     committer.retractUnlessVisible();
-    spools.close();
+    sorters.close();
   }
 }

@@ -57,7 +57,7 @@ final class LoadCommitter {
   private final Catalog catalog;
   private final Lease lease;
   private final WriteSet writes;
-  private final PartSorters spools;
+  private final PartSorters sorters;
   private final LoadPreparation preparation;
   private final QuorumWriter writer;
   private final UniqueKeyCheck keys = new UniqueKeyCheck();
@@ -69,14 +69,14 @@ final class LoadCommitter {
       Catalog catalog,
       Lease lease,
       WriteSet writes,
-      PartSorters spools,
+      PartSorters sorters,
       LoadPreparation preparation,
       Transport transport,
       long began) {
     this.catalog = catalog;
     this.lease = lease;
     this.writes = writes;
-    this.spools = spools;
+    this.sorters = sorters;
     this.preparation = preparation;
     this.began = began;
     writer = new QuorumWriter(catalog, transport);
@@ -88,19 +88,19 @@ final class LoadCommitter {
 
   /** See {@link Load#commit(String, LoadSignature, KeySearch)}. */
   Outcome commit(String label, LoadSignature signature, KeySearch search) {
-    spools.sealAll();
+    sorters.sealAll();
     LoadRequest request = TableEdit.request(writes.edits(), label, signature);
     Optional<LoadRecord> earlier = catalog.load(label);
     if (earlier.isPresent()) {
       return outcome(earlier.get(), request);
     }
-    List<StagedPart> cargo = seal();
+    List<StagedPart> staged = seal();
     for (int round = 0; round < MAX_KEY_SEARCHES; round++) {
-      earlier = searchKeys(cargo, label, search);
+      earlier = searchKeys(staged, label, search);
       try {
         return earlier.isPresent()
             ? outcome(earlier.get(), request)
-            : replicateAndPublish(cargo, request);
+            : replicateAndPublish(staged, request);
       } catch (StaleKeySearchException _) {
         LOG.debug("load {} searches its keys again", lease.id());
       }
@@ -118,16 +118,16 @@ final class LoadCommitter {
    * @return whether they must be read by the latest layout, and not by that of the load's snapshot
    */
   boolean replicateForReading() {
-    List<StagedPart> cargo = seal();
-    return replicate(cargo) && !replicateToOldReplicas(cargo);
+    List<StagedPart> staged = seal();
+    return replicate(staged) && !replicateToOldReplicas(staged);
   }
 
   /** Returns the load that has committed this label meanwhile: its rows are no duplicates. */
-  private Optional<LoadRecord> searchKeys(List<StagedPart> cargo, String label, KeySearch search) {
+  private Optional<LoadRecord> searchKeys(List<StagedPart> staged, String label, KeySearch search) {
     if (writes.edits().stream().noneMatch(UniqueKeyCheck::concerns)) {
       return Optional.empty();
     }
-    replicate(cargo);
+    replicate(staged);
     try (SnapshotPin pin = catalog.pin()) {
       Optional<LoadRecord> earlier = catalog.load(label);
       for (TableEdit edit : writes.edits()) {
@@ -141,13 +141,13 @@ final class LoadCommitter {
     }
   }
 
-  private Outcome replicateAndPublish(List<StagedPart> cargo, LoadRequest request) {
+  private Outcome replicateAndPublish(List<StagedPart> staged, LoadRequest request) {
     for (int round = 0; round < MAX_COMMIT_ROUNDS; round++) {
-      replicate(cargo);
+      replicate(staged);
       preparation.yieldToCutover();
       try {
-        Outcome outcome = outcome(publish(cargo, request), request);
-        List<Part> added = cargo.stream().map(StagedPart::part).toList();
+        Outcome outcome = outcome(publish(staged, request), request);
+        List<Part> added = staged.stream().map(StagedPart::part).toList();
         preparation.awaitMerging(added, writes.base(), Duration.ofNanos(System.nanoTime() - began));
         return outcome;
       } catch (QuorumLostException _) {
@@ -171,38 +171,38 @@ final class LoadCommitter {
   }
 
   private List<StagedPart> seal() {
-    spools.sealAll();
+    sorters.sealAll();
     try {
-      preparation.prepare(lease.id(), spools.takeSample());
+      preparation.prepare(lease.id(), sorters.takeSample());
     } catch (SqlException e) {
       LOG.info("load {} goes on with the tiles as they are: {}", lease.id(), e.getMessage());
     }
     return writes.edits().stream()
         .flatMap(edit -> edit.added().stream())
-        .map(part -> new StagedPart(part, spools.of(part)))
+        .map(part -> new StagedPart(part, sorters.of(part)))
         .toList();
   }
 
   /** A load without rows asks nothing of the workers, so lost tables can always be dropped. */
-  private boolean replicate(List<StagedPart> cargo) {
-    if (!cargo.isEmpty()) {
-      writer.replicate(cargo, catalog::latest, writes::keptParts);
+  private boolean replicate(List<StagedPart> staged) {
+    if (!staged.isEmpty()) {
+      writer.replicate(staged, catalog::latest, writes::keptParts);
     }
-    return !cargo.isEmpty();
+    return !staged.isEmpty();
   }
 
   /**
    * Parts that were merged or removed since the snapshot do not move with their tiles, and a query
    * needs them on one worker with this load's. False if that was not needed, or not possible.
    */
-  private boolean replicateToOldReplicas(List<StagedPart> cargo) {
+  private boolean replicateToOldReplicas(List<StagedPart> staged) {
     Snapshot latest = catalog.latest();
     if (latest.layout().equals(writes.base().layout())
         || Set.copyOf(latest.parts()).containsAll(writes.base().parts())) {
       return false;
     }
     try {
-      writer.replicate(cargo, writes::base, writes::keptParts);
+      writer.replicate(staged, writes::base, writes::keptParts);
       return true;
     } catch (SqlException e) {
       if (e.state() != SqlState.UNAVAILABLE && e.state() != SqlState.DISK_FULL) {
@@ -214,7 +214,7 @@ final class LoadCommitter {
   }
 
   /** The commit point. The quorum is checked again, against the very version that is followed. */
-  private LoadRecord publish(List<StagedPart> cargo, LoadRequest request) {
+  private LoadRecord publish(List<StagedPart> staged, LoadRequest request) {
     mayBeVisible = true;
     try {
       return catalog.commit(
@@ -223,7 +223,7 @@ final class LoadCommitter {
           head ->
               new CatalogChange(
                   validate(head),
-                  writer.witnesses(cargo, head.layout()).orElseThrow(QuorumLostException::new)));
+                  writer.holders(staged, head.layout()).orElseThrow(QuorumLostException::new)));
     } catch (SqlException e) {
       mayBeVisible = e.state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN;
       throw e;

@@ -50,7 +50,7 @@ final class PartSorters implements AutoCloseable {
     if (open.containsKey(target) && open.get(target).isFull(rows)) {
       seal(target);
     }
-    PartSorter spool =
+    PartSorter sorter =
         open.computeIfAbsent(
             target,
             _ ->
@@ -60,9 +60,9 @@ final class PartSorters implements AutoCloseable {
                     room.directory(),
                     this::weigh));
     if (target.tombstones) {
-      spool.appendTombstones(rows);
+      sorter.appendTombstones(rows);
     } else {
-      spool.append(rows);
+      sorter.append(rows);
     }
     if (open.values().stream().mapToLong(PartSorter::heapBytes).sum() > room.heapBytes()) {
       Collections.max(open.values(), Comparator.comparingLong(PartSorter::heapBytes)).flush();
@@ -96,18 +96,18 @@ final class PartSorters implements AutoCloseable {
   }
 
   private void seal(Target target) {
-    PartSorter spool = open.get(target);
-    KeyRanges footprint = spool.finish();
-    sealed.put(spool.part(), open.remove(target));
+    PartSorter sorter = open.get(target);
+    KeyRanges footprint = sorter.finish();
+    sealed.put(sorter.part(), open.remove(target));
     onSealed.accept(
         target.table,
         new Part(
-            spool.part(),
-            spool.nonce(),
+            sorter.part(),
+            sorter.nonce(),
             target.tombstones,
-            spool.rows(),
+            sorter.rows(),
             footprint,
-            spool.summary()));
+            sorter.summary()));
   }
 
   /** Throws away a table's rows that are not yet in a part. */

@@ -34,7 +34,7 @@ final class QuorumWriter {
   private static final Duration ROUND = Duration.ofMillis(100);
 
   /** How long a tile may look out of reach; enough for a worker's restart or a small repair. */
-  private static final Duration PATIENCE = Duration.ofSeconds(8);
+  private static final Duration UNREACHABLE_LIMIT = Duration.ofSeconds(8);
 
   /** How long nothing at all may move; it ends the wait for a disk that hangs. */
   private static final Duration STALL = Duration.ofSeconds(18);
@@ -43,11 +43,11 @@ final class QuorumWriter {
   private static final Duration GRACE = Duration.ofMillis(500);
 
   /** A spooled part, as the catalog will list it. */
-  record StagedPart(Part part, PartSorter spool) {}
+  record StagedPart(Part part, PartSorter sorter) {}
 
   private final Catalog catalog;
   private final Transport transport;
-  private final Map<String, ReplicaState> recipients = new TreeMap<>();
+  private final Map<String, ReplicaState> replicas = new TreeMap<>();
   private Map<String, Member> members = Map.of();
   private Layout layout;
   private Map<String, KeyRanges> assigned;
@@ -65,23 +65,23 @@ final class QuorumWriter {
    * @param kept of a snapshot, the committed parts that the load will leave in it
    */
   void replicate(
-      List<StagedPart> cargo, Supplier<Snapshot> target, Function<Snapshot, List<PartRef>> kept) {
-    recipients.values().forEach(ReplicaState::forgetProbe);
+      List<StagedPart> staged, Supplier<Snapshot> target, Function<Snapshot, List<PartRef>> kept) {
+    replicas.values().forEach(ReplicaState::forgetProbe);
     long started = transport.nanoTime();
-    Watch hopeless = new Watch();
-    Watch stalled = new Watch();
-    Watch saved = new Watch();
-    Watch sinceRead = new Watch();
+    ConditionTimer hopeless = new ConditionTimer();
+    ConditionTimer stalled = new ConditionTimer();
+    ConditionTimer saved = new ConditionTimer();
+    ConditionTimer sinceRead = new ConditionTimer();
     Snapshot latest = target.get();
     while (true) {
-      cargo.forEach(each -> each.spool.requireIntact());
+      staged.forEach(each -> each.sorter.requireIntact());
       look(latest.layout());
-      Optional<Tile> awaited = unsaved(cargo).or(() -> unreached(false));
-      Optional<Tile> lost = unsavable(cargo).or(() -> unreached(true));
-      if (hopeless.lasted(lost.isPresent()).compareTo(PATIENCE) > 0) {
+      Optional<Tile> awaited = unsaved(staged).or(() -> unreached(false));
+      Optional<Tile> lost = unsavable(staged).or(() -> unreached(true));
+      if (hopeless.lasted(lost.isPresent()).compareTo(UNREACHABLE_LIMIT) > 0) {
         throw refusal(lost.orElseThrow(), latest);
       }
-      dispatch(cargo, kept.apply(latest), lost.isPresent());
+      dispatch(staged, kept.apply(latest), lost.isPresent());
       Duration waited = saved.lasted(awaited.isEmpty());
       Duration grace = GRACE.plusNanos((transport.nanoTime() - started - waited.toNanos()) / 2);
       if (awaited.isEmpty() && (!anyShipping() || waited.compareTo(grace) > 0)) {
@@ -99,21 +99,21 @@ final class QuorumWriter {
   }
 
   /** The members on whose disks the cargo is saved under this layout; empty if it is not. */
-  Optional<List<Member>> witnesses(List<StagedPart> cargo, Layout current) {
+  Optional<List<Member>> holders(List<StagedPart> staged, Layout current) {
     look(current);
-    if (unsaved(cargo).isPresent()) {
+    if (unsaved(staged).isPresent()) {
       return Optional.empty();
     }
     return Optional.of(
         members.values().stream()
             .filter(
-                member -> cargo.stream().anyMatch(each -> !synced(member.name(), each).isEmpty()))
+                member -> staged.stream().anyMatch(each -> !synced(member.name(), each).isEmpty()))
             .toList());
   }
 
   /** Asks the workers to delete all that they were sent. */
   void retract() {
-    recipients.forEach(
+    replicas.forEach(
         (worker, replica) -> {
           if (!replica.offered().isEmpty()) {
             transport.retract(worker, replica.offered());
@@ -130,32 +130,31 @@ final class QuorumWriter {
     catalog.members().workers().forEach(member -> members.put(member.name(), member));
   }
 
-  private ReplicaState recipient(String worker) {
-    return recipients.computeIfAbsent(worker, _ -> new ReplicaState());
+  private ReplicaState stateOf(String worker) {
+    return replicas.computeIfAbsent(worker, _ -> new ReplicaState());
   }
 
-  private KeyRanges synced(String worker, StagedPart cargo) {
+  private KeyRanges synced(String worker, StagedPart staged) {
     Member member = members.get(worker);
-    return member == null ? KeyRanges.NONE : recipient(worker).synced(member, cargo.part.id());
+    return member == null ? KeyRanges.NONE : stateOf(worker).synced(member, staged.part.id());
   }
 
-  private Optional<Tile> unsaved(List<StagedPart> cargo) {
-    return shortfall(cargo, this::synced);
+  private Optional<Tile> unsaved(List<StagedPart> staged) {
+    return shortfall(staged, this::synced);
   }
 
   /** A tile that would lack a quorum even if every worker that has not failed came through. */
-  private Optional<Tile> unsavable(List<StagedPart> cargo) {
+  private Optional<Tile> unsavable(List<StagedPart> staged) {
     return shortfall(
-        cargo,
-        (worker, each) ->
-            recipient(worker).failure() == null ? KeyRanges.ALL : synced(worker, each));
+        staged,
+        (worker, each) -> stateOf(worker).failure() == null ? KeyRanges.ALL : synced(worker, each));
   }
 
   private Optional<Tile> shortfall(
-      List<StagedPart> cargo, BiFunction<String, StagedPart, KeyRanges> has) {
+      List<StagedPart> staged, BiFunction<String, StagedPart, KeyRanges> has) {
     // The list of members may be older than the layout.
     int needed = WriteQuorum.needed(Math.max(members.size(), assigned.size()));
-    return cargo.stream()
+    return staged.stream()
         .flatMap(
             each ->
                 WriteQuorum.shortfall(
@@ -171,25 +170,25 @@ final class QuorumWriter {
         KeyRanges.ALL,
         1,
         worker ->
-            hopeful && recipient(worker).isUnheard() ? KeyRanges.ALL : recipient(worker).current());
+            hopeful && stateOf(worker).isUnheard() ? KeyRanges.ALL : stateOf(worker).current());
   }
 
-  private void dispatch(List<StagedPart> cargo, List<PartRef> committed, boolean probeAgain) {
+  private void dispatch(List<StagedPart> staged, List<PartRef> committed, boolean probeAgain) {
     // Loads that began with the same workers would all wait for those few.
     List<String> workers = new ArrayList<>(assigned.keySet());
-    Collections.shuffle(workers, new SplittableRandom(cargo.getFirst().part.id()));
+    Collections.shuffle(workers, new SplittableRandom(staged.getFirst().part.id()));
     workers.forEach(
         worker -> {
           KeyRanges keys = assigned.get(worker);
-          ReplicaState replica = recipient(worker);
+          ReplicaState replica = stateOf(worker);
           if (replica.beginProbe(transport.nanoTime(), probeAgain)) {
             transport.start(new ReplicaRequest.Probe(worker, committed));
           }
-          for (StagedPart each : cargo) {
+          for (StagedPart each : staged) {
             KeyRanges lacking =
                 keys.intersection(each.part.footprint()).minus(synced(worker, each));
             if (!lacking.isEmpty() && replica.beginShipment(each.part.id())) {
-              transport.start(new ReplicaRequest.Ship(worker, each.spool, lacking));
+              transport.start(new ReplicaRequest.Ship(worker, each.sorter, lacking));
             }
           }
         });
@@ -197,7 +196,7 @@ final class QuorumWriter {
 
   private boolean anyShipping() {
     return members.values().stream()
-        .anyMatch(member -> member.up() && recipient(member.name()).isShipping());
+        .anyMatch(member -> member.up() && stateOf(member.name()).isShipping());
   }
 
   /** Waits for a round at most, and says whether any segment got further. */
@@ -206,7 +205,7 @@ final class QuorumWriter {
     for (ReplicaRequest.Report report : transport.await(ROUND)) {
       String worker = report.request().worker();
       Member member = catalog.members().named(worker).orElseThrow();
-      recipient(worker).absorb(report, member, transport.nanoTime());
+      stateOf(worker).absorb(report, member, transport.nanoTime());
       shipped |=
           report instanceof ReplicaRequest.Done && report.request() instanceof ReplicaRequest.Ship;
     }
@@ -216,7 +215,7 @@ final class QuorumWriter {
   private SqlException refusal(Tile tile, Snapshot latest) {
     List<SqlException> failures =
         tile.replicas().stream()
-            .map(worker -> recipient(worker).failure())
+            .map(worker -> stateOf(worker).failure())
             .filter(Objects::nonNull)
             .toList();
     for (SqlException failure : failures) {
@@ -260,11 +259,11 @@ final class QuorumWriter {
   }
 
   private boolean isCurrent(String worker, Tile tile) {
-    return recipient(worker).current().contains(tile.cell());
+    return stateOf(worker).current().contains(tile.cell());
   }
 
   /** Times how long a condition has held without a break. */
-  private final class Watch {
+  private final class ConditionTimer {
     private boolean held;
     private long since;
 

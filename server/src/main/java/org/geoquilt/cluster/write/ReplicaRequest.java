@@ -11,7 +11,7 @@ sealed interface ReplicaRequest {
   String worker();
 
   /** Sync the segment of a spooled part for these ranges. */
-  record Ship(String worker, PartSorter spool, KeyRanges ranges) implements ReplicaRequest {}
+  record Ship(String worker, PartSorter sorter, KeyRanges ranges) implements ReplicaRequest {}
 
   /** Say at which keys all these parts are held. */
   record Probe(String worker, List<PartRef> parts) implements ReplicaRequest {}

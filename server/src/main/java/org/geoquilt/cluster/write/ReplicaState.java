@@ -88,7 +88,7 @@ final class ReplicaState {
   /** Takes in a report. The member is the worker as the catalog now has it. */
   void absorb(ReplicaRequest.Report report, Member member, long now) {
     switch (report.request()) {
-      case ReplicaRequest.Ship ship -> shipping.remove(ship.spool().part());
+      case ReplicaRequest.Ship ship -> shipping.remove(ship.sorter().part());
       case ReplicaRequest.Probe _ -> {
         probing = false;
         probed = true;
@@ -123,7 +123,7 @@ final class ReplicaState {
     }
     switch (done.request()) {
       case ReplicaRequest.Ship ship ->
-          synced.merge(ship.spool().part(), done.keys(), KeyRanges::union);
+          synced.merge(ship.sorter().part(), done.keys(), KeyRanges::union);
       case ReplicaRequest.Probe _ -> {
         current = done.keys();
         failure = failedShipments < MAX_FAILED_SHIPMENTS ? null : failure;

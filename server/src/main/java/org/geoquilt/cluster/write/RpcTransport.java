@@ -70,7 +70,7 @@ final class RpcTransport implements Transport {
   }
 
   private ReplicaRequest.Done ship(ReplicaRequest.Ship ship) {
-    long part = ship.spool().part();
+    long part = ship.sorter().part();
     try (var call = client.open(ship.worker(), SegmentProtocol.RECEIVE)) {
       // This waits for the connection, so that no rows are merged for a worker that is down.
       call.send(new SegmentProtocol.Chunk(part, new byte[0]));
@@ -81,7 +81,7 @@ final class RpcTransport implements Transport {
             sent.set(true);
           };
       sorting.add(ship);
-      ship.spool().writeSegment(ship.ranges(), SegmentProtocol.sending(part, send));
+      ship.sorter().writeSegment(ship.ranges(), SegmentProtocol.sending(part, send));
       Inventory stored = call.finish();
       if (!stored.lacking(part, ship.ranges()).isEmpty()) {
         throw new SqlException(SqlState.IO_ERROR, "a segment was lost as soon as it was stored");

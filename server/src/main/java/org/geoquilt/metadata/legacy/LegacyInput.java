@@ -38,8 +38,8 @@ final class LegacyInput {
   }
 
   long number() {
-    long folded = variable();
-    return (folded >>> 1) ^ -(folded & 1);
+    long zigzag = variable();
+    return (zigzag >>> 1) ^ -(zigzag & 1);
   }
 
   int smallNumber() {

@@ -16,7 +16,7 @@ import org.apache.zookeeper.client.HostProvider;
  */
 final class LocalFirstHostProvider implements HostProvider {
   /** Longer than an election, and well short of a session. */
-  private static final Duration LOYALTY = Duration.ofSeconds(3);
+  private static final Duration LOCAL_ONLY = Duration.ofSeconds(3);
 
   private final List<InetSocketAddress> servers;
   private final boolean firstIsOwn;
@@ -41,8 +41,8 @@ final class LocalFirstHostProvider implements HostProvider {
       searching = true;
       searchBegan = System.nanoTime();
     }
-    boolean loyal = firstIsOwn && System.nanoTime() - searchBegan < LOYALTY.toNanos();
-    current = loyal ? 0 : (current + 1) % servers.size();
+    boolean localOnly = firstIsOwn && System.nanoTime() - searchBegan < LOCAL_ONLY.toNanos();
+    current = localOnly ? 0 : (current + 1) % servers.size();
     InetSocketAddress server = servers.get(current);
     return new InetSocketAddress(server.getHostString(), server.getPort());
   }

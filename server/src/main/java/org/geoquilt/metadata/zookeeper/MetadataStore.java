@@ -32,7 +32,7 @@ public interface MetadataStore extends AutoCloseable {
   /** The names of the entries directly under a path that exists. */
   List<String> list(String path);
 
-  Outcome apply(List<StoreOperation> steps);
+  Outcome apply(List<StoreOperation> operations);
 
   /**
    * Reports the name of each entry directly under the path that changes from now on, or runs {@code

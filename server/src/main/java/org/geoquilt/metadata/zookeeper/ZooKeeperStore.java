@@ -44,7 +44,7 @@ public final class ZooKeeperStore implements MetadataStore {
 
   private final String servers;
   private final LocalFirstHostProvider choice;
-  private final Duration patience;
+  private final Duration timeout;
   private final Optional<Certificates> certificates;
   private final List<Watch> watches = new CopyOnWriteArrayList<>();
   private final AtomicReference<Long> offlineSince = new AtomicReference<>();
@@ -58,17 +58,17 @@ public final class ZooKeeperStore implements MetadataStore {
   }
 
   /** Starts to connect to any of the servers, given as {@code host:port,host:port}. */
-  public ZooKeeperStore(String servers, Duration patience, Optional<Certificates> certificates) {
-    this(servers, false, patience, certificates);
+  public ZooKeeperStore(String servers, Duration timeout, Optional<Certificates> certificates) {
+    this(servers, false, timeout, certificates);
   }
 
   /** The same, but preferring the first server if it runs in this process. */
   public ZooKeeperStore(
-      String servers, boolean firstIsOwn, Duration patience, Optional<Certificates> certificates) {
+      String servers, boolean firstIsOwn, Duration timeout, Optional<Certificates> certificates) {
     this.certificates = certificates;
     choice = new LocalFirstHostProvider(servers, firstIsOwn);
     this.servers = servers;
-    this.patience = patience;
+    this.timeout = timeout;
     handle();
   }
 
@@ -155,12 +155,12 @@ public final class ZooKeeperStore implements MetadataStore {
   }
 
   @Override
-  public Outcome apply(List<StoreOperation> steps) {
-    List<Op> operations = steps.stream().map(ZooKeeperStore::operationOf).toList();
+  public Outcome apply(List<StoreOperation> operations) {
+    List<Op> multi = operations.stream().map(ZooKeeperStore::operationOf).toList();
     return send(
         zooKeeper -> {
           try {
-            zooKeeper.multi(operations);
+            zooKeeper.multi(multi);
             return Outcome.APPLIED;
           } catch (KeeperException.NoNodeException
               | KeeperException.NodeExistsException
@@ -175,8 +175,8 @@ public final class ZooKeeperStore implements MetadataStore {
         });
   }
 
-  private static Op operationOf(StoreOperation step) {
-    return switch (step) {
+  private static Op operationOf(StoreOperation operation) {
+    return switch (operation) {
       case StoreOperation.Create(String path, byte[] data, boolean ephemeral) ->
           Op.create(
               path,
@@ -221,7 +221,7 @@ public final class ZooKeeperStore implements MetadataStore {
     long now = System.nanoTime();
     Long since = offlineSince.get();
     long from = since == null || since - start > 0 ? start : since;
-    return now - from < patience.toNanos() || now - start < LEAST_WAIT.toNanos();
+    return now - from < timeout.toNanos() || now - start < LEAST_WAIT.toNanos();
   }
 
   @Override

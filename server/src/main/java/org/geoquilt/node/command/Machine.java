@@ -31,7 +31,7 @@ public record Machine(int processors, long memory, long threadLimit) {
   private static final long GREATEST_HEAP = 16 << 10;
 
   /** With more workers for each processor, their rehearsals would hold up a load for minutes. */
-  private static final int MOST_REHEARSING = 8;
+  private static final int MOST_WARMING_UP = 8;
 
   public static Machine current() {
     long memory =
@@ -80,7 +80,7 @@ public record Machine(int processors, long memory, long threadLimit) {
   }
 
   public boolean canWarmUp(int workers) {
-    return workers <= MOST_REHEARSING * processors;
+    return workers <= MOST_WARMING_UP * processors;
   }
 
   /** Its heap does grow to the limit, so that depends on what a crowd of workers leaves. */

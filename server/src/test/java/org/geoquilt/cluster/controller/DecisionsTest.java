@@ -46,7 +46,7 @@ class DecisionsTest {
   }
 
   /** Some workers hold the part everywhere, some hold nothing, and the rest are silent. */
-  private static ReplicaReports census(String holders, String empty) {
+  private static ReplicaReports reports(String holders, String empty) {
     Map<String, Inventory> inventories = new HashMap<>();
     letters(holders)
         .forEach(worker -> inventories.put(worker, new Inventory(7, 1, Map.of(1L, KeyRanges.ALL))));
@@ -79,20 +79,20 @@ class DecisionsTest {
   }
 
   @Test
-  void aTileFlipsOnlyWhenTwoNewReplicasHoldEveryPart() {
+  void aTileCutsOverOnlyWhenTwoNewReplicasHoldEveryPart() {
     Layout current = layout("abc");
-    assertThat(Cutover.towards(current, layout("ade"), PARTS, census("a", "bcde")))
+    assertThat(Cutover.towards(current, layout("ade"), PARTS, reports("a", "bcde")))
         .isEqualTo(current);
-    assertThat(Cutover.towards(current, layout("ade"), PARTS, census("ad", "bce")))
+    assertThat(Cutover.towards(current, layout("ade"), PARTS, reports("ad", "bce")))
         .isEqualTo(layout("ade"));
     List<Part> later = List.of(PART, part(2, false, 1));
-    assertThat(Cutover.towards(current, layout("ade"), later, census("abcde", "")))
+    assertThat(Cutover.towards(current, layout("ade"), later, reports("abcde", "")))
         .isEqualTo(current);
   }
 
   @Test
-  void aFlipNeverLowersTheNumberOfGoodReplicas() {
-    assertThat(Cutover.towards(layout("abc"), layout("abd"), PARTS, census("abc", "")))
+  void aCutoverNeverLowersTheNumberOfGoodReplicas() {
+    assertThat(Cutover.towards(layout("abc"), layout("abd"), PARTS, reports("abc", "")))
         .isEqualTo(layout("abc"));
   }
 
@@ -101,11 +101,11 @@ class DecisionsTest {
     Layout current = layout("abc", "xyz", "abc", "abc");
     assertThat(
             Cutover.towards(
-                current, layout("abd", "efg", "abd", "cba"), PARTS, census("abcd", "efg")))
+                current, layout("abd", "efg", "abd", "cba"), PARTS, reports("abcd", "efg")))
         .isEqualTo(layout("abd", "xyz", "abd", "cba"));
-    assertThat(Cutover.towards(current, layout("efg"), PARTS, census("abcd", "efg")))
+    assertThat(Cutover.towards(current, layout("efg"), PARTS, reports("abcd", "efg")))
         .isEqualTo(current);
-    assertThat(Cutover.towards(current, layout("efg"), List.of(), census("", "efg")))
+    assertThat(Cutover.towards(current, layout("efg"), List.of(), reports("", "efg")))
         .isEqualTo(layout("efg"));
   }
 
@@ -113,16 +113,16 @@ class DecisionsTest {
   void anAnswerFromBeforeARestartCountsForNothing() {
     Member restarted =
         new Member("b", Member.Role.WORKER, "", "host", 8, true, false, 1, Optional.empty());
-    ReplicaReports reports = census("ab", "");
+    ReplicaReports reports = reports("ab", "");
     assertThat(Cutover.admits(layout("abc"), PART, reports)).isTrue();
     ReplicaReports current =
-        reports.of(reports.witnesses(List.of(worker("a", true, false), restarted)));
+        reports.of(reports.reporters(List.of(worker("a", true, false), restarted)));
     assertThat(Cutover.admits(layout("abc"), PART, current)).isFalse();
   }
 
   @Test
   void aReplicaIsRepairedEvenFromAWorkerThatIsNoLongerOne() {
-    assertThat(RepairPlan.copies(layout("abc"), PARTS, census("x", "ay")))
+    assertThat(RepairPlan.copies(layout("abc"), PARTS, reports("x", "ay")))
         .isEqualTo(Map.of("a", List.of(new Copy(1, KeyRanges.ALL, List.of("x")))));
   }
 
@@ -130,23 +130,23 @@ class DecisionsTest {
   void aSpareCopyStaysWhileAReplicaIsBehindOrSilentOrItsLayoutIsPinned() {
     Snapshot now = snapshot(layout("abc"), PARTS);
     Retention latest = new Retention(9, List.of(now));
-    assertThat(GarbageCollection.discards(latest, census("abx", "c"))).isEmpty();
-    assertThat(GarbageCollection.discards(latest, census("abx", ""))).isEmpty();
+    assertThat(GarbageCollection.discards(latest, reports("abx", "c"))).isEmpty();
+    assertThat(GarbageCollection.discards(latest, reports("abx", ""))).isEmpty();
     Retention pinned = new Retention(9, List.of(snapshot(layout("abx"), PARTS), now));
-    assertThat(GarbageCollection.discards(pinned, census("abcx", ""))).isEmpty();
-    assertThat(GarbageCollection.discards(latest, census("abcx", "")))
+    assertThat(GarbageCollection.discards(pinned, reports("abcx", ""))).isEmpty();
+    assertThat(GarbageCollection.discards(latest, reports("abcx", "")))
         .isEqualTo(Map.of("x", new Discard(5, Set.of(), Set.of(1L), KeyRanges.NONE)));
   }
 
   @Test
   void anUnknownPartStaysWhileItMayBeCommittedOrRead() {
     Snapshot without = snapshot(layout("abc"), List.of());
-    assertThat(GarbageCollection.discards(new Retention(1, List.of(without)), census("a", "")))
+    assertThat(GarbageCollection.discards(new Retention(1, List.of(without)), reports("a", "")))
         .isEmpty();
     Retention pinned = new Retention(2, List.of(snapshot(layout("abc"), PARTS), without));
-    assertThat(GarbageCollection.discards(pinned, census("a", ""))).isEmpty();
+    assertThat(GarbageCollection.discards(pinned, reports("a", ""))).isEmpty();
     assertThat(
-            GarbageCollection.discards(new Retention(2, List.of(without)), census("a", ""))
+            GarbageCollection.discards(new Retention(2, List.of(without)), reports("a", ""))
                 .get("a")
                 .deleted())
         .containsExactly(1L);

@@ -38,8 +38,8 @@ public final class SimulatedController {
   private boolean leading;
 
   /** Calls the workers one by one. Some calls are lost, and some arrive after it has given up. */
-  private final class SimulatedFleet extends WorkerFanOut {
-    SimulatedFleet(Catalog catalog) {
+  private final class SimulatedFanOut extends WorkerFanOut {
+    SimulatedFanOut(Catalog catalog) {
       super(catalog.members(), world);
     }
 
@@ -81,22 +81,22 @@ public final class SimulatedController {
   }
 
   private void lead(Lease lease) {
-    WorkerFanOut fleet = new SimulatedFleet(catalog);
+    WorkerFanOut fanOut = new SimulatedFanOut(catalog);
     try (Lease term = lease) {
       leading = true;
       FailureDetector detector =
-          new FailureDetector(catalog.members(), fleet, PATIENCE, time::nanos);
+          new FailureDetector(catalog.members(), fanOut, PATIENCE, time::nanos);
       Reconciler reconciler =
           new Reconciler(
               catalog,
               term,
-              fleet,
+              fanOut,
               (_, _) -> Sample.NONE,
               detector,
               () -> 0,
               Runnable::run,
               time::nanos);
-      TileMover mover = new TileMover(catalog, term, fleet);
+      TileMover mover = new TileMover(catalog, term, fanOut);
       while (term.isHeld()) {
         attempt(reconciler::step);
         if (world.isStormy() && world.random().nextBoolean()) {
@@ -114,7 +114,7 @@ public final class SimulatedController {
     // A fast clock, so that tables count as quiet while loads are still under way.
     LongSupplier hurried = () -> 4 * time.nanos();
     Compactor compactor =
-        new Compactor(compactorCatalog, new SimulatedFleet(compactorCatalog), hurried);
+        new Compactor(compactorCatalog, new SimulatedFanOut(compactorCatalog), hurried);
     while (true) {
       attempt(compactorCatalog::maintain);
       if (leading) {
@@ -128,7 +128,7 @@ public final class SimulatedController {
   public void repair() {
     Repairer repairer =
         new Repairer(
-            repairerCatalog, new SimulatedFleet(repairerCatalog), Runnable::run, time::nanos);
+            repairerCatalog, new SimulatedFanOut(repairerCatalog), Runnable::run, time::nanos);
     while (true) {
       if (leading) {
         attempt(repairer::step);
@@ -141,9 +141,9 @@ public final class SimulatedController {
     time.sleep(world.random().nextLong(1, 2 * TICK));
   }
 
-  private static void attempt(Runnable chore) {
+  private static void attempt(Runnable job) {
     try {
-      chore.run();
+      job.run();
     } catch (SqlException _) {
       // Whatever fails is looked at afresh on the next turn.
     }

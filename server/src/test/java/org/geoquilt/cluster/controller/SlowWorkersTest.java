@@ -42,7 +42,7 @@ class SlowWorkersTest {
 
   private final Catalog catalog = new Catalog(new MemoryEnsemble().connect());
   private final Disks disks = new Disks();
-  private final WorkerFanOut fleet = new WorkerFanOut(catalog.members(), disks);
+  private final WorkerFanOut fanOut = new WorkerFanOut(catalog.members(), disks);
   private final Lease term = catalog.tryLead("controller").orElseThrow();
 
   private static final class Disks implements Replicas {
@@ -102,7 +102,7 @@ class SlowWorkersTest {
             Thread::startVirtualThread);
     try {
       Layout target = on(List.of("a", "d", "e"));
-      assertThat(new TileMover(catalog, term, fleet).move(target, CopyRate.UNLIMITED)).isTrue();
+      assertThat(new TileMover(catalog, term, fanOut).move(target, CopyRate.UNLIMITED)).isTrue();
     } finally {
       moved.set(true);
       loads.join();
@@ -110,7 +110,7 @@ class SlowWorkersTest {
   }
 
   @Test
-  void aMoveDoesNotWaitForCleanUp() {
+  void aMoveDoesNotWaitForGarbageCollection() {
     disks.add("d", catalog.latest().parts().getFirst().id(), KeyRanges.ALL);
     Reconciler reconciler = reconciler((_, _) -> Sample.NONE);
 
@@ -137,11 +137,11 @@ class SlowWorkersTest {
 
   private Reconciler reconciler(BiFunction<String, WeightSurvey.Request, Sample> surveys) {
     FailureDetector detector =
-        new FailureDetector(catalog.members(), fleet, Duration.ZERO, System::nanoTime);
+        new FailureDetector(catalog.members(), fanOut, Duration.ZERO, System::nanoTime);
     return new Reconciler(
         catalog,
         term,
-        fleet,
+        fanOut,
         surveys,
         detector,
         () -> 0,

@@ -122,7 +122,7 @@ class DispatchTest {
 
   @Test
   void aWorkerThatAnswersButHasAStalledDiskIsHedged() {
-    workers.pressures.put(name(3), DEGRADED);
+    workers.loads.put(name(3), DEGRADED);
     workers.scripts.put(name(3), workers::hang);
     assertThat(rows()).isEqualTo(EVERY_TILE);
   }
@@ -130,7 +130,7 @@ class DispatchTest {
   @Test
   void whenAllAreSickOneThatHangsIsHedgedByAnother() {
     for (int worker = 0; worker < WORKERS; worker++) {
-      workers.pressures.put(name(worker), DEGRADED);
+      workers.loads.put(name(worker), DEGRADED);
     }
     everyWorker(
         (task, call) -> {
@@ -174,7 +174,7 @@ class DispatchTest {
 
   @Test
   void aSlowWorkerIsHedged() {
-    workers.pressures.put(name(3), new WorkerLoad(1, 10));
+    workers.loads.put(name(3), new WorkerLoad(1, 10));
     workers.scripts.put(name(3), workers::hang);
     assertThat(rows()).isEqualTo(EVERY_TILE);
   }
@@ -184,7 +184,7 @@ class DispatchTest {
     workers.layout = ScriptedWorkers.layout(_ -> List.of(name(0), name(1)));
     query = workers.newQuery();
     Semaphore hedgeFailed = new Semaphore(0);
-    workers.pressures.put(name(0), new WorkerLoad(1, 10));
+    workers.loads.put(name(0), new WorkerLoad(1, 10));
     workers.scripts.put(
         name(0),
         (task, call) -> {

@@ -55,7 +55,7 @@ final class ScriptedWorkers implements ClusterDirectory, AutoCloseable {
   }
 
   final Map<String, Script> scripts = new ConcurrentHashMap<>();
-  final Map<String, WorkerLoad> pressures = new ConcurrentHashMap<>();
+  final Map<String, WorkerLoad> loads = new ConcurrentHashMap<>();
 
   /** Those that give no sign of life. */
   final Set<String> silent = ConcurrentHashMap.newKeySet();
@@ -93,7 +93,7 @@ final class ScriptedWorkers implements ClusterDirectory, AutoCloseable {
           if (silent.contains(name)) {
             throw new RpcException(name, "silent", null);
           }
-          return new WorkerStatus(pressures.getOrDefault(name, WorkerLoad.NONE), 0);
+          return new WorkerStatus(loads.getOrDefault(name, WorkerLoad.NONE), 0);
         });
     servers.put(name, server);
     addresses.put(name, "127.0.0.1:" + server.port());
@@ -155,9 +155,8 @@ final class ScriptedWorkers implements ClusterDirectory, AutoCloseable {
     end(call, outcome, WorkerLoad.NONE);
   }
 
-  static void end(
-      IncomingCall<Task, TaskReply> call, TaskReply.Outcome outcome, WorkerLoad pressure) {
-    call.send(new TaskReply(List.of(), NO_USAGE, 0, new TaskReply.Ending(outcome, pressure)));
+  static void end(IncomingCall<Task, TaskReply> call, TaskReply.Outcome outcome, WorkerLoad load) {
+    call.send(new TaskReply(List.of(), NO_USAGE, 0, new TaskReply.Ending(outcome, load)));
   }
 
   @Override

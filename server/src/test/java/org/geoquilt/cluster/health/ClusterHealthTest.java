@@ -50,15 +50,15 @@ class ClusterHealthTest {
 
   @Test
   void aShortQueueShedsWorkOnlyAmongFewWorkers() {
-    Map<String, WorkerLoad> pressures = new HashMap<>();
-    pressures.putAll(Map.of("short", new WorkerLoad(5, 1), "long", new WorkerLoad(25, 1)));
-    IntStream.range(0, 8).forEach(worker -> pressures.put("idle" + worker, WorkerLoad.NONE));
-    assertThat(knowingAll(pressures).speeds()).containsOnlyKeys("short", "long");
-    IntStream.range(0, 398).forEach(worker -> pressures.put("idle" + worker, WorkerLoad.NONE));
-    assertThat(knowingAll(pressures).speeds()).containsOnlyKeys("long");
+    Map<String, WorkerLoad> loads = new HashMap<>();
+    loads.putAll(Map.of("short", new WorkerLoad(5, 1), "long", new WorkerLoad(25, 1)));
+    IntStream.range(0, 8).forEach(worker -> loads.put("idle" + worker, WorkerLoad.NONE));
+    assertThat(knowingAll(loads).speeds()).containsOnlyKeys("short", "long");
+    IntStream.range(0, 398).forEach(worker -> loads.put("idle" + worker, WorkerLoad.NONE));
+    assertThat(knowingAll(loads).speeds()).containsOnlyKeys("long");
   }
 
-  private static ClusterHealth knowingAll(Map<String, WorkerLoad> pressures) {
-    return ClusterHealth.of(pressures.keySet(), pressures, WorkerLoad.NONE);
+  private static ClusterHealth knowingAll(Map<String, WorkerLoad> loads) {
+    return ClusterHealth.of(loads.keySet(), loads, WorkerLoad.NONE);
   }
 }

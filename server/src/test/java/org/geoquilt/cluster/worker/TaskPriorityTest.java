@@ -40,7 +40,7 @@ class TaskPriorityTest {
   }
 
   @Test
-  void aLongTaskGetsLongerTurnsBehindALongerQueueButNeverMoreThanANewOne() {
+  void aLongTaskGetsLongerQuantaBehindALongerQueueButNeverMoreThanANewOne() {
     assertThat(quantumAfterWaiting(TaskPriority.QUANTUM)).isEqualTo(TaskPriority.QUANTUM);
     assertThat(quantumAfterWaiting(16 * TaskPriority.QUANTUM)).isEqualTo(4 * TaskPriority.QUANTUM);
     assertThat(quantumAfterWaiting(1000 * TaskPriority.QUANTUM))

@@ -21,9 +21,9 @@ class TaskSchedulerTest {
   private final TaskScheduler scheduler = new TaskScheduler(1);
 
   private static CompletableFuture<Void> start(
-      TaskScheduler.TaskHandle turn, boolean urgent, Consumer<TaskScheduler.TaskHandle> task) {
+      TaskScheduler.TaskHandle handle, boolean urgent, Consumer<TaskScheduler.TaskHandle> task) {
     return CompletableFuture.runAsync(
-        () -> task.accept(turn), body -> assertThat(turn.submit(body, urgent)).isTrue());
+        () -> task.accept(handle), body -> assertThat(handle.submit(body, urgent)).isTrue());
   }
 
   private CompletableFuture<Void> start(long age, Consumer<TaskScheduler.TaskHandle> task) {
@@ -61,14 +61,14 @@ class TaskSchedulerTest {
   @Test
   void aSmallTaskPassesALargeOneOfAnOlderQuery() {
     AtomicBoolean smallIsDone = new AtomicBoolean();
-    TaskScheduler.TaskHandle turn = scheduler.newHandle(5 * SECOND, false);
+    TaskScheduler.TaskHandle handle = scheduler.newHandle(5 * SECOND, false);
     CompletableFuture<Void> large =
         start(
-            turn,
+            handle,
             false,
             _ -> {
               while (!smallIsDone.get()) {
-                turn.checkpoint();
+                handle.checkpoint();
               }
             });
     start(0, _ -> smallIsDone.set(true)).join();
@@ -99,19 +99,19 @@ class TaskSchedulerTest {
   void nestedTasksOnOneCoreNeverOverlapOrDeadlock() {
     AtomicInteger onCore = new AtomicInteger();
     IntStream.range(0, 3 * TaskScheduler.ADMITTED_PER_CORE)
-        .mapToObj(_ -> start(0, turn -> nest(turn, 3, onCore)))
+        .mapToObj(_ -> start(0, handle -> nest(handle, 3, onCore)))
         .toList()
         .forEach(CompletableFuture::join);
   }
 
   @SuppressWarnings("ThreadPriorityCheck") // Only to give a second thread its chance to intrude.
-  private void nest(TaskScheduler.TaskHandle turn, int levels, AtomicInteger onCore) {
+  private void nest(TaskScheduler.TaskHandle handle, int levels, AtomicInteger onCore) {
     assertThat(onCore.incrementAndGet()).isOne();
     Thread.yield();
     onCore.decrementAndGet();
     if (levels > 0) {
       TaskScheduler.TaskHandle inner = scheduler.newHandle(0, false);
-      turn.idle(start(inner, true, _ -> nest(inner, levels - 1, onCore))::join);
+      handle.idle(start(inner, true, _ -> nest(inner, levels - 1, onCore))::join);
     }
   }
 }

@@ -49,7 +49,7 @@ public final class SimulatedTransport implements Transport {
   @Override
   public void start(ReplicaRequest request) {
     if (request instanceof ReplicaRequest.Ship ship) {
-      parts.computeIfAbsent(ship.spool().part(), _ -> read(ship.spool()));
+      parts.computeIfAbsent(ship.sorter().part(), _ -> read(ship.sorter()));
     }
     long there = world.latency();
     long back = world.latency();
@@ -62,8 +62,8 @@ public final class SimulatedTransport implements Transport {
         });
   }
 
-  private static Disk.Share read(PartSorter spool) {
-    Segment segment = TestSegments.build(out -> spool.writeSegment(KeyRanges.ALL, out));
+  private static Disk.Share read(PartSorter sorter) {
+    Segment segment = TestSegments.build(out -> sorter.writeSegment(KeyRanges.ALL, out));
     boolean tombstones = segment.tiledColumn() < 0;
     Set<SimulatedRow> rows = new HashSet<>();
     for (int row = 0; row < segment.rows(); row++) {
@@ -80,8 +80,8 @@ public final class SimulatedTransport implements Transport {
       KeyRanges keys =
           switch (request) {
             case ReplicaRequest.Probe probe -> worker.held(probe.parts());
-            case ReplicaRequest.Ship(_, PartSorter spool, KeyRanges ranges) -> {
-              worker.store(spool.part(), parts.get(spool.part()).within(ranges));
+            case ReplicaRequest.Ship(_, PartSorter sorter, KeyRanges ranges) -> {
+              worker.store(sorter.part(), parts.get(sorter.part()).within(ranges));
               yield ranges;
             }
           };

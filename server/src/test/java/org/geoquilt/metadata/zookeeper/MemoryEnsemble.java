@@ -54,12 +54,12 @@ public final class MemoryEnsemble {
     return entries.values().stream().mapToLong(entry -> entry.data().length).sum();
   }
 
-  private synchronized boolean apply(List<StoreOperation> steps, long session) {
+  private synchronized boolean apply(List<StoreOperation> operations, long session) {
     TreeMap<String, MetadataStore.Entry> after = new TreeMap<>(entries);
-    for (StoreOperation step : steps) {
-      MetadataStore.Entry old = after.get(step.path());
+    for (StoreOperation operation : operations) {
+      MetadataStore.Entry old = after.get(operation.path());
       boolean holds =
-          switch (step) {
+          switch (operation) {
             case StoreOperation.Create(String path, byte[] data, boolean ephemeral) ->
                 after.put(path, new MetadataStore.Entry(data, 0, ephemeral ? session : 0)) == null;
             case StoreOperation.Replace(String path, byte[] data, int revision) ->
@@ -76,7 +76,9 @@ public final class MemoryEnsemble {
       }
     }
     entries = after;
-    steps.stream().filter(step -> !(step instanceof StoreOperation.Check)).forEach(this::report);
+    operations.stream()
+        .filter(operation -> !(operation instanceof StoreOperation.Check))
+        .forEach(this::report);
     return true;
   }
 
@@ -84,10 +86,10 @@ public final class MemoryEnsemble {
     return entry != null && (revision == StoreOperation.ANY || revision == entry.revision());
   }
 
-  private void report(StoreOperation step) {
+  private void report(StoreOperation operation) {
     for (Watch watch : watches) {
-      if (step.path().startsWith(watch.path + "/")) {
-        watch.changed.accept(step.path().substring(watch.path.length() + 1));
+      if (operation.path().startsWith(watch.path + "/")) {
+        watch.changed.accept(operation.path().substring(watch.path.length() + 1));
       }
     }
   }
@@ -132,12 +134,13 @@ public final class MemoryEnsemble {
     }
 
     @Override
-    public Outcome apply(List<StoreOperation> steps) {
+    public Outcome apply(List<StoreOperation> operations) {
       Fault fault = faults.get();
       if (fault == Fault.UNREACHABLE) {
         throw new SqlException(SqlState.UNAVAILABLE, "the catalog cannot be reached");
       }
-      boolean applied = fault != Fault.LOSE_REQUEST && MemoryEnsemble.this.apply(steps, session);
+      boolean applied =
+          fault != Fault.LOSE_REQUEST && MemoryEnsemble.this.apply(operations, session);
       return fault != Fault.NONE ? Outcome.UNKNOWN : applied ? Outcome.APPLIED : Outcome.REFUSED;
     }
 

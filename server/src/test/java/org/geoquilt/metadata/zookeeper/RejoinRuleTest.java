@@ -24,12 +24,12 @@ class RejoinRuleTest {
   private static final class Model {
     final List<Server> servers = new ArrayList<>();
     final Random random;
-    final boolean gated;
+    final boolean withRule;
     long committed;
     boolean lost;
 
-    Model(int size, int seed, boolean gated) {
-      this.gated = gated;
+    Model(int size, int seed, boolean withRule) {
+      this.withRule = withRule;
       random = new Random(seed);
       for (int i = 0; i < size; i++) {
         servers.add(new Server());
@@ -41,7 +41,7 @@ class RejoinRuleTest {
       switch (random.nextInt(8)) {
         case 0 -> crash(server);
         case 1, 2 -> server.running = true;
-        case 3, 4, 5 -> tryGate(server);
+        case 3, 4, 5 -> tryRejoin(server);
         default -> commit();
       }
     }
@@ -61,12 +61,12 @@ class RejoinRuleTest {
               > servers.size() / 2;
     }
 
-    void tryGate(Server server) {
+    void tryRejoin(Server server) {
       if (server.running && !server.voting) {
         List<Report> others =
             servers.stream().filter(s -> s != server && s.running).map(this::report).toList();
         server.voting =
-            !gated
+            !withRule
                 || switch (RejoinRule.decide(report(server), others, servers.size())) {
                   case Verdict.Vote _ -> true;
                   case Verdict.CommitThrough _ -> commit();
@@ -96,8 +96,8 @@ class RejoinRuleTest {
     }
   }
 
-  private static Model run(int seed, boolean gated) {
-    Model model = new Model(seed % 2 == 0 ? 3 : 5, seed, gated);
+  private static Model run(int seed, boolean withRule) {
+    Model model = new Model(seed % 2 == 0 ? 3 : 5, seed, withRule);
     for (int step = 0; step < 200; step++) {
       model.step();
     }
@@ -109,8 +109,8 @@ class RejoinRuleTest {
     for (int seed = 0; seed < 5000; seed++) {
       Model model = run(seed, true);
       model.servers.forEach(server -> server.running = true);
-      model.servers.forEach(model::tryGate);
-      model.servers.forEach(model::tryGate);
+      model.servers.forEach(model::tryRejoin);
+      model.servers.forEach(model::tryRejoin);
 
       assertThat(model.lost).as("seed %d", seed).isFalse();
       assertThat(model.servers).as("seed %d", seed).allMatch(server -> server.voting);
@@ -118,7 +118,7 @@ class RejoinRuleTest {
   }
 
   @Test
-  void withoutTheGateTheModelLosesCommits() {
+  void withoutTheRuleTheModelLosesCommits() {
     assertThat(IntStream.range(0, 100)).anyMatch(seed -> run(seed, false).lost);
   }
 }
