@@ -15,8 +15,9 @@ import org.geoquilt.metadata.zookeeper.StoreOperation;
 import org.geoquilt.tiling.Layout;
 
 /**
- * One node's way into the catalog, for any number of threads. It has no thread of its own: the node
- * calls {@link #maintain} about once a second, and the controller's node {@link #trim}.
+ * Multi-version metadata with optimistic concurrency control: one node's way into the catalog, for
+ * any number of threads. It has no thread of its own: the node calls {@link #maintain} about once a
+ * second, and the controller's node {@link #trim}.
  */
 public final class Catalog implements AutoCloseable {
   /** Versions that are kept unpinned, for readers without a pin and commits without an answer. */
@@ -177,7 +178,10 @@ public final class Catalog implements AutoCloseable {
     return new Sequences(entries);
   }
 
-  /** Greater than every id before it. Take a part's id under a lease, or clean-up may delete it. */
+  /**
+   * Greater than every id before it. Take a part's id under a lease, or garbage collection may
+   * delete it.
+   */
   public long newId() {
     return leases.takeIds(1);
   }
@@ -312,7 +316,7 @@ public final class Catalog implements AutoCloseable {
     return loads.all();
   }
 
-  /** What clean-up must leave alone. It stays safe to act on, however late. */
+  /** What garbage collection must leave alone. It stays safe to act on, however late. */
   public Retention retention() {
     // In this order: a write that has ended by now is in the head that is read next, or aborted.
     long firstOpenId = leases.firstOpenId();

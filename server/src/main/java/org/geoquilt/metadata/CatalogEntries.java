@@ -18,7 +18,9 @@ import org.geoquilt.metadata.proto.CatalogProto;
 import org.geoquilt.metadata.zookeeper.MetadataStore;
 import org.geoquilt.metadata.zookeeper.StoreOperation;
 
-/** Where the catalog keeps what in the ledger, and how it reads and writes messages there. */
+/**
+ * Where the catalog keeps what in the metadata store, and how it reads and writes messages there.
+ */
 record CatalogEntries(MetadataStore store) {
   /** The Identity. */
   static final String TOP = "/geoquilt";
@@ -35,7 +37,7 @@ record CatalogEntries(MetadataStore store) {
   /** The Root of each version that is still kept, by number. */
   static final String VERSIONS = TOP + "/versions";
 
-  /** The immutable pieces that roots point to. */
+  /** The immutable chunks that roots point to. */
   static final String CHUNKS = TOP + "/chunks";
 
   /** Ephemeral: for each node a Scalar, the oldest version that it has pinned. */

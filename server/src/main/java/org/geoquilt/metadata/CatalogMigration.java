@@ -9,9 +9,9 @@ import org.geoquilt.metadata.zookeeper.MetadataStore;
 import org.geoquilt.metadata.zookeeper.StoreOperation;
 
 /**
- * Rewrites a catalog of release 0.1 in the present format, in place. Each entry says which format
- * it has and is replaced by compare-and-set, so any number of coordinators may run this at once,
- * and it may be killed and begun again at any point.
+ * An idempotent migration: rewrites a catalog of release 0.1 in the present format, in place. Each
+ * entry says which format it has and is replaced by compare-and-set, so any number of coordinators
+ * may run this at once, and it may be killed and begun again at any point.
  *
  * <ol>
  *   <li>It waits until no node is up. Ours join only after the last step, so those run 0.1.

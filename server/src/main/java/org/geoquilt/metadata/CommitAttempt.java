@@ -11,7 +11,8 @@ import org.geoquilt.metadata.zookeeper.MetadataStore;
 import org.geoquilt.metadata.zookeeper.StoreOperation;
 
 /**
- * One attempt to put a version after the head, and to learn for certain whether it is there.
+ * A compare-and-set that survives a lost answer: one attempt to put a version after the head, and
+ * to learn for certain whether it is there.
  *
  * <p>When the answer is lost, the very same transaction is sent again. At most one copy can apply,
  * and once one has been refused no other can, because none of its conditions ever comes true again.

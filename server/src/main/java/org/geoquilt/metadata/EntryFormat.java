@@ -11,7 +11,7 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.legacy.LegacyEntries;
 
 /**
- * The bytes of an entry in the ledger: a message of {@code catalog.proto}, framed.
+ * The bytes of an entry in the metadata store: a message of {@code catalog.proto}, framed.
  *
  * <pre>
  * Entry := Magic:i32 Version:i32 Message Crc:i32      big-endian; the CRC32C covers all before it

@@ -4,9 +4,10 @@ import java.util.List;
 import org.geoquilt.metadata.proto.CatalogProto;
 
 /**
- * The right to change the catalog: one write in progress, or the controller's term. It ends when it
- * is closed, when a load commits under it, or when its node is cut off for long. A change is fenced
- * by its lease, so none takes effect after that, even if it was sent before.
+ * A lease with fencing: the right to change the catalog: one write in progress, or the controller's
+ * term. It ends when it is closed, when a load commits under it, or when its node is cut off for
+ * long. A change is fenced by its lease, so none takes effect after that, even if it was sent
+ * before.
  */
 public final class Lease implements AutoCloseable {
   private final Leases leases;

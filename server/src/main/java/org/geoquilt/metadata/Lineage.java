@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Which catalog this is, and how far it has come. Nodes remember it, to notice a catalog that was
- * replaced or went back.
+ * Rollback detection: which catalog this is, and how far it has come. Nodes remember it, to notice
+ * a catalog that was replaced or went back.
  *
  * @param recoveries how often an operator has accepted that it may have gone back
  * @param starts the latest starts of any coordinator, in order, and never none

@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 
-/** Cuts a list into chunks, so that a small change to it rewrites few of them. */
+/**
+ * Structural sharing: cuts a list into chunks, so that a small change to it rewrites few of them.
+ */
 final class ListChunking {
   /** A run of a list's elements, stored once under an id that is never used again. */
   record Chunk<T>(long id, List<T> elements) {}

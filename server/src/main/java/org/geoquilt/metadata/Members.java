@@ -16,9 +16,9 @@ import org.geoquilt.metadata.zookeeper.MetadataStore;
 import org.geoquilt.metadata.zookeeper.StoreOperation;
 
 /**
- * Who is in the cluster. What is read is kept until the ledger reports a change to it, so reading
- * is cheap enough for every call. A node that never asks watches nothing. While the catalog cannot
- * be reached, the last known state is given.
+ * Group membership, cached under watches: who is in the cluster. What is read is kept until the
+ * metadata store reports a change to it, so reading is cheap enough for every call. A node that
+ * never asks watches nothing. While the catalog cannot be reached, the last known state is given.
  */
 public final class Members {
   private static final Comparator<Member> NATURAL_ORDER =

@@ -7,11 +7,13 @@ import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.metadata.proto.CatalogProto;
 
 /**
- * One node's pins, which the ledger sees as a single <em>floor</em>: no pin here is older.
+ * A low-water mark, like PostgreSQL's xmin horizon: one node's pins, which the metadata store sees
+ * as a single <em>floor</em>: no pin here is older.
  *
  * <p>Pinning writes the floor and then reads the head. The write makes the read linearizable, and
- * the order makes clean-up safe: whoever reads the head and then the floors either sees this floor,
- * or saw a head no newer than the one pinned. All who arrive during one such round share the next.
+ * the order makes garbage collection safe: whoever reads the head and then the floors either sees
+ * this floor, or saw a head no newer than the one pinned. All who arrive during one such round
+ * share the next.
  */
 final class SnapshotPins {
   private static final long NONE = Long.MAX_VALUE;
@@ -85,7 +87,7 @@ final class SnapshotPins {
   }
 
   private void publish(long floor) {
-    // Until the write is known to be done, the ledger may hold either floor.
+    // Until the write is known to be done, the metadata store may hold either floor.
     published = null;
     entries.put(path, CatalogEntries.scalar(floor), true);
     published = new Published(floor, entries.store().session());

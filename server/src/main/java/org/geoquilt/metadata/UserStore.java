@@ -23,8 +23,9 @@ import org.geoquilt.security.ScramVerifier;
 import org.geoquilt.security.Secrets;
 
 /**
- * The cluster's accounts, and this node's copy of them. They are outside the versions, since no
- * snapshot may keep a right alive. A small stamp beside them tells whether they have changed.
+ * A cache with a validation stamp: the cluster's accounts, and this node's copy of them. They are
+ * outside the versions, since no snapshot may keep a right alive. A small stamp beside them tells
+ * whether they have changed.
  */
 public final class UserStore {
   private static final String STAMP = CatalogEntries.path(CatalogEntries.NOTES, "users-stamp");

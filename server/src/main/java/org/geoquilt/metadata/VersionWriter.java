@@ -17,8 +17,8 @@ import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
 
 /**
- * Works out the entries that store a version, sharing every chunk it can with the one before. They
- * are all created in one transaction, so a write that fails leaves nothing behind.
+ * Copy-on-write: works out the entries that store a version, sharing every chunk it can with the
+ * one before. They are all created in one transaction, so a write that fails leaves nothing behind.
  */
 final class VersionWriter {
   /** About 16 KiB. */

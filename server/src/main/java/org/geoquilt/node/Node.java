@@ -174,7 +174,7 @@ public final class Node implements AutoCloseable {
   }
 
   /**
-   * The same, through a given ledger.
+   * The same, through a given metadata store.
    *
    * @param prepare run on the catalog first, and again after each failure to reach it
    */
@@ -216,7 +216,7 @@ public final class Node implements AutoCloseable {
     throw stopped();
   }
 
-  /** Runs a chore again and again, with a pause before each run, until the node stops. */
+  /** Runs a job again and again, with a pause before each run, until the node stops. */
   void repeat(String what, Duration pause, Runnable job) {
     // Not a virtual thread, which would hold on to its carrier while the disk hangs.
     Thread.ofPlatform()

@@ -8,9 +8,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.geoquilt.runtime.HeapGuard;
 
 /**
- * Keeps large requests, such as tasks that carry a broadcast, from filling the network buffers at
- * either end, which would break a connection that all queries share. The caller announces the size,
- * and has only so many bytes on their way. The server makes room before it reads, or refuses.
+ * Admission control: keeps large requests, such as tasks that carry a broadcast, from filling the
+ * network buffers at either end, which would break a connection that all queries share. The caller
+ * announces the size, and has only so many bytes on their way. The server makes room before it
+ * reads, or refuses.
  */
 final class LargeRequests {
   private static final Metadata.Key<String> MEBIBYTES =

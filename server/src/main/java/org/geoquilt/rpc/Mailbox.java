@@ -8,8 +8,9 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 
 /**
- * Where the event loop meets the thread at one end of a call. It holds at most {@link #CAPACITY}
- * messages, because no more are requested until one is taken.
+ * A bounded queue with credit-based flow control: where the event loop meets the thread at one end
+ * of a call. It holds at most {@link #CAPACITY} messages, because no more are requested until one
+ * is taken.
  */
 final class Mailbox {
   static final int CAPACITY = 2;

@@ -16,8 +16,9 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * Reaches peers in spite of dead links, through a {@link Relay} where need be. Among hundreds of
- * machines some pair is always cut off, and work that only one peer can do must still get done.
+ * Overlay routing: reaches peers in spite of dead links, through a {@link Relay} where need be.
+ * Among hundreds of machines some pair is always cut off, and work that only one peer can do must
+ * still get done.
  *
  * <p>A short question finds the way, and the longer calls that follow it go the same way. A route
  * is the name of the node that is called: a relay's, or the peer's own. Thread-safe.

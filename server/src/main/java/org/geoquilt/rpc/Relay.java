@@ -3,7 +3,10 @@ package org.geoquilt.rpc;
 import java.time.Duration;
 import org.geoquilt.data.codec.RecordCodec;
 
-/** Passes on a call between two nodes that have no link, and its answers back. One hop only. */
+/**
+ * A proxy: passes on a call between two nodes that have no link, and its answers back. One hop
+ * only.
+ */
 public final class Relay {
   private record Order(String peer, byte[] request) {}
 

@@ -14,9 +14,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
- * The connections that have not yet logged in. None stays for long, however it spreads out its
- * bytes. When there is no room, a newcomer is never turned away: the longest stay from the most
- * crowded origin ends instead, so a flood pushes out only itself.
+ * Admission control with fair eviction: the connections that have not yet logged in. None stays for
+ * long, however it spreads out its bytes. When there is no room, a newcomer is never turned away:
+ * the oldest connection from the most crowded origin ends instead, so a flood pushes out only
+ * itself.
  *
  * <p>Time is counted in ticks, each of which sets off the next. So a pause of this process costs a
  * client one tick at most.
@@ -29,7 +30,7 @@ public final class PreAuthConnections {
   private final Map<Object, SequencedSet<PendingLogin>> byOrigin = new HashMap<>();
   private int size;
 
-  /** One connection's. Closing it leaves the lobby. */
+  /** One connection's place among them. Closing it gives the place up. */
   public final class PendingLogin implements AutoCloseable {
     private final Object origin;
     private final Runnable eviction;
@@ -94,7 +95,7 @@ public final class PreAuthConnections {
     this.timeout = timeout;
   }
 
-  /** The eviction must not block. It runs at most once, and never after the stay was left. */
+  /** The eviction must not block. It runs at most once, and never after the place was given up. */
   public synchronized PendingLogin enter(Object origin, Runnable eviction) {
     if (size == capacity) {
       end(Collections.max(byOrigin.values(), Comparator.comparingInt(Set::size)).getFirst(), true);

@@ -4,7 +4,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 
-/** Work of one kind that nobody waits for. Each worker has at most one piece of it at a time. */
+/** Work of one kind that nobody waits for. Each worker has at most one job at a time. */
 final class BackgroundJobs {
   private final Executor background;
   private final Set<String> busy = ConcurrentHashMap.newKeySet();

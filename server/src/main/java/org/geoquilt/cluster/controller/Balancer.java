@@ -14,7 +14,7 @@ import org.geoquilt.tiling.sampling.Sample;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Decides when the layout should change, and changes it. One thread only. */
+/** Rebalancing: decides when the layout should change, and changes it. One thread only. */
 final class Balancer {
   /**
    * Between unasked looks at the weights, and for workers that start together to finish joining.

@@ -11,8 +11,8 @@ import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 
 /**
- * Some parts of one table that should become one: all with rows, or all with tombstones, or else
- * every part of the table, whose tombstones are then applied.
+ * Size-tiered compaction: some parts of one table that should become one: all with rows, or all
+ * with tombstones, or else every part of the table, whose tombstones are then applied.
  *
  * <p>Parts merge when none of them is much larger than the smaller ones together. A table so keeps
  * a logarithmic number of parts, and a row is rewritten a logarithmic number of times. The longer a

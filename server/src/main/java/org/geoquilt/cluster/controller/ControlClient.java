@@ -85,7 +85,7 @@ public final class ControlClient implements LoadPreparation {
     LayoutReservation.make(catalog, load);
   }
 
-  /** Called before a commit. Waits a moment if a move is about to flip. */
+  /** Called before a commit. Waits a moment if a move is about to cut over. */
   @Override
   public void yieldToCutover() {
     CutoverPriority.respect(catalog);

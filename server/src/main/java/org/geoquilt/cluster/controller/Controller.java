@@ -26,8 +26,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A coordinator's bid to be the controller. While it is elected it runs a {@link Reconciler}, which
- * also serves the gateways' requests, and beside that a {@link Repairer} and a {@link Compactor}.
+ * Leader election: a coordinator's bid to be the controller. While it is elected it runs a {@link
+ * Reconciler}, which also serves the gateways' requests, and beside that a {@link Repairer} and a
+ * {@link Compactor}.
  */
 public final class Controller implements AutoCloseable {
   /** How a request stands. */

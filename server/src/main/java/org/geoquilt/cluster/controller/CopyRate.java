@@ -9,7 +9,7 @@ import org.geoquilt.metadata.Catalog;
  * @param bytesPerSecond what each of them may fetch
  */
 record CopyRate(int workers, long bytesPerSecond) {
-  /** For repairs, and whatever else a load or a flip is waiting for. */
+  /** For repairs, and whatever else a load or a cutover is waiting for. */
   static final CopyRate UNLIMITED = new CopyRate(Integer.MAX_VALUE, Long.MAX_VALUE);
 
   private static final String NOTE = "throttle";

@@ -7,7 +7,10 @@ import org.geoquilt.catalog.Part;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
 
-/** Decides how much of a wanted change to the catalog is safe, given what the workers hold. */
+/**
+ * The cutover of a live migration: decides how much of a wanted change to the catalog is safe,
+ * given what the workers hold.
+ */
 final class Cutover {
   /** Two of three: any single crash leaves one durable copy. */
   private static final int QUORUM = 2;
@@ -26,7 +29,8 @@ final class Cutover {
     int nextOld = 0;
     int nextNew = 0;
     while (nextOld < healthyNow.length) {
-      // Of two cells that start together, one holds the other. That one flips whole, or not at all.
+      // Of two cells that start together, one holds the other. That one cuts over whole, or not at
+      // all.
       long endKey =
           Math.max(
               current.tiles().get(nextOld).cell().endKey(),

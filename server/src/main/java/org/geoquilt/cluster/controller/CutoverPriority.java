@@ -6,9 +6,10 @@ import java.util.concurrent.locks.LockSupport;
 import org.geoquilt.metadata.Catalog;
 
 /**
- * Keeps a stream of loads from starving a move. A move flips only if no load has committed since it
- * last caught up. Once it has lost that race it claims the right of way, and loads wait a moment
- * before they commit. This is only courtesy: safety rests on the catalog's versions.
+ * Starvation avoidance: keeps a stream of loads from starving a move. A move cuts over only if no
+ * load has committed since it last caught up. Once it has lost that race it claims priority, and
+ * loads wait a moment before they commit. This is only courtesy: safety rests on the catalog's
+ * versions.
  */
 final class CutoverPriority {
   /** For how many pauses a load waits at most, in case the controller has died with its claim. */

@@ -13,9 +13,9 @@ import org.geoquilt.metadata.Members;
 import org.geoquilt.tiling.Layout;
 
 /**
- * Knows for how long each worker has been absent: down, sick, or up but out of reach by every
- * route. Every coordinator keeps count, so that an election does not start the wait again. One
- * thread only.
+ * Failure detection with a grace period: knows for how long each worker has been absent: down,
+ * sick, or up but out of reach by every route. Every coordinator keeps count, so that an election
+ * does not start the wait again. One thread only.
  */
 final class FailureDetector {
   /** More sick workers than one in so many are not given up. */

@@ -18,7 +18,7 @@ import org.geoquilt.storage.store.Inventory;
 import org.geoquilt.tiling.Tile;
 
 /**
- * Decides what workers may throw away.
+ * Garbage collection by reachability from the snapshots: decides what workers may throw away.
  *
  * <p>A whole part goes when no snapshot that may be pinned has it and no write in progress can
  * commit it: it was compacted, dropped or aborted. A part is cut down where its tiles moved away,

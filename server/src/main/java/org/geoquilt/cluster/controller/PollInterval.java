@@ -3,7 +3,7 @@ package org.geoquilt.cluster.controller;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 
-/** Paces a chore that asks every worker: every few seconds, and less often in a large cluster. */
+/** Paces a job that asks every worker: every few seconds, and less often in a large cluster. */
 final class PollInterval {
   private static final Duration PERIOD = Duration.ofSeconds(2);
   private static final Duration PERIOD_PER_WORKER = Duration.ofMillis(20);

@@ -12,9 +12,9 @@ import org.geoquilt.metadata.Retention;
 import org.geoquilt.tiling.sampling.Sample;
 
 /**
- * One controller's term. Moves and the decisions of clean-up take turns on its one thread, and a
- * move voids the orders before it, so nothing is thrown away between being copied and being counted
- * on. No move waits for those orders to be carried out.
+ * A reconciliation loop: one controller's term. Moves and the decisions of garbage collection take
+ * turns on its one thread, and a move voids the orders before it, so nothing is thrown away between
+ * being copied and being counted on. No move waits for those orders to be carried out.
  */
 final class Reconciler {
   private final Catalog catalog;

@@ -16,8 +16,8 @@ import org.geoquilt.storage.store.Inventory;
 import org.geoquilt.tiling.Layout;
 
 /**
- * Decides what workers must fetch to hold what a layout gives them. For the present layout that is
- * a repair, and for a future one a move.
+ * Anti-entropy, planned: decides what workers must fetch to hold what a layout gives them. For the
+ * present layout that is a repair, and for a future one a move.
  */
 final class RepairPlan {
   private RepairPlan() {}

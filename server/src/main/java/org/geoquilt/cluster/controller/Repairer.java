@@ -10,8 +10,9 @@ import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.Member;
 
 /**
- * Has replicas fetch what they lack, after a missed load, a lost disk or a damaged block. It only
- * adds copies, so it waits for no move, and one worker's long rebuild holds up no other worker.
+ * Anti-entropy repair: has replicas fetch what they lack, after a missed load, a lost disk or a
+ * damaged block. It only adds copies, so it waits for no move, and one worker's long rebuild holds
+ * up no other worker.
  */
 final class Repairer {
   private record Observation(long version, List<Member> workers) {}

@@ -11,7 +11,8 @@ import org.geoquilt.metadata.Member;
 import org.geoquilt.tiling.Layout;
 
 /**
- * Brings the cluster to a layout: copies, catches up, flips. The old copies go in a later clean-up.
+ * Live migration: brings the cluster to a layout by copying, catching up and cutting over. The old
+ * copies are left to garbage collection.
  */
 final class TileMover {
   /** Rounds of catching up with loads that commit during the move. */
@@ -33,7 +34,7 @@ final class TileMover {
    * @param rate of the bulk; what is loaded meanwhile is fetched at full speed
    */
   boolean move(Layout target, CopyRate rate) {
-    // A new version puts every earlier discard, of any controller, behind the censuses that follow.
+    // A new version puts every earlier discard, of any controller, behind the reports that follow.
     Snapshot start =
         catalog.update(
             term,

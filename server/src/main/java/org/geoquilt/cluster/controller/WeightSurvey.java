@@ -20,9 +20,9 @@ import org.geoquilt.tiling.sampling.Sample;
 import org.geoquilt.tiling.sampling.Sampler;
 
 /**
- * A worker weighs the rows that it holds. Weights are measured rather than added up load by load,
- * so aborts, deletions and small loads need no bookkeeping. Rows lie in key order, so every n-th of
- * them describes the rest almost exactly.
+ * Systematic sampling: a worker weighs the rows that it holds. Weights are measured rather than
+ * added up load by load, so aborts, deletions and small loads need no bookkeeping. Rows lie in key
+ * order, so every n-th of them describes the rest almost exactly.
  */
 public final class WeightSurvey {
   /**

@@ -23,8 +23,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Asks many workers at once. A worker that fails, goes down or takes too long is left out of the
- * result: what it was asked may still happen, and the next census will tell.
+ * Scatter-gather with a deadline: asks many workers at once. A worker that fails, goes down or
+ * takes too long is left out of the result: what it was asked may still happen, and the next
+ * reports will tell.
  */
 class WorkerFanOut {
   /** For a question that reads no rows, or few. */
@@ -33,7 +34,7 @@ class WorkerFanOut {
   /** For work in proportion to a disk. */
   static final Duration WORK_LIMIT = Duration.ofHours(1);
 
-  /** A worker that is up but did not answer gets this long in the next few censuses. */
+  /** A worker that is up but did not answer gets this long in the next few polls. */
   private static final Duration DOUBTFUL_LIMIT = Duration.ofMillis(400);
 
   private static final int DOUBTFUL_POLLS = 10;
@@ -43,7 +44,7 @@ class WorkerFanOut {
   private final Members members;
   private final Replicas replicas;
 
-  /** Those that did not answer when last asked, with the doubtful censuses that are left. */
+  /** Those that did not answer when last asked, with the doubtful polls that are left. */
   private final Map<String, Integer> silent = new ConcurrentHashMap<>();
 
   WorkerFanOut(Members members, Replicas replicas) {

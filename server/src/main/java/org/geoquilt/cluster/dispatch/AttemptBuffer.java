@@ -7,9 +7,9 @@ import org.geoquilt.operator.memory.MemoryReservation;
 import org.geoquilt.storage.disk.ScratchFile;
 
 /**
- * The encoded batches of one attempt, held back until it is complete: a few in memory, the rest in
- * a {@link ScratchFile}. All are added before any is taken. It may be closed at any time, by any
- * thread.
+ * A buffer that spills: the encoded batches of one attempt, held back until it is complete: a few
+ * in memory, the rest in a {@link ScratchFile}. All are added before any is taken. It may be closed
+ * at any time, by any thread.
  */
 final class AttemptBuffer implements AutoCloseable {
   static final int MAX_MEMORY_BYTES = 4 << 20;

@@ -4,9 +4,10 @@ import java.time.Duration;
 import java.util.function.BooleanSupplier;
 
 /**
- * Bounds what the attempts of one dispatch spool ahead of their reader. Past the limit they stop
- * receiving, which stops their tasks. But rows are released only by an attempt that completes, so
- * when the reader has nothing left, one attempt is let through to its end. Thread-safe.
+ * Backpressure by a budget of bytes: bounds what the attempts of one dispatch buffer ahead of their
+ * reader. Past the limit they stop receiving, which stops their tasks. But rows are released only
+ * by an attempt that completes, so when the reader has nothing left, one attempt is let through to
+ * its end. Thread-safe.
  */
 final class Backpressure {
   /** An attempt that was let through loses that right when its worker is this quiet. */

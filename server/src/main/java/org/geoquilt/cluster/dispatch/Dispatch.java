@@ -22,7 +22,8 @@ import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.tiling.routing.ReplicaSelector.Division;
 
 /**
- * The rows of one plan over some keys, from exactly one complete attempt for each key.
+ * Scatter-gather with task-level retries and hedged requests: the rows of one plan over some keys,
+ * from exactly one complete attempt for each key.
  *
  * <p>Every key is either <em>answered</em>, by one accepted attempt, or in at least one running
  * attempt, and never both. Accepting an attempt therefore stops every other that shares a key with
@@ -74,8 +75,8 @@ final class Dispatch implements BatchSource {
 
   /**
    * Sends all the keys to one worker, and to their replicas only if it is suspect or fails. A
-   * shuffle does this once for each partition, and finds its outboxes again only if the keys are
-   * divided alike each time.
+   * shuffle does this once for each partition, and finds its shuffle files again only if the keys
+   * are divided alike each time.
    */
   void start(KeyRanges ranges, String worker) {
     routing.ignoreLoad();

@@ -4,10 +4,10 @@ import java.time.Duration;
 import org.geoquilt.cluster.health.ClusterHealth;
 
 /**
- * Which attempts of a dispatch to hedge. Being long is not enough, since a large task is as large
- * on another replica: its worker must be silent, or lag behind the others. Lagging comes and goes
- * on a busy machine, so then it must also be all that the query is still waiting for. The last few
- * of many attempts need no such cause, since hedging them all costs little.
+ * Hedged requests: which attempts of a dispatch to hedge. Being long is not enough, since a large
+ * task is as large on another replica: its worker must be silent, or lag behind the others. Lagging
+ * comes and goes on a busy machine, so then it must also be all that the query is still waiting
+ * for. The last few of many attempts need no such cause, since hedging them all costs little.
  *
  * @param healthyAreDone whether no attempt is running on a healthy worker
  * @param slowestAcceptedNanos how long the slowest attempt that has completed took

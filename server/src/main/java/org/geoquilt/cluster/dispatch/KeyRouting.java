@@ -14,7 +14,10 @@ import org.geoquilt.tiling.routing.ReplicaSelector;
 import org.geoquilt.tiling.routing.ReplicaSelector.Division;
 import org.geoquilt.tiling.routing.ReplicaSelector.Terms;
 
-/** Where the keys of one dispatch may still go, given what has failed. Not thread-safe. */
+/**
+ * Replica failover: where the keys of one dispatch may still go, given what has failed. Not
+ * thread-safe.
+ */
 final class KeyRouting {
   /** For each worker, the keys at which it has failed. */
   private final Map<String, KeyRanges> failed = new HashMap<>();

@@ -10,7 +10,7 @@ import org.geoquilt.rpc.OutgoingCall;
 import org.geoquilt.rpc.RpcException;
 
 /**
- * One task sent to one worker. Its rows are spooled as fast as they come, so that a slow client
+ * One task sent to one worker. Its rows are buffered as fast as they come, so that a slow client
  * holds up a worker only when the answer is very large.
  */
 final class TaskAttempt implements AutoCloseable {

@@ -8,7 +8,7 @@ import org.geoquilt.geometry.KeyRanges;
 /**
  * One message from a task. A small task sends only one.
  *
- * @param batches each encoded, so that they can be spooled as they are
+ * @param batches each encoded, so that they can be buffered as they are
  * @param usage what the task and its delegations have used since its last message
  * @param progress how much of its rows the task has read, from 0 to 1
  * @param ending in the last message; null in the others

@@ -30,7 +30,7 @@ import org.geoquilt.rpc.RpcException;
 import org.geoquilt.rpc.RpcMethod;
 import org.geoquilt.rpc.RpcServer;
 
-/** A gateway's way to run queries. Thread-safe. */
+/** The gateway's entry point for queries: starts, explains and lists them. Thread-safe. */
 public final class QueryDriver {
   /** A node that takes longer is left out of a system table. */
   private static final Duration ANSWER_LIMIT = Duration.ofSeconds(2);

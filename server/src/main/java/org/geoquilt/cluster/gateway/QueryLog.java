@@ -11,7 +11,10 @@ import java.util.stream.Stream;
 import org.geoquilt.rpc.EmptyMessage;
 import org.geoquilt.rpc.RpcMethod;
 
-/** One gateway's running queries, and the last that ended. It is lost on restart. Thread-safe. */
+/**
+ * Query history: one gateway's running queries, and the last that ended. It is lost on restart.
+ * Thread-safe.
+ */
 final class QueryLog {
   static final int KEPT = 1000;
 

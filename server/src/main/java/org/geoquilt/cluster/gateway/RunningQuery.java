@@ -20,7 +20,9 @@ import org.geoquilt.runtime.Checkpoint;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One query at its gateway, from its start until it has ended in one way or another. */
+/**
+ * A query's state machine at its gateway, from its start until it has ended in one way or another.
+ */
 final class RunningQuery implements Query {
   private static final Logger LOG = LoggerFactory.getLogger(RunningQuery.class);
   private static final double NANOS_PER_MILLI = 1e6;

@@ -4,9 +4,9 @@ import java.time.Duration;
 import java.util.stream.LongStream;
 
 /**
- * How long a worker may take to give a sign of life. Like lag, silence is judged against the median
- * worker. When most are slow to answer, the machine or this node is overloaded, and suspecting them
- * would add hedges and new connections to that load.
+ * A timeout that follows the median: how long a worker may take to give a sign of life. Like lag,
+ * silence is judged against the median worker. When most are slow to answer, the machine or this
+ * node is overloaded, and suspecting them would add hedges and new connections to that load.
  */
 final class AdaptiveTimeout {
   static final Duration LEAST = Duration.ofSeconds(1);

@@ -15,8 +15,9 @@ import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.routing.ReplicaSelector;
 
 /**
- * The directory that the catalog gives. A query that has its snapshot does not need the catalog, so
- * it is never made to wait long for one that is electing a leader or cannot be reached.
+ * A stale-while-revalidate cache: the directory that the catalog gives. A query that has its
+ * snapshot does not need the catalog, so it is never made to wait long for one that is electing a
+ * leader or cannot be reached.
  */
 public final class CatalogDirectory implements ClusterDirectory {
   private static final Duration LAYOUT_WAIT = Duration.ofSeconds(1);

@@ -9,8 +9,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Which workers to give work to, judged against the median worker. When all are equally busy none
- * lags, so hedging adds no load at peak.
+ * Outlier detection: which workers to give work to, judged against the median worker. When all are
+ * equally busy none lags, so hedging adds no load at peak.
  *
  * @param usable those that are alive and not suspect
  * @param speeds for the usable ones that should get less than a full share, that part of one
@@ -30,7 +30,7 @@ public record ClusterHealth(Set<String> usable, Map<String, Double> speeds, Set<
 
   private static final double MOST_SLACK = 32;
 
-  /** From the pressure on some of the usable workers, and what to assume of the others. */
+  /** From the load on some of the usable workers, and what to assume of the others. */
   public static ClusterHealth of(
       Set<String> usable, Map<String, WorkerLoad> loads, WorkerLoad assumed) {
     int others = usable.size() - loads.size();

@@ -14,11 +14,12 @@ import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.rpc.RpcException;
 
 /**
- * How the workers have lately treated this node. The catalog takes many seconds to notice a death,
- * and never notices a worker that is slow, or cut off from this node alone. So a worker is asked
- * for a sign of life when it has been quiet while somebody waits for it, or is being avoided. A
- * busy cluster sends no such requests, and nor does an idle one. Its costs grow with the workers
- * that this node deals with, not with the cluster. Thread-safe.
+ * Passive health checks, with probes on demand: how the workers have lately treated this node. The
+ * catalog takes many seconds to notice a death, and never notices a worker that is slow, or cut off
+ * from this node alone. So a worker is asked for a sign of life when it has been quiet while
+ * somebody waits for it, or is being avoided. A busy cluster sends no such requests, and nor does
+ * an idle one. Its costs grow with the workers that this node deals with, not with the cluster.
+ * Thread-safe.
  */
 public final class PeerMonitor {
   private static final long HEALTH_LIFETIME_NANOS = Duration.ofMillis(100).toNanos();
@@ -31,7 +32,7 @@ public final class PeerMonitor {
   private final Map<String, PeerState> peers = new ConcurrentHashMap<>();
   private volatile CachedHealth latest;
 
-  /** The last parameter gives the pressure to assume for a worker of which there is no news. */
+  /** The last parameter gives the load to assume for a worker of which there is no news. */
   public PeerMonitor(RpcClient rpc, ClusterDirectory directory, Supplier<WorkerLoad> assumed) {
     this.assumed = assumed;
     this.rpc = rpc;

@@ -32,7 +32,7 @@ public record WorkerLoad(double queue, double slowness, boolean degraded) {
   }
 
   /**
-   * How many times as long a piece of work can expect to take here as under the usual pressure.
+   * How many times as long a piece of work can expect to take here as under the usual load.
    *
    * @param slack added to both queues, so that much smaller differences count for little
    */

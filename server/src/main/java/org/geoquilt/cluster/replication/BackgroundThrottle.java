@@ -5,8 +5,8 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
 /**
- * Called often by work that nobody waits for, it lets that work run for a third of the time while
- * queries want the cores, and for all of it otherwise. For one thread.
+ * A duty cycle: called often by work that nobody waits for, it lets that work run for a third of
+ * the time while queries want the cores, and for all of it otherwise. For one thread.
  */
 final class BackgroundThrottle implements Runnable {
   private static final long SLICE_NANOS = Duration.ofMillis(25).toNanos();

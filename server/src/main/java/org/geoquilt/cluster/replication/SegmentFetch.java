@@ -19,8 +19,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One order to copy parts from peers. Several threads work on it, since a small part is all round
- * trips and syncs. A peer that is out of reach is waited for once, and not for every part.
+ * Pull-based replication: one order to copy parts from peers. Several threads work on it, since a
+ * small part is all round trips and syncs. A peer that is out of reach is waited for once, and not
+ * for every part.
  */
 final class SegmentFetch {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentFetch.class);

@@ -2,7 +2,10 @@ package org.geoquilt.cluster.worker;
 
 import java.time.Duration;
 
-/** Compares the time for which tasks held a core with the CPU time that they got. Thread-safe. */
+/**
+ * An exponentially decaying average: compares the time for which tasks held a core with the CPU
+ * time that they got. Thread-safe.
+ */
 final class CpuSpeed {
   private static final double MEMORY_NANOS = (double) Duration.ofSeconds(2).toNanos();
 

@@ -5,7 +5,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Function;
 
-/** Tasks in the order of their standing, which must not change while they are here. */
+/** A run queue: tasks in the order of their priority, which must not change while they are here. */
 final class ReadyQueue<T> {
   private final Function<T, TaskPriority> priority;
   private final Queue<T> small;

@@ -3,7 +3,8 @@ package org.geoquilt.cluster.worker;
 import java.time.Duration;
 
 /**
- * A task's place in its worker's queue, which is the whole scheduling policy.
+ * Multilevel feedback scheduling: a task's place in its worker's queue, which is the whole
+ * scheduling policy.
  *
  * <ol>
  *   <li>The oldest query goes first. That gives the shortest worst wait, and has all workers busy
@@ -18,7 +19,7 @@ import java.time.Duration;
  * <p>Nothing starves, because passing is only a head start.
  *
  * @param since when it counts as having begun to wait, on {@link System#nanoTime}'s scale
- * @param untilCpuNanos how much CPU time the task may have had in all before this standing ends
+ * @param untilCpuNanos how much CPU time the task may have had in all before this priority ends
  */
 record TaskPriority(long since, boolean small, long untilCpuNanos) {
   /** How much CPU time a task may use and still be small. */
@@ -39,13 +40,13 @@ record TaskPriority(long since, boolean small, long untilCpuNanos) {
   /** Less than the head start, or the late tasks of a long query would hold up small ones. */
   static final long MAX_AGE = Duration.ofSeconds(15).toNanos();
 
-  /** The standing of a new task. Its query's age is sent with it, so clocks need not agree. */
+  /** The priority of a new task. Its query's age is sent with it, so clocks need not agree. */
   static TaskPriority onArrival(long now, long queryAgeNanos, boolean narrow) {
     long since = now - Math.min(queryAgeNanos, MAX_AGE);
     return new TaskPriority(since, true, narrow ? NARROW_CPU : SMALL_CPU);
   }
 
-  /** The standing of the task once it has had this much CPU time. */
+  /** The priority of the task once it has had this much CPU time. */
   TaskPriority after(long cpuNanos, long now) {
     if (cpuNanos < untilCpuNanos) {
       return this;

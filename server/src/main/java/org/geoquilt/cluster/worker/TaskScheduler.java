@@ -17,16 +17,18 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Shares a worker's cores among its tasks, in the order of their {@link TaskPriority}.
+ * Cooperative scheduling with admission control: shares a worker's cores among its tasks, in the
+ * order of their {@link TaskPriority}.
  *
  * <p>At most one task runs for each core. It gives its core up at a checkpoint, when a task of
- * better standing is ready, and for as long as it waits for the network; so tasks that wait for
+ * higher priority is ready, and for as long as it waits for the network; so tasks that wait for
  * each other cannot deadlock. A task gets a thread only when it first runs. That is a platform
  * thread, since a virtual one has no CPU clock.
  */
 final class TaskScheduler {
   /**
-   * Tasks that may compete for each core. Half-done tasks hold memory, so later ones wait outside.
+   * Tasks that may compete for each core. Half-done tasks hold memory, so later ones wait to be
+   * admitted.
    */
   static final int ADMITTED_PER_CORE = 64;
 
@@ -43,7 +45,7 @@ final class TaskScheduler {
   private final CpuSpeed cpuSpeed = new CpuSpeed();
   private final Executor threads;
 
-  // Guarded by this. While a core is free, nothing is ready or outside.
+  // Guarded by this. While a core is free, nothing is ready or unadmitted.
   private final ReadyQueue<TaskHandle> ready = new ReadyQueue<>(handle -> handle.priority);
   private final ReadyQueue<TaskHandle> unadmitted = new ReadyQueue<>(handle -> handle.priority);
   private int running;
@@ -84,7 +86,7 @@ final class TaskScheduler {
     /**
      * Queues the task, unless the worker has too many.
      *
-     * @param urgent whether it must not wait outside, as when another task waits for it
+     * @param urgent whether it must not wait to be admitted, as when another task waits for it
      */
     boolean submit(Runnable task, boolean urgent) {
       body = task;
@@ -101,7 +103,7 @@ final class TaskScheduler {
       return true;
     }
 
-    /** Gives way, if a task of better standing is ready. */
+    /** Gives way, if a task of higher priority is ready. */
     void checkpoint() {
       if (System.nanoTime() - wallMark < CHECK_INTERVAL_NANOS) {
         return;

@@ -26,7 +26,7 @@ import org.geoquilt.rpc.RpcServer;
 import org.geoquilt.storage.disk.DiskHealth;
 import org.geoquilt.storage.store.SegmentStore;
 
-/** A worker's service that runs tasks on the segments in its store. */
+/** The task endpoint: a worker's service that runs tasks on the segments in its store. */
 public final class TaskService {
   /** One query's budget on this worker, and how many of its tasks are here. */
   private record QueryMemory(MemoryBudget memory, int tasks) {}

@@ -42,7 +42,7 @@ public final class Load implements AutoCloseable {
   /** The tables that are kept from compaction, each with the snapshot from which on. */
   private final Map<Long, Snapshot> frozen = new TreeMap<>();
 
-  /** Opened before any part takes its id, which keeps clean-up away from them. */
+  /** Opened before any part takes its id, which keeps garbage collection away from them. */
   private final Lease lease;
 
   private Sample expected = Sample.NONE;
@@ -212,7 +212,8 @@ public final class Load implements AutoCloseable {
   }
 
   /**
-   * Aborts, unless it has committed. Clean-up deletes whatever the workers are not told of here.
+   * Aborts, unless it has committed. Garbage collection deletes whatever the workers are not told
+   * of here.
    */
   @Override
   public void close() {

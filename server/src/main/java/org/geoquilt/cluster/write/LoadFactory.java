@@ -22,7 +22,7 @@ public final class LoadFactory {
   private final LoadPreparation preparation;
   private final SortSpace room;
 
-  /** Loads that outgrow their share of the heap are spooled in the scratch directory. */
+  /** Loads that outgrow their share of the heap spill to the scratch directory. */
   public LoadFactory(
       Catalog catalog, RpcClient client, LoadPreparation preparation, Volume scratch) {
     this.catalog = catalog;

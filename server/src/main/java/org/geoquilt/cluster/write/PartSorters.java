@@ -20,9 +20,12 @@ import org.geoquilt.tiling.sampling.Sample;
 import org.geoquilt.tiling.sampling.Sampler;
 import org.locationtech.jts.geom.Geometry;
 
-/** A load's spools, which share one budget of heap, and the sample of the rows in them. */
+/**
+ * External sorting: a load's sorters, one for each part, which share one budget of heap, and the
+ * sample of the rows in them.
+ */
 final class PartSorters implements AutoCloseable {
-  /** Which spool a row goes to. */
+  /** Which sorter a row goes to. */
   record Target(long table, boolean tombstones) {}
 
   private final Catalog catalog;
@@ -90,7 +93,7 @@ final class PartSorters implements AutoCloseable {
     return sample;
   }
 
-  /** Turns every open spool into a part. */
+  /** Turns every open sorter into a part. */
   void sealAll() {
     List.copyOf(open.keySet()).forEach(this::seal);
   }

@@ -25,10 +25,10 @@ import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
 
 /**
- * Gets a load's parts onto the replicas of their tiles. Each round compares what the workers have
- * synced with the layout as it now is, and sends the difference, so a restart, a lost message and a
- * moved tile all need the same remedy. Every worker is probed as well, because a load is refused
- * while any tile, touched or not, has no reachable replica that is up to date.
+ * Quorum writes: gets a load's parts onto the replicas of their tiles. Each round compares what the
+ * workers have synced with the layout as it now is, and sends the difference, so a restart, a lost
+ * message and a moved tile all need the same remedy. Every worker is probed as well, because a load
+ * is refused while any tile, touched or not, has no reachable replica that is up to date.
  */
 final class QuorumWriter {
   private static final Duration ROUND = Duration.ofMillis(100);
@@ -42,7 +42,7 @@ final class QuorumWriter {
   /** The third replica gets this much, and half the time that the other two took. */
   private static final Duration GRACE = Duration.ofMillis(500);
 
-  /** A spooled part, as the catalog will list it. */
+  /** A sorted part that is still at the gateway, as the catalog will list it. */
   record StagedPart(Part part, PartSorter sorter) {}
 
   private final Catalog catalog;
@@ -58,7 +58,7 @@ final class QuorumWriter {
   }
 
   /**
-   * Returns once a quorum has synced the cargo, or fails within about half a minute of the last
+   * Returns once a quorum has synced the parts, or fails within about half a minute of the last
    * progress.
    *
    * @param target gives the snapshot whose layout counts, and is asked again and again
@@ -98,7 +98,7 @@ final class QuorumWriter {
     }
   }
 
-  /** The members on whose disks the cargo is saved under this layout; empty if it is not. */
+  /** The members on whose disks the parts are saved under this layout; empty if they are not. */
   Optional<List<Member>> holders(List<StagedPart> staged, Layout current) {
     look(current);
     if (unsaved(staged).isPresent()) {

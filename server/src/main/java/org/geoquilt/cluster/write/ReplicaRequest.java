@@ -10,13 +10,13 @@ import org.geoquilt.storage.write.PartSorter;
 sealed interface ReplicaRequest {
   String worker();
 
-  /** Sync the segment of a spooled part for these ranges. */
+  /** Sync the segment of a staged part for these ranges. */
   record Ship(String worker, PartSorter sorter, KeyRanges ranges) implements ReplicaRequest {}
 
   /** Say at which keys all these parts are held. */
   record Probe(String worker, List<PartRef> parts) implements ReplicaRequest {}
 
-  /** How an errand ended. */
+  /** How a request ended. */
   sealed interface Report {
     ReplicaRequest request();
   }

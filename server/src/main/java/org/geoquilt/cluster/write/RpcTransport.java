@@ -24,7 +24,7 @@ import org.geoquilt.storage.store.Inventory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs a load's errands as calls. Segments are merged straight into the socket. */
+/** Runs a load's requests as calls. Segments are merged straight into the socket. */
 final class RpcTransport implements Transport {
   private static final Logger LOG = LoggerFactory.getLogger(RpcTransport.class);
 
@@ -40,7 +40,7 @@ final class RpcTransport implements Transport {
   /** The shipments that are putting their rows in order, and have nothing to send yet. */
   private final Set<ReplicaRequest.Ship> sorting = ConcurrentHashMap.newKeySet();
 
-  /** At most one for each errand that was started. */
+  /** At most one for each request that was started. */
   private final BlockingQueue<ReplicaRequest.Report> reports = new LinkedBlockingQueue<>();
 
   /** Platform threads, since merging would keep a virtual thread's carrier from queries. */

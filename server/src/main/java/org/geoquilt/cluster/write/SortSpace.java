@@ -3,7 +3,7 @@ package org.geoquilt.cluster.write;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.geoquilt.storage.disk.Volume;
 
-/** The disk and the heap that one gateway's loads share for their spools. Thread-safe. */
+/** The disk and the heap that one gateway's loads share for sorting. Thread-safe. */
 final class SortSpace {
   /** Sorting a buffer takes about half as much again, and queries need the rest. */
   private static final long SHARED_BYTES = Runtime.getRuntime().maxMemory() / 8;

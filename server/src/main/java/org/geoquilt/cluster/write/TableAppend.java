@@ -9,8 +9,9 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 
 /**
- * Gives all the rows of one table to another, and drops the first. No row moves, since a segment
- * knows its part and not its table, and row ids are unique across tables.
+ * A metadata-only move, like attaching a partition: gives all the rows of one table to another, and
+ * drops the first. No row moves, since a segment knows its part and not its table, and row ids are
+ * unique across tables.
  */
 record TableAppend(String source, String target) {
   /** From names that are a source and its target by turns. */

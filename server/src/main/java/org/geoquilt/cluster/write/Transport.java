@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * One load's network and clock. Errands run in the background; one thread starts and awaits them.
+ * One load's network and clock. Requests run in the background; one thread starts and awaits them.
  */
 interface Transport extends AutoCloseable {
   /** Never waits or fails; exactly one report follows. */
@@ -22,7 +22,7 @@ interface Transport extends AutoCloseable {
   /** Asks a worker to delete parts that will never commit. It neither waits nor insists. */
   void retract(String worker, Set<Long> parts);
 
-  /** Abandons the errands that are still running. */
+  /** Abandons the requests that are still running. */
   @Override
   void close();
 }

@@ -9,7 +9,8 @@ import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 
 /**
- * Decides in which tables a load must look for duplicate keys before it may follow a version.
+ * Optimistic validation of unique keys: decides in which tables a load must look for duplicate keys
+ * before it may follow a version.
  *
  * <p>Values that the client chose may collide with any row, so a search is good only while the
  * table keeps its rows. A serial column's own numbers collide only with values that another client

@@ -9,8 +9,9 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 
 /**
- * A view names what it reads, so it keeps its meaning only if whoever changes those tables knows of
- * it. No version may therefore pair a view with a definition that nobody has seen beside it.
+ * Validation against write skew: a view names what it reads, so it keeps its meaning only if
+ * whoever changes those tables knows of it. No version may therefore pair a view with a definition
+ * that nobody has seen beside it.
  */
 final class ViewConflicts {
   private ViewConflicts() {}

@@ -24,7 +24,10 @@ import org.geoquilt.security.Certificates;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A ZooKeeper server in this process. It votes at once, so start it only when the gate allows. */
+/**
+ * A ZooKeeper server in this process. It votes at once, so start it only when {@link RejoinRule}
+ * allows.
+ */
 public final class EmbeddedZooKeeper implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(EmbeddedZooKeeper.class);
 

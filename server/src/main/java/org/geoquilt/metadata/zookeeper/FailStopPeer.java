@@ -16,10 +16,10 @@ import org.apache.zookeeper.txn.TxnDigest;
 import org.apache.zookeeper.txn.TxnHeader;
 
 /**
- * A ZooKeeper server that changes its copy no more once one change has failed: to the log, a
- * snapshot, an epoch or the tree in memory, on whichever thread. Every acknowledgement follows such
- * a change, so it gives none after that. Left alone, it would rejoin its quorum and acknowledge
- * commits behind a torn record, and they would be gone when it next read that log.
+ * Fail-stop: a ZooKeeper server that changes its copy no more once one change has failed: to the
+ * log, a snapshot, an epoch or the tree in memory, on whichever thread. Every acknowledgement
+ * follows such a change, so it gives none after that. Left alone, it would rejoin its quorum and
+ * acknowledge commits behind a torn record, and they would be gone when it next read that log.
  *
  * <p>Any other failure, such as a lost leader, leaves the copy whole, and only causes an election.
  */

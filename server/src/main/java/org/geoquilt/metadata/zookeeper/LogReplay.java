@@ -9,8 +9,9 @@ import org.apache.zookeeper.txn.TxnDigest;
 import org.apache.zookeeper.txn.TxnHeader;
 
 /**
- * Reads a copy as a starting server does, and checks that it is what it claims to be. ZooKeeper
- * itself passes in silence over a damaged snapshot, a missing log, or one that ends early.
+ * Verified log replay: reads a copy as a starting server does, and checks that it is what it claims
+ * to be. ZooKeeper itself passes in silence over a damaged snapshot, a missing log, or one that
+ * ends early.
  *
  * <p>Each transaction carries the leader's digest of the whole tree after it. So whatever was lost,
  * and wherever, the tree that was read must have the digest of the last one. Sessions are not in

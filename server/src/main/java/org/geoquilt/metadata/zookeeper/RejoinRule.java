@@ -8,9 +8,9 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * When a server that has just started may vote. Its disk may be empty or an old copy, and it cannot
- * tell. If it then formed a quorum with a server that had merely lagged, a write that only it and a
- * third had stored would be lost.
+ * Recovery from amnesia: when a server that has just started may vote. Its disk may be empty or an
+ * old copy, and it cannot tell. If it then formed a quorum with a server that had merely lagged, a
+ * write that only it and a third had stored would be lost.
  *
  * <p>So it votes only once every quorum that it could join is sure to hold every committed write:
  *

@@ -25,7 +25,7 @@ import org.apache.zookeeper.server.util.ZxidUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The directory in which one ZooKeeper server keeps its copy of the ledger. */
+/** The directory in which one ZooKeeper server keeps its copy of the metadata store. */
 public record ZooKeeperDirectory(Path directory) {
   private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperDirectory.class);
 

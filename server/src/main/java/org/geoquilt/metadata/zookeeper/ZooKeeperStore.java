@@ -23,7 +23,7 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.security.Certificates;
 
-/** The ledger in a ZooKeeper ensemble. When a session expires, it starts another. */
+/** The metadata store in a ZooKeeper ensemble. When a session expires, it starts another. */
 public final class ZooKeeperStore implements MetadataStore {
   /** How long a node may be silent before it counts as down. */
   public static final Duration SESSION_TIMEOUT = Duration.ofSeconds(10);

@@ -1,5 +1,5 @@
 /**
- * The replicated store under the catalog: ZooKeeper's client, its embedded server, and the gate
+ * The replicated store under the catalog: ZooKeeper's client, its embedded server, and the rule
  * that keeps a server with an old or empty disk from voting.
  */
 package org.geoquilt.metadata.zookeeper;

@@ -9,9 +9,9 @@ import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Standard error behind a queue, so that a log on a disk that hangs, or in a pipe that nobody
- * reads, stops no thread but the one that writes it. What does not fit in the queue is dropped, and
- * counted.
+ * Asynchronous logging: standard error behind a queue, so that a log on a disk that hangs, or in a
+ * pipe that nobody reads, stops no thread but the one that writes it. What does not fit in the
+ * queue is dropped, and counted.
  */
 final class AsyncLog extends OutputStream {
   static final int QUEUE_BYTES = 1 << 20;

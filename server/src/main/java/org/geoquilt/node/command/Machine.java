@@ -30,7 +30,7 @@ public record Machine(int processors, long memory, long threadLimit) {
 
   private static final long GREATEST_HEAP = 16 << 10;
 
-  /** With more workers for each processor, their rehearsals would hold up a load for minutes. */
+  /** With more workers for each processor, their warm-ups would hold up a load for minutes. */
   private static final int MOST_WARMING_UP = 8;
 
   public static Machine current() {

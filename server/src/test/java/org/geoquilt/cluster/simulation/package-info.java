@@ -1,5 +1,6 @@
 /**
- * Runs the real catalog, loads, moves, repair, compaction and clean-up on a simulated clock,
- * network and disks. Everything that varies comes from one seed, so a failure can be replayed.
+ * Runs the real catalog, loads, moves, repair, compaction and garbage collection on a simulated
+ * clock, network and disks. Everything that varies comes from one seed, so a failure can be
+ * replayed.
  */
 package org.geoquilt.cluster.simulation;

@@ -25,7 +25,7 @@ import org.geoquilt.storage.disk.Volume;
 import org.geoquilt.storage.write.PartSorter;
 import org.geoquilt.storage.write.TestSegments;
 
-/** Takes a real {@link Load}'s errands to simulated workers, late or not at all. */
+/** Takes a real {@link Load}'s requests to simulated workers, late or not at all. */
 public final class SimulatedTransport implements Transport {
   private static final SortSpace ROOM =
       new SortSpace(Volume.of(Path.of(System.getProperty("java.io.tmpdir"))));
@@ -133,7 +133,7 @@ public final class SimulatedTransport implements Transport {
             travel();
             world.discard(worker, Replicas.Discard.ofAborted(aborted));
           } catch (SqlException _) {
-            // Left to clean-up.
+            // Left to garbage collection.
           }
         });
   }

@@ -11,7 +11,7 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.Catalog;
 
-/** A ledger in memory, for running the real catalog under faults that a test chooses. */
+/** A metadata store in memory, for running the real catalog under faults that a test chooses. */
 public final class MemoryEnsemble {
   private final List<Watch> watches = new ArrayList<>();
   private TreeMap<String, MetadataStore.Entry> entries = new TreeMap<>();

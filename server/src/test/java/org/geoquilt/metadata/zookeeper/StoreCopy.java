@@ -9,7 +9,7 @@ import org.apache.zookeeper.server.DataNode;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 
-/** Reads a stopped coordinator's copy of the ledger, without a server. */
+/** Reads a stopped coordinator's copy of the metadata store, without a server. */
 public final class StoreCopy {
   private StoreCopy() {}
 
