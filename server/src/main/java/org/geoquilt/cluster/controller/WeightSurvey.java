@@ -74,8 +74,8 @@ public final class WeightSurvey {
 
   private record Run(Segment segment, int from, int to) {}
 
-  private void weigh(List<Split> pieces, int reads) {
-    List<Run> runs = pieces.stream().flatMap(piece -> runs(piece).stream()).toList();
+  private void weigh(List<Split> splits, int reads) {
+    List<Run> runs = splits.stream().flatMap(split -> runs(split).stream()).toList();
     long stride = Math.max(1, runs.stream().mapToLong(run -> run.to - run.from).sum() / reads);
     long skip = stride / 2;
     for (Run run : runs) {
@@ -84,13 +84,13 @@ public final class WeightSurvey {
       }
       skip -= run.to - run.from;
     }
-    pieces.stream().filter(piece -> !piece.segment().onlyPoints()).forEach(this::weighGiants);
+    splits.stream().filter(split -> !split.segment().onlyPoints()).forEach(this::weighGiants);
   }
 
   /** The rows whose home is in the ranges. */
-  private List<Run> runs(Split piece) {
-    KeyRanges keys = piece.ranges().intersection(ranges);
-    Segment segment = piece.segment();
+  private List<Run> runs(Split split) {
+    KeyRanges keys = split.ranges().intersection(ranges);
+    Segment segment = split.segment();
     return IntStream.range(0, keys.size())
         .mapToObj(
             range ->
@@ -111,9 +111,9 @@ public final class WeightSurvey {
   }
 
   /** Giants are too few and too heavy to be sampled. */
-  private void weighGiants(Split piece) {
-    Segment segment = piece.segment();
-    KeyRanges keys = piece.ranges().intersection(ranges);
+  private void weighGiants(Split split) {
+    Segment segment = split.segment();
+    KeyRanges keys = split.ranges().intersection(ranges);
     for (int row = 0; row < segment.rows(); row++) {
       if (segment.form(row) == SpatialForm.GIANT) {
         List<Fragment> here =

@@ -75,7 +75,7 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
   /** Who each share of the last {@link #divide} was for, so that it is not divided once more. */
   private final Map<KeyRanges, String> lastDivision = new HashMap<>();
 
-  public QueryScope(Dispatcher dispatcher, Origin origin, MemoryBudget memory) {
+  protected QueryScope(Dispatcher dispatcher, Origin origin, MemoryBudget memory) {
     this.dispatcher = dispatcher;
     this.origin = origin;
     this.memory = memory;

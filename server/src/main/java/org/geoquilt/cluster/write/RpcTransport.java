@@ -130,7 +130,7 @@ final class RpcTransport implements Transport {
             client.call(
                 worker, SegmentProtocol.DISCARD, Replicas.Discard.ofAborted(parts), RETRACT_LIMIT);
           } catch (RpcException | SqlException e) {
-            LOG.debug("leaving parts {} on {} to clean-up", parts, worker, e);
+            LOG.debug("leaving parts {} on {} to garbage collection", parts, worker, e);
           }
         });
   }

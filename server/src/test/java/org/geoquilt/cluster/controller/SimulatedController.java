@@ -23,7 +23,7 @@ import org.geoquilt.tiling.sampling.Sample;
  */
 public final class SimulatedController {
   private static final long TICK = 700;
-  private static final Duration PATIENCE = Duration.ofSeconds(10);
+  private static final Duration GRACE_PERIOD = Duration.ofSeconds(10);
 
   private final String name;
   private final World world;
@@ -85,7 +85,7 @@ public final class SimulatedController {
     try (Lease term = lease) {
       leading = true;
       FailureDetector detector =
-          new FailureDetector(catalog.members(), fanOut, PATIENCE, time::nanos);
+          new FailureDetector(catalog.members(), fanOut, GRACE_PERIOD, time::nanos);
       Reconciler reconciler =
           new Reconciler(
               catalog,

@@ -275,11 +275,11 @@ class LoadTest {
   }
 
   private static void forEachRow(
-      List<TableSegments.Split> pieces, BiConsumer<Segment, Integer> action) {
-    for (TableSegments.Split piece : pieces) {
-      IntStream.range(0, piece.segment().rows())
-          .filter(row -> piece.ranges().contains(piece.segment().homeKey(row)))
-          .forEach(row -> action.accept(piece.segment(), row));
+      List<TableSegments.Split> splits, BiConsumer<Segment, Integer> action) {
+    for (TableSegments.Split split : splits) {
+      IntStream.range(0, split.segment().rows())
+          .filter(row -> split.ranges().contains(split.segment().homeKey(row)))
+          .forEach(row -> action.accept(split.segment(), row));
     }
   }
 }
