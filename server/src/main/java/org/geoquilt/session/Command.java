@@ -29,7 +29,7 @@ public record Command(Statement statement, String text) {
   /** Whether its result is {@code StatementResult.Rows}. */
   public boolean returnsRows() {
     return statement instanceof Statement.Query
-        || statement instanceof Statement.SetCounter
+        || statement instanceof Statement.SetVal
         || statement instanceof Statement.Explain
         || statement instanceof Statement.Show
         || (statement instanceof Statement.AlterTable alter && alter.answer() != null)

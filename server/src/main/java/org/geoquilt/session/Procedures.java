@@ -20,8 +20,8 @@ record Procedures(GatewayServices services, Settings settings, Runnable checkpoi
   private static final double GREATEST_NUMBER = 1e9;
   private static final int MEBIBYTE = 1 << 20;
 
-  void call(Statement.Call call, StatementContext scope, boolean inBlock) {
-    Transaction transaction = scope.transaction();
+  void call(Statement.Call call, StatementContext context, boolean inBlock) {
+    Transaction transaction = context.transaction();
     transaction.access().confirm();
     ControlClient control = services.control();
     List<String> arguments = call.arguments();
@@ -46,7 +46,7 @@ record Procedures(GatewayServices services, Settings settings, Runnable checkpoi
       case "system.advance/2" -> {
         transaction.load("CALL");
         long used = (Long) TextFormat.parse(Type.BIGINT, arguments.getLast());
-        services.catalog().sequences().take(scope.table(arguments.getFirst()).id(), 0, used);
+        services.catalog().sequences().take(context.table(arguments.getFirst()).id(), 0, used);
       }
       default ->
           throw new SqlException(

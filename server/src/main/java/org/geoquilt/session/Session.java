@@ -48,10 +48,10 @@ public final class Session implements AutoCloseable {
   private final SessionListener client;
   private final Settings settings;
   private final Procedures procedures;
-  private final Cancellation interruption = new Cancellation();
+  private final Cancellation cancellation = new Cancellation();
   private final SessionMemory memory;
   private final Cursors cursors;
-  private final TemporaryTables temporaries = new TemporaryTables();
+  private final TemporaryTables temporaryTables = new TemporaryTables();
   private TransactionStatus status = TransactionStatus.IDLE;
   private Transaction transaction;
 
@@ -67,7 +67,7 @@ public final class Session implements AutoCloseable {
     this.memory = new SessionMemory(access.name());
     this.cursors = new Cursors(memory);
     this.settings = new Settings(startup, access.name(), access.holds(Role.ADMINISTRATOR));
-    this.procedures = new Procedures(services, settings, interruption::check);
+    this.procedures = new Procedures(services, settings, cancellation::check);
     this.stopListening = services.catalog().users().listen(this::reviewAccess);
   }
 
@@ -76,7 +76,7 @@ public final class Session implements AutoCloseable {
     try {
       access.check();
     } catch (SqlException lost) {
-      interruption.cancel(lost);
+      cancellation.cancel(lost);
     }
   }
 
@@ -96,7 +96,7 @@ public final class Session implements AutoCloseable {
   /** Starts the clock of {@code statement_timeout}, again if it is running. */
   public void beginWork() {
     access.relax();
-    interruption.begin(settings.duration(Setting.STATEMENT_TIMEOUT));
+    cancellation.begin(settings.duration(Setting.STATEMENT_TIMEOUT));
   }
 
   /** How long to wait for a client that is idle, or else in a statement or transaction. */
@@ -105,42 +105,42 @@ public final class Session implements AutoCloseable {
   }
 
   public void endWork() {
-    interruption.end();
+    cancellation.end();
   }
 
   /** Called after each batch. It throws if the work was cancelled, or is no longer allowed. */
   public void checkpoint() {
-    interruption.check();
+    cancellation.check();
     access.check();
   }
 
   /** Cancels the work in progress, if there is any. */
   public void cancel() {
-    interruption.cancel(
+    cancellation.cancel(
         new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request"));
   }
 
   /** Cancels the work in progress and all that follows. */
   public void disconnect() {
-    interruption.disconnect();
+    cancellation.disconnect();
   }
 
   /** The parameters and rows of a command; declared types that are UNKNOWN are inferred. */
   public StatementDescription describe(Command command, List<Type> declared) {
-    return Checkpoint.during(interruption::check, () -> description(command, declared));
+    return Checkpoint.during(cancellation::check, () -> description(command, declared));
   }
 
   private StatementDescription description(Command command, List<Type> declared) {
-    try (StatementContext scope = scope(command, List.of())) {
+    try (StatementContext context = context(command, List.of())) {
       return switch (command.statement()) {
         case Statement.Insert insert ->
             new StatementDescription(
-                Planner.describe(insert, scope, declared).parameters(),
-                new Returning(insert, scope.table(insert.table())).columns());
-        case Statement.Plannable query -> Planner.describe(query, scope, declared);
+                Planner.describe(insert, context, declared).parameters(),
+                new Returning(insert, context.table(insert.table())).columns());
+        case Statement.Plannable query -> Planner.describe(query, context, declared);
         case Statement.Explain explain ->
             new StatementDescription(
-                Planner.describe(explain.statement(), scope, declared).parameters(),
+                Planner.describe(explain.statement(), context, declared).parameters(),
                 QueryStatements.EXPLAIN_COLUMNS);
         case Statement.AlterTable alter when alter.answer() != null ->
             new StatementDescription(declared, alter.answer().columns());
@@ -163,35 +163,36 @@ public final class Session implements AutoCloseable {
   }
 
   public StatementResult execute(Command command, List<Expr.Constant> parameters) {
-    interruption.check();
-    try (StatementContext scope = scope(command, parameters)) {
+    cancellation.check();
+    try (StatementContext context = context(command, parameters)) {
       return command.statement() == null
           ? new StatementResult.Done("")
-          : Checkpoint.during(interruption::check, () -> run(command.statement(), scope));
+          : Checkpoint.during(cancellation::check, () -> run(command.statement(), context));
     }
   }
 
-  private StatementResult run(Statement statement, StatementContext scope) {
+  private StatementResult run(Statement statement, StatementContext context) {
     DmlStatements writes =
-        new DmlStatements(scope, services.catalog().sequences(), this::checkpoint);
+        new DmlStatements(context, services.catalog().sequences(), this::checkpoint);
     return switch (statement) {
-      case Statement.Query query -> QueryStatements.query(query, scope);
-      case Statement.CopyTo copy -> QueryStatements.copy(copy, scope);
-      case Statement.Explain explain -> QueryStatements.explain(explain, scope, services.driver());
+      case Statement.Query query -> QueryStatements.query(query, context);
+      case Statement.CopyTo copy -> QueryStatements.copy(copy, context);
+      case Statement.Explain explain ->
+          QueryStatements.explain(explain, context, services.driver());
       case Statement.Show show -> QueryStatements.show(show, settings);
       case Statement.Definition definition ->
-          new DdlStatements(scope, writes, services.catalog().sequences(), client::notice)
+          new DdlStatements(context, writes, services.catalog().sequences(), client::notice)
               .run(definition);
       case Statement.Update update -> writes.update(update);
-      case Statement.SetCounter set -> {
-        writes.setCounter(set).ifPresent(client::notice);
-        yield QueryStatements.query(set.query(), scope);
+      case Statement.SetVal set -> {
+        writes.setVal(set).ifPresent(client::notice);
+        yield QueryStatements.query(set.query(), context);
       }
       case Statement.Truncate truncate -> writes.truncate(truncate);
       case Statement.Insert insert -> writes.insert(insert);
       case Statement.Delete delete -> writes.delete(delete);
       case Statement.CopyFrom copy -> writes.copy(copy);
-      case Statement.Declare declare -> cursors.declare(declare, scope);
+      case Statement.Declare declare -> cursors.declare(declare, context);
       case Statement.Fetch fetch -> cursors.fetch(fetch);
       case Statement.Close close -> done("CLOSE CURSOR", () -> cursors.close(close.cursor()));
       case Statement.Begin begin -> done("BEGIN", () -> begin(begin));
@@ -200,12 +201,12 @@ public final class Session implements AutoCloseable {
       case Statement.Set set -> done(set.value() == null ? "RESET" : "SET", () -> set(set));
       case Statement.SetModes set -> done("SET", () -> set.modes().forEach(this::set));
       case Statement.Call call ->
-          done("CALL", () -> procedures.call(call, scope, status != TransactionStatus.IDLE));
-      case Statement.OnUsers change ->
+          done("CALL", () -> procedures.call(call, context, status != TransactionStatus.IDLE));
+      case Statement.UserManagement change ->
           new StatementResult.Done(transaction.userChanges().add(change));
       case Statement.Deallocate one -> done("DEALLOCATE", () -> client.deallocate(one.name()));
       case Statement.DiscardAll _ -> done("DISCARD ALL", this::discardAll);
-      case Statement.NoEffect idle -> done(idle.tag(), () -> idle.tables().forEach(scope::table));
+      case Statement.NoOp idle -> done(idle.tag(), () -> idle.tables().forEach(context::table));
     };
   }
 
@@ -214,7 +215,7 @@ public final class Session implements AutoCloseable {
     return new StatementResult.Done(tag);
   }
 
-  private StatementContext scope(Command command, List<Expr.Constant> parameters) {
+  private StatementContext context(Command command, List<Expr.Constant> parameters) {
     Statement statement = command.statement();
     boolean ends = statement instanceof Statement.Commit || statement instanceof Statement.Rollback;
     if (status == TransactionStatus.FAILED && statement != null && !ends) {
@@ -227,7 +228,7 @@ public final class Session implements AutoCloseable {
       transaction = new Transaction(services, settings, access);
     }
     return new StatementContext(
-        services, settings, interruption, transaction, temporaries, command.text(), parameters);
+        services, settings, cancellation, transaction, temporaryTables, command.text(), parameters);
   }
 
   private void set(Statement.Set set) {
@@ -243,7 +244,7 @@ public final class Session implements AutoCloseable {
     settings.resetAll();
     cursors.close(null);
     client.deallocate(null);
-    temporaries.dropAll(services);
+    temporaryTables.dropAll(services);
   }
 
   private void begin(Statement.Begin begin) {
@@ -282,12 +283,12 @@ public final class Session implements AutoCloseable {
       if (ending != null) {
         String label = ending.changesRows() ? settings.takeLoadLabel() : null;
         if (ending.changesRows()) {
-          interruption.check();
+          cancellation.check();
         }
         DuplicateKeys keys =
             new DuplicateKeys(
                 services.driver(),
-                interruption,
+                cancellation,
                 access.name(),
                 settings.get(Setting.APPLICATION_NAME));
         ending.commit(label, keys).filter(Load.Outcome::repeated).ifPresent(_ -> noteRepeat(label));
@@ -330,7 +331,7 @@ public final class Session implements AutoCloseable {
       stopListening.run();
       cursors.close(null);
       abort();
-      temporaries.dropAll(services);
+      temporaryTables.dropAll(services);
     }
   }
 }

@@ -95,7 +95,7 @@ record CorrelatedAggregate(LateralDecorrelator lateral, Aggregate aggregate) {
     KeyedPlan outer = KeyedPlan.of(lateral.outer());
     boolean grouped = !aggregate.keys().isEmpty();
     JoinKind kind = grouped ? lateral.kind() : JoinKind.LEFT;
-    LateralDecorrelator join = new LateralDecorrelator(kind, outer.plan(), lateral.captures());
+    LateralDecorrelator join = new LateralDecorrelator(kind, outer.plan(), lateral.correlation());
     JoinedSubquery pairs =
         grouped ? join.attach(aggregate.input()) : pairs(join, aggregate.input());
     int start = PlanBuilder.width(pairs.plan());
@@ -138,10 +138,10 @@ record CorrelatedAggregate(LateralDecorrelator lateral, Aggregate aggregate) {
     }
     return switch (inner) {
       case Project project ->
-          pairs(join, project.input()).project(project.expressions(), join.captures());
+          pairs(join, project.input()).project(project.expressions(), join.correlation());
       case Filter filter -> {
         JoinedSubquery all = pairs(join, filter.input());
-        yield all.maskedUnless(join.captures().lift(filter.condition(), all.columns()));
+        yield all.maskedUnless(join.correlation().lift(filter.condition(), all.columns()));
       }
       default -> join.attach(inner);
     };

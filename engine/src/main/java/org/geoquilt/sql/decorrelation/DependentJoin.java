@@ -44,19 +44,19 @@ final class DependentJoin {
     this.inner = inner;
     List<Integer> read = Correlation.readBy(inner);
     values =
-        read.stream().map(original.captures().values()::get).map(DependentJoin::asKey).toList();
+        read.stream().map(original.correlation().values()::get).map(DependentJoin::asKey).toList();
     width = values.size();
     Plan source = source(PlanLimits.checked(original.outer()), values);
     if (!Determinism.canRepeat(inner) || !Determinism.canRepeat(source)) {
       throw SqlException.unsupported("this kind of correlated subquery beside random()");
     }
     Plan distinct = new Aggregate(source, PlanBuilder.positions(0, width), List.of());
-    List<Expr> captures = new ArrayList<>(original.captures().values());
+    List<Expr> correlation = new ArrayList<>(original.correlation().values());
     for (int i = 0; i < width; i++) {
-      Type type = captures.get(read.get(i)).type();
-      captures.set(read.get(i), Functions.cast(new Expr.Input(i, values.get(i).type()), type));
+      Type type = correlation.get(read.get(i)).type();
+      correlation.set(read.get(i), Functions.cast(new Expr.Input(i, values.get(i).type()), type));
     }
-    domain = new LateralDecorrelator(JoinKind.INNER, distinct, new Correlation(captures));
+    domain = new LateralDecorrelator(JoinKind.INNER, distinct, new Correlation(correlation));
   }
 
   /** The values, from below the steps that only add other columns, such as earlier subqueries. */
@@ -142,7 +142,7 @@ final class DependentJoin {
         Expr.and(
             List.of(
                 sameValues(pair.subList(0, width), start),
-                domain.captures().lift(join.condition(), columns)));
+                domain.correlation().lift(join.condition(), columns)));
     Plan joined = new Join(join.kind(), left, right, condition);
 
     List<Expr> either =

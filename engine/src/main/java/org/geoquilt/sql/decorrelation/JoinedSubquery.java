@@ -34,14 +34,14 @@ public record JoinedSubquery(Plan plan, List<Expr> columns, Expr marker) {
   }
 
   /** With other columns, computed from these and from captured values. */
-  JoinedSubquery project(List<Expr> expressions, Correlation captures) {
+  JoinedSubquery project(List<Expr> expressions, Correlation correlation) {
     List<Expr> projected =
         expressions.stream()
             .map(
                 expression ->
                     expression instanceof Expr.Input input && input.index() >= 0
                         ? columns.get(input.index())
-                        : onlyIf(isPresent(), captures.lift(expression, columns)))
+                        : onlyIf(isPresent(), correlation.lift(expression, columns)))
             .toList();
     return computing(projected);
   }
@@ -61,7 +61,7 @@ public record JoinedSubquery(Plan plan, List<Expr> columns, Expr marker) {
     return new JoinedSubquery(PlanBuilder.append(plan, added), movable, marker);
   }
 
-  /** As if the rows that fail a condition had found no partner. */
+  /** As if the rows that fail a condition had found no match. */
   JoinedSubquery maskedUnless(Expr test) {
     JoinedSubquery tested = computing(List.of(test));
     Expr condition = tested.columns.getFirst();

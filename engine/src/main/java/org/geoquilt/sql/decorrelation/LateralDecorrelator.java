@@ -26,17 +26,17 @@ import org.geoquilt.plan.Values;
  *
  * @param kind INNER or LEFT
  */
-public record LateralDecorrelator(JoinKind kind, Plan outer, Correlation captures) {
+public record LateralDecorrelator(JoinKind kind, Plan outer, Correlation correlation) {
   public JoinedSubquery attach(Plan inner) {
     if (kind == JoinKind.LEFT && hasOneRow(inner)) {
-      return new LateralDecorrelator(JoinKind.INNER, outer, captures).attach(inner);
+      return new LateralDecorrelator(JoinKind.INNER, outer, correlation).attach(inner);
     }
     Optional<FlattenedSubquery> flat = FlattenedSubquery.of(inner);
     if (flat.isPresent()) {
       return join(flat.get());
     }
     return switch (inner) {
-      case Project project -> attach(project.input()).project(project.expressions(), captures);
+      case Project project -> attach(project.input()).project(project.expressions(), correlation);
       case Filter filter when kind == JoinKind.INNER || hasAtMostOneRow(filter.input()) ->
           filter(filter);
       case Aggregate aggregate -> new CorrelatedAggregate(this, aggregate).attach();
@@ -52,7 +52,7 @@ public record LateralDecorrelator(JoinKind kind, Plan outer, Correlation capture
   }
 
   /**
-   * Whether a relation's projections should wait until its rows have found partners, as they do in
+   * Whether a relation's projections should wait until its rows have found matches, as they do in
    * PostgreSQL, because they may fail for the others. Those of shapes cost too much for each pair.
    */
   public static boolean projectsAfterJoin(Plan inner) {
@@ -90,13 +90,13 @@ public record LateralDecorrelator(JoinKind kind, Plan outer, Correlation capture
         && flat.plan() instanceof Values values
         && values.rows().size() == 1
         && values.types().isEmpty()) {
-      Plan rows = PlanBuilder.filter(outer, captures.lift(flat.condition(), List.of()));
-      return new JoinedSubquery(rows, captures.lift(flat.columns(), List.of()), Expr.TRUE);
+      Plan rows = PlanBuilder.filter(outer, correlation.lift(flat.condition(), List.of()));
+      return new JoinedSubquery(rows, correlation.lift(flat.columns(), List.of()), Expr.TRUE);
     }
     Plan right = markedIfOuter(flat.plan());
     Plan join = new Join(kind, outer, right, overJoin(flat.condition(), right));
     return JoinedSubquery.ofJoin(kind, join, PlanBuilder.width(outer))
-        .project(flat.columns(), captures);
+        .project(flat.columns(), correlation);
   }
 
   Plan markedIfOuter(Plan right) {
@@ -106,14 +106,14 @@ public record LateralDecorrelator(JoinKind kind, Plan outer, Correlation capture
   /** An expression of the subquery, over a pair of an outer row and a row of an inner plan. */
   Expr overJoin(Expr expression, Plan right) {
     int width = PlanBuilder.width(outer);
-    return captures.lift(
+    return correlation.lift(
         expression,
         PlanBuilder.columns(right).stream().map(c -> c.renumber(i -> i + width)).toList());
   }
 
   private JoinedSubquery filter(Filter filter) {
     JoinedSubquery input = attach(filter.input());
-    Expr condition = captures.lift(filter.condition(), input.columns());
+    Expr condition = correlation.lift(filter.condition(), input.columns());
     return kind == JoinKind.LEFT
         ? input.maskedUnless(condition)
         : new JoinedSubquery(
@@ -128,20 +128,19 @@ public record LateralDecorrelator(JoinKind kind, Plan outer, Correlation capture
   /** Attaches the left side, and then the right as a subquery of both. */
   private JoinedSubquery chain(Join join) {
     JoinedSubquery left = attach(join.left());
-    int known = captures.values().size();
+    int known = correlation.values().size();
     int width = left.columns().size();
-    Correlation wider = new Correlation(PlanBuilder.concat(captures.values(), left.columns()));
+    Correlation wider = new Correlation(PlanBuilder.concat(correlation.values(), left.columns()));
     Expr condition =
         join.condition().renumber(i -> i < 0 ? i : i < width ? -1 - known - i : i - width);
-    Plan partners = PlanBuilder.filter(join.right(), condition);
+    Plan matches = PlanBuilder.filter(join.right(), condition);
     if (!join.kind().outputsRight()) {
       Plan kept =
-          new SubqueryDecorrelator(left.plan(), partners, wider)
+          new SubqueryDecorrelator(left.plan(), matches, wider)
               .whereExists(join.kind() == JoinKind.SEMI);
       return new JoinedSubquery(kept, left.columns(), Expr.TRUE);
     }
-    JoinedSubquery right =
-        new LateralDecorrelator(join.kind(), left.plan(), wider).attach(partners);
+    JoinedSubquery right = new LateralDecorrelator(join.kind(), left.plan(), wider).attach(matches);
     return new JoinedSubquery(
         right.plan(), PlanBuilder.concat(left.columns(), right.columns()), Expr.TRUE);
   }
@@ -195,7 +194,7 @@ public record LateralDecorrelator(JoinKind kind, Plan outer, Correlation capture
         new NearestJoin(
             kind, outer, right, overJoin(flat.condition(), right), distance, tieBreaks, count);
     return JoinedSubquery.ofJoin(kind, join, PlanBuilder.width(outer))
-        .project(flat.columns(), captures);
+        .project(flat.columns(), correlation);
   }
 
   private static boolean isDistance(Expr key) {
@@ -206,12 +205,12 @@ public record LateralDecorrelator(JoinKind kind, Plan outer, Correlation capture
         && call.arguments().stream().filter(Correlation::readsOuter).count() == 1;
   }
 
-  /** Numbers the partners of each outer row, and keeps those within the limit. */
+  /** Numbers the matches of each outer row, and keeps those within the limit. */
   private JoinedSubquery firstRows(Limit limit) {
     KeyedPlan keyed = KeyedPlan.of(outer);
     List<SortKey> keys = limit.input() instanceof Sort sort ? sort.keys() : List.of();
     JoinedSubquery all =
-        new LateralDecorrelator(kind, keyed.plan(), captures).attach(limit.input());
+        new LateralDecorrelator(kind, keyed.plan(), correlation).attach(limit.input());
     List<SortKey> order = PlanBuilder.shiftOrder(keys, PlanBuilder.width(all.plan()));
     Plan numbered =
         PlanBuilder.numbered(PlanBuilder.append(all.plan(), all.columns()), keyed.key(), order);

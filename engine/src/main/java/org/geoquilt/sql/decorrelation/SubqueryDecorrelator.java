@@ -24,7 +24,7 @@ import org.geoquilt.plan.Window;
  *
  * <p>A comparison is an expression over the subquery's columns and the captured values.
  */
-public record SubqueryDecorrelator(Plan outer, Plan inner, Correlation captures) {
+public record SubqueryDecorrelator(Plan outer, Plan inner, Correlation correlation) {
   /** The outer rows for which EXISTS is true, or for which it is false. */
   public Plan whereExists(boolean exists) {
     JoinKind kind = exists ? JoinKind.SEMI : JoinKind.ANTI;
@@ -171,14 +171,14 @@ public record SubqueryDecorrelator(Plan outer, Plan inner, Correlation captures)
   }
 
   private JoinedSubquery value(Plan oneRow, Expr value) {
-    return lateral().attach(oneRow).project(List.of(value), captures);
+    return lateral().attach(oneRow).project(List.of(value), correlation);
   }
 
   private SubqueryDecorrelator over(Plan newOuter, Plan newInner) {
-    return new SubqueryDecorrelator(newOuter, newInner, captures);
+    return new SubqueryDecorrelator(newOuter, newInner, correlation);
   }
 
   private LateralDecorrelator lateral() {
-    return new LateralDecorrelator(JoinKind.LEFT, outer, captures);
+    return new LateralDecorrelator(JoinKind.LEFT, outer, correlation);
   }
 }

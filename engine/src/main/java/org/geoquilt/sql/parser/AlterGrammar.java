@@ -69,7 +69,7 @@ final class AlterGrammar {
       throw SqlException.unsupported("a unique index on anything but whole columns");
     }
     List<String> key = tokens.optionalNames();
-    Consumer<TableEditor> add = draft -> draft.addUniqueIndex(name, key, ifNotExists);
+    Consumer<TableEditor> add = editor -> editor.addUniqueIndex(name, key, ifNotExists);
     return new Statement.AlterTable("CREATE INDEX", table, false, List.of(add), null);
   }
 
@@ -108,16 +108,16 @@ final class AlterGrammar {
       String column, String kind, String dimensions, String srid) {
     boolean measured = kind.toUpperCase(Locale.ROOT).endsWith("M");
     String suffix = dimensions.equals("4") ? "ZM" : dimensions.equals("3") && !measured ? "Z" : "";
-    return draft ->
-        draft.add(new Column(column, Type.GEOMETRY, List.of(kind + suffix, srid), false));
+    return editor ->
+        editor.add(new Column(column, Type.GEOMETRY, List.of(kind + suffix, srid), false));
   }
 
   private static Consumer<TableEditor> relabel(String column, String srid) {
-    return draft -> {
-      List<String> old = draft.column(column).modifiers();
-      draft.retype(
+    return editor -> {
+      List<String> old = editor.column(column).modifiers();
+      editor.retype(
           column,
-          draft.column(column).type(),
+          editor.column(column).type(),
           List.of(old.isEmpty() ? "geometry" : old.getFirst(), srid),
           "ST_SetSRID(%s, %s)".formatted(Quoting.name(column), srid));
     };

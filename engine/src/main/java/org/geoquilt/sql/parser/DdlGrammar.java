@@ -191,6 +191,6 @@ final class DdlGrammar {
 
   static Statement withoutEffect(String tag, List<String> tables, Tokens rest) {
     rest.skipRest();
-    return new Statement.NoEffect(tag, tables);
+    return new Statement.NoOp(tag, tables);
   }
 }

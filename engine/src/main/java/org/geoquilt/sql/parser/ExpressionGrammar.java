@@ -14,7 +14,7 @@ import org.geoquilt.sql.tree.NodeFactory;
 /** Operators, by PostgreSQL's precedence. {@link OperandGrammar} reads what they apply to. */
 final class ExpressionGrammar {
   /** From the loosest to the tightest. */
-  private enum Level {
+  private enum Precedence {
     NONE,
     OR,
     AND,
@@ -42,20 +42,20 @@ final class ExpressionGrammar {
   }
 
   SqlNode expression() {
-    return above(Level.NONE);
+    return above(Precedence.NONE);
   }
 
   /** An expression that ends before IN, LIKE, AND and the comparisons. */
   SqlNode term() {
-    return above(Level.PATTERN);
+    return above(Precedence.PATTERN);
   }
 
   /** The longest expression whose operators all bind tighter than the floor. */
-  private SqlNode above(Level floor) {
+  private SqlNode above(Precedence floor) {
     return tokens.nested(
         () -> {
           SqlNode left = prefixed();
-          for (Level level = nextLevel(); level.compareTo(floor) > 0; level = nextLevel()) {
+          for (Precedence level = nextLevel(); level.compareTo(floor) > 0; level = nextLevel()) {
             tokens.deepen();
             left = extended(left, level);
           }
@@ -65,44 +65,47 @@ final class ExpressionGrammar {
 
   private SqlNode prefixed() {
     if (tokens.accept("not")) {
-      return nodes.function("not", above(Level.NOT));
+      return nodes.function("not", above(Precedence.NOT));
     }
     if (tokens.at("-") && tokens.peek(1).kind() == Kind.NUMBER && !tokens.peek(2).is("::")) {
       return nodes.number(tokens.setting());
     }
     if (tokens.atAny("-", "+")) {
-      return nodes.function(symbol(), above(Level.SIGN));
+      return nodes.function(symbol(), above(Precedence.SIGN));
     }
-    if (nextLevel() == Level.OTHER) {
-      return nodes.function(symbol(), above(Level.OTHER));
+    if (nextLevel() == Precedence.OTHER) {
+      return nodes.function(symbol(), above(Precedence.OTHER));
     }
     return operands.operand();
   }
 
-  private Level nextLevel() {
+  private Precedence nextLevel() {
     Token token = tokens.peek();
     if (token.kind() == Kind.OPERATOR) {
       return switch (token.text()) {
-        case "=", "<>", "<", "<=", ">", ">=" -> Level.COMPARISON;
-        case "+", "-" -> Level.SUM;
-        case "*", "/", "%" -> Level.PRODUCT;
-        case "^" -> Level.POWER;
+        case "=", "<>", "<", "<=", ">", ">=" -> Precedence.COMPARISON;
+        case "+", "-" -> Precedence.SUM;
+        case "*", "/", "%" -> Precedence.PRODUCT;
+        case "^" -> Precedence.POWER;
         case "=>" -> throw tokens.unexpected();
-        default -> Level.OTHER;
+        default -> Precedence.OTHER;
       };
     }
     if (token.kind() != Kind.WORD) {
-      return Level.NONE;
+      return Precedence.NONE;
     }
     return switch (token.text()) {
-      case "or" -> Level.OR;
-      case "and" -> Level.AND;
-      case "is", "isnull", "notnull" -> Level.IS;
-      case "collate" -> Level.COLLATE;
-      case "at" -> tokens.at("at", "time", "zone") ? Level.ZONE : Level.NONE;
-      case "operator" -> tokens.peek(1).is("(") ? Level.OTHER : Level.NONE;
+      case "or" -> Precedence.OR;
+      case "and" -> Precedence.AND;
+      case "is", "isnull", "notnull" -> Precedence.IS;
+      case "collate" -> Precedence.COLLATE;
+      case "at" -> tokens.at("at", "time", "zone") ? Precedence.ZONE : Precedence.NONE;
+      case "operator" -> tokens.peek(1).is("(") ? Precedence.OTHER : Precedence.NONE;
       case "overlaps" -> throw SqlException.unsupported("OVERLAPS");
-      default -> startsPattern(tokens.peek(token.is("not") ? 1 : 0)) ? Level.PATTERN : Level.NONE;
+      default ->
+          startsPattern(tokens.peek(token.is("not") ? 1 : 0))
+              ? Precedence.PATTERN
+              : Precedence.NONE;
     };
   }
 
@@ -114,7 +117,7 @@ final class ExpressionGrammar {
         || token.is("similar");
   }
 
-  private SqlNode extended(SqlNode left, Level level) {
+  private SqlNode extended(SqlNode left, Precedence level) {
     return switch (level) {
       case OR -> chain("or", left, level);
       case AND -> chain("and", left, level);
@@ -130,7 +133,7 @@ final class ExpressionGrammar {
     };
   }
 
-  private SqlNode chain(String keyword, SqlNode first, Level level) {
+  private SqlNode chain(String keyword, SqlNode first, Precedence level) {
     List<SqlNode> terms = new ArrayList<>(List.of(first));
     while (tokens.accept(keyword)) {
       terms.add(above(level));
@@ -138,13 +141,13 @@ final class ExpressionGrammar {
     return nodes.function(keyword, terms);
   }
 
-  private SqlNode binary(SqlNode left, Level level) {
+  private SqlNode binary(SqlNode left, Precedence level) {
     String symbol = symbol();
     if (atQuantifier()) {
       return quantified(left, symbol);
     }
     SqlNode call = nodes.function(symbol, left, above(level));
-    if (level == Level.COMPARISON && nextLevel() == level) {
+    if (level == Precedence.COMPARISON && nextLevel() == level) {
       throw tokens.unexpected();
     }
     return call;
@@ -184,7 +187,7 @@ final class ExpressionGrammar {
     }
     String prefix = tokens.accept("not") ? "is_not_" : "is_";
     if (tokens.accept("distinct", "from")) {
-      return nodes.function(prefix + "distinct_from", value, above(Level.IS));
+      return nodes.function(prefix + "distinct_from", value, above(Precedence.IS));
     }
     if (tokens.accept("unknown")) {
       return nodes.function(prefix + "null", nodes.function("not", value));

@@ -54,8 +54,8 @@ final class SequenceGrammar {
   }
 
   /** The sequence that a default counts with. */
-  static String countedBy(String preset) {
-    Matcher call = NEXT_VALUE.matcher(preset);
+  static String countedBy(String columnDefault) {
+    Matcher call = NEXT_VALUE.matcher(columnDefault);
     if (!call.matches()) {
       throw SqlException.unsupported("computing with nextval");
     }
@@ -77,7 +77,7 @@ final class SequenceGrammar {
     if (call.matches()) {
       long number = (Long) TextFormat.parse(Type.BIGINT, call.group("number"));
       long used = "false".equals(call.group("used")) ? number - 1 : number;
-      return new Statement.SetCounter(sequence(call), used, DmlGrammar.query(tokens));
+      return new Statement.SetVal(sequence(call), used, DmlGrammar.query(tokens));
     }
     if (SET_TO_GREATEST.stream().noneMatch(form -> readsOwnColumn(form.matcher(text)))) {
       throw SqlException.unsupported(

@@ -109,7 +109,7 @@ final class SessionGrammar {
     String tag = tokens.accept("release") ? "RELEASE" : "SAVEPOINT";
     tokens.accept("savepoint");
     tokens.name();
-    return new Statement.NoEffect(tag, List.of());
+    return new Statement.NoOp(tag, List.of());
   }
 
   static Statement call(Tokens tokens) {
@@ -170,7 +170,7 @@ final class SessionGrammar {
     }
     if (tokens.atAny("plans", "sequences")) {
       String what = tokens.next().text().toUpperCase(Locale.ROOT);
-      return new Statement.NoEffect("DISCARD " + what, List.of());
+      return new Statement.NoOp("DISCARD " + what, List.of());
     }
     tokens.expect("all");
     return new Statement.DiscardAll();

@@ -43,7 +43,7 @@ public final class StatementParser {
     for (int end = 0; end <= all.size(); end++) {
       if (end == all.size() || all.get(end).is(";")) {
         if (end > start) {
-          statements.add(inRoom(all.subList(start, end)));
+          statements.add(withinHeapLimit(all.subList(start, end)));
         }
         start = end + 1;
       }
@@ -57,7 +57,7 @@ public final class StatementParser {
         List.of(), new Tokens(Lexer.tokens("DELETE FROM public." + Quoting.name(table))));
   }
 
-  private static Statement inRoom(List<Token> tokens) {
+  private static Statement withinHeapLimit(List<Token> tokens) {
     try (HeapGuard guard = new HeapGuard()) {
       guard.expect(BYTES_PER_TOKEN * tokens.size());
       return whole(new Tokens(tokens));

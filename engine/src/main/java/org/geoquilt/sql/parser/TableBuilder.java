@@ -58,11 +58,11 @@ public final class TableBuilder implements TableEditor {
     }
     List<TableRule> others =
         model.rules().stream().filter(rule -> !(rule instanceof TableRule.Key)).toList();
-    TableBuilder draft = new TableBuilder(model.named(name).withRules(others));
+    TableBuilder builder = new TableBuilder(model.named(name).withRules(others));
     model
         .rules(TableRule.Key.class)
-        .forEach(key -> draft.addKey(null, key.columns(), key.primary()));
-    return draft.table();
+        .forEach(key -> builder.addKey(null, key.columns(), key.primary()));
+    return builder.table();
   }
 
   /** Checks that these can be the columns of one table. */
@@ -117,7 +117,7 @@ public final class TableBuilder implements TableEditor {
   }
 
   /** Whether its serial column is a new one, which counts from 1. */
-  public boolean countsAnew() {
+  public boolean restartsSequence() {
     return table().serial().filter(column -> added.contains(column.name())).isPresent();
   }
 
@@ -202,7 +202,7 @@ public final class TableBuilder implements TableEditor {
 
   /** Refuses a type under which a column's rules or its numbering would not do the same. */
   private void requireSameMeaning(Column column, Type type) {
-    rules.requireNoFormulaReads(column.name(), SqlState.FEATURE_NOT_SUPPORTED);
+    rules.requireNoGeneratedColumnReads(column.name(), SqlState.FEATURE_NOT_SUPPORTED);
     boolean alike =
         type == column.type()
             || (type.isInteger() && column.type().isInteger())
@@ -233,7 +233,7 @@ public final class TableBuilder implements TableEditor {
   }
 
   @Override
-  public void countWith(String column, String sequence) {
+  public void setSequenceDefault(String column, String sequence) {
     if (!sequence.equals(sequenceName(name, column))) {
       throw SqlException.unsupported(
           "a sequence that is not the column's own",

@@ -43,19 +43,19 @@ final class TableElementGrammar {
 
   /** The brackets of CREATE TABLE. A constraint may come before the columns that it names. */
   Table definition(String name) {
-    TableBuilder draft = new TableBuilder(new Table(0, name, List.of(), List.of()));
+    TableBuilder editor = new TableBuilder(new Table(0, name, List.of(), List.of()));
     List<Consumer<TableEditor>> constraints = new ArrayList<>();
     tokens.expect("(");
     for (boolean more = !tokens.at(")"); more; more = tokens.accept(",")) {
       if (atConstraint()) {
         constraints.add(constraint(null));
       } else {
-        column().accept(draft);
+        column().accept(editor);
       }
     }
     tokens.expect(")");
-    constraints.forEach(constraint -> constraint.accept(draft));
-    return draft.table();
+    constraints.forEach(constraint -> constraint.accept(editor));
+    return editor.table();
   }
 
   /** One action of ALTER TABLE. */
@@ -65,7 +65,7 @@ final class TableElementGrammar {
     }
     if (tokens.accept("rename", "to")) {
       String name = tokens.name();
-      return draft -> draft.rename(name);
+      return editor -> editor.rename(name);
     }
     if (tokens.accept("drop")) {
       return dropped();
@@ -81,7 +81,7 @@ final class TableElementGrammar {
     }
     tokens.expect("to");
     String name = tokens.name();
-    return draft -> draft.rename(column, name);
+    return editor -> editor.rename(column, name);
   }
 
   private Consumer<TableEditor> addedColumn() {
@@ -89,9 +89,9 @@ final class TableElementGrammar {
     boolean ifNotExists = tokens.accept("if", "not", "exists");
     String name = tokens.peek().text();
     Consumer<TableEditor> column = column();
-    return draft -> {
-      if (!ifNotExists || !draft.has(name)) {
-        column.accept(draft);
+    return editor -> {
+      if (!ifNotExists || !editor.has(name)) {
+        column.accept(editor);
       }
     };
   }
@@ -101,11 +101,11 @@ final class TableElementGrammar {
     boolean ifExists = tokens.accept("if", "exists");
     String name = tokens.name();
     tokens.acceptAny("cascade", "restrict");
-    return draft -> {
+    return editor -> {
       if (constraint) {
-        draft.dropConstraint(name, ifExists);
-      } else if (!ifExists || draft.has(name)) {
-        draft.drop(name);
+        editor.dropConstraint(name, ifExists);
+      } else if (!ifExists || editor.has(name)) {
+        editor.drop(name);
       }
     };
   }
@@ -114,19 +114,19 @@ final class TableElementGrammar {
     if (tokens.accept("type") || tokens.accept("set", "data", "type")) {
       TypeName type = TypeName.parse(tokens);
       String source = tokens.accept("using") ? expression() : null;
-      return draft -> draft.retype(column, type.resolve(), type.modifiers(), source);
+      return editor -> editor.retype(column, type.resolve(), type.modifiers(), source);
     }
     if (tokens.accept("add", "generated")) {
       return identity(column);
     }
     boolean sets = !tokens.accept("drop") && tokens.accept("set");
     if (tokens.accept("not", "null")) {
-      return draft -> draft.setNotNull(column, sets);
+      return editor -> editor.setNotNull(column, sets);
     }
     if (!tokens.accept("default")) {
       throw SqlException.unsupported("this alteration of a column");
     }
-    return sets ? preset(column, false) : draft -> draft.setDefault(column, null);
+    return sets ? defaultClause(column, false) : editor -> editor.setDefault(column, null);
   }
 
   private Consumer<TableEditor> column() {
@@ -145,41 +145,41 @@ final class TableElementGrammar {
     while (!tokens.atEnd() && !tokens.atAny(",", ")")) {
       changes.add(qualifier(name));
     }
-    return draft -> {
-      draft.add(column);
-      changes.forEach(change -> change.accept(draft));
+    return editor -> {
+      editor.add(column);
+      changes.forEach(change -> change.accept(editor));
     };
   }
 
   private Consumer<TableEditor> qualifier(String column) {
     if (tokens.accept("not", "null")) {
-      return draft -> draft.setNotNull(column, true);
+      return editor -> editor.setNotNull(column, true);
     }
     if (tokens.accept("null")) {
       return _ -> {};
     }
     if (tokens.accept("default")) {
-      return preset(column, true);
+      return defaultClause(column, true);
     }
     if (tokens.accept("generated", "always", "as", "(")) {
       String value = expression();
       tokens.expect(")", "stored");
-      return draft -> draft.generate(column, value);
+      return editor -> editor.generate(column, value);
     }
     return tokens.accept("generated") ? identity(column) : constraint(column);
   }
 
   /** There are no sequences apart from tables, so the next value of one makes a serial column. */
-  private Consumer<TableEditor> preset(String column, boolean isNew) {
+  private Consumer<TableEditor> defaultClause(String column, boolean isNew) {
     boolean counts = tokens.at("nextval", "(");
     String value =
         Token.written(tokens.consumedBy(new QueryGrammar(tokens, new NodeFactory())::term));
     if (counts) {
       String sequence = SequenceGrammar.countedBy(value);
-      return draft -> draft.countWith(column, sequence);
+      return editor -> editor.setSequenceDefault(column, sequence);
     }
-    Consumer<TableEditor> set = draft -> draft.setDefault(column, value);
-    return isNew ? set.andThen(draft -> draft.fill(column, value)) : set;
+    Consumer<TableEditor> set = editor -> editor.setDefault(column, value);
+    return isNew ? set.andThen(editor -> editor.fill(column, value)) : set;
   }
 
   private Consumer<TableEditor> identity(String column) {
@@ -188,7 +188,7 @@ final class TableElementGrammar {
     if (tokens.at("(")) {
       SequenceGrammar.requireUsual(tokens.consumedBy(tokens::skip));
     }
-    return draft -> draft.makeIdentity(column, always);
+    return editor -> editor.makeIdentity(column, always);
   }
 
   private boolean atConstraint() {
@@ -202,7 +202,7 @@ final class TableElementGrammar {
     List.of("references", "collate").forEach(tokens::refuse);
     if (tokens.accept("check")) {
       String condition = tokens.bracketed(this::expression);
-      return draft -> draft.addCheck(name, condition);
+      return editor -> editor.addCheck(name, condition);
     }
     boolean primary = tokens.accept("primary", "key");
     if (!primary) {
@@ -210,7 +210,7 @@ final class TableElementGrammar {
     }
     List<String> key =
         column != null ? List.of(column) : tokens.bracketed(() -> tokens.list(tokens::name));
-    return draft -> draft.addKey(name, key, primary);
+    return editor -> editor.addKey(name, key, primary);
   }
 
   private String expression() {

@@ -37,7 +37,7 @@ final class TableRulesBuilder {
   }
 
   void dropColumn(String column) {
-    requireNoFormulaReads(column, SqlState.DEPENDENT_OBJECTS);
+    requireNoGeneratedColumnReads(column, SqlState.DEPENDENT_OBJECTS);
     rules.removeIf(rule -> goesWith(rule, column));
   }
 
@@ -51,14 +51,14 @@ final class TableRulesBuilder {
     return switch (rule) {
       case TableRule.Key key -> key.columns().contains(column);
       case TableRule.Check check -> ColumnReferences.reads(check.condition(), column);
-      case TableRule.Default preset -> preset.column().equals(column);
+      case TableRule.Default columnDefault -> columnDefault.column().equals(column);
       case TableRule.Generated generated -> generated.column().equals(column);
       case TableRule.Identity identity -> identity.column().equals(column);
       case TableRule.View _ -> false;
     };
   }
 
-  void requireNoFormulaReads(String column, SqlState otherwise) {
+  void requireNoGeneratedColumnReads(String column, SqlState otherwise) {
     if (rules.stream()
         .anyMatch(
             rule ->
@@ -79,8 +79,9 @@ final class TableRulesBuilder {
               case TableRule.Check check ->
                   new TableRule.Check(
                       check.name(), ColumnReferences.renamed(check.condition(), column, other));
-              case TableRule.Default preset ->
-                  new TableRule.Default(renamed.apply(preset.column()), preset.value());
+              case TableRule.Default columnDefault ->
+                  new TableRule.Default(
+                      renamed.apply(columnDefault.column()), columnDefault.value());
               case TableRule.Generated how ->
                   new TableRule.Generated(
                       renamed.apply(how.column()),

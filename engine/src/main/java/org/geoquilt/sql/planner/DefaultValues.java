@@ -19,23 +19,23 @@ final class DefaultValues {
 
   /** The names are those of the columns that the query fills, in its order. */
   DefaultValues(Statement.Query query, Table table, List<String> names) {
-    Map<String, String> presets = new HashMap<>();
-    table.rules(TableRule.Default.class).forEach(rule -> presets.put(rule.column(), rule.value()));
+    Map<String, String> defaults = new HashMap<>();
+    table.rules(TableRule.Default.class).forEach(rule -> defaults.put(rule.column(), rule.value()));
     int depth = 0;
     int position = 0;
     for (Token token : query.tokens()) {
       rows += depth == 0 && token.is("(") && followsAny("values", ",") ? 1 : 0;
       depth += token.is("(") || token.is("[") ? 1 : token.is(")") || token.is("]") ? -1 : 0;
       position = depth == 0 ? 0 : position + (depth == 1 && token.is(",") ? 1 : 0);
-      String preset = null;
+      String columnDefault = null;
       if (token.is("default") && followsAny("(", ",") && position < names.size()) {
         if (depth != 1) {
           throw SqlException.unsupported("DEFAULT in a list of VALUES that is in parentheses");
         }
         counts.merge(names.get(position), 1, Integer::sum);
-        preset = presets.get(names.get(position));
+        columnDefault = defaults.get(names.get(position));
       }
-      replaced.addAll(preset == null ? List.of(token) : Lexer.tokens(preset));
+      replaced.addAll(columnDefault == null ? List.of(token) : Lexer.tokens(columnDefault));
     }
   }
 

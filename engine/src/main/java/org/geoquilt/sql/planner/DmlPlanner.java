@@ -21,14 +21,14 @@ import org.geoquilt.sql.translator.RelationTranslator;
 import org.geoquilt.sql.tree.ColumnNames;
 
 /** Plans the rows that INSERT, UPDATE and DELETE add and remove. */
-record DmlPlanner(StatementPlanner planning) {
+record DmlPlanner(QueryPlanner queries) {
   PlannedQuery delete(Statement.Delete delete) {
     if (delete.asJoin() != null) {
-      planning.algebra(delete.asJoin());
+      queries.algebra(delete.asJoin());
     }
     int tiled = Column.tiledAmong(table(delete.table()).columns());
-    return StatementPlanner.keep(
-        planning.select(delete.query()), tiled < 0 ? List.of(0) : List.of(0, 1 + tiled));
+    return QueryPlanner.keep(
+        queries.select(delete.query()), tiled < 0 ? List.of(0) : List.of(0, 1 + tiled));
   }
 
   PlannedQuery update(Statement.Update update) {
@@ -39,11 +39,11 @@ record DmlPlanner(StatementPlanner planning) {
     List<Column> selected =
         PlanBuilder.concat(
             PlanBuilder.concat(List.of(new Column("", Type.BIGINT)), table.columns()), targets);
-    RelationalAlgebra algebra = planning.algebra(update.query());
+    RelationalAlgebra algebra = queries.algebra(update.query());
     if (RelationTranslator.selectsSets(algebra.root())) {
       throw SqlException.unsupported("a set-returning function in UPDATE");
     }
-    Plan rows = planning.converted(algebra, selected, Functions::assign);
+    Plan rows = queries.converted(algebra, selected, Functions::assign);
     if (update.joined()) {
       Plan numbered = PlanBuilder.numbered(rows, List.of(0), List.of());
       rows =
@@ -60,7 +60,7 @@ record DmlPlanner(StatementPlanner planning) {
     }
     int tiled = Column.tiledAmong(table.columns());
     positions.addAll(tiled < 0 ? List.of(0) : List.of(0, 1 + tiled));
-    return StatementPlanner.keep(new PlannedQuery(rows, selected), positions);
+    return QueryPlanner.keep(new PlannedQuery(rows, selected), positions);
   }
 
   PlannedQuery insert(Statement.Insert insert) {
@@ -70,13 +70,13 @@ record DmlPlanner(StatementPlanner planning) {
             ? table.columns().stream().map(Column::name).toList()
             : insert.columns();
     DefaultValues defaults = new DefaultValues(insert.query(), table, names);
-    RelationalAlgebra algebra = planning.algebra(defaults.query());
+    RelationalAlgebra algebra = queries.algebra(defaults.query());
     // A query of no columns has a hidden one, which fills nothing.
     int width =
         (int) algebra.names().stream().filter(name -> !ColumnNames.shown(name).isEmpty()).count();
     List<Column> targets = targets(table, insert.columns(), width);
     Plan rows =
-        new RelationTranslator(planning.bindings())
+        new RelationTranslator(queries.bindings())
             .converted(
                 algebra.root(),
                 (i, value) -> i < width ? Functions.assign(value, targets.get(i)) : value);
@@ -85,7 +85,7 @@ record DmlPlanner(StatementPlanner planning) {
     List<Column> columns = new ArrayList<>();
     for (Column column : table.columns()) {
       int position = targets.indexOf(column);
-      values.add(position < 0 ? preset(table, column) : given.get(position));
+      values.add(position < 0 ? defaultOf(table, column) : given.get(position));
       boolean supplied = position >= 0 && !defaults.inEveryRow(column.name());
       columns.add(supplied ? supplied(table, column, defaults) : column);
     }
@@ -110,14 +110,14 @@ record DmlPlanner(StatementPlanner planning) {
     }
   }
 
-  private Expr preset(Table table, Column column) {
+  private Expr defaultOf(Table table, Column column) {
     return table.rules(TableRule.Default.class).stream()
         .filter(rule -> rule.column().equals(column.name()))
         .findAny()
         .map(
             rule ->
                 Functions.assign(
-                    StatementPlanner.expression(rule.value(), List.of(), planning.environment()),
+                    QueryPlanner.expression(rule.value(), List.of(), queries.environment()),
                     column))
         .orElse(new Expr.Constant(null, column.type()));
   }
@@ -151,6 +151,6 @@ record DmlPlanner(StatementPlanner planning) {
   }
 
   private Table table(String name) {
-    return planning.environment().snapshot().requireTable(name);
+    return queries.environment().snapshot().requireTable(name);
   }
 }

@@ -30,7 +30,7 @@ public final class Planner {
 
   /**
    * The rows of a statement. For INSERT they have exactly the table's columns, of which one is
-   * serial only if it is still to be numbered; for DELETE they are the row id of each doomed row,
+   * serial only if it is still to be numbered; for DELETE they are the row id of each deleted row,
    * once, and its tiled geometry if the table has one; for UPDATE, the table's columns with their
    * new values, and then as for DELETE.
    *
@@ -81,7 +81,7 @@ public final class Planner {
         rowId ->
             dispatch(
                 statement,
-                new StatementPlanner(
+                new QueryPlanner(
                     environment, new StatementBindings(environment, parameters, withRows, rowId)));
     try (HeapGuard guard = new HeapGuard()) {
       guard.expect(StatementParser.BYTES_PER_TOKEN * statement.query().tokens().size());
@@ -94,14 +94,14 @@ public final class Planner {
     }
   }
 
-  private static PlannedQuery dispatch(Statement.Plannable statement, StatementPlanner queries) {
+  private static PlannedQuery dispatch(Statement.Plannable statement, QueryPlanner queries) {
     return switch (statement) {
       case Statement.Insert insert -> new DmlPlanner(queries).insert(insert);
       case Statement.Delete delete -> new DmlPlanner(queries).delete(delete);
       case Statement.Update update -> new DmlPlanner(queries).update(update);
       case Statement.CreateTableAs create ->
-          StatementPlanner.renamed(queries.select(create.query()), create.columns());
-      case Statement.Query _, Statement.CopyTo _, Statement.Declare _, Statement.SetCounter _ ->
+          QueryPlanner.renamed(queries.select(create.query()), create.columns());
+      case Statement.Query _, Statement.CopyTo _, Statement.Declare _, Statement.SetVal _ ->
           queries.shown(statement);
     };
   }

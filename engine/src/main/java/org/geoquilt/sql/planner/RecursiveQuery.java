@@ -32,24 +32,24 @@ final class RecursiveQuery {
   private static final int MAX_STEPS = 10_000;
   private static final long MAX_BYTES = 16 << 20;
 
-  private final StatementPlanner planning;
+  private final QueryPlanner queries;
 
   /** The items of WITH so far that are not recursive, each after a comma. */
   private final List<Token> ordinary = new ArrayList<>();
 
   private long bytes;
 
-  private RecursiveQuery(StatementPlanner planning) {
-    this.planning = planning;
+  private RecursiveQuery(QueryPlanner queries) {
+    this.queries = queries;
   }
 
   /** The query without its recursive items, whose names are bound to their rows. */
-  static Statement.Query resolve(Statement.Query query, StatementPlanner planning) {
+  static Statement.Query resolve(Statement.Query query, QueryPlanner queries) {
     Tokens tokens = new Tokens(query.tokens());
     if (!tokens.accept("with", "recursive")) {
       return query;
     }
-    RecursiveQuery recursion = new RecursiveQuery(planning);
+    RecursiveQuery recursion = new RecursiveQuery(queries);
     do {
       recursion.item(tokens);
     } while (tokens.accept(","));
@@ -105,7 +105,7 @@ final class RecursiveQuery {
     Tokens step = new Tokens(body.subList(union + 1, body.size()));
     Set<Object> seen = !step.accept("distinct") && step.accept("all") ? null : new HashSet<>();
     PlannedQuery first =
-        StatementPlanner.renamed(planning.shown(inScope(body.subList(0, union))), names);
+        QueryPlanner.renamed(queries.shown(inScope(body.subList(0, union))), names);
     List<Column> columns = first.columns();
     List<Batch> all = new ArrayList<>();
     List<Batch> latest = newRows(first.plan(), seen);
@@ -114,24 +114,24 @@ final class RecursiveQuery {
         throw tooLarge();
       }
       all.addAll(latest);
-      planning.bindings().bind(name, columns, latest);
+      queries.bindings().bind(name, columns, latest);
       latest =
           newRows(
-              planning.converted(
+              queries.converted(
                   inScope(step.rest()),
                   columns,
                   (value, column) -> Functions.coerce(value, column.type())),
               seen);
     }
-    planning.bindings().bind(name, columns, all);
+    queries.bindings().bind(name, columns, all);
   }
 
   /** With no set of the rows seen before, all of them. No batch is empty. */
   private List<Batch> newRows(Plan plan, Set<Object> seen) {
     List<Batch> kept = new ArrayList<>();
     try (BatchSource source =
-        planning.bindings().withRows()
-            ? planning.environment().run(plan)
+        queries.bindings().withRows()
+            ? queries.environment().run(plan)
             : BatchSource.of(List.of())) {
       for (Batch rows = source.next(); rows != null; rows = source.next()) {
         Batch flat = rows.flat();

@@ -20,7 +20,7 @@ import org.geoquilt.expression.ir.Expr;
 /** A table's defaults, generated columns and checks, ready to be applied to its new rows. */
 public final class RowRules {
   private final Table table;
-  private final Map<Integer, Evaluator> presets = new TreeMap<>();
+  private final Map<Integer, Evaluator> defaults = new TreeMap<>();
   private final Map<Integer, Evaluator> generated = new TreeMap<>();
   private final List<Violation> violations = new ArrayList<>();
 
@@ -35,11 +35,12 @@ public final class RowRules {
     for (TableRule rule : table.rules()) {
       switch (rule) {
         case TableRule.Default(String column, String value) ->
-            presets.put(
+            defaults.put(
                 position(column),
-                value(column, StatementPlanner.expression(value, List.of(), environment)));
+                value(column, QueryPlanner.expression(value, List.of(), environment)));
         case TableRule.Generated(String column, String value) ->
-            generated.put(position(column), value(column, formula(value, environment)));
+            generated.put(
+                position(column), value(column, generationExpression(value, environment)));
         case TableRule.Check(String name, String condition) ->
             violations.add(
                 new Violation(
@@ -47,16 +48,16 @@ public final class RowRules {
                     Evaluator.compile(
                         Functions.call(
                             "not",
-                            StatementPlanner.expression(
-                                condition, table.columns(), environment)))));
+                            QueryPlanner.expression(condition, table.columns(), environment)))));
         case TableRule.Key _, TableRule.Identity _, TableRule.View _ -> {}
       }
     }
   }
 
   /** Generated columns are computed side by side, so one would find no value in another. */
-  private Expr formula(String sql, NameEnvironment environment) {
-    Expr formula = StatementPlanner.expression(sql, table.columns(), new Timeless(environment));
+  private Expr generationExpression(String sql, NameEnvironment environment) {
+    Expr formula =
+        QueryPlanner.expression(sql, table.columns(), new ImmutableEnvironment(environment));
     if (Functions.isVolatile(formula)) {
       throw notImmutable();
     }
@@ -68,7 +69,7 @@ public final class RowRules {
   }
 
   /** An alteration and a restore compute generated columns again, and must get the same values. */
-  private record Timeless(NameEnvironment session) implements NameEnvironment {
+  private record ImmutableEnvironment(NameEnvironment session) implements NameEnvironment {
     @Override
     public Snapshot snapshot() {
       return session.snapshot();
@@ -105,8 +106,8 @@ public final class RowRules {
   public Batch complete(Batch rows, List<Integer> omitted) {
     List<Vector> columns = new ArrayList<>(rows.columns());
     omitted.stream()
-        .filter(presets::containsKey)
-        .forEach(i -> columns.set(i, presets.get(i).evaluate(rows)));
+        .filter(defaults::containsKey)
+        .forEach(i -> columns.set(i, defaults.get(i).evaluate(rows)));
     return new Batch(rows.size(), columns);
   }
 

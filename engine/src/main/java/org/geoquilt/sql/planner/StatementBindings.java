@@ -102,7 +102,7 @@ final class StatementBindings implements Bindings {
     Statement.Query query = new Statement.Query(Lexer.tokens(view.view().orElseThrow().query()));
     return new ViewQuery(
         view.name(),
-        new StatementPlanner(environment, inner).algebra(query).root(),
+        new QueryPlanner(environment, inner).algebra(query).root(),
         inner,
         typesOf(view.columns()));
   }

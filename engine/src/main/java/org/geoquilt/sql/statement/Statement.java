@@ -50,14 +50,14 @@ public sealed interface Statement {
       implements Plannable {}
 
   /**
-   * The query selects each doomed row's id and columns, once.
+   * The query selects each deleted row's id and columns, once.
    *
    * @param asJoin null without USING; otherwise a query that is valid only if the statement is
    */
   record Delete(String table, Query query, Query asJoin) implements Plannable {}
 
   /** A call of {@code setval}, and the query that gives its result. */
-  record SetCounter(String sequence, long used, Query query) implements Plannable {}
+  record SetVal(String sequence, long used, Query query) implements Plannable {}
 
   /**
    * The query selects each row's id, its columns, and then the new values of these columns.
@@ -163,7 +163,7 @@ public sealed interface Statement {
   record DiscardAll() implements Statement {}
 
   /** A statement that changes users. One that names {@code CURRENT_USER} has the empty name. */
-  sealed interface OnUsers extends Statement {}
+  sealed interface UserManagement extends Statement {}
 
   /**
    * CREATE or ALTER, of a USER or a ROLE.
@@ -173,18 +173,18 @@ public sealed interface Statement {
    * @param roles granted besides
    */
   record DefineUser(String name, boolean isNew, String password, Boolean login, List<Role> roles)
-      implements OnUsers {
+      implements UserManagement {
     @Override
     public String toString() {
       return "the definition of " + name;
     }
   }
 
-  record DropUsers(List<String> names, boolean ifExists) implements OnUsers {}
+  record DropUsers(List<String> names, boolean ifExists) implements UserManagement {}
 
-  record Grant(List<Role> roles, List<String> users) implements OnUsers {}
+  record Grant(List<Role> roles, List<String> users) implements UserManagement {}
 
-  record Revoke(List<Role> roles, List<String> users) implements OnUsers {}
+  record Revoke(List<Role> roles, List<String> users) implements UserManagement {}
 
   /**
    * A statement that has nothing to do here, such as CREATE INDEX or VACUUM.
@@ -192,5 +192,5 @@ public sealed interface Statement {
    * @param tag the command tag to answer with
    * @param tables those that it names, which should exist
    */
-  record NoEffect(String tag, List<String> tables) implements Statement {}
+  record NoOp(String tag, List<String> tables) implements Statement {}
 }

@@ -27,7 +27,7 @@ public interface TableEditor {
   void setNotNull(String column, boolean notNull);
 
   /** Makes the next value of a sequence the column's default. */
-  void countWith(String column, String sequence);
+  void setSequenceDefault(String column, String sequence);
 
   void makeIdentity(String column, boolean always);
 

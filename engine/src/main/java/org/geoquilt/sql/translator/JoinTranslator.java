@@ -79,7 +79,7 @@ record JoinTranslator(RelationTranslator relations, LogicalJoin node) {
 
   OrderedPlan translate(boolean ordered) {
     OrderedPlan left = relations.typed(node.getLeft(), ordered);
-    // A lateral side numbers its captures for itself; any other shares those of this query.
+    // A lateral side numbers its correlation for itself; any other shares those of this query.
     List<Expr> read =
         isLateral(node)
             ? new ExpressionTranslator(relations, RowScope.over(left, relations.captured()))
@@ -146,10 +146,10 @@ record JoinTranslator(RelationTranslator relations, LogicalJoin node) {
           "a " + kind() + " JOIN that is lateral or has a subquery in ON");
     }
     int leftEnd = read.size() + left.width();
-    Correlation captures =
+    Correlation correlation =
         new Correlation(
             PlanBuilder.concat(PlanBuilder.concat(read, left.columns()), relations.captured()));
-    List<Expr> references = captures.references();
+    List<Expr> references = correlation.references();
     RowScope row =
         new RowScope(
             right.plan(),
@@ -158,9 +158,9 @@ record JoinTranslator(RelationTranslator relations, LogicalJoin node) {
             List.of());
     new SubqueryTranslator(new ExpressionTranslator(relations, row))
         .filter(OpaqueCalls.conjuncts(on()), CLAUSE);
-    Plan partners = PlanBuilder.project(row.plan(), PlanBuilder.columns(right.plan()));
-    return new LateralDecorrelator(kind(), left.plan(), captures)
-        .attach(partners)
+    Plan matches = PlanBuilder.project(row.plan(), PlanBuilder.columns(right.plan()));
+    return new LateralDecorrelator(kind(), left.plan(), correlation)
+        .attach(matches)
         .beside(PlanBuilder.width(left.plan()));
   }
 }

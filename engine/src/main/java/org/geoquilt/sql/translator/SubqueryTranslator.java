@@ -95,11 +95,11 @@ record SubqueryTranslator(ExpressionTranslator expressions) {
                 .map(row::shared)
                 .toList();
     List<Expr> read = expressions.translate(OpaqueCalls.operands(closure));
-    Correlation captures = new Correlation(PlanBuilder.concat(read, compared));
+    Correlation correlation = new Correlation(PlanBuilder.concat(read, compared));
     OrderedPlan rows =
         expressions
             .relations()
-            .capturing(captures.references().subList(0, read.size()))
+            .capturing(correlation.references().subList(0, read.size()))
             .typed(
                 ((CallMeaning.Closure) OpaqueCalls.meaning(closure)).query(),
                 how.use() == Use.ARRAY);
@@ -109,7 +109,9 @@ record SubqueryTranslator(ExpressionTranslator expressions) {
     Plan inner = PlanLimits.checked(rows.plan());
     SubqueryDecorrelator subquery =
         new SubqueryDecorrelator(
-            PlanLimits.checked(row.plan()), inner, captures.guardedBy(expressions.guard(), inner));
+            PlanLimits.checked(row.plan()),
+            inner,
+            correlation.guardedBy(expressions.guard(), inner));
     if (how.operator() == null) {
       return new Prepared(how.use(), false, subquery, null, rows.order());
     }
@@ -120,7 +122,7 @@ record SubqueryTranslator(ExpressionTranslator expressions) {
                 i ->
                     ExpressionExtractor.parts(compared.get(i))
                             .anyMatch(Expr.Input.class::isInstance)
-                        ? captures.references().get(read.size() + i)
+                        ? correlation.references().get(read.size() + i)
                         : compared.get(i))
             .toList();
     return new Prepared(

@@ -25,7 +25,7 @@ public final class NodeFactory {
   public static final SqlParserPos NOWHERE = SqlParserPos.ZERO;
 
   private final Map<CallMeaning, SqlOperator> operators = new HashMap<>();
-  private final IdentityHashMap<SqlNode, Heading> headings = new IdentityHashMap<>();
+  private final IdentityHashMap<SqlNode, ColumnLabel> headings = new IdentityHashMap<>();
   private final Set<TableName> tables = new LinkedHashSet<>();
   private final Set<Integer> columnPositions = new HashSet<>();
   private final Collations collations = new Collations();
@@ -33,7 +33,7 @@ public final class NodeFactory {
   private boolean takesAllColumns;
 
   /** What a column is called for want of an alias. A weak one gives way to an enclosing cast. */
-  private record Heading(String text, boolean strong) {}
+  private record ColumnLabel(String text, boolean strong) {}
 
   public SqlNode call(CallMeaning meaning, List<SqlNode> operands) {
     String name = "#" + operators.size();
@@ -132,14 +132,15 @@ public final class NodeFactory {
   }
 
   public SqlNode headed(String heading, SqlNode node) {
-    headings.put(node, new Heading(heading, true));
+    headings.put(node, new ColumnLabel(heading, true));
     return node;
   }
 
   /** Gives a node the heading of one of its parts, or a weak one if that part has no strong one. */
   public SqlNode headedLike(SqlNode part, String otherwise, SqlNode node) {
-    Heading heading = headings.get(part);
-    headings.put(node, heading != null && heading.strong ? heading : new Heading(otherwise, false));
+    ColumnLabel heading = headings.get(part);
+    headings.put(
+        node, heading != null && heading.strong ? heading : new ColumnLabel(otherwise, false));
     return node;
   }
 

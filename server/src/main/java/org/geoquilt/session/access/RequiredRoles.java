@@ -19,7 +19,7 @@ public final class RequiredRoles {
           case Statement.Query _, Statement.CopyTo _, Statement.Declare _, Statement.Fetch _ ->
               Role.READER;
           case Statement.Definition _,
-              Statement.SetCounter _,
+              Statement.SetVal _,
               Statement.Update _,
               Statement.Truncate _,
               Statement.Insert _,
@@ -27,11 +27,11 @@ public final class RequiredRoles {
               Statement.CopyFrom _ ->
               Role.LOADER;
           case Statement.Explain explain -> neededFor(explain.statement(), user).orElseThrow();
-          case Statement.NoEffect idle -> idle.tables().isEmpty() ? null : Role.LOADER;
+          case Statement.NoOp idle -> idle.tables().isEmpty() ? null : Role.LOADER;
           case Statement.Call call ->
               PROCEDURES_OF_LOADS.contains(call.procedure()) ? Role.LOADER : Role.ADMINISTRATOR;
           case Statement.DefineUser define when setsOnlyOwnPassword(define, user) -> null;
-          case Statement.OnUsers _ -> Role.ADMINISTRATOR;
+          case Statement.UserManagement _ -> Role.ADMINISTRATOR;
           case Statement.Begin _,
               Statement.Commit _,
               Statement.Rollback _,

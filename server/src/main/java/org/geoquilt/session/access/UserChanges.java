@@ -24,17 +24,17 @@ public final class UserChanges {
   private boolean needsAdministrator;
 
   /** With the changes so far, so that a statement that cannot succeed fails by itself. */
-  private Accounts draft;
+  private Accounts pending;
 
   public UserChanges(UserStore users, AccessControl access) {
     this.users = users;
     this.access = access;
     access.confirm();
-    draft = users.known();
+    pending = users.known();
   }
 
   /** Returns the command's tag. */
-  public String add(Statement.OnUsers statement) {
+  public String add(Statement.UserManagement statement) {
     if (changes.size() >= MAX_CHANGES) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -86,7 +86,7 @@ public final class UserChanges {
   }
 
   private void note(UnaryOperator<Accounts> change) {
-    draft = change.apply(draft);
+    pending = change.apply(pending);
     changes.add(change);
   }
 

@@ -32,7 +32,7 @@ import org.geoquilt.sql.statement.Statement;
 
 /** The statements that create, alter and drop tables and views, as part of a transaction's load. */
 public final class DdlStatements {
-  private final StatementContext scope;
+  private final StatementContext context;
   private final DmlStatements writes;
   private final Sequences sequences;
   private final Consumer<Notice> notices;
@@ -40,12 +40,15 @@ public final class DdlStatements {
   private boolean temporary;
 
   public DdlStatements(
-      StatementContext scope, DmlStatements writes, Sequences sequences, Consumer<Notice> notices) {
-    this.scope = scope;
+      StatementContext context,
+      DmlStatements writes,
+      Sequences sequences,
+      Consumer<Notice> notices) {
+    this.context = context;
     this.writes = writes;
     this.sequences = sequences;
     this.notices = notices;
-    dependents = new DependentViews(scope);
+    dependents = new DependentViews(context);
   }
 
   public StatementResult run(Statement.Definition statement) {
@@ -74,7 +77,7 @@ public final class DdlStatements {
   }
 
   private StatementResult create(String name, boolean ifNotExists, Supplier<Table> definition) {
-    Load load = scope.transaction().load("CREATE TABLE");
+    Load load = context.transaction().load("CREATE TABLE");
     if (isFree(name, ifNotExists)) {
       Table table = definition.get();
       requireValid(create(load, name, table.columns(), table.rules()));
@@ -93,15 +96,15 @@ public final class DdlStatements {
     if (name.startsWith(Table.TEMPORARY)) {
       throw SqlException.unsupported("a name that starts with " + Table.TEMPORARY);
     }
-    return temporary ? scope.temporaries().storedName(name) : name;
+    return temporary ? context.temporaryTables().storedName(name) : name;
   }
 
   private void requireValid(Table table) {
-    RowRules _ = new RowRules(table, scope);
+    RowRules _ = new RowRules(table, context);
   }
 
   private Table copyOf(Statement.CreateTableLike like) {
-    Table model = scope.table(like.model());
+    Table model = context.table(like.model());
     List<Column> plain =
         model.columns().stream()
             .map(c -> new Column(c.name(), c.type(), c.modifiers(), c.notNull()))
@@ -112,24 +115,24 @@ public final class DdlStatements {
   }
 
   private StatementResult createAs(Statement.CreateTableAs create, String tag, boolean isView) {
-    Load load = scope.loadOfRows(tag, create.table(), create);
+    Load load = context.loadOfRows(tag, create.table(), create);
     if (!isFree(create.table(), create.ifNotExists())) {
       return new StatementResult.Done(tag);
     }
     List<TableRule> rules = isView ? viewOf(create, true) : List.of();
     if (!create.withData()) {
-      create(load, create.table(), Planner.describe(create, scope, List.of()).columns(), rules);
+      create(load, create.table(), Planner.describe(create, context, List.of()).columns(), rules);
       return new StatementResult.Done(tag);
     }
-    PlannedQuery query = scope.plan(create);
+    PlannedQuery query = context.plan(create);
     Table table = create(load, create.table(), query.columns(), rules);
     return new StatementResult.Done("SELECT " + writes.appendAll(load, table, query, _ -> {}));
   }
 
   private List<TableRule> viewOf(Statement.CreateTableAs rows, boolean materialised) {
     List<String> uses =
-        Planner.tablesOf(rows.query(), scope).stream()
-            .map(name -> scope.storedName(scope.table(name)))
+        Planner.tablesOf(rows.query(), context).stream()
+            .map(name -> context.storedName(context.table(name)))
             .toList();
     if (temporary && materialised) {
       throw SqlException.unsupported("a temporary materialized view");
@@ -142,17 +145,17 @@ public final class DdlStatements {
   }
 
   private boolean isTemporary(Table table) {
-    return !scope.storedName(table).equals(table.name());
+    return !context.storedName(table).equals(table.name());
   }
 
   private StatementResult createView(Statement.CreateView create) {
-    Load load = scope.transaction().load("CREATE VIEW");
+    Load load = context.transaction().load("CREATE VIEW");
     String name = create.rows().table();
-    List<Column> columns = Planner.describe(create.rows(), scope, List.of()).columns();
+    List<Column> columns = Planner.describe(create.rows(), context, List.of()).columns();
     List<TableRule> rules = viewOf(create.rows(), false);
-    if (create.orReplace() && scope.snapshot().table(name).isPresent()) {
+    if (create.orReplace() && context.snapshot().table(name).isPresent()) {
       Table old = ofKind("VIEW", name);
-      requireSameLife(old);
+      requireSamePersistence(old);
       dependents.requireReplaceable(old, columns);
       load.drop(old.id());
     }
@@ -160,34 +163,34 @@ public final class DdlStatements {
       create(load, name, columns, rules);
     }
     // This fails if the view now reads itself.
-    Planner.describe(create.rows(), scope, List.of());
+    Planner.describe(create.rows(), context, List.of());
     return new StatementResult.Done("CREATE VIEW");
   }
 
   private StatementResult refresh(String name) {
-    Load load = scope.transaction().loadOfRows("REFRESH MATERIALIZED VIEW", name);
+    Load load = context.transaction().loadOfRows("REFRESH MATERIALIZED VIEW", name);
     Table view = ofKind("MATERIALIZED VIEW", name);
-    PlannedQuery rows = scope.planRefresh(view);
+    PlannedQuery rows = context.planRefresh(view);
     load.truncate(view.id());
     writes.appendAll(load, DmlStatements.fill(load, view), rows, _ -> {});
     return new StatementResult.Done("REFRESH MATERIALIZED VIEW");
   }
 
   private StatementResult alter(Statement.AlterTable alter) {
-    Load load = scope.transaction().load("ALTER TABLE");
+    Load load = context.transaction().load("ALTER TABLE");
     if (!alter.ifExists() || exists("TABLE", alter.table())) {
-      Table table = scope.writable(alter.table());
+      Table table = context.writable(alter.table());
       temporary = isTemporary(table);
-      TableBuilder draft = new TableBuilder(table);
-      alter.changes().forEach(change -> change.accept(draft));
-      dependents.requireUnaffected(table, draft::mayBreak);
-      if (!draft.table().name().equals(table.name())) {
-        isFree(draft.table().name(), false);
+      TableBuilder builder = new TableBuilder(table);
+      alter.changes().forEach(change -> change.accept(builder));
+      dependents.requireUnaffected(table, builder::mayBreak);
+      if (!builder.table().name().equals(table.name())) {
+        isFree(builder.table().name(), false);
       }
       redefine(
-          draft.retypes() ? scope.transaction().loadOfRows(alter.tag(), alter.table()) : load,
+          builder.retypes() ? context.transaction().loadOfRows(alter.tag(), alter.table()) : load,
           table,
-          draft);
+          builder);
     }
     if (alter.answer() == null) {
       return new StatementResult.Done(alter.tag());
@@ -198,17 +201,17 @@ public final class DdlStatements {
   }
 
   /** Segments never change, so new columns or types mean a copy that takes the table's place. */
-  private void redefine(Load load, Table table, TableBuilder draft) {
-    Table altered = draft.table();
+  private void redefine(Load load, Table table, TableBuilder builder) {
+    Table altered = builder.table();
     Table holder = table;
 
-    if (draft.rewrites()) {
+    if (builder.rewrites()) {
       String copyName = table.name() + " (altered)";
       holder = create(load, copyName, altered.columns(), List.of());
-      if (!draft.countsAnew()) {
+      if (!builder.restartsSequence()) {
         sequences.take(holder.id(), 0, sequences.last(table.id()));
       }
-      PlannedQuery copy = scope.plan(draft.copy(copyName));
+      PlannedQuery copy = context.plan(builder.copy(copyName));
       if (!keepsEachRow(copy.plan())) {
         throw SqlException.unsupported(
             "a subquery, an aggregate or a set-returning function in ALTER TABLE");
@@ -229,7 +232,7 @@ public final class DdlStatements {
   }
 
   private StatementResult drop(Statement.DropTable drop) {
-    Load load = scope.transaction().load("DROP " + drop.kind());
+    Load load = context.transaction().load("DROP " + drop.kind());
     List<Table> named =
         drop.tables().stream()
             .filter(name -> !drop.ifExists() || exists(drop.kind(), name))
@@ -241,7 +244,7 @@ public final class DdlStatements {
 
   /** Only a unique index has left anything behind. */
   private StatementResult dropIndexes(List<String> names) {
-    for (Table table : scope.snapshot().tables()) {
+    for (Table table : context.snapshot().tables()) {
       if (table.rules(TableRule.Key.class).stream().anyMatch(key -> names.contains(key.name()))) {
         throw SqlException.unsupported(
             "DROP INDEX of a key", "Use ALTER TABLE " + table.name() + " DROP CONSTRAINT.");
@@ -251,7 +254,7 @@ public final class DdlStatements {
   }
 
   private Table ofKind(String kind, String name) {
-    Table table = scope.table(name);
+    Table table = context.table(name);
     if (!table
         .view()
         .map(view -> view.materialised() ? "MATERIALIZED VIEW" : "VIEW")
@@ -265,7 +268,7 @@ public final class DdlStatements {
   }
 
   private boolean exists(String kind, String name) {
-    boolean exists = scope.snapshot().table(name).isPresent();
+    boolean exists = context.snapshot().table(name).isPresent();
     if (!exists) {
       notices.accept(
           Notice.of(
@@ -275,10 +278,10 @@ public final class DdlStatements {
   }
 
   private boolean isFree(String name, boolean mayBeTaken) {
-    if (scope.snapshot().table(name).isEmpty()) {
+    if (context.snapshot().table(name).isEmpty()) {
       return true;
     }
-    requireSameLife(scope.table(name));
+    requireSamePersistence(context.table(name));
     String taken = "relation \"" + name + "\" already exists";
     if (!mayBeTaken) {
       throw new SqlException(SqlState.DUPLICATE_TABLE, taken);
@@ -288,7 +291,7 @@ public final class DdlStatements {
   }
 
   /** PostgreSQL would keep both, and what is meant for one must not be done to the other. */
-  private void requireSameLife(Table namesake) {
+  private void requireSamePersistence(Table namesake) {
     if (temporary != isTemporary(namesake)) {
       throw SqlException.unsupported(
           "a temporary and a lasting table that are both named \"" + namesake.name() + "\"");

@@ -11,7 +11,7 @@ import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.sql.parser.ColumnReferences;
 
 /** A view is kept as text, so nothing that it reads may change in a way that it could notice. */
-record DependentViews(StatementContext scope) {
+record DependentViews(StatementContext context) {
   /** Refuses a change of a table if the query of one of its views may be affected. */
   void requireUnaffected(Table table, Predicate<String> affected) {
     List<Table> views =
@@ -38,27 +38,27 @@ record DependentViews(StatementContext scope) {
 
   /** The ids of these tables, and with CASCADE of all that read them. */
   List<Long> droppedWith(List<Table> tables, boolean cascade) {
-    List<Table> doomed = new ArrayList<>(tables);
-    for (int next = 0; next < doomed.size(); next++) {
+    List<Table> deleted = new ArrayList<>(tables);
+    for (int next = 0; next < deleted.size(); next++) {
       List<Table> views =
-          on(doomed.get(next)).stream()
-              .filter(view -> doomed.stream().noneMatch(each -> each.id() == view.id()))
+          on(deleted.get(next)).stream()
+              .filter(view -> deleted.stream().noneMatch(each -> each.id() == view.id()))
               .toList();
       if (!cascade && !views.isEmpty()) {
         throw new SqlException(
             SqlState.DEPENDENT_OBJECTS,
             "cannot drop \"%s\" because other objects depend on it"
-                .formatted(doomed.get(next).name()),
+                .formatted(deleted.get(next).name()),
             dropFirst(views),
             null);
       }
-      doomed.addAll(views);
+      deleted.addAll(views);
     }
-    return doomed.stream().map(Table::id).toList();
+    return deleted.stream().map(Table::id).toList();
   }
 
   private List<Table> on(Table table) {
-    return scope.snapshot().viewsOn(scope.storedName(table));
+    return context.snapshot().viewsOn(context.storedName(table));
   }
 
   private static String dropFirst(List<Table> views) {

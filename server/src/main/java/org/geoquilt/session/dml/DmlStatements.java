@@ -30,28 +30,28 @@ import org.geoquilt.sql.statement.Statement;
  * at anything, so that what it reads and what it writes belong to one snapshot.
  */
 public final class DmlStatements {
-  private final StatementContext scope;
+  private final StatementContext context;
   private final Sequences sequences;
   private final Runnable checkpoint;
 
-  public DmlStatements(StatementContext scope, Sequences sequences, Runnable checkpoint) {
-    this.scope = scope;
+  public DmlStatements(StatementContext context, Sequences sequences, Runnable checkpoint) {
+    this.context = context;
     this.sequences = sequences;
     this.checkpoint = checkpoint;
   }
 
   public StatementResult truncate(Statement.Truncate truncate) {
 
-    scope
+    context
         .transaction()
         .truncate(
             truncate.tables(),
-            name -> scope.writable(name).id(),
+            name -> context.writable(name).id(),
             name ->
                 delete(
-                    scope.transaction().load("TRUNCATE TABLE"), StatementParser.deleteAll(name)));
+                    context.transaction().load("TRUNCATE TABLE"), StatementParser.deleteAll(name)));
     if (truncate.restart()
-        && truncate.tables().stream().anyMatch(name -> scope.table(name).serial().isPresent())) {
+        && truncate.tables().stream().anyMatch(name -> context.table(name).serial().isPresent())) {
       throw SqlException.unsupported(
           "RESTART IDENTITY", "A counter never goes back. Drop the table and create it again.");
     }
@@ -59,10 +59,10 @@ public final class DmlStatements {
   }
 
   /** Returns a notice if the counter is further on, where it stays. */
-  public Optional<Notice> setCounter(Statement.SetCounter set) {
-    scope.transaction().load("setval()");
+  public Optional<Notice> setVal(Statement.SetVal set) {
+    context.transaction().load("setval()");
     Table table =
-        scope.snapshot().tables().stream()
+        context.snapshot().tables().stream()
             .filter(
                 each ->
                     each.serial()
@@ -81,9 +81,9 @@ public final class DmlStatements {
   }
 
   public StatementResult insert(Statement.Insert insert) {
-    Load load = scope.loadOfRows("INSERT", insert.table(), insert);
-    Table table = scope.writable(insert.table());
-    PlannedQuery query = scope.plan(insert);
+    Load load = context.loadOfRows("INSERT", insert.table(), insert);
+    Table table = context.writable(insert.table());
+    PlannedQuery query = context.plan(insert);
     if (insert.returning().isEmpty()) {
       return new StatementResult.Done("INSERT 0 " + appendAll(load, table, query, _ -> {}));
     }
@@ -91,7 +91,7 @@ public final class DmlStatements {
     BatchSource rows =
         new LazySource(
             () -> {
-              scope.transaction().promiseStoredRows();
+              context.transaction().promiseStoredRows();
               appendAll(load, table, query, returning::keep);
               return returning.rows();
             },
@@ -100,23 +100,23 @@ public final class DmlStatements {
   }
 
   public StatementResult delete(Statement.Delete delete) {
-    return delete(scope.loadOfRows("DELETE", delete.table(), delete), delete);
+    return delete(context.loadOfRows("DELETE", delete.table(), delete), delete);
   }
 
   private StatementResult delete(Load load, Statement.Delete delete) {
-    Table table = scope.writable(delete.table());
-    BatchSource doomed = scope.start(scope.plan(delete).plan());
+    Table table = context.writable(delete.table());
+    BatchSource deleted = context.start(context.plan(delete).plan());
     return new StatementResult.Done(
-        "DELETE " + drain(doomed, rows -> load.delete(table.id(), rows)));
+        "DELETE " + drain(deleted, rows -> load.delete(table.id(), rows)));
   }
 
   /** Each row is deleted, and added again with its new values. */
   public StatementResult update(Statement.Update update) {
-    Load load = scope.loadOfRows("UPDATE", update.table(), update);
-    Table table = scope.writable(update.table());
+    Load load = context.loadOfRows("UPDATE", update.table(), update);
+    Table table = context.writable(update.table());
     List<Integer> all = positions(table);
 
-    RowRules rules = new RowRules(table, scope);
+    RowRules rules = new RowRules(table, context);
     Consumer<Batch> replace =
         rows -> {
           Batch changed = rows.select(all);
@@ -127,23 +127,23 @@ public final class DmlStatements {
           append(load, table, rules, changed, all);
         };
     return new StatementResult.Done(
-        "UPDATE " + drain(scope.start(scope.plan(update).plan()), replace));
+        "UPDATE " + drain(context.start(context.plan(update).plan()), replace));
   }
 
   public StatementResult copy(Statement.CopyFrom copy) {
-    Load load = scope.transaction().loadOfRows("COPY FROM", copy.table());
+    Load load = context.transaction().loadOfRows("COPY FROM", copy.table());
     // A restore fills materialised views in this way.
     Table table =
-        scope.table(copy.table()).awaitsRows()
-            ? fill(load, scope.table(copy.table()))
-            : scope.writable(copy.table());
+        context.table(copy.table()).awaitsRows()
+            ? fill(load, context.table(copy.table()))
+            : context.writable(copy.table());
     if (copy.columns().stream().anyMatch(table::generates)) {
       throw new SqlException(
           SqlState.INVALID_COLUMN_REFERENCE, "generated columns cannot be used in COPY");
     }
     List<String> columns = copy.columns().isEmpty() ? table.copiedColumns() : copy.columns();
     CopyReader reader = new CopyReader(copy.table(), table.columns(), columns, copy.options());
-    RowRules rules = new RowRules(table, scope);
+    RowRules rules = new RowRules(table, context);
     List<Integer> unchecked =
         table.rules(TableRule.Generated.class).isEmpty() ? reader.omitted() : positions(table);
     Consumer<Batch> append =
@@ -152,7 +152,7 @@ public final class DmlStatements {
         reader.columnCount(),
         data -> {
           long rows = drain(reader.read(data), append);
-          scope
+          context
               .transaction()
               .sign(signed -> signed.plusLines(reader.settings(), reader.sumOfHashes()));
           return rows;
@@ -168,10 +168,10 @@ public final class DmlStatements {
 
   /** Adds a query's rows, shows them as they are stored, and returns how many there were. */
   public long appendAll(Load load, Table table, PlannedQuery query, Consumer<Batch> stored) {
-    RowRules rules = new RowRules(table, scope);
+    RowRules rules = new RowRules(table, context);
     boolean numbers = query.columns().stream().anyMatch(Column::serial);
     return drain(
-        scope.start(query.plan()),
+        context.start(query.plan()),
         rows -> {
           if (!numbers) {
             requireOwnNumbers(table, rows);

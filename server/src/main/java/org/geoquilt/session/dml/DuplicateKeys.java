@@ -27,7 +27,7 @@ import org.geoquilt.session.state.Cancellation;
 
 /** Searches a table for two rows with the same key, by a query like any other. */
 public record DuplicateKeys(
-    QueryDriver driver, Cancellation interruption, String user, String application)
+    QueryDriver driver, Cancellation cancellation, String user, String application)
     implements Load.KeySearch {
   /** Whether these rows have a key that is more than a number yet to be given. */
   static boolean arePossible(Table table, Batch rows) {
@@ -51,7 +51,7 @@ public record DuplicateKeys(
       Plan plan = firstDuplicate(table, key);
       String text = "-- search for duplicates in " + key.name();
       try (Query query = driver.start(new QueryRequest(plan, snapshot, user, application, text))) {
-        Runnable stopListening = interruption.listen(query::cancel);
+        Runnable stopListening = cancellation.listen(query::cancel);
         try {
           for (Batch rows = query.next(); rows != null; rows = query.next()) {
             if (rows.size() > 0) {

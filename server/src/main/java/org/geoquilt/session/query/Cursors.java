@@ -32,13 +32,13 @@ public final class Cursors {
 
   private final Map<String, Declared> open = new HashMap<>();
 
-  private final SessionMemory allowance;
+  private final SessionMemory memory;
 
-  public Cursors(SessionMemory allowance) {
-    this.allowance = allowance;
+  public Cursors(SessionMemory memory) {
+    this.memory = memory;
   }
 
-  public StatementResult declare(Statement.Declare declare, StatementContext scope) {
+  public StatementResult declare(Statement.Declare declare, StatementContext context) {
     if (open.containsKey(declare.cursor())) {
       throw new SqlException(
           SqlState.DUPLICATE_CURSOR, "cursor \"" + declare.cursor() + "\" already exists");
@@ -47,12 +47,12 @@ public final class Cursors {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED, "more than " + MAX_CURSORS + " cursors are open");
     }
-    if (declare.withHold() && scope.transaction().hasOwnSnapshot()) {
+    if (declare.withHold() && context.transaction().hasOwnSnapshot()) {
       throw SqlException.unsupported("WITH HOLD after a write, or under REPEATABLE READ,");
     }
-    PlannedQuery query = scope.plan(declare);
+    PlannedQuery query = context.plan(declare);
     Life life = declare.withHold() ? Life.HELD_IF_COMMITTED : Life.TRANSACTION;
-    Cursor cursor = new Cursor(scope.start(query.plan()));
+    Cursor cursor = new Cursor(context.start(query.plan()));
     open.put(declare.cursor(), new Declared(cursor, query.columns(), declare.binary(), life));
     keep(declare, cursor);
     return new StatementResult.Done("DECLARE CURSOR");
@@ -60,7 +60,7 @@ public final class Cursors {
 
   private void keep(Statement.Declare declare, Cursor cursor) {
     try {
-      allowance.keep(cursor, SessionMemory.sizeOf(declare));
+      memory.keep(cursor, SessionMemory.sizeOf(declare));
     } catch (SqlException refused) {
       close(declare.cursor());
       throw refused;
@@ -89,7 +89,7 @@ public final class Cursors {
   public void close(String name) {
     for (String each : name == null ? List.copyOf(open.keySet()) : List.of(name)) {
       named(each).cursor().close();
-      allowance.release(open.remove(each).cursor());
+      memory.release(open.remove(each).cursor());
     }
   }
 

@@ -26,30 +26,30 @@ public final class QueryStatements {
 
   private QueryStatements() {}
 
-  public static StatementResult query(Statement.Query statement, StatementContext scope) {
-    PlannedQuery query = scope.plan(statement);
+  public static StatementResult query(Statement.Query statement, StatementContext context) {
+    PlannedQuery query = context.plan(statement);
     return new StatementResult.Rows(
-        query.columns(), scope.start(query.plan()), false, n -> "SELECT " + n);
+        query.columns(), context.start(query.plan()), false, n -> "SELECT " + n);
   }
 
-  public static StatementResult copy(Statement.CopyTo copy, StatementContext scope) {
-    PlannedQuery query = scope.plan(copy);
+  public static StatementResult copy(Statement.CopyTo copy, StatementContext context) {
+    PlannedQuery query = context.plan(copy);
     CopyWriter writer = new CopyWriter(copy.options(), query.columns());
-    return new StatementResult.CopyOut(writer, scope.start(query.plan()));
+    return new StatementResult.CopyOut(writer, context.start(query.plan()));
   }
 
   public static StatementResult explain(
-      Statement.Explain explain, StatementContext scope, QueryDriver driver) {
+      Statement.Explain explain, StatementContext context, QueryDriver driver) {
     if (explain.analyze() && !(explain.statement() instanceof Statement.Query)) {
       throw SqlException.unsupported("EXPLAIN ANALYZE of anything but a query");
     }
-    Plan plan = scope.plan(explain.statement()).plan();
+    Plan plan = context.plan(explain.statement()).plan();
     BatchSource lines;
     if (explain.analyze()) {
-      Query query = scope.start(plan);
+      Query query = context.start(plan);
       lines = new LazySource(() -> lines(driver.analyze(query)), query::close);
     } else {
-      lines = lines(driver.explain(scope.request(plan)));
+      lines = lines(driver.explain(context.request(plan)));
     }
     return new StatementResult.Rows(EXPLAIN_COLUMNS, lines, false, _ -> "EXPLAIN");
   }

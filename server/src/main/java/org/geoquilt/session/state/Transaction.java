@@ -153,8 +153,8 @@ public final class Transaction implements AutoCloseable {
   }
 
   /**
-   * If this takes the snapshot, nothing has seen it yet, so one that is doomed is exchanged. The
-   * last resort for rows that were compacted together with newer ones is to delete each.
+   * If this takes the snapshot, nothing has seen it yet, so one that must conflict is exchanged.
+   * The last resort for rows that were compacted together with newer ones is to delete each.
    */
   public void truncate(
       List<String> tables, ToLongFunction<String> ids, Consumer<String> deleteAll) {

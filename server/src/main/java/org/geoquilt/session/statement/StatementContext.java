@@ -55,9 +55,9 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
 
   private final GatewayServices services;
   private final Settings settings;
-  private final Cancellation interruption;
+  private final Cancellation cancellation;
   private final Transaction transaction;
-  private final TemporaryTables temporaries;
+  private final TemporaryTables temporaryTables;
   private final String text;
   private final List<Expr.Constant> parameters;
   private SnapshotPin pin;
@@ -67,16 +67,16 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   public StatementContext(
       GatewayServices services,
       Settings settings,
-      Cancellation interruption,
+      Cancellation cancellation,
       Transaction transaction,
-      TemporaryTables temporaries,
+      TemporaryTables temporaryTables,
       String text,
       List<Expr.Constant> parameters) {
     this.services = services;
     this.settings = settings;
-    this.interruption = interruption;
+    this.cancellation = cancellation;
     this.transaction = transaction;
-    this.temporaries = temporaries;
+    this.temporaryTables = temporaryTables;
     this.text = text;
     this.parameters = parameters;
   }
@@ -88,16 +88,16 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   @Override
   public Snapshot snapshot() {
     if (transaction.hasOwnSnapshot()) {
-      return temporaries.named(transaction.definitions());
+      return temporaryTables.named(transaction.definitions());
     }
     if (pin == null) {
       pin = transaction.access().pin();
     }
-    return temporaries.named(pin.snapshot());
+    return temporaryTables.named(pin.snapshot());
   }
 
-  public TemporaryTables temporaries() {
-    return temporaries;
+  public TemporaryTables temporaryTables() {
+    return temporaryTables;
   }
 
   /** The name that all sessions know it by, which for a temporary table is not this session's. */
@@ -219,15 +219,15 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
 
   @Override
   public BatchSource run(Plan plan) {
-    interruption.check();
+    cancellation.check();
     Query query = services.driver().start(request(plan));
-    return new PinnedQuery(query, null, interruption.listen(query::cancel));
+    return new PinnedQuery(query, null, cancellation.listen(query::cancel));
   }
 
-  /** The plan's rows. They take over this scope's pin, and so may outlive it. */
+  /** The plan's rows. They take over this context's pin, and so may outlive it. */
   public Query start(Plan plan) {
     Query query = services.driver().start(request(plan));
-    Query running = new PinnedQuery(query, pin, interruption.listen(query::cancel));
+    Query running = new PinnedQuery(query, pin, cancellation.listen(query::cancel));
     pin = null;
     return running;
   }

@@ -145,8 +145,8 @@ public record SchemaDump(
                       names(key.columns()));
           case TableRule.Check check when column == null ->
               "CONSTRAINT %s CHECK (%s)".formatted(name(check.name()), check.condition());
-          case TableRule.Default preset when preset.column().equals(column) ->
-              " DEFAULT " + preset.value();
+          case TableRule.Default columnDefault when columnDefault.column().equals(column) ->
+              " DEFAULT " + columnDefault.value();
           case TableRule.Generated how when how.column().equals(column) ->
               " GENERATED ALWAYS AS (%s) STORED".formatted(how.value());
           case TableRule.Key _,

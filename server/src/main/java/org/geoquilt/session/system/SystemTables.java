@@ -133,14 +133,14 @@ public record SystemTables(GatewayServices services, AccessControl access) {
   private static Object[] tile(Tile tile, int healthyReplicas) {
     return row(
         tile.cell().toString(),
-        outline(tile),
+        boundary(tile),
         tile.weight(),
         String.join(",", tile.replicas()),
         healthyReplicas);
   }
 
   /** With the upper edges, which belong to the neighbours. */
-  private static Geometry outline(Tile tile) {
+  private static Geometry boundary(Tile tile) {
     Box cell = tile.cell().box();
     Box box =
         new Box(cell.minX(), cell.minY(), Math.nextUp(cell.maxX()), Math.nextUp(cell.maxY()))

@@ -30,7 +30,7 @@ import org.geoquilt.sql.tree.NodeFactory;
 import org.geoquilt.sql.tree.TableName;
 
 /** Takes one statement from tokens, through a syntax tree and algebra, to a plan. */
-record StatementPlanner(NameEnvironment environment, StatementBindings bindings) {
+record QueryPlanner(NameEnvironment environment, StatementBindings bindings) {
   /** The rows that a client gets for a statement's query: no hidden column is among them. */
   PlannedQuery shown(Statement.Plannable statement) {
     PlannedQuery all = select(statement.query());
@@ -110,7 +110,7 @@ record StatementPlanner(NameEnvironment environment, StatementBindings bindings)
         PlanBuilder.concat(columns, List.of(new Column(ColumnNames.PLACEHOLDER, Type.BOOLEAN)));
     Plan source = bindings.bind("row", row, List.of());
     Statement.Query query = new Statement.Query(Lexer.tokens("SELECT " + sql + " FROM \"row\""));
-    if (new StatementPlanner(environment, bindings).untyped(query) instanceof Project project
+    if (new QueryPlanner(environment, bindings).untyped(query) instanceof Project project
         && project.input().equals(source)) {
       return project.expressions().getFirst();
     }
