@@ -35,7 +35,8 @@ import org.geoquilt.sql.planner.StatementDescription;
 import org.geoquilt.sql.statement.Statement;
 
 /**
- * One client's dealings with the cluster. One thread drives it; any may {@link #cancel} it.
+ * A SQL session: runs one client's statements, and holds its settings, cursors and transaction. One
+ * thread drives it; any may {@link #cancel} it.
  *
  * <p>The caller brackets each piece of work with {@link #beginWork} and {@link #endWork}, calls
  * {@link #fail} after any error, and {@link #endImplicitTransaction} after the statements that

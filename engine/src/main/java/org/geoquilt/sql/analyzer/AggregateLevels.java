@@ -30,10 +30,10 @@ import org.geoquilt.sql.tree.OpaqueOperator;
 import org.geoquilt.sql.tree.TableName;
 
 /**
- * Moves each aggregate to the query that it belongs to, which SQL defines as the innermost one
- * whose columns it reads (PostgreSQL's {@code agglevelsup}). In the subquery where it was written
- * it is a constant. This precedes validation, since Calcite decides at once which queries
- * aggregate.
+ * Hoisting of outer aggregates: moves each aggregate to the query that it belongs to, which SQL
+ * defines as the innermost one whose columns it reads (PostgreSQL's {@code agglevelsup}). In the
+ * subquery where it was written it is a constant. This precedes validation, since Calcite decides
+ * at once which queries aggregate.
  */
 final class AggregateLevels {
   private final NodeFactory nodes;

@@ -39,7 +39,10 @@ import org.geoquilt.sql.tree.CallMeaning;
 import org.geoquilt.sql.tree.LateralJoin;
 import org.geoquilt.sql.tree.OpaqueOperator;
 
-/** Calcite's converter, with closures in place of its correlation variables. */
+/**
+ * Conversion of a validated tree to relational algebra: calcite's converter, with closures in place
+ * of its correlation variables.
+ */
 final class AlgebraConverter extends SqlToRelConverter {
   /** A query in WITH is expanded at each use, so a short text could otherwise be a vast plan. */
   private static final int MAX_RELATIONS = 2000;

@@ -22,7 +22,10 @@ import org.geoquilt.sql.tree.CallMeaning;
 import org.geoquilt.sql.tree.ColumnNames;
 import org.geoquilt.sql.tree.NodeFactory;
 
-/** Works out which columns each validated relation offers, and turns USING and NATURAL into ON. */
+/**
+ * Name resolution in FROM: works out which columns each validated relation offers, and turns USING
+ * and NATURAL into ON.
+ */
 final class FromColumns {
   /** Positions among the operands of a {@link SqlJoin}. */
   static final int CONDITION = 5;

@@ -18,7 +18,10 @@ import org.geoquilt.sql.tree.NodeFactory;
 import org.geoquilt.sql.tree.OpaqueOperator;
 import org.geoquilt.sql.tree.TableName;
 
-/** A query that groups by a table's primary key may use that table's other columns. */
+/**
+ * Functional dependency in GROUP BY: a query that groups by a table's primary key may use that
+ * table's other columns.
+ */
 record FunctionalDependency(SqlValidator validator, Map<TableName, SourceTable> tables) {
   /** Adds those that it uses to its GROUP BY, which then makes the same groups. */
   void addDependentColumns(SqlSelect select) {

@@ -13,7 +13,10 @@ import org.apache.calcite.sql.validate.SqlValidatorScope;
 import org.geoquilt.sql.tree.ColumnAliases;
 import org.geoquilt.sql.tree.ColumnNames;
 
-/** Calcite's look-up of names, which goes on from a query to those around it. */
+/**
+ * Resolution of correlated names: Calcite's look-up of names, which goes on from a query to those
+ * around it.
+ */
 record OuterNames(SqlValidatorScope scope) {
   /** Those of the nearest relation of this name, hidden ones included; none if there is no such. */
   List<String> columnsOf(String alias) {

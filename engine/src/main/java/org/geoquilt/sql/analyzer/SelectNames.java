@@ -26,9 +26,9 @@ import org.geoquilt.sql.tree.NodeFactory;
 import org.geoquilt.sql.tree.OpaqueOperator;
 
 /**
- * Replaces the stars, aliases and positions of one SELECT by what PostgreSQL takes them to mean.
- * ORDER BY prefers an output column and GROUP BY an input column, and inside an expression only
- * input columns count.
+ * Star expansion and alias resolution: replaces the stars, aliases and positions of one SELECT by
+ * what PostgreSQL takes them to mean. ORDER BY prefers an output column and GROUP BY an input
+ * column, and inside an expression only input columns count.
  */
 final class SelectNames {
   private static final int MAX_COLUMNS = 1664;

@@ -17,7 +17,10 @@ import org.apache.calcite.sql.validate.SqlValidatorScope;
 import org.geoquilt.sql.tree.NodeFactory;
 import org.geoquilt.sql.tree.TableName;
 
-/** Calcite's validator, which applies PostgreSQL's rules for names as soon as a FROM is known. */
+/**
+ * Semantic analysis: Calcite's validator, which applies PostgreSQL's rules for names as soon as a
+ * FROM is known.
+ */
 final class Validator extends SqlValidatorImpl {
   private static final SqlValidator.Config CONFIG =
       SqlValidator.Config.DEFAULT

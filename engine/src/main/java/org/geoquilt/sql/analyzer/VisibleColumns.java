@@ -18,7 +18,7 @@ import org.geoquilt.sql.tree.NodeFactory;
 import org.geoquilt.sql.tree.OpaqueOperator;
 
 /**
- * The columns that a FROM clause, or part of one, offers.
+ * A namespace: the columns that a FROM clause, or part of one, offers.
  *
  * @param unqualified what {@code *} stands for; a column of USING is there once
  * @param qualified those of each relation, all as {@code alias.column}

@@ -17,7 +17,11 @@ import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Project;
 
-/** A correlated aggregate. Without GROUP BY it has a row even where nothing matches. */
+/**
+ * Decorrelation of an aggregate, by grouping before the join where the correlation is by
+ * equalities, and otherwise after it. Without GROUP BY it has a row even where nothing matches,
+ * which avoids the COUNT bug.
+ */
 record CorrelatedAggregate(LateralDecorrelator lateral, Aggregate aggregate) {
 
   JoinedSubquery attach() {

@@ -10,8 +10,9 @@ import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanLimits;
 
 /**
- * The values that a subquery may read from the query around it, as expressions over that query's
- * row. Inside the subquery, value i is the column with index {@code -1 - i}.
+ * Correlation variables: the values that a subquery may read from the query around it, as
+ * expressions over that query's row. Inside the subquery, value i is the column with index {@code
+ * -1 - i}.
  */
 public record Correlation(List<Expr> values) {
   /** How the subquery refers to each value. */

@@ -26,9 +26,9 @@ import org.geoquilt.plan.Window;
 import org.geoquilt.plan.WindowCall;
 
 /**
- * The last resort, after Neumann and Kemper, "Unnesting Arbitrary Queries" (2015): the subquery is
- * evaluated for the set of distinct captured values, and joined back on those. The enclosing query
- * runs more than once.
+ * Elimination of a dependent join by its domain, after Neumann and Kemper, "Unnesting Arbitrary
+ * Queries" (2015): the subquery is evaluated for the set of distinct captured values, and joined
+ * back on those. It is the last resort, since the enclosing query runs more than once.
  */
 final class DependentJoin {
   private final LateralDecorrelator original;

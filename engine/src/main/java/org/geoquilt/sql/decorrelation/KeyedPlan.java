@@ -16,8 +16,9 @@ import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.Sort;
 
 /**
- * A plan, with columns appended if need be, and those of its columns that tell its rows apart. Row
- * ids are used where they can be: numbering the rows brings them all to one place.
+ * Derivation of a unique key: a plan, with columns appended if need be, and those of its columns
+ * that tell its rows apart. Row ids are used where they can be: numbering the rows brings them all
+ * to one place.
  */
 record KeyedPlan(Plan plan, List<Integer> key) {
   static KeyedPlan of(Plan plan) {

@@ -22,7 +22,8 @@ import org.geoquilt.plan.SortKey;
 import org.geoquilt.plan.Values;
 
 /**
- * Joins each row of a query with the rows that a subquery gives for it.
+ * Removal of Apply, by pushing it down through the subquery until it is a plain join: each row of a
+ * query is joined with the rows that the subquery gives for it.
  *
  * @param kind INNER or LEFT
  */

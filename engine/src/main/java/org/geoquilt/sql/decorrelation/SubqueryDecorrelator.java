@@ -19,8 +19,8 @@ import org.geoquilt.plan.SortKey;
 import org.geoquilt.plan.Window;
 
 /**
- * A subquery in an expression over the rows of an outer plan. As a condition of its own it is a
- * semi-join or an anti-join; anywhere else its value is attached to each outer row.
+ * Unnesting of a subquery in an expression over the rows of an outer plan. As a condition of its
+ * own it is a semi-join or an anti-join; anywhere else its value is attached to each outer row.
  *
  * <p>A comparison is an expression over the subquery's columns and the captured values.
  */

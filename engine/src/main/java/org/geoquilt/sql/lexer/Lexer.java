@@ -10,7 +10,10 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.runtime.HeapGuard;
 import org.geoquilt.sql.lexer.Token.Kind;
 
-/** Cuts text into tokens as PostgreSQL 15 does with standard_conforming_strings on. */
+/**
+ * A hand-written scanner: cuts text into tokens as PostgreSQL 15 does with
+ * standard_conforming_strings on.
+ */
 public final class Lexer {
   private static final String OPERATOR_CHARACTERS = "+-*/<>=~!@#%^&|`?";
 

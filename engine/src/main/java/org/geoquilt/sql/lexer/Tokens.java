@@ -10,7 +10,10 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.sql.lexer.Token.Kind;
 
-/** A position in one statement's tokens, and the small rules that every grammar here needs. */
+/**
+ * A token stream with lookahead, for recursive descent: a position in one statement's tokens, and
+ * the small rules that every grammar needs.
+ */
 public final class Tokens {
   /** Everything that handles a plan recurses over it, on workers too, so its depth has a bound. */
   public static final int MAX_DEPTH = 250;

@@ -17,7 +17,7 @@ import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.statement.TableEditor;
 import org.geoquilt.sql.tree.TableName;
 
-/** ALTER TABLE, and the other ways to write it. */
+/** The grammar of ALTER TABLE, and of the other ways to write it. */
 final class AlterGrammar {
   private AlterGrammar() {}
 

@@ -19,7 +19,10 @@ import org.geoquilt.sql.tree.NodeFactory;
 import org.geoquilt.sql.tree.OpaqueOperator;
 import org.geoquilt.sql.tree.TableName;
 
-/** Calls of functions and aggregates, with the keywords that some take between arguments. */
+/**
+ * The grammar of calls of functions and aggregates, with the keywords that some take between
+ * arguments.
+ */
 final class CallGrammar {
   private static final List<String> SCHEMAS = List.of("pg_catalog", TableName.PUBLIC);
 

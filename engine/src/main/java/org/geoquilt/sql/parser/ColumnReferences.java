@@ -7,7 +7,10 @@ import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.tree.NodeFactory;
 
-/** Where the SQL that a table or a view keeps as text depends on the names of columns. */
+/**
+ * Dependency analysis of stored SQL: where the SQL that a table or a view keeps as text depends on
+ * the names of columns.
+ */
 public final class ColumnReferences {
   private ColumnReferences() {}
 

@@ -18,7 +18,10 @@ import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.tree.TableName;
 
-/** COPY, with its options in the old form or the new. It never touches the server's files. */
+/**
+ * The grammar of COPY, with its options in the old form or the new. It never touches the server's
+ * files.
+ */
 final class CopyGrammar {
   private static final Set<String> CSV_OPTIONS =
       Set.of("quote", "escape", "force_quote", "force_not_null", "force_null");

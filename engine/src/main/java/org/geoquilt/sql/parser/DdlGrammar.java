@@ -11,7 +11,10 @@ import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.tree.TableName;
 
-/** CREATE, DROP, TRUNCATE and maintenance. A constraint that is not enforced is refused. */
+/**
+ * The grammar of CREATE, DROP, TRUNCATE and maintenance. A constraint that is not enforced is
+ * refused.
+ */
 final class DdlGrammar {
 
   private DdlGrammar() {}

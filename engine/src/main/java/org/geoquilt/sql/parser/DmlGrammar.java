@@ -15,7 +15,10 @@ import org.geoquilt.sql.tree.ColumnNames;
 import org.geoquilt.sql.tree.NodeFactory;
 import org.geoquilt.sql.tree.TableName;
 
-/** Queries, INSERT, UPDATE and DELETE. */
+/**
+ * The grammar of INSERT, UPDATE and DELETE. Each is rewritten as the query for the rows that it
+ * adds or removes.
+ */
 public final class DmlGrammar {
   private DmlGrammar() {}
 

@@ -11,7 +11,9 @@ import org.geoquilt.sql.tree.CallMeaning;
 import org.geoquilt.sql.tree.CallMeaning.Use;
 import org.geoquilt.sql.tree.NodeFactory;
 
-/** Operators, by PostgreSQL's precedence. {@link OperandGrammar} reads what they apply to. */
+/**
+ * Precedence climbing over PostgreSQL's operators. {@link OperandGrammar} reads what they apply to.
+ */
 final class ExpressionGrammar {
   /** From the loosest to the tightest. */
   private enum Precedence {

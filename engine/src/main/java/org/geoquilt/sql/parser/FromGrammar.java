@@ -23,7 +23,7 @@ import org.geoquilt.sql.tree.LateralJoin;
 import org.geoquilt.sql.tree.NodeFactory;
 import org.geoquilt.sql.tree.TableName;
 
-/** The FROM clause. Every relation in it gets an alias, and a comma binds looser than JOIN. */
+/** The grammar of FROM. Every relation in it gets an alias, and a comma binds looser than JOIN. */
 final class FromGrammar {
   private static final String ORDINALITY = "ordinality";
 

@@ -15,7 +15,10 @@ import org.geoquilt.sql.tree.CallMeaning.Use;
 import org.geoquilt.sql.tree.NodeFactory;
 import org.geoquilt.sql.tree.TypeName;
 
-/** What operators apply to: literals, columns, brackets, subqueries, CASE, arrays and casts. */
+/**
+ * The grammar of primary expressions: literals, columns, brackets, subqueries, CASE, arrays and
+ * casts.
+ */
 final class OperandGrammar {
   private final Tokens tokens;
   private final NodeFactory nodes;

@@ -20,7 +20,10 @@ import org.geoquilt.sql.tree.CallMeaning;
 import org.geoquilt.sql.tree.NodeFactory;
 import org.geoquilt.sql.tree.OpaqueOperator;
 
-/** A whole query: WITH, set operations, VALUES, ORDER BY and LIMIT. It joins the other grammars. */
+/**
+ * Recursive descent over a whole query: WITH, set operations, VALUES, ORDER BY and LIMIT. It joins
+ * the other grammars of queries.
+ */
 public final class QueryGrammar {
   private static final List<String> FIRST_WORDS = List.of("select", "values", "with", "table");
   private static final List<String> AFTER_A_QUERY =

@@ -22,7 +22,10 @@ import org.geoquilt.sql.tree.CallMeaning;
 import org.geoquilt.sql.tree.NodeFactory;
 import org.geoquilt.sql.tree.OpaqueOperator;
 
-/** From SELECT to HAVING and WINDOW. Every item but a star gets an alias. */
+/**
+ * The grammar of a query block, from SELECT to HAVING and WINDOW. Every item but a star gets an
+ * alias.
+ */
 final class SelectGrammar {
   /** Each such key can double the number of groupings, and each grouping reads the input. */
   private static final int MAX_KEYS_IN_SETS = 10;

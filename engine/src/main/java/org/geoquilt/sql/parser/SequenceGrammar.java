@@ -13,8 +13,9 @@ import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.tree.TableName;
 
 /**
- * There are no sequences apart from tables. What dumps and GDAL say about the sequence of a serial
- * column is understood, if it has the name that PostgreSQL gives it, and all else is refused.
+ * The grammar of sequences. There are no sequences apart from tables. What dumps and GDAL say about
+ * the sequence of a serial column is understood, if it has the name that PostgreSQL gives it, and
+ * all else is refused.
  */
 final class SequenceGrammar {
   private static final Pattern UNUSUAL_OPTION =

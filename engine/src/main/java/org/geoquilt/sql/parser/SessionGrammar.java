@@ -8,7 +8,7 @@ import org.geoquilt.sql.lexer.Token.Kind;
 import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.statement.Statement;
 
-/** Settings, transactions, procedures and cursors. */
+/** The grammar of settings, transactions, procedures and cursors. */
 final class SessionGrammar {
   private SessionGrammar() {}
 

@@ -13,7 +13,11 @@ import org.geoquilt.sql.lexer.Token.Kind;
 import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.statement.Statement;
 
-/** Reads SQL text. It checks syntax only, so a statement may use what an earlier one creates. */
+/**
+ * The entry to the recursive-descent parser: splits SQL text into statements, and picks each one's
+ * grammar by its first word. It checks syntax only, so a statement may use what an earlier one
+ * creates.
+ */
 public final class StatementParser {
   /** What parsing or planning a statement takes, at most. */
   public static final long BYTES_PER_TOKEN = 600;

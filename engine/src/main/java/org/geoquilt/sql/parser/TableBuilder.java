@@ -20,7 +20,10 @@ import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.statement.TableEditor;
 import org.geoquilt.sql.tree.ColumnNames;
 
-/** A table's definition while the clauses of CREATE TABLE or ALTER TABLE are applied to it. */
+/**
+ * Parse analysis of CREATE TABLE and ALTER TABLE: a table's definition while their subcommands are
+ * applied to it. It also tells whether the table must be rewritten, and by which query.
+ */
 public final class TableBuilder implements TableEditor {
   private static final int MAX_COLUMNS = 1600;
 

@@ -16,8 +16,8 @@ import org.geoquilt.sql.tree.NodeFactory;
 import org.geoquilt.sql.tree.TypeName;
 
 /**
- * Columns, constraints and alterations, each read as a change to a {@link TableBuilder}. A
- * constraint that would not be enforced is refused.
+ * The grammar of columns, constraints and alterations, each read as calls of a {@link TableEditor}.
+ * A constraint that would not be enforced is refused.
  */
 final class TableElementGrammar {
   private static final Map<String, Type> SERIALS =

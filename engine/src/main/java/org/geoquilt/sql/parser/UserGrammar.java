@@ -9,7 +9,7 @@ import org.geoquilt.sql.lexer.Token.Kind;
 import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.statement.Statement;
 
-/** CREATE, ALTER and DROP of users, and GRANT and REVOKE of the three roles. */
+/** The grammar of CREATE, ALTER and DROP of users, and GRANT and REVOKE of the three roles. */
 final class UserGrammar {
   /** Options that are true of every user here. PostgreSQL's {@code createuser} spells them out. */
   private static final String[] GIVEN = {

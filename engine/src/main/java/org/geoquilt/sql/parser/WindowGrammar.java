@@ -19,7 +19,7 @@ import org.geoquilt.sql.tree.CallMeaning.Frame;
 import org.geoquilt.sql.tree.NodeFactory;
 import org.geoquilt.sql.tree.OpaqueOperator;
 
-/** OVER and WINDOW, in one SELECT. */
+/** The grammar of OVER and WINDOW, in one SELECT. */
 final class WindowGrammar {
   private static final Bound CURRENT_ROW = new Bound(0, new Expr.Constant(0L, Type.BIGINT));
   private static final Frame DEFAULT_FRAME =

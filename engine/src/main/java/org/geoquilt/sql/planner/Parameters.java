@@ -10,8 +10,9 @@ import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.sql.decorrelation.ExpressionExtractor;
 
 /**
- * The values of $1, $2... When a statement is described there are placeholders in their stead. One
- * of unknown type gets the type to which it is first converted, as a quoted literal would.
+ * Parameter binding and type inference: the values of $1, $2... When a statement is described there
+ * are placeholders in their stead. One of unknown type gets the type to which it is first
+ * converted, as a quoted literal would.
  */
 final class Parameters {
   private static final String PLACEHOLDER = "parameter";

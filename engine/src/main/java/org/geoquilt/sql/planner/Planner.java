@@ -18,7 +18,10 @@ import org.geoquilt.sql.tree.ColumnNames;
 import org.geoquilt.sql.tree.NodeFactory;
 import org.geoquilt.sql.tree.TableName;
 
-/** Turns statements into logical plans. Any number of threads may use it. */
+/**
+ * The entry to logical planning: turns statements into plans, which the optimiser has yet to see.
+ * Any number of threads may use it.
+ */
 public final class Planner {
   /**
    * A stored table's row id, under the name that PostgreSQL used to give it. QGIS needs it as the

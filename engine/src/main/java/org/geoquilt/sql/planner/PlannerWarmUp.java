@@ -9,7 +9,7 @@ import org.geoquilt.sql.parser.StatementParser;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.tiling.Layout;
 
-/** Plans a query that takes the common paths, on a table that exists only here. */
+/** JIT warm-up: plans a query that takes the common paths, on a table that exists only here. */
 public record PlannerWarmUp(Snapshot snapshot) implements NameEnvironment {
   private static final int ROUNDS = 20;
 

@@ -29,7 +29,10 @@ import org.geoquilt.sql.tree.ColumnNames;
 import org.geoquilt.sql.tree.NodeFactory;
 import org.geoquilt.sql.tree.TableName;
 
-/** Takes one statement from tokens, through a syntax tree and algebra, to a plan. */
+/**
+ * Takes each query of one statement from tokens, through a syntax tree and relational algebra, to a
+ * logical plan.
+ */
 record QueryPlanner(NameEnvironment environment, StatementBindings bindings) {
   /** The rows that a client gets for a statement's query: no hidden column is among them. */
   PlannedQuery shown(Statement.Plannable statement) {

@@ -25,8 +25,9 @@ import org.geoquilt.sql.tree.NodeFactory;
 import org.geoquilt.sql.tree.TableName;
 
 /**
- * WITH RECURSIVE at the start of a statement. Each step is a query of its own, on the statement's
- * snapshot, and the rows that they find are held at the gateway as a table of values.
+ * Iteration with a working table, for WITH RECURSIVE at the start of a statement. Each step is a
+ * query of its own, on the statement's snapshot, and the rows that they find are held at the
+ * gateway as a table of values.
  */
 final class RecursiveQuery {
   private static final int MAX_STEPS = 10_000;

@@ -29,7 +29,7 @@ import org.geoquilt.sql.translator.ViewQuery;
 import org.geoquilt.sql.tree.ColumnNames;
 import org.geoquilt.sql.tree.TableName;
 
-/** Looks up the names of one statement. A table that it names twice has the same rows twice. */
+/** The symbol table of one statement. A table that it names twice has the same rows twice. */
 final class StatementBindings implements Bindings {
   private static final int MAX_VIEW_DEPTH = 16;
 

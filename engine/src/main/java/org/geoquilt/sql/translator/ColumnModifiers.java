@@ -12,7 +12,10 @@ import org.apache.calcite.rex.RexInputRef;
 import org.apache.calcite.rex.RexNode;
 import org.geoquilt.sql.tree.CallMeaning;
 
-/** A result column keeps modifiers, such as {@code (Point, 4326)}, from a table or a cast. */
+/**
+ * Propagation of type modifiers: a result column keeps modifiers, such as {@code (Point, 4326)},
+ * from a table or a cast.
+ */
 public record ColumnModifiers(Bindings bindings) {
   public List<String> of(RelNode node, int column) {
     return switch (node) {

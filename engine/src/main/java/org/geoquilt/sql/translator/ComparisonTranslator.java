@@ -11,7 +11,10 @@ import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.sql.tree.CallMeaning;
 
-/** The forms that SQL defines by simple comparisons. */
+/**
+ * Desugaring of the forms that SQL defines by simple comparisons: BETWEEN, IN, CASE, ANY, ALL and
+ * the comparison of rows.
+ */
 final class ComparisonTranslator {
   private ComparisonTranslator() {}
 

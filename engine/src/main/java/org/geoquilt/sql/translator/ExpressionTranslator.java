@@ -21,7 +21,7 @@ import org.geoquilt.sql.tree.CallMeaning;
 import org.geoquilt.sql.tree.TypeName;
 
 /**
- * Translates expressions over one row.
+ * Type checking and translation of expressions over one row.
  *
  * @param guard true for the rows whose value is wanted; a subquery must not fail for the others
  */

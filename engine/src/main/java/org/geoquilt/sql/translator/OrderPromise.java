@@ -16,9 +16,9 @@ import org.geoquilt.sql.tree.CallMeaning;
 import org.geoquilt.sql.tree.TableName;
 
 /**
- * Whether PostgreSQL's users rely on the order of a relation's rows, and what keeping it takes.
- * ORDER BY, VALUES and set-returning functions give such an order. Projections, filters, UNION ALL,
- * and lateral and left joins pass it on.
+ * Derivation of the order property: whether PostgreSQL's users rely on the order of a relation's
+ * rows, and what keeping it takes. ORDER BY, VALUES and set-returning functions give such an order.
+ * Projections, filters, UNION ALL, and lateral and left joins pass it on.
  */
 enum OrderPromise {
   /** The rows may come in any order. */

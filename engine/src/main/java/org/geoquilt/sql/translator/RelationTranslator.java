@@ -27,7 +27,7 @@ import org.geoquilt.sql.tree.CallMeaning;
 import org.geoquilt.sql.tree.TableName;
 
 /**
- * Translates the operators of one query or subquery.
+ * Bottom-up translation of the relational operators of one query or subquery into a typed plan.
  *
  * @param captured how to refer to the values that it reads from the enclosing query
  * @param repeatable whether the plan may run twice and must give the same rows, so that no LIMIT

@@ -20,8 +20,8 @@ import org.geoquilt.plan.SortKey;
 import org.geoquilt.sql.tree.CallMeaning;
 
 /**
- * Adds functions such as {@code unnest} to a row, which then repeats for each value. Several go in
- * step, and the shorter ones are padded with NULL.
+ * Translates set-returning functions: adds functions such as {@code unnest} to a row, which then
+ * repeats for each value. Several go in step, and the shorter ones are padded with NULL.
  *
  * @param ordered whether the row's order goes on to that of the values
  */

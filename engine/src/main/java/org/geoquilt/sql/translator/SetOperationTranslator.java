@@ -16,7 +16,9 @@ import org.geoquilt.plan.Project;
 import org.geoquilt.plan.SortKey;
 import org.geoquilt.plan.Union;
 
-/** UNION, INTERSECT and EXCEPT, by grouping, which takes NULLs to be equal as they do. */
+/**
+ * Translates UNION, INTERSECT and EXCEPT, by grouping, which takes NULLs to be equal as they do.
+ */
 final class SetOperationTranslator {
   private SetOperationTranslator() {}
 

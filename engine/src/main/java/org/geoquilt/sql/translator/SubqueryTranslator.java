@@ -16,7 +16,9 @@ import org.geoquilt.sql.decorrelation.SubqueryDecorrelator;
 import org.geoquilt.sql.tree.CallMeaning;
 import org.geoquilt.sql.tree.CallMeaning.Use;
 
-/** Conditions and values that may hold subqueries, which become joins of the row's plan. */
+/**
+ * Translates conditions and values that may hold subqueries, which become joins of the row's plan.
+ */
 record SubqueryTranslator(ExpressionTranslator expressions) {
   /**
    * ALL is the negation of ANY, with the opposite comparison.

@@ -11,7 +11,8 @@ import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.PlanLimits;
 
 /**
- * A view's query, which is translated where it is used, with no name of that statement in scope.
+ * View expansion: a view's query, which is translated where it is used, with no name of that
+ * statement in scope.
  *
  * @param types those of its columns when it was created
  */

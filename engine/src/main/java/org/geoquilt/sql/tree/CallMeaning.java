@@ -10,7 +10,7 @@ import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.SortKey;
 import org.geoquilt.plan.WindowCall;
 
-/** What an {@link OpaqueOperator} operator stands for, and so what its operands are. */
+/** What an {@link OpaqueOperator} stands for, and so what its operands are. */
 public sealed interface CallMeaning {
   /** The function that numbers the values of the set-returning functions beside it. */
   String ORDINALITY = "with ordinality";

@@ -19,7 +19,10 @@ import org.geoquilt.expression.Functions;
 import org.geoquilt.expression.function.RecordFields;
 import org.geoquilt.expression.ir.Expr;
 
-/** Makes the nodes of one query, so that equal meanings get the same operator. */
+/**
+ * The factory of one query's syntax tree. It interns operators, so that equal meanings get the same
+ * one.
+ */
 public final class NodeFactory {
   /** Our errors do not say where in the text they are, so no node has a position. */
   public static final SqlParserPos NOWHERE = SqlParserPos.ZERO;

@@ -11,8 +11,8 @@ import org.geoquilt.security.ScramVerifier;
 import org.geoquilt.security.User;
 
 /**
- * One login, and what it may do at this moment. Every check of a right is made here, for SQL and
- * the console alike. Any thread may ask.
+ * Role-based access control: one login, and what it may do at this moment. Every check of a right
+ * is made here, for SQL and the console alike. Any thread may ask.
  *
  * <p>The login lasts while its user may log in with the same password. The gateway's copy of the
  * users lags by a moment, so whatever pins a snapshot is checked again against the catalog itself.

@@ -14,7 +14,10 @@ import org.geoquilt.security.Secrets;
 import org.geoquilt.security.User;
 import org.geoquilt.sql.statement.Statement;
 
-/** One transaction's changes to the users. They take effect together, when it commits. */
+/**
+ * Optimistic concurrency for the users: one transaction's changes are kept as functions, and
+ * applied together to the latest accounts when it commits.
+ */
 public final class UserChanges {
   private static final int MAX_CHANGES = 10_000;
 

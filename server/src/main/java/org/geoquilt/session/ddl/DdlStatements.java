@@ -30,7 +30,10 @@ import org.geoquilt.sql.planner.Planner;
 import org.geoquilt.sql.planner.RowRules;
 import org.geoquilt.sql.statement.Statement;
 
-/** The statements that create, alter and drop tables and views, as part of a transaction's load. */
+/**
+ * Transactional DDL: the statements that create, alter and drop tables and views, as part of a
+ * transaction's load.
+ */
 public final class DdlStatements {
   private final StatementContext context;
   private final DmlStatements writes;

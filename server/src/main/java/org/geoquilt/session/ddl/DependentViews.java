@@ -10,7 +10,10 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.sql.parser.ColumnReferences;
 
-/** A view is kept as text, so nothing that it reads may change in a way that it could notice. */
+/**
+ * Dependency tracking for views: a view is kept as text, so nothing that it reads may change in a
+ * way that it could notice.
+ */
 record DependentViews(StatementContext context) {
   /** Refuses a change of a table if the query of one of its views may be affected. */
   void requireUnaffected(Table table, Predicate<String> affected) {

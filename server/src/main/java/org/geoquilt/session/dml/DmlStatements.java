@@ -26,8 +26,8 @@ import org.geoquilt.sql.planner.RowRules;
 import org.geoquilt.sql.statement.Statement;
 
 /**
- * The statements that change the rows of tables. Each joins its transaction's load before it looks
- * at anything, so that what it reads and what it writes belong to one snapshot.
+ * Runs INSERT, UPDATE, DELETE, TRUNCATE and COPY FROM. Each joins its transaction's load before it
+ * looks at anything, so that what it reads and what it writes belong to one snapshot.
  */
 public final class DmlStatements {
   private final StatementContext context;

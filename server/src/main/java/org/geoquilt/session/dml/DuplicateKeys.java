@@ -25,7 +25,10 @@ import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.session.state.Cancellation;
 
-/** Searches a table for two rows with the same key, by a query like any other. */
+/**
+ * A deferred check of unique constraints: searches a table for two rows with the same key, by a
+ * query like any other.
+ */
 public record DuplicateKeys(
     QueryDriver driver, Cancellation cancellation, String user, String application)
     implements Load.KeySearch {

@@ -11,7 +11,10 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.sql.statement.Statement;
 
-/** What an INSERT sends back. It is held until all rows are in, however few the client fetches. */
+/**
+ * The buffered rows of INSERT ... RETURNING. They are held until all are in, however few the client
+ * fetches.
+ */
 public final class Returning {
   private static final long MAX_BYTES = 16 << 20;
 

@@ -4,7 +4,10 @@ import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.RowNumbers;
 
-/** A position in a result that is read in steps. It reads ahead by less than one batch. */
+/**
+ * A forward-only cursor: a position in a result that is read in steps. It reads ahead by less than
+ * one batch.
+ */
 public final class Cursor implements AutoCloseable {
   private final BatchSource source;
   private Batch batch;

@@ -20,7 +20,7 @@ import org.geoquilt.session.system.PgSettings;
 import org.geoquilt.sql.planner.PlannedQuery;
 import org.geoquilt.sql.statement.Statement;
 
-/** The statements that give rows and change nothing. */
+/** Runs the statements that give rows and change nothing: queries, COPY TO, EXPLAIN and SHOW. */
 public final class QueryStatements {
   public static final List<Column> EXPLAIN_COLUMNS = List.of(new Column("QUERY PLAN", Type.TEXT));
 

@@ -12,7 +12,8 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 
 /**
- * Stops a session's work from another thread: for a cancel request, a timeout or a lost client.
+ * A cancellation token: stops a session's work from another thread: for a cancel request, a timeout
+ * or a lost client.
  *
  * <p>It stops all the session's open queries, since the error ends their transaction anyway, and it
  * does so directly, so that the workers are freed even while the session's own thread is blocked on

@@ -8,8 +8,9 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.sql.statement.Statement;
 
 /**
- * What one session makes the gateway keep between statements, or while it waits for the rest of a
- * message. All the sessions of a user share one limit, so that user runs out and nobody else.
+ * Memory accounting: what one session makes the gateway keep between statements, or while it waits
+ * for the rest of a message. All the sessions of a user share one limit, so that user runs out and
+ * nobody else.
  */
 public final class SessionMemory implements AutoCloseable {
   private static final long BYTES_OF_A_USER = Runtime.getRuntime().maxMemory() / 4;

@@ -9,7 +9,10 @@ import java.util.stream.Stream;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 
-/** A session's parameters. As in PostgreSQL, a transaction that aborts takes its changes back. */
+/**
+ * A session's run-time parameters. As in PostgreSQL, a transaction that aborts takes its changes
+ * back.
+ */
 public final class Settings {
   /** Of all names and values together. */
   private static final int MAX_CHARACTERS = 16_384;

@@ -13,8 +13,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A session's temporary tables. They are ordinary tables whose names start with a prefix that only
- * this session has, and that it does not see.
+ * Temporary tables by name mangling: they are ordinary tables whose names start with a prefix that
+ * only this session has, and that it does not see.
  */
 public final class TemporaryTables {
   private static final Logger LOG = LoggerFactory.getLogger(TemporaryTables.class);

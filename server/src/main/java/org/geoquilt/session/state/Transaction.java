@@ -20,8 +20,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One transaction's hold on the cluster: nothing while it only reads, and from its first write a
- * pinned snapshot and a load. Under REPEATABLE READ the snapshot is pinned at its first read.
+ * A transaction under snapshot isolation. It holds nothing while it only reads, and from its first
+ * write a pinned snapshot and a load. Under REPEATABLE READ the snapshot is pinned at its first
+ * read.
  */
 public final class Transaction implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Transaction.class);

@@ -21,8 +21,9 @@ import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.tree.TypeName;
 
 /**
- * One call of a function that reads the catalog. The catalog is small and fixed for the statement,
- * so each becomes a constant, or a CASE over all the arguments for which it has an answer.
+ * Constant folding of catalog functions: one call of a function that reads the catalog. The catalog
+ * is small and fixed for the statement, so each becomes a constant, or a CASE over all the
+ * arguments for which it has an answer.
  */
 record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
   private static final Pattern IDENTIFIER = Pattern.compile("\"((?:[^\"]|\"\")*+)\"|([^.\\s\"]+)");

@@ -16,7 +16,10 @@ import org.geoquilt.session.state.Setting;
 import org.geoquilt.session.state.Settings;
 import org.geoquilt.session.state.Transaction;
 
-/** Functions of the session. They become constants while planning, so every task sees one value. */
+/**
+ * Constant folding of functions such as {@code now()} and {@code current_setting}. They become
+ * constants while planning, so every task sees one value.
+ */
 public record SessionFunctions(Settings settings, Transaction transaction) {
   public Optional<Expr> call(String function, List<Expr> arguments) {
     if (arguments.isEmpty()) {

@@ -11,7 +11,10 @@ import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.security.Accounts;
 import org.geoquilt.sql.planner.VirtualTable;
 
-/** The database as one statement sees it. The snapshot is asked for only when rows need it. */
+/**
+ * The system catalogs as one statement sees them. They list themselves too. The snapshot is asked
+ * for only when rows need it.
+ */
 public final class SystemCatalog {
   static final Map<String, Integer> SCHEMAS =
       Map.of("pg_catalog", 11, "public", 2200, "information_schema", 13_000, "system", 13_001);
