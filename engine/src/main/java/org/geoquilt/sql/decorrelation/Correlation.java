@@ -77,7 +77,7 @@ public record Correlation(List<Expr> values) {
     return indexes(expression).anyMatch(index -> index < 0);
   }
 
-  public static boolean readsOnlyOuter(Expr expression) {
+  static boolean readsOnlyOuter(Expr expression) {
     return readsOuter(expression) && indexes(expression).allMatch(index -> index < 0);
   }
 

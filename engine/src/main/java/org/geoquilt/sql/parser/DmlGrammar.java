@@ -19,7 +19,7 @@ import org.geoquilt.sql.tree.TableName;
  * The grammar of INSERT, UPDATE and DELETE. Each is rewritten as the query for the rows that it
  * adds or removes.
  */
-public final class DmlGrammar {
+final class DmlGrammar {
   private DmlGrammar() {}
 
   /** Validation changes a syntax tree, so only the tokens are kept, and parsed for each plan. */
@@ -85,7 +85,7 @@ public final class DmlGrammar {
   }
 
   /** USING becomes EXISTS, in which a name that both sides have would not be ambiguous. */
-  public static Statement.Delete delete(List<Token> with, Tokens tokens) {
+  static Statement.Delete delete(List<Token> with, Tokens tokens) {
     tokens.expect("delete", "from");
     String table = storedTable(tokens);
     String alias = Quoting.name(tokens.accept("as") || tokens.atName() ? tokens.name() : table);

@@ -47,12 +47,12 @@ public final class QueryGrammar {
     windows = new WindowGrammar(tokens, nodes, this);
   }
 
-  public static boolean atQuery(Tokens tokens) {
+  static boolean atQuery(Tokens tokens) {
     return tokens.at("(") || FIRST_WORDS.stream().anyMatch(tokens::at);
   }
 
   /** Tells {@code ((SELECT 1) UNION ...)} from {@code ((SELECT 1) + 2)} and from a join. */
-  public static boolean atBracketedQuery(Tokens tokens) {
+  static boolean atBracketedQuery(Tokens tokens) {
     int brackets = 0;
     while (tokens.peek(brackets).is("(")) {
       brackets++;
@@ -252,11 +252,11 @@ public final class QueryGrammar {
     };
   }
 
-  public SqlNode expression() {
+  SqlNode expression() {
     return expressions.expression();
   }
 
-  public SqlNode term() {
+  SqlNode term() {
     return expressions.term();
   }
 
