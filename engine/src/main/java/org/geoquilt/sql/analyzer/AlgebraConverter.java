@@ -40,7 +40,7 @@ import org.geoquilt.sql.tree.LateralJoin;
 import org.geoquilt.sql.tree.OpaqueOperator;
 
 /**
- * Conversion of a validated tree to relational algebra: calcite's converter, with closures in place
+ * Conversion of a validated tree to relational algebra: Calcite's converter, with closures in place
  * of its correlation variables.
  */
 final class AlgebraConverter extends SqlToRelConverter {

@@ -51,12 +51,12 @@ final class DependentJoin {
       throw SqlException.unsupported("this kind of correlated subquery beside random()");
     }
     Plan distinct = new Aggregate(source, PlanBuilder.positions(0, width), List.of());
-    List<Expr> correlation = new ArrayList<>(original.correlation().values());
+    List<Expr> captured = new ArrayList<>(original.correlation().values());
     for (int i = 0; i < width; i++) {
-      Type type = correlation.get(read.get(i)).type();
-      correlation.set(read.get(i), Functions.cast(new Expr.Input(i, values.get(i).type()), type));
+      Type type = captured.get(read.get(i)).type();
+      captured.set(read.get(i), Functions.cast(new Expr.Input(i, values.get(i).type()), type));
     }
-    domain = new LateralDecorrelator(JoinKind.INNER, distinct, new Correlation(correlation));
+    domain = new LateralDecorrelator(JoinKind.INNER, distinct, new Correlation(captured));
   }
 
   /** The values, from below the steps that only add other columns, such as earlier subqueries. */

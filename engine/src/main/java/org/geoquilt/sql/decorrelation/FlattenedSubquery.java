@@ -16,8 +16,8 @@ import org.geoquilt.plan.Sort;
 
 /**
  * Pull-up of correlated predicates: a subquery with all that depends on the enclosing row pulled to
- * its top: the rows of an uncorrelated plan that pass a condition, and the columns computed from
- * them.
+ * its top. That leaves the rows of an uncorrelated plan that pass a condition, and the columns
+ * computed from them.
  */
 record FlattenedSubquery(Plan plan, Expr condition, List<Expr> columns) {
   /** Empty if something correlated lies under an aggregate, a limit or the like. */

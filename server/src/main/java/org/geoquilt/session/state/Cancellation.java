@@ -12,7 +12,7 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 
 /**
- * A cancellation token: stops a session's work from another thread: for a cancel request, a timeout
+ * A cancellation token: stops a session's work from another thread, for a cancel request, a timeout
  * or a lost client.
  *
  * <p>It stops all the session's open queries, since the error ends their transaction anyway, and it

@@ -25,9 +25,9 @@ import org.geoquilt.metadata.Sequences;
 import org.geoquilt.security.User;
 
 /**
- * A schema-only dump: the statements that make a snapshot's tables again, empty: all that a backup
- * needs besides rows. Whatever a table's definition can say must be written here, or a restore
- * would lose it.
+ * A schema-only dump: the statements that make a snapshot's tables again, empty, which is all that
+ * a backup needs besides rows. Whatever a table's definition can say must be written here, or a
+ * restore would lose it.
  *
  * @param users those whose verifiers the reader may see
  * @param planning gives the columns of a query, or throws
