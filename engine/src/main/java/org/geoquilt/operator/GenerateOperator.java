@@ -23,7 +23,7 @@ import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Generate;
 
 /** Runs {@link Generate}. A series of any length is made one batch at a time. */
-final class GenerateOperator implements BatchSource {
+public final class GenerateOperator implements BatchSource {
   private final Generate plan;
   private final BatchSource input;
   private final TaskContext context;
@@ -36,7 +36,7 @@ final class GenerateOperator implements BatchSource {
 
   private Iterator<?> values = Collections.emptyIterator();
 
-  GenerateOperator(Generate plan, BatchSource input, TaskContext context) {
+  public GenerateOperator(Generate plan, BatchSource input, TaskContext context) {
     this.plan = plan;
     this.input = input;
     this.context = context;

@@ -9,7 +9,7 @@ import org.geoquilt.operator.memory.OperatorContext;
 /**
  * Applies a costly step to a {@link AdaptiveBatchSize} of rows at a time, and hands each result on.
  */
-final class PacedOperator implements BatchSource {
+public final class PacedOperator implements BatchSource {
   private final BatchSource input;
   private final UnaryOperator<Batch> step;
   private final OperatorContext workspace;
@@ -17,7 +17,7 @@ final class PacedOperator implements BatchSource {
   private Batch batch;
   private int position;
 
-  PacedOperator(BatchSource input, UnaryOperator<Batch> step, OperatorContext workspace) {
+  public PacedOperator(BatchSource input, UnaryOperator<Batch> step, OperatorContext workspace) {
     this.input = input;
     this.step = step;
     this.workspace = workspace;

@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.function.DoubleSupplier;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.geometry.KeyRanges;
-import org.geoquilt.operator.exchange.ShuffleFiles;
 import org.geoquilt.operator.memory.OperatorContext;
+import org.geoquilt.operator.memory.ShuffleFiles;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.storage.TableSegments;
 
@@ -38,7 +38,7 @@ public interface TaskContext extends OperatorContext {
   String node();
 
   /** The partitioned outputs that this node keeps for shuffles. */
-  ShuffleFiles outboxes();
+  ShuffleFiles shuffleFiles();
 
   /**
    * How {@link #delegate} would divide the ranges now, for a caller that sends each its own. One

@@ -3,14 +3,14 @@ package org.geoquilt.optimizer;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.optimizer.cost.CardinalityEstimator;
 import org.geoquilt.optimizer.joinorder.BaseRelation;
-import org.geoquilt.optimizer.joinorder.CardinalityEstimator;
 import org.geoquilt.optimizer.joinorder.JoinGraph;
 import org.geoquilt.optimizer.joinorder.JoinTree;
+import org.geoquilt.optimizer.joinorder.NearestJoinPlanner;
 import org.geoquilt.optimizer.rule.ColumnPruning;
 import org.geoquilt.optimizer.rule.EagerAggregation;
 import org.geoquilt.optimizer.rule.ImpliedConditions;
-import org.geoquilt.optimizer.rule.NearestJoinRewrite;
 import org.geoquilt.optimizer.rule.OuterJoinRewrite;
 import org.geoquilt.optimizer.rule.PredicatePushdown;
 import org.geoquilt.plan.NearestJoin;
@@ -53,7 +53,7 @@ public final class Optimizer {
 
   private Plan orderAnew(Plan plan) {
     if (plan instanceof NearestJoin nearest) {
-      return NearestJoinRewrite.plan(nearest, this);
+      return NearestJoinPlanner.plan(nearest, this);
     } else if (!JoinGraph.absorbs(plan) && !JoinGraph.isPinned(plan)) {
       return plan.mapInputs(this::order);
     }

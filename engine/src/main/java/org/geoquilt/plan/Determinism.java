@@ -31,8 +31,8 @@ public final class Determinism {
   }
 
   /** Whether all the expressions of a logical plan allow it to run twice. */
-  public static boolean canRepeat(Plan plan) {
-    return canMerge(plan) && plan.inputs().stream().allMatch(Determinism::canRepeat);
+  public static boolean isDeterministic(Plan plan) {
+    return canMerge(plan) && plan.inputs().stream().allMatch(Determinism::isDeterministic);
   }
 
   /** Those of one logical operator, and not of its inputs. */

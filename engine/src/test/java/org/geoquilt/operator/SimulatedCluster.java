@@ -18,8 +18,9 @@ import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.ConcatenatedSource;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.KeyRanges;
-import org.geoquilt.operator.exchange.ShuffleFiles;
+import org.geoquilt.operator.factory.OperatorFactory;
 import org.geoquilt.operator.memory.MemoryBudget;
+import org.geoquilt.operator.memory.ShuffleFiles;
 import org.geoquilt.optimizer.distribution.ExchangePlanner;
 import org.geoquilt.plan.Gather;
 import org.geoquilt.plan.Plan;
@@ -176,7 +177,7 @@ final class SimulatedCluster implements AutoCloseable {
     }
 
     @Override
-    public ShuffleFiles outboxes() {
+    public ShuffleFiles shuffleFiles() {
       return outboxes.computeIfAbsent(node, _ -> new ShuffleFiles());
     }
 

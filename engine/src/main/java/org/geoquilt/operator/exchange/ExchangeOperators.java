@@ -17,13 +17,14 @@ import org.geoquilt.operator.TaskContext;
 import org.geoquilt.operator.key.HashPartitioning;
 import org.geoquilt.operator.memory.BufferedRows;
 import org.geoquilt.operator.memory.MemoryReservation;
+import org.geoquilt.operator.memory.ShuffleFiles;
 import org.geoquilt.operator.memory.SpillFile;
 import org.geoquilt.plan.Exchange;
 import org.geoquilt.plan.Plan;
 
 /** Runs the steps of an {@link Exchange} in a task. */
 public record ExchangeOperators(TaskContext context, Function<Plan, BatchSource> opener) {
-  static final RecordCodec<Exchange.OutputLocation> RECEIPTS =
+  static final RecordCodec<Exchange.OutputLocation> LOCATIONS =
       RecordCodec.of(Exchange.OutputLocation.class);
 
   /** Rows are gathered up to these limits before they are cut, or partitions would get crumbs. */
@@ -43,7 +44,7 @@ public record ExchangeOperators(TaskContext context, Function<Plan, BatchSource>
   private BatchSource write(Exchange exchange) {
     outbox(exchange).close();
     Object[] receipt = {
-      RECEIPTS.encode(new Exchange.OutputLocation(context.node(), context.ranges()))
+      LOCATIONS.encode(new Exchange.OutputLocation(context.node(), context.ranges()))
     };
     return BatchSource.inSlices(new Batch(1, List.of(new ObjectVector(receipt))));
   }
@@ -54,7 +55,7 @@ public record ExchangeOperators(TaskContext context, Function<Plan, BatchSource>
 
   private ShuffleFiles.Lease outbox(Exchange exchange) {
     return context
-        .outboxes()
+        .shuffleFiles()
         .lease(exchange.id(), context.ranges(), context, file -> fill(exchange, file));
   }
 

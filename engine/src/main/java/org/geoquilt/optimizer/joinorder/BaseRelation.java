@@ -17,12 +17,12 @@ import org.geoquilt.plan.PlanBuilder;
  */
 public record BaseRelation(
     Plan plan, String name, int firstId, GeometrySummary geometry, double rows, double storedRows) {
-  BitSet ids() {
+  public BitSet ids() {
     return PlanBuilder.range(firstId, firstId + plan.types().size());
   }
 
   /** Whether this is the column by which the relation is stored. */
-  boolean isTiledBy(Expr expression) {
+  public boolean isTiledBy(Expr expression) {
     return geometry != null && expression instanceof Expr.Input input && input.index() == firstId;
   }
 
@@ -31,7 +31,7 @@ public record BaseRelation(
   }
 
   /** How many partners a typical place has here. */
-  double cover() {
+  double matchesPerProbe() {
     return geometry == null ? 1 : geometry.cover() * rows / Math.max(1, storedRows);
   }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.optimizer.rule.SpatialCondition;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.JoinKind;
@@ -42,7 +43,7 @@ final class JoinBranch {
    * For a small table they would be all of the cost, so it leaves its links to the branch before
    * it, which probes with the table's shapes.
    */
-  boolean followsLinks() {
+  boolean hasSubjoin() {
     return depth <= DEEPEST || anchor.storedRows() > SMALL_TABLE_ROWS;
   }
 
@@ -103,7 +104,7 @@ final class JoinBranch {
   }
 
   /** Continues with a link to a partner, whose outputs have the ids of the payload. */
-  void link(
+  void spatialJoin(
       JoinKind kind,
       SpatialCondition condition,
       JoinSide partner,
@@ -131,7 +132,7 @@ final class JoinBranch {
   }
 
   /** As a partner whose rows are computed first, and sent to the probes. */
-  JoinSide.BroadcastSide asComputedPartner(SpatialCondition condition, List<Expr> outputs) {
+  JoinSide.BroadcastSide asBroadcastSide(SpatialCondition condition, List<Expr> outputs) {
     List<Expr> sent = new ArrayList<>(outputs);
     JoinOperand operand = condition.appendOperand(ids(), sent);
     Plan rows = project(sent);
@@ -140,7 +141,7 @@ final class JoinBranch {
   }
 
   /** As a partner, for a branch that is a stored table with only links and filters after it. */
-  JoinSide.IndexedSide asStoredPartner(List<Expr> outputs) {
+  JoinSide.IndexedSide asIndexedSide(List<Expr> outputs) {
     List<JoinEdge> links = new ArrayList<>();
     List<Expr> filters = new ArrayList<>();
     Plan below = plan;

@@ -4,6 +4,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.optimizer.cost.CardinalityEstimator;
+import org.geoquilt.optimizer.rule.SpatialCondition;
 
 /**
  * An equality or a spatial condition, by the ids that each of its two operands reads. An operand
@@ -25,7 +27,7 @@ record JoinCondition(BitSet near, BitSet far) {
       return Stream.of(new JoinCondition(first, last), new JoinCondition(last, first));
     }
     return SpatialCondition.of(condition).stream()
-        .map(spatial -> new JoinCondition(spatial.probe().inputs(), spatial.partner().inputs()));
+        .map(spatial -> new JoinCondition(spatial.probe().inputs(), spatial.side().inputs()));
   }
 
   /** Whether it leads from these ids to those, which are others. */

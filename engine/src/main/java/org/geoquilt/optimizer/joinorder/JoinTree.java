@@ -1,6 +1,6 @@
 package org.geoquilt.optimizer.joinorder;
 
-import static org.geoquilt.optimizer.joinorder.SpatialCondition.between;
+import static org.geoquilt.optimizer.rule.SpatialCondition.between;
 import static org.geoquilt.plan.PlanBuilder.union;
 
 import java.util.ArrayList;
@@ -13,6 +13,7 @@ import org.geoquilt.data.vector.Batch;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.optimizer.Optimizer;
 import org.geoquilt.optimizer.joinorder.JoinGraph.Attachment;
+import org.geoquilt.optimizer.rule.SpatialCondition;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.JoinOperand;
@@ -52,8 +53,8 @@ public final class JoinTree {
     JoinBranch trunk = grow(root, new BitSet(), 0);
     trunk.ownPairsAtReferencePoints();
     while (!unjoined.isEmpty()) {
-      joinWithoutLink(trunk);
-      followLinks(trunk, new BitSet());
+      joinWithoutEdge(trunk);
+      followEdges(trunk, new BitSet());
     }
     return new Planned(trunk.project(graph.outputs), cost);
   }
@@ -73,11 +74,11 @@ public final class JoinTree {
     for (SpatialCondition window : windows) {
       JoinSide constant =
           new JoinSide.BroadcastSide(
-              ONE_ROW, new JoinOperand(window.partner(), window.distance()), List.of());
-      branch.link(JoinKind.SEMI, window, constant, new BitSet(), List.of());
+              ONE_ROW, new JoinOperand(window.side(), window.distance()), List.of());
+      branch.spatialJoin(JoinKind.SEMI, window, constant, new BitSet(), List.of());
     }
-    if (branch.followsLinks()) {
-      followLinks(branch, outer);
+    if (branch.hasSubjoin()) {
+      followEdges(branch, outer);
     }
     return branch;
   }
@@ -87,13 +88,13 @@ public final class JoinTree {
     return SpatialCondition.of(condition).stream()
         .filter(
             spatial ->
-                relation.isTiledBy(spatial.probe()) && spatial.partner() instanceof Expr.Constant)
+                relation.isTiledBy(spatial.probe()) && spatial.side() instanceof Expr.Constant)
         .filter(
             spatial -> spatial.distance() == null || spatial.distance() instanceof Expr.Constant)
         .findFirst();
   }
 
-  private void followLinks(JoinBranch branch, BitSet outer) {
+  private void followEdges(JoinBranch branch, BitSet outer) {
     while (true) {
       BitSet here = branch.ids();
       branch.filter(unjoined.takeConditionsOver(here));
@@ -123,7 +124,7 @@ public final class JoinTree {
         .map(
             condition ->
                 new Step(
-                    relation.cover(),
+                    relation.matchesPerProbe(),
                     relation.name(),
                     () -> follow(branch, condition, relation, outer)));
   }
@@ -153,13 +154,13 @@ public final class JoinTree {
     JoinSide partner;
     if (condition.searchesStored(relation)
         && !NetworkCost.favourBroadcast(branch.anchor, condition, relation)) {
-      partner = far.asStoredPartner(graph.columns(payload));
+      partner = far.asIndexedSide(graph.columns(payload));
       cost += NetworkCost.ofSearch(branch.anchor, condition, relation);
     } else {
-      partner = far.asComputedPartner(condition, graph.columns(payload));
+      partner = far.asBroadcastSide(condition, graph.columns(payload));
       cost += NetworkCost.ofBroadcast(relation.rows());
     }
-    branch.link(JoinKind.INNER, condition, partner, payload, residual);
+    branch.spatialJoin(JoinKind.INNER, condition, partner, payload, residual);
   }
 
   private void follow(JoinBranch branch, SpatialCondition condition, Attachment attachment) {
@@ -174,17 +175,17 @@ public final class JoinTree {
     JoinSide partner =
         condition.hasDistanceFrom(attachment.ids())
             ? null
-            : storedPartner(rows, payload.cardinality(), branch, condition);
+            : indexedSide(rows, payload.cardinality(), branch, condition);
     if (partner == null) {
       List<Expr> outputs = PlanBuilder.columns(rows.types().subList(0, payload.cardinality()), 0);
       partner = new JoinSide.BroadcastSide(planner.order(rows), operand, outputs);
       cost += NetworkCost.ofBroadcast(planner.estimates.rows(rows));
     }
-    branch.link(attachment.kind(), condition, partner, payload, residual);
+    branch.spatialJoin(attachment.kind(), condition, partner, payload, residual);
   }
 
   /** The rows as a tree of links from the table that their geometry is stored by; else null. */
-  private JoinSide storedPartner(
+  private JoinSide indexedSide(
       Plan rows, int geometryColumn, JoinBranch branch, SpatialCondition condition) {
     JoinGraph inner = new JoinGraph(rows, planner);
     for (BaseRelation anchor : inner.relations) {
@@ -195,7 +196,7 @@ public final class JoinTree {
         if (tree.unjoined.isEmpty()
             && !NetworkCost.favourBroadcast(branch.anchor, condition, anchor)) {
           cost += tree.cost + NetworkCost.ofSearch(branch.anchor, condition, anchor);
-          return far.asStoredPartner(inner.outputs.subList(0, geometryColumn));
+          return far.asIndexedSide(inner.outputs.subList(0, geometryColumn));
         }
       }
     }
@@ -203,7 +204,7 @@ public final class JoinTree {
   }
 
   /** Joins by equality or, failing that, by comparing every pair. */
-  private void joinWithoutLink(JoinBranch trunk) {
+  private void joinWithoutEdge(JoinBranch trunk) {
     Optional<Attachment> ready =
         unjoined.attachments.stream()
             .filter(attachment -> attachment.isReady(trunk.ids()))
@@ -225,7 +226,7 @@ public final class JoinTree {
 
   private JoinBranch growFar(JoinBranch trunk) {
     BitSet here = trunk.ids();
-    List<BaseRelation> next = unjoined.nextWithoutLink(here);
+    List<BaseRelation> next = unjoined.nextWithoutEdge(here);
     JoinBranch far = grow(next.getFirst(), here, 0);
     for (BaseRelation relation : next) {
       if (unjoined.relations.contains(relation)) {
@@ -247,10 +248,10 @@ public final class JoinTree {
       List<Expr> residual =
           on.stream().filter(other -> !other.equals(spatial.get().condition())).toList();
       BitSet payload = unjoined.stillRead(residual, far.ids());
-      trunk.link(
+      trunk.spatialJoin(
           JoinKind.INNER,
           spatial.get(),
-          far.asComputedPartner(spatial.get(), graph.columns(payload)),
+          far.asBroadcastSide(spatial.get(), graph.columns(payload)),
           payload,
           residual);
     } else {

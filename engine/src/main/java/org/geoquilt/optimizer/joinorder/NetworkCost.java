@@ -1,6 +1,7 @@
 package org.geoquilt.optimizer.joinorder;
 
 import org.geoquilt.geometry.Box;
+import org.geoquilt.optimizer.rule.SpatialCondition;
 import org.geoquilt.plan.SpatialPredicate.Reach;
 
 /** Guesses at the rows that a way of joining makes leave their worker. */
@@ -30,7 +31,7 @@ final class NetworkCost {
     if (condition.reach() != Reach.INTERSECTION) {
       // All the partners of a giant would have to come to its home.
       boolean giants = probes.geometry() != null && probes.geometry().giants() > 0;
-      double gathered = giants ? partner.rows() * Math.min(1, probes.cover()) : 0;
+      double gathered = giants ? partner.rows() * Math.min(1, probes.matchesPerProbe()) : 0;
       return gathered
           + strayPairs(probes, condition, partner)
           + (probes.isPoints() ? POINT * probes.storedRows() : probes.rows());

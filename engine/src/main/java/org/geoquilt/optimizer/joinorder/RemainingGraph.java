@@ -48,7 +48,7 @@ final class RemainingGraph {
   }
 
   /** The far end of a bridge from these ids, largest first, or else the least harmful relation. */
-  List<BaseRelation> nextWithoutLink(BitSet here) {
+  List<BaseRelation> nextWithoutEdge(BitSet here) {
     BitSet free = new BitSet();
     relations.forEach(relation -> free.or(relation.ids()));
     return JoinCondition.among(conditions)

@@ -13,7 +13,7 @@ import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.Functions;
 import org.geoquilt.expression.ir.Expr;
-import org.geoquilt.optimizer.joinorder.CardinalityEstimator;
+import org.geoquilt.optimizer.cost.CardinalityEstimator;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.AggregateCall;
 import org.geoquilt.plan.AggregateSignature;

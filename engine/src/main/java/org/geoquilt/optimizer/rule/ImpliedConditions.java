@@ -12,8 +12,8 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.Functions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.GeometrySummary;
-import org.geoquilt.optimizer.joinorder.CardinalityEstimator;
-import org.geoquilt.optimizer.joinorder.SpatialCondition;
+import org.geoquilt.optimizer.adaptive.SridResolution;
+import org.geoquilt.optimizer.cost.CardinalityEstimator;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Join;
@@ -86,7 +86,7 @@ public record ImpliedConditions(CardinalityEstimator estimates) {
     Expr search;
     if (function.equals("st_equals")) {
       search = sameBox(shapes);
-    } else if (SpatialCondition.IMPLY_CONTACT.contains(function)) {
+    } else if (SpatialCondition.IMPLY_INTERSECTION.contains(function)) {
       search = Functions.call("&&", shapes);
     } else if (function.equals("st_dwithin") && arguments.get(2).inputs().isEmpty()) {
       Expr reach = Functions.call("*", arguments.get(2), ROUNDING);
@@ -127,7 +127,7 @@ public record ImpliedConditions(CardinalityEstimator estimates) {
       case "st_relate" ->
           demandsContact(arguments) ? onPlane("st_intersects", arguments) : List.of();
       default ->
-          SpatialCondition.IMPLY_CONTACT.contains(function)
+          SpatialCondition.IMPLY_INTERSECTION.contains(function)
               ? onPlane("st_intersects", arguments)
               : List.of();
     };
@@ -226,8 +226,8 @@ public record ImpliedConditions(CardinalityEstimator estimates) {
     Plan clashes =
         new Join(
             JoinKind.INNER,
-            SridCensus.distinctSrids(join.left(), left),
-            SridCensus.distinctSrids(join.right(), right.renumber(column -> column - width)),
+            SridResolution.distinctSrids(join.left(), left),
+            SridResolution.distinctSrids(join.right(), right.renumber(column -> column - width)),
             Functions.call(
                 "fail_on_mixed_srids",
                 PlanBuilder.columns(List.of(Type.INTEGER, Type.INTEGER), 0)));

@@ -47,7 +47,7 @@ final class DependentJoin {
         read.stream().map(original.correlation().values()::get).map(DependentJoin::asKey).toList();
     width = values.size();
     Plan source = source(PlanLimits.checked(original.outer()), values);
-    if (!Determinism.canRepeat(inner) || !Determinism.canRepeat(source)) {
+    if (!Determinism.isDeterministic(inner) || !Determinism.isDeterministic(source)) {
       throw SqlException.unsupported("this kind of correlated subquery beside random()");
     }
     Plan distinct = new Aggregate(source, PlanBuilder.positions(0, width), List.of());

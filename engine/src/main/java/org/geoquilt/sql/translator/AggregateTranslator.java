@@ -37,7 +37,7 @@ record AggregateTranslator(RowScope row) {
     // Each grouping set reads the input for itself.
     boolean readsTwice = node.written().size() > 1;
     OrderedPlan input = input(relations.repeatableIf(readsTwice), node, written);
-    if (readsTwice && !Determinism.canRepeat(input.plan())) {
+    if (readsTwice && !Determinism.isDeterministic(input.plan())) {
       throw SqlException.unsupported("grouping sets over a function like random()");
     }
     RowScope row =

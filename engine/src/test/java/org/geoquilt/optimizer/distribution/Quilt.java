@@ -20,11 +20,11 @@ import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.join.RandomTable;
 import org.geoquilt.join.pipeline.SpatialOperators;
-import org.geoquilt.join.remote.BroadcastSubjoin;
-import org.geoquilt.operator.OperatorFactory;
 import org.geoquilt.operator.TaskContext;
-import org.geoquilt.operator.exchange.ShuffleFiles;
+import org.geoquilt.operator.factory.OperatorFactory;
 import org.geoquilt.operator.memory.MemoryBudget;
+import org.geoquilt.operator.memory.ShuffleFiles;
+import org.geoquilt.optimizer.adaptive.BroadcastSubjoin;
 import org.geoquilt.plan.Gather;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.storage.TableSegments;
@@ -213,7 +213,7 @@ public final class Quilt {
     }
 
     @Override
-    public ShuffleFiles outboxes() {
+    public ShuffleFiles shuffleFiles() {
       throw new UnsupportedOperationException("nothing here is large enough to shuffle");
     }
 

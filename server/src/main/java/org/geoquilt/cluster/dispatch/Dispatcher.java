@@ -4,7 +4,7 @@ import java.util.function.Supplier;
 import org.geoquilt.cluster.health.ClusterDirectory;
 import org.geoquilt.cluster.health.PeerMonitor;
 import org.geoquilt.cluster.health.WorkerLoad;
-import org.geoquilt.operator.exchange.ShuffleFiles;
+import org.geoquilt.operator.memory.ShuffleFiles;
 import org.geoquilt.rpc.RpcClient;
 
 /** What a node, gateway or worker, needs to send tasks. All its queries share it. */

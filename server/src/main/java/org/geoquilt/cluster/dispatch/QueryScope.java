@@ -21,11 +21,11 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.join.pipeline.SpatialOperators;
-import org.geoquilt.join.remote.BroadcastSubjoin;
-import org.geoquilt.operator.OperatorFactory;
 import org.geoquilt.operator.TaskContext;
-import org.geoquilt.operator.exchange.ShuffleFiles;
+import org.geoquilt.operator.factory.OperatorFactory;
 import org.geoquilt.operator.memory.MemoryBudget;
+import org.geoquilt.operator.memory.ShuffleFiles;
+import org.geoquilt.optimizer.adaptive.BroadcastSubjoin;
 import org.geoquilt.optimizer.distribution.PartitionPruning;
 import org.geoquilt.plan.Gather;
 import org.geoquilt.plan.Plan;
@@ -178,7 +178,7 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
   }
 
   @Override
-  public final ShuffleFiles outboxes() {
+  public final ShuffleFiles shuffleFiles() {
     return dispatcher.shuffleFiles();
   }
 

@@ -13,8 +13,8 @@ import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.optimizer.adaptive.SridResolution;
 import org.geoquilt.optimizer.explain.PlanPrinter;
-import org.geoquilt.optimizer.rule.SridCensus;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.runtime.Checkpoint;
 import org.slf4j.Logger;
@@ -78,7 +78,7 @@ final class RunningQuery implements Query {
   private Batch advance() {
     scope.throwIfCancelled();
     if (rows == null) {
-      rows = scope.open(new SridCensus(scope::open).applyTo(plan));
+      rows = scope.open(new SridResolution(scope::open).applyTo(plan));
     }
     Batch batch = rows.next();
     if (batch == null) {

@@ -1,4 +1,4 @@
-package org.geoquilt.optimizer.joinorder;
+package org.geoquilt.optimizer.cost;
 
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
@@ -53,7 +53,7 @@ public record CardinalityEstimator(Snapshot snapshot) {
     return kept;
   }
 
-  static boolean isEquality(Expr condition) {
+  public static boolean isEquality(Expr condition) {
     return condition instanceof Expr.Call call && call.function().equals("=");
   }
 }

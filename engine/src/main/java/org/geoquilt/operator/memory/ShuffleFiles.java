@@ -1,4 +1,4 @@
-package org.geoquilt.operator.exchange;
+package org.geoquilt.operator.memory;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
@@ -15,8 +15,6 @@ import java.util.function.Predicate;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.ConcatenatedSource;
 import org.geoquilt.geometry.KeyRanges;
-import org.geoquilt.operator.memory.OperatorContext;
-import org.geoquilt.operator.memory.SpillFile;
 import org.geoquilt.plan.Exchange;
 
 /**
@@ -51,7 +49,7 @@ public final class ShuffleFiles implements AutoCloseable {
   }
 
   /** Keeps a complete outbox from being dropped, until it is closed. */
-  final class Lease implements AutoCloseable {
+  public final class Lease implements AutoCloseable {
     private final Outbox outbox;
 
     private Lease(Outbox outbox) {
@@ -59,7 +57,7 @@ public final class ShuffleFiles implements AutoCloseable {
     }
 
     /** One partition's rows. Closing them closes the lease. */
-    BatchSource read(int partition) {
+    public BatchSource read(int partition) {
       Iterator<BatchSource> rows = List.of(outbox.file.read(partition)).iterator();
       return new ConcatenatedSource() {
         @Override
@@ -92,7 +90,7 @@ public final class ShuffleFiles implements AutoCloseable {
   /**
    * The outbox, which this caller fills if nobody has. Other callers wait for that, cancellably.
    */
-  Lease lease(
+  public Lease lease(
       String exchange, KeyRanges ranges, OperatorContext workspace, Consumer<SpillFile> filler) {
     Outbox outbox = enter(new Key(exchange, ranges));
     Lease lease = new Lease(outbox);

@@ -1,4 +1,4 @@
-package org.geoquilt.optimizer.rule;
+package org.geoquilt.optimizer.adaptive;
 
 import java.util.List;
 import java.util.Set;
@@ -28,7 +28,7 @@ import org.geoquilt.plan.SpatialPredicate.Reach;
  *
  * @param gateway runs a distributed plan
  */
-public record SridCensus(Function<Plan, BatchSource> gateway) {
+public record SridResolution(Function<Plan, BatchSource> gateway) {
   /** A plan with the same rows. */
   public Plan applyTo(Plan plan) {
     return switch (plan.mapInputs(this::applyTo)) {

@@ -1,4 +1,4 @@
-package org.geoquilt.optimizer.joinorder;
+package org.geoquilt.optimizer.rule;
 
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.optimizer.joinorder.BaseRelation;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.JoinOperand;
 import org.geoquilt.plan.PlanBuilder;
@@ -20,8 +21,8 @@ import org.geoquilt.plan.SpatialPredicate.Reach;
  * @param distance null if it has none
  */
 public record SpatialCondition(
-    Expr condition, Expr probe, Expr partner, Expr distance, SpatialPredicate predicate) {
-  public static final Set<String> IMPLY_CONTACT =
+    Expr condition, Expr probe, Expr side, Expr distance, SpatialPredicate predicate) {
+  public static final Set<String> IMPLY_INTERSECTION =
       Set.of(
           "st_intersects",
           "st_contains",
@@ -50,7 +51,7 @@ public record SpatialCondition(
       List<Expr> conditions, BitSet probes, BitSet partners) {
     return conditions.stream()
         .flatMap(condition -> of(condition).stream())
-        .filter(spatial -> isOver(spatial.probe, probes) && isOver(spatial.partner, partners))
+        .filter(spatial -> isOver(spatial.probe, probes) && isOver(spatial.side, partners))
         .filter(
             spatial ->
                 spatial.distance == null
@@ -96,7 +97,7 @@ public record SpatialCondition(
         && arguments.get(2).type() == Type.DOUBLE
         && arguments.stream().skip(3).allMatch(Expr.Constant.class::isInstance)) {
       return planar ? Reach.PLANAR : Reach.GEODESIC;
-    } else if (IMPLY_CONTACT.contains(call.function()) && arguments.size() == 2) {
+    } else if (IMPLY_INTERSECTION.contains(call.function()) && arguments.size() == 2) {
       return planar ? Reach.INTERSECTION : Reach.GEODESIC;
     }
     return planar && call.function().equals("&&") ? Reach.BOXES : null;
@@ -154,7 +155,7 @@ public record SpatialCondition(
   }
 
   /** The distance, or one of two terms that add up to it, that these columns give; else null. */
-  Expr distanceFrom(BitSet columns) {
+  public Expr distanceFrom(BitSet columns) {
     if (distance == null || isOver(distance, columns)) {
       return distance;
     }
@@ -168,14 +169,14 @@ public record SpatialCondition(
         : null;
   }
 
-  boolean hasDistanceFrom(BitSet columns) {
+  public boolean hasDistanceFrom(BitSet columns) {
     return distance != null && distance.inputs().intersects(columns);
   }
 
   /** Appends what a computed partner gives to the predicate to its columns, and refers to them. */
-  JoinOperand appendOperand(BitSet partnerIds, List<Expr> columns) {
-    Expr geometry = new Expr.Input(columns.size(), partner.type());
-    columns.add(partner);
+  public JoinOperand appendOperand(BitSet partnerIds, List<Expr> columns) {
+    Expr geometry = new Expr.Input(columns.size(), side.type());
+    columns.add(side);
     if (!hasDistanceFrom(partnerIds)) {
       return new JoinOperand(geometry, distance instanceof Expr.Constant ? distance : null);
     }
@@ -184,8 +185,8 @@ public record SpatialCondition(
   }
 
   /** Whether the relation, as the partner, can be searched where it is stored. */
-  boolean searchesStored(BaseRelation relation) {
-    return relation.isTiledBy(partner) && !hasDistanceFrom(relation.ids());
+  public boolean searchesStored(BaseRelation relation) {
+    return relation.isTiledBy(side) && !hasDistanceFrom(relation.ids());
   }
 
   public Reach reach() {

@@ -1,4 +1,4 @@
-package org.geoquilt.operator;
+package org.geoquilt.operator.factory;
 
 import java.util.List;
 import java.util.function.Function;
@@ -8,10 +8,14 @@ import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.ConcatenatedSource;
 import org.geoquilt.expression.eval.AdaptiveBatchSize;
 import org.geoquilt.expression.eval.Evaluator;
+import org.geoquilt.operator.GenerateOperator;
+import org.geoquilt.operator.PacedOperator;
+import org.geoquilt.operator.Projection;
+import org.geoquilt.operator.TaskContext;
 import org.geoquilt.operator.aggregate.HashAggregation;
 import org.geoquilt.operator.aggregate.PartialAggregation;
+import org.geoquilt.operator.exchange.AdaptiveStageRunner;
 import org.geoquilt.operator.exchange.ExchangeOperators;
-import org.geoquilt.operator.exchange.StageRunner;
 import org.geoquilt.operator.hashjoin.HashJoin;
 import org.geoquilt.operator.order.ExternalSort;
 import org.geoquilt.operator.order.LimitOperator;
@@ -112,7 +116,7 @@ public final class OperatorFactory {
   }
 
   private BatchSource stages(Plan plan) {
-    return new StageRunner(plan, context, this::open, task -> extended(new Gather(task)));
+    return new AdaptiveStageRunner(plan, context, this::open, task -> extended(new Gather(task)));
   }
 
   /** Deferred, so that a failure in opening it cannot leave a sibling open. */

@@ -35,7 +35,7 @@ import org.geoquilt.plan.Values;
  * is tried first: bring them to the gateway, but give up after a fixed number. Only then are they
  * exchanged among the workers.
  */
-public final class StageRunner extends ConcatenatedSource {
+public final class AdaptiveStageRunner extends ConcatenatedSource {
   /** Merging this many state rows takes the gateway about as long as an exchange takes to start. */
   private static final int MOST_ROWS_MERGED = 1 << 18;
 
@@ -71,7 +71,7 @@ public final class StageRunner extends ConcatenatedSource {
    * @param opener runs a plan at the gateway
    * @param tasks runs a plan as tasks over the keys of its stored tables
    */
-  public StageRunner(
+  public AdaptiveStageRunner(
       Plan plan,
       TaskContext context,
       Function<Plan, BatchSource> opener,
@@ -168,7 +168,7 @@ public final class StageRunner extends ConcatenatedSource {
     try (BatchSource rows = runTasks(new Exchange.Write(exchange), site(source))) {
       for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
         for (int row = 0; row < batch.size(); row++) {
-          receipts.add(ExchangeOperators.RECEIPTS.decode((byte[]) batch.column(0).get(row)));
+          receipts.add(ExchangeOperators.LOCATIONS.decode((byte[]) batch.column(0).get(row)));
         }
       }
     }

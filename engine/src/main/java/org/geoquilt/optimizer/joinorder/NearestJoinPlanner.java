@@ -1,4 +1,4 @@
-package org.geoquilt.optimizer.rule;
+package org.geoquilt.optimizer.joinorder;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -9,6 +9,7 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.expression.Functions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.optimizer.Optimizer;
+import org.geoquilt.optimizer.rule.PredicatePushdown;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.JoinKind;
@@ -22,8 +23,8 @@ import org.geoquilt.plan.Values;
 /**
  * Plans a nearest-neighbour join as a distance join whose distance is a column yet to be filled.
  */
-public final class NearestJoinRewrite {
-  private NearestJoinRewrite() {}
+public final class NearestJoinPlanner {
+  private NearestJoinPlanner() {}
 
   public static Plan plan(NearestJoin join, Optimizer planner) {
     int width = join.left().types().size();

@@ -1,4 +1,4 @@
-package org.geoquilt.join.remote;
+package org.geoquilt.optimizer.adaptive;
 
 import java.util.ArrayList;
 import java.util.List;
