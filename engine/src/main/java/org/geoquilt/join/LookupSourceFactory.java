@@ -84,6 +84,7 @@ public final class LookupSourceFactory {
   private void open(JoinSide.IndexedSide stored, Reach reach) {
     stored.edges().forEach(nested -> links.add(new SpatialJoinOperator(nested, task)));
     Projection outputs = new Projection(stored.outputs());
+    MaterializedSubjoinIndex materialized = new MaterializedSubjoinIndex(stored.materialized());
     for (SegmentScan piece : task.pieces(stored.scan())) {
       FilteredSegmentIndex layer = new FilteredSegmentIndex(piece, reach);
       layers.add(
@@ -91,8 +92,7 @@ public final class LookupSourceFactory {
               ? new LeafSide(layer, outputs)
               : new SubjoinSide(
                   layer,
-                  new SubjoinRows(
-                      piece, stored.materialized(), rows -> follow(rows, stored.filter())),
+                  new SubjoinRows(piece, materialized, rows -> follow(rows, stored.filter())),
                   outputs,
                   stored.types(),
                   reserve()));
