@@ -49,12 +49,17 @@ public final class RuntimeFilter implements BlockFilter {
       Near near = layers.get(layer);
       BitSet unindexed = (BitSet) missed.clone();
       if (indexes != null) {
-        near.lookUp(indexes.get(layer).index(), missed, unindexed);
+        IndexedGroups indexed = near.lookUp(indexes.get(layer).index(), missed);
+        unindexed.andNot(indexed.all);
+        missed.andNot(indexed.matching);
       }
       missed.andNot(near.meeting(SegmentIndex.of(piece.segment).runs, unindexed));
     }
     groups.andNot(missed);
   }
+
+  /** The groups that a join index knows, and those of them that have a match. */
+  private record IndexedGroups(BitSet all, BitSet matching) {}
 
   /** The rows of one layer that are near the ranges and have output. */
   private final class Near {
@@ -77,12 +82,11 @@ public final class RuntimeFilter implements BlockFilter {
       return rows;
     }
 
-    /**
-     * Takes the indexed groups out of the second set, and those with a partner out of the first.
-     */
-    void lookUp(JoinIndex index, BitSet missed, BitSet unindexed) {
-      long[] touched = new long[Math.ceilDiv(missed.length(), Long.SIZE)];
-      for (int group = missed.nextSetBit(0); group >= 0; ) {
+    /** What the index knows of the blocks that have any of these groups. */
+    IndexedGroups lookUp(JoinIndex index, BitSet groups) {
+      BitSet indexed = new BitSet(groups.length());
+      long[] touched = new long[Math.ceilDiv(groups.length(), Long.SIZE)];
+      for (int group = groups.nextSetBit(0); group >= 0; ) {
         int block = group / BlockSummary.GROUPS;
         int end = (block + 1) * BlockSummary.GROUPS;
         BlockSummary known = index.touched(block);
@@ -90,20 +94,22 @@ public final class RuntimeFilter implements BlockFilter {
           long live =
               Integer.toUnsignedLong(known.byLive(((FilteredSegmentIndex) partner.layer()).live));
           touched[block / BLOCKS_A_WORD] |= live << (block % BLOCKS_A_WORD * BlockSummary.GROUPS);
-          unindexed.clear(group, end);
+          indexed.set(group, end);
         }
-        group = missed.nextSetBit(end);
+        group = groups.nextSetBit(end);
       }
-      missed.andNot(BitSet.valueOf(touched));
+      return new IndexedGroups(indexed, BitSet.valueOf(touched));
     }
 
+    /** Those of the groups whose boxes meet one of these rows' boxes. */
     BitSet meeting(PackedRTree runs, BitSet groups) {
+      BitSet meeting = (BitSet) groups.clone();
       if (!groups.isEmpty()) {
         BitSet far = (BitSet) groups.clone();
         boxes().forEach(some -> runs.clearGroupsMeeting(some, far));
-        groups.andNot(far);
+        meeting.andNot(far);
       }
-      return groups;
+      return meeting;
     }
 
     /** A giant has a tree of its own. */
