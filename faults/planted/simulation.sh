@@ -21,8 +21,12 @@ for patch in "$PWD"/faults/planted/{ack-after-one-replica,simulation/*}.patch; d
     org.geoquilt.cluster.simulation.Seeds 0 "${SEEDS:-20000}" >"$copy/log" 2>&1; then
     echo "SURVIVED  $name"
     survivors=$((survivors + 1))
+  elif reason=$(grep -m1 -o 'AssertionError: .*' "$copy/log"); then
+    echo "caught    $name: $reason"
   else
-    echo "caught    $name: $(grep -m1 -o 'AssertionError: .*' "$copy/log")"
+    tail -n 20 "$copy/log"
+    echo "the simulation of $name did not run to a verdict" >&2
+    exit 2
   fi
 done
 exit $((survivors > 0))
