@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import org.geoquilt.data.format.TypeModifierText;
 import org.geoquilt.data.type.RowValue;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.type.TypeModifiers;
@@ -63,7 +64,7 @@ public final class ExpressionCompiler {
 
   private Evaluator call(Expr.Call call) {
     if (call.function().equals(Let.NAME)) {
-      return new Let(call);
+      return new Let(call, ExpressionCompiler::compile);
     } else if (call.function().equals("in")) {
       return new InList(call, any(call.arguments().getFirst()));
     }
@@ -99,7 +100,7 @@ public final class ExpressionCompiler {
   private static Evaluator fit(Expr.Call call, List<Evaluator> arguments) {
     List<?> words = (List<?>) ((Expr.Constant) call.arguments().getLast()).value();
     TypeModifiers modifiers =
-        TypeModifiers.of(call.type(), words.stream().map(String.class::cast).toList());
+        TypeModifierText.parse(call.type(), words.stream().map(String.class::cast).toList());
     return BoxedCall.strict(call, arguments, row -> modifiers.fit(row.get(0)));
   }
 

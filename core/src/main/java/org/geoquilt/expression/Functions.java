@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.geoquilt.data.format.TextFormat;
+import org.geoquilt.data.format.TypeModifierText;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Numerics;
 import org.geoquilt.data.type.Type;
@@ -21,7 +22,6 @@ import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.expression.eval.Let;
 import org.geoquilt.expression.function.FunctionRegistry;
 import org.geoquilt.expression.function.Overload;
@@ -146,10 +146,10 @@ public final class Functions {
   /** {@code CAST(expr AS type(modifiers))}, which cuts a string that is too long. */
   public static Expr cast(Expr expr, Type type, List<String> modifiers) {
     Expr converted = cast(expr, type);
-    if (TypeModifiers.of(type, modifiers) instanceof TypeModifiers.Padded) {
+    if (TypeModifierText.parse(type, modifiers) instanceof TypeModifiers.Padded) {
       return fit(cast(cast(converted, Type.VARCHAR, modifiers), type), modifiers);
     }
-    if (TypeModifiers.of(type, modifiers) instanceof TypeModifiers.Length(int characters)) {
+    if (TypeModifierText.parse(type, modifiers) instanceof TypeModifiers.Length(int characters)) {
       return cast(call("left", converted, new Expr.Constant((long) characters, INTEGER)), type);
     }
     return fit(converted, modifiers);
@@ -217,7 +217,7 @@ public final class Functions {
   }
 
   private static Expr fit(Expr expr, List<String> modifiers) {
-    if (TypeModifiers.of(expr.type(), modifiers) instanceof TypeModifiers.None) {
+    if (TypeModifierText.parse(expr.type(), modifiers) instanceof TypeModifiers.None) {
       return expr;
     }
     Expr words = new Expr.Constant(List.copyOf(modifiers), TEXT_ARRAY);
@@ -231,7 +231,7 @@ public final class Functions {
     }
     Checkpoint.pass();
     try {
-      Vector value = Evaluator.compile(call).evaluate(new Batch(1, List.of()));
+      Vector value = ExpressionCompiler.compile(call).evaluate(new Batch(1, List.of()));
       return new Expr.Constant(value.get(0), call.type());
     } catch (SqlException e) {
       return call;

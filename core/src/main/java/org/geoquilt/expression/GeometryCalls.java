@@ -75,7 +75,7 @@ public final class GeometryCalls {
   private static Evaluator compile(String name, Type... types) {
     List<Expr> inputs =
         IntStream.range(0, types.length).<Expr>mapToObj(i -> new Expr.Input(i, types[i])).toList();
-    return Evaluator.compile(Functions.call(name, inputs));
+    return ExpressionCompiler.compile(Functions.call(name, inputs));
   }
 
   private static Object call(Evaluator function, Vector... arguments) {

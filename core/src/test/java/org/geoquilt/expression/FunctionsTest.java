@@ -23,7 +23,6 @@ import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.Vector;
-import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.expression.ir.Expr;
 import org.junit.jupiter.api.Test;
 
@@ -80,12 +79,16 @@ class FunctionsTest {
             Geometries.point(2, 1, 0),
             null);
     Batch batch = new Batch(4, List.of(points));
-    assertThat(Evaluator.compile(call("st_contains", square, column(GEOMETRY))).select(batch))
+    assertThat(
+            ExpressionCompiler.compile(call("st_contains", square, column(GEOMETRY))).select(batch))
         .containsExactly(1);
-    assertThat(Evaluator.compile(call("st_coveredby", column(GEOMETRY), square)).select(batch))
+    assertThat(
+            ExpressionCompiler.compile(call("st_coveredby", column(GEOMETRY), square))
+                .select(batch))
         .containsExactly(1, 2);
     assertThat(
-            Evaluator.compile(call("st_containsproperly", column(GEOMETRY), square)).select(batch))
+            ExpressionCompiler.compile(call("st_containsproperly", column(GEOMETRY), square))
+                .select(batch))
         .isEmpty();
   }
 
@@ -96,7 +99,7 @@ class FunctionsTest {
             "st_transform",
             Functions.cast(literal("SRID=4326;POINT(-100 40)"), GEOMETRY),
             number("54024"));
-    assertThatThrownBy(() -> Evaluator.compile(bonne).evaluate(new Batch(1, List.of())))
+    assertThatThrownBy(() -> ExpressionCompiler.compile(bonne).evaluate(new Batch(1, List.of())))
         .hasMessageEndingWith("is not supported");
     assertThatThrownBy(() -> call("st_voronoilines", column(GEOMETRY)))
         .hasMessageEndingWith("is not supported");

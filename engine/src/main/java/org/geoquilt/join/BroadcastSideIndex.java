@@ -7,7 +7,7 @@ import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.HeapSize;
 import org.geoquilt.data.vector.Vector;
-import org.geoquilt.expression.eval.Evaluator;
+import org.geoquilt.expression.ExpressionCompiler;
 import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.join.probe.BatchIndex;
 import org.geoquilt.join.probe.EnvelopeExpansion;
@@ -45,9 +45,11 @@ public final class BroadcastSideIndex implements SideIndex {
   }
 
   public static BatchIndex index(JoinOperand operand, Reach reach, Batch rows) {
-    Vector geometry = Evaluator.compile(operand.geometry()).evaluate(rows);
+    Vector geometry = ExpressionCompiler.compile(operand.geometry()).evaluate(rows);
     Vector distance =
-        operand.distance() == null ? null : Evaluator.compile(operand.distance()).evaluate(rows);
+        operand.distance() == null
+            ? null
+            : ExpressionCompiler.compile(operand.distance()).evaluate(rows);
     return new BatchIndex(
         geometry, distance, new EnvelopeExpansion(reach, GeometrySummary.NONE), false);
   }

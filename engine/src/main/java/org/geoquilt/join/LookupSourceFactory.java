@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.expression.ExpressionCompiler;
 import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.Box;
@@ -109,7 +110,7 @@ public final class LookupSourceFactory {
       joined = link.follow(joined);
     }
     BatchSource unfiltered = joined;
-    Evaluator condition = Evaluator.compile(filter);
+    Evaluator condition = ExpressionCompiler.compile(filter);
     return filter.equals(Expr.TRUE)
         ? unfiltered
         : () -> {

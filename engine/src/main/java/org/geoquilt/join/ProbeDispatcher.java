@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
+import org.geoquilt.expression.ExpressionCompiler;
 import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.GeometrySummary;
@@ -66,8 +67,8 @@ final class ProbeDispatcher {
     this.remoteTasks = remoteTasks;
     this.context = context;
     JoinOperand probe = edge.probe();
-    geometry = Evaluator.compile(probe.geometry());
-    distance = probe.distance() == null ? null : Evaluator.compile(probe.distance());
+    geometry = ExpressionCompiler.compile(probe.geometry());
+    distance = probe.distance() == null ? null : ExpressionCompiler.compile(probe.distance());
     distanceVaries = distance != null && !probe.distance().inputs().isEmpty();
   }
 
@@ -126,7 +127,7 @@ final class ProbeDispatcher {
         edge.residual().conjuncts().stream()
             .filter(condition -> Determinism.canPushTo(columns, condition))
             .toList();
-    return Evaluator.compile(Expr.and(own)).select(batch);
+    return ExpressionCompiler.compile(Expr.and(own)).select(batch);
   }
 
   private Iterator<CandidatePairs> lookUpPoints(StoredColumn points) {

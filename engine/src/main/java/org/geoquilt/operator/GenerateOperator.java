@@ -17,6 +17,7 @@ import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.ExpressionCompiler;
 import org.geoquilt.expression.Functions;
 import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.expression.ir.Expr;
@@ -126,7 +127,8 @@ public final class GenerateOperator implements BatchSource {
       };
     }
     Expr amount = new Expr.Constant(step, step instanceof Interval ? Type.INTERVAL : Type.NUMERIC);
-    Evaluator sum = Evaluator.compile(Functions.call("+", new Expr.Input(0, plan.type()), amount));
+    Evaluator sum =
+        ExpressionCompiler.compile(Functions.call("+", new Expr.Input(0, plan.type()), amount));
     return value -> sum.evaluate(new Batch(1, List.of(Vector.of(plan.type(), value)))).get(0);
   }
 

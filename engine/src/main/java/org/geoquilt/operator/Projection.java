@@ -6,7 +6,7 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.Vector;
-import org.geoquilt.expression.eval.Evaluator;
+import org.geoquilt.expression.ExpressionCompiler;
 import org.geoquilt.expression.ir.Expr;
 
 /** Evaluates several expressions over a batch. A plain column is passed on as it is. */
@@ -20,7 +20,7 @@ public final class Projection implements UnaryOperator<Batch> {
   private static Function<Batch, Vector> compile(Expr expression) {
     return expression instanceof Expr.Input input
         ? batch -> batch.column(input.index())
-        : Evaluator.compile(expression)::evaluate;
+        : ExpressionCompiler.compile(expression)::evaluate;
   }
 
   @Override

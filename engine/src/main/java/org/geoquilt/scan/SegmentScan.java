@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
+import org.geoquilt.expression.ExpressionCompiler;
 import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.Box;
@@ -68,7 +69,8 @@ public final class SegmentScan {
   /** One for each piece that is held here. */
   public static List<SegmentScan> all(Scan scan, StoredTable table, TaskContext context) {
     ScanFilter filter = ScanFilter.of(scan);
-    Evaluator rest = filter.rest().equals(Expr.TRUE) ? null : Evaluator.compile(filter.rest());
+    Evaluator rest =
+        filter.rest().equals(Expr.TRUE) ? null : ExpressionCompiler.compile(filter.rest());
     return table.view.rows().stream()
         .filter(piece -> piece.segment().rows() > 0)
         .map(piece -> new SegmentScan(scan, filter, rest, table, piece, context))

@@ -18,6 +18,7 @@ import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.ExpressionCompiler;
 import org.geoquilt.expression.Functions;
 import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.expression.ir.Expr;
@@ -164,7 +165,7 @@ class RandomJoinsTest {
                   any(types, 0, RandomTable.GEOMETRY),
                   new Expr.Constant(shapes.any(), Type.GEOMETRY),
                   types);
-      int[] kept = Evaluator.compile(condition).select(Batch.ofRows(types, input.rows));
+      int[] kept = ExpressionCompiler.compile(condition).select(Batch.ofRows(types, input.rows));
       return new Known(
           new Filter(input.plan, condition),
           Arrays.stream(kept).mapToObj(input.rows::get).toList());
@@ -208,7 +209,7 @@ class RandomJoinsTest {
           List.of(new NearestJoin.TieBreak(column(both, width), false, false));
       JoinKind kind = random.nextBoolean() ? JoinKind.INNER : JoinKind.LEFT;
       int count = random.nextInt(1, 4);
-      Evaluator measure = Evaluator.compile(distance);
+      Evaluator measure = ExpressionCompiler.compile(distance);
       Comparator<Object[]> order =
           Comparator.comparing(
                   (Object[] pair) ->
@@ -270,7 +271,7 @@ class RandomJoinsTest {
 
   private static List<Object[]> nestedLoops(
       Join join, List<Type> both, List<Object[]> left, List<Object[]> right) {
-    Evaluator condition = Evaluator.compile(join.condition());
+    Evaluator condition = ExpressionCompiler.compile(join.condition());
     JoinKind kind = join.kind();
     List<Object[]> rows = new ArrayList<>();
     BitSet matched = new BitSet();

@@ -9,8 +9,8 @@ import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.error.SqlException;
+import org.geoquilt.expression.ExpressionCompiler;
 import org.geoquilt.expression.Functions;
-import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.expression.ir.Expr;
 import org.locationtech.jts.geom.Geometry;
 
@@ -113,7 +113,7 @@ record SweepCall(String name, List<Literal> arguments, String sql) {
   Answer evaluate() {
     try {
       Expr call = Functions.call(name, arguments.stream().<Expr>map(Literal::constant).toList());
-      Object value = Evaluator.compile(call).evaluate(new Batch(1, List.of())).get(0);
+      Object value = ExpressionCompiler.compile(call).evaluate(new Batch(1, List.of())).get(0);
       return new Answer(null, "", value == null ? "NULL" : TextFormat.print(call.type(), value));
     } catch (SqlException e) {
       boolean raw =

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.geoquilt.client.read.InputRow;
 import org.geoquilt.data.format.TextFormat;
+import org.geoquilt.data.format.TypeModifierText;
 import org.geoquilt.data.format.copy.StoredValueCheck;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Geometries;
@@ -41,7 +42,7 @@ final class RowFitter {
   RowFitter(List<Column> columns, int srid, boolean makeValid) {
     this.columns = columns;
     this.makeValid = makeValid;
-    modifiers = columns.stream().map(TypeModifiers::of).toList();
+    modifiers = columns.stream().map(TypeModifierText::parse).toList();
     tiled = Column.tiledAmong(columns);
     this.srid =
         tiled >= 0 && modifiers.get(tiled) instanceof TypeModifiers.Shape shape

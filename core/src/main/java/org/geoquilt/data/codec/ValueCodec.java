@@ -91,4 +91,15 @@ public final class ValueCodec {
     }
     return values;
   }
+
+  /** Bytes that, unlike PostgreSQL's binary format, keep the names. */
+  public static byte[] pack(Object boxed) {
+    ByteSink sink = new ByteSink();
+    write(boxed, sink);
+    return sink.toBytes();
+  }
+
+  public static Object unpack(byte[] packed) {
+    return read(new ByteSource(packed));
+  }
 }

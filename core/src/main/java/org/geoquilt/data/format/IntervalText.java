@@ -51,7 +51,7 @@ final class IntervalText {
     Matcher iso = ISO.matcher(text);
     Interval interval = iso.matches() ? parseIso(iso) : parseTerms(text);
     if (interval == null) {
-      throw TextFormat.invalid(Type.INTERVAL, bytes, from, to);
+      throw InputErrors.invalid(Type.INTERVAL, bytes, from, to);
     }
     return interval;
   }

@@ -15,7 +15,7 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 
 /** The text forms of integers, floating-point numbers and numerics. */
-final class NumberText {
+public final class NumberText {
   private static final Pattern NOT_FINITE = Pattern.compile("(?i)[+-]?(nan|inf|infinity)");
   private static final int DOUBLE_DIGITS = 15;
   private static final int REAL_DIGITS = 6;
@@ -28,13 +28,13 @@ final class NumberText {
     boolean negative = at < end && text[at] == '-';
     at += negative || (at < end && text[at] == '+') ? 1 : 0;
     if (at == end) {
-      throw TextFormat.invalid(type, text, from, to);
+      throw InputErrors.invalid(type, text, from, to);
     }
     try {
       long negated = 0;
       for (; at < end; at++) {
         if (!Ascii.isDigit(text[at])) {
-          throw TextFormat.invalid(type, text, from, to);
+          throw InputErrors.invalid(type, text, from, to);
         }
         negated = Math.subtractExact(Math.multiplyExact(negated, 10), text[at] - '0');
       }
@@ -54,7 +54,7 @@ final class NumberText {
     if (at == end || !(Ascii.isDigit(text[end - 1]) || text[end - 1] == '.')) {
       String word = new String(text, at, end - at, ISO_8859_1);
       if (!NOT_FINITE.matcher(word).matches()) {
-        throw TextFormat.invalid(type, text, from, to);
+        throw InputErrors.invalid(type, text, from, to);
       }
       double infinity = text[at] == '-' ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY;
       return (text[end - 1] | 0x20) == 'n' ? Double.NaN : infinity;
@@ -69,7 +69,7 @@ final class NumberText {
       }
       return value;
     } catch (NumberFormatException e) {
-      throw TextFormat.invalid(type, text, from, to);
+      throw InputErrors.invalid(type, text, from, to);
     }
   }
 
@@ -82,7 +82,7 @@ final class NumberText {
     return false;
   }
 
-  static BigDecimal parseNumeric(byte[] text, int from, int to) {
+  public static BigDecimal parseNumeric(byte[] text, int from, int to) {
     int at = Ascii.skipSpace(text, from, to);
     String digits = new String(text, at, Ascii.trimEnd(text, at, to) - at, ISO_8859_1);
     if (digits.length() > Numerics.MAX_WHOLE_DIGITS + Numerics.MAX_SCALE) {
@@ -93,7 +93,7 @@ final class NumberText {
     } catch (NumberFormatException e) {
       throw NOT_FINITE.matcher(digits).matches()
           ? Numerics.notFinite()
-          : TextFormat.invalid(Type.NUMERIC, text, from, to);
+          : InputErrors.invalid(Type.NUMERIC, text, from, to);
     }
   }
 
@@ -149,6 +149,9 @@ final class NumberText {
   private static SqlException outOfRange(String prefix, Type type, byte[] text, int from, int to) {
     return new SqlException(
         SqlState.NUMERIC_OUT_OF_RANGE,
-        prefix + TextFormat.quoted(text, from, to) + " is out of range for type " + type.sqlName());
+        prefix
+            + InputErrors.quoted(text, from, to)
+            + " is out of range for type "
+            + type.sqlName());
   }
 }

@@ -25,7 +25,6 @@ import org.locationtech.jts.geom.Geometry;
 /** Values as text, as PostgreSQL and PostGIS read and print them. No value here is NULL. */
 public final class TextFormat {
   private static final HexFormat UPPER_HEX = HexFormat.of().withUpperCase();
-  private static final int QUOTED_BYTES = 100;
   private static final int NAME_BYTES = 63;
   private static final Pattern BOX_WITH_Z =
       Pattern.compile("(?i)\\s*BOX3D\\(\\s*(?:[^\\s,]+\\s+){2}[^\\s,]");
@@ -96,7 +95,7 @@ public final class TextFormat {
           UNKNOWN ->
           value.toString();
       case TIME -> TimeText.printTime((Long) value);
-      case RECORD -> RowValue.of(value).print();
+      case RECORD -> RecordText.print(RowValue.of(value));
       case DATE, TIMESTAMP, TIMESTAMPTZ -> TimeText.print(type, (Long) value);
       case REAL, DOUBLE -> NumberText.printFloating(type, (Double) value);
       case NUMERIC -> ((BigDecimal) value).toPlainString();
@@ -146,7 +145,7 @@ public final class TextFormat {
     return switch (new String(text, from, to - from, UTF_8).strip().toLowerCase(Locale.ROOT)) {
       case "t", "tr", "tru", "true", "y", "ye", "yes", "on", "1" -> 1;
       case "f", "fa", "fal", "fals", "false", "n", "no", "of", "off", "0" -> 0;
-      default -> throw invalid(Type.BOOLEAN, text, from, to);
+      default -> throw InputErrors.invalid(Type.BOOLEAN, text, from, to);
     };
   }
 
@@ -163,7 +162,7 @@ public final class TextFormat {
       } else {
         String octal = new String(text, at + 1, Math.min(3, to - at - 1), ISO_8859_1);
         if (!octal.matches("[0-3][0-7][0-7]")) {
-          throw invalid(Type.BYTEA, text, from, to);
+          throw InputErrors.invalid(Type.BYTEA, text, from, to);
         }
         out.write(Integer.parseInt(octal, 8));
         at += 3;
@@ -175,7 +174,7 @@ public final class TextFormat {
   private static String parseUuid(byte[] text, int from, int to) {
     String digits = decode(text, from, to).toLowerCase(Locale.ROOT).replaceAll("^\\{(.*)}$", "$1");
     if (!digits.matches("([0-9a-f]{4}-?){7}[0-9a-f]{4}")) {
-      throw invalid(Type.UUID, text, from, to);
+      throw InputErrors.invalid(Type.UUID, text, from, to);
     }
     return digits.replace("-", "").replaceFirst("(.{8})(.{4})(.{4})(.{4})", "$1-$2-$3-$4-");
   }
@@ -185,7 +184,7 @@ public final class TextFormat {
     if (!corners.matches()) {
       throw BOX_WITH_Z.matcher(decode(text, from, to)).lookingAt()
           ? SqlException.unsupported("a box3d with Z")
-          : invalid(Type.BOX2D, text, from, to);
+          : InputErrors.invalid(Type.BOX2D, text, from, to);
     }
     double[] at = new double[4];
     Arrays.setAll(at, i -> (Double) parse(Type.DOUBLE, corners.group(i + 1)));
@@ -198,22 +197,5 @@ public final class TextFormat {
             Stream.of(box.minX(), box.minY(), box.maxX(), box.maxY())
                 .map(value -> WktWriter.ordinate(value, WktWriter.DEFAULT_DECIMALS))
                 .toArray());
-  }
-
-  static SqlException invalid(Type type, byte[] text, int from, int to) {
-    SqlState state =
-        switch (type) {
-          case DATE, TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> SqlState.INVALID_DATETIME_FORMAT;
-          default -> SqlState.INVALID_TEXT_REPRESENTATION;
-        };
-    String name = type == Type.TIMESTAMP ? "timestamp" : type.sqlName();
-    return new SqlException(
-        state, "invalid input syntax for type " + name + ": " + quoted(text, from, to));
-  }
-
-  /** The start of some input, for an error message. */
-  static String quoted(byte[] text, int from, int to) {
-    String start = new String(text, from, Math.min(to - from, QUOTED_BYTES), UTF_8);
-    return '"' + start.replace('\0', ' ') + (to - from > QUOTED_BYTES ? "...\"" : "\"");
   }
 }

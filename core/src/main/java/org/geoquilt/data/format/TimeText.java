@@ -61,7 +61,7 @@ final class TimeText {
     String whole = new String(text, from, to - from, UTF_8).strip();
     Matcher fields = TIMESTAMP.matcher(whole.matches("\\d\\d?:.*") ? "2000-01-01 " + whole : whole);
     if (!fields.matches() || fields.group("hour") == null) {
-      throw TextFormat.invalid(Type.TIME, text, from, to);
+      throw InputErrors.invalid(Type.TIME, text, from, to);
     }
     try {
       return time(fields);
@@ -73,7 +73,7 @@ final class TimeText {
   private static SqlException outOfRange(byte[] text, int from, int to) {
     return new SqlException(
         SqlState.DATETIME_OVERFLOW,
-        "date/time field value out of range: " + TextFormat.quoted(text, from, to));
+        "date/time field value out of range: " + InputErrors.quoted(text, from, to));
   }
 
   static String printTime(long micros) {
@@ -118,7 +118,7 @@ final class TimeText {
     }
     Matcher fields = TIMESTAMP.matcher(whole);
     if (!fields.matches()) {
-      throw TextFormat.invalid(type, text, from, to);
+      throw InputErrors.invalid(type, text, from, to);
     }
     long days = date(fields).toEpochDay();
     long time = time(fields);

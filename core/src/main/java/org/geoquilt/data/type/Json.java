@@ -16,7 +16,7 @@ import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.geoquilt.data.format.TextFormat;
+import org.geoquilt.data.format.NumberText;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 
@@ -36,7 +36,7 @@ public final class Json {
   /** The order of the keys in a {@code jsonb}. */
   private static final Comparator<String> SHORTER_FIRST =
       Comparator.<String>comparingInt(key -> key.getBytes(UTF_8).length)
-          .thenComparing(ValueOrder::compareText);
+          .thenComparing(Collation::compare);
 
   /** A member of an object, or with a null key an element of an array. */
   public record Member(String key, String value) {}
@@ -73,8 +73,8 @@ public final class Json {
       return elements.toString();
     }
     if (parser.currentToken().isNumeric()) {
-      String number =
-          TextFormat.print(Type.NUMERIC, TextFormat.parse(Type.NUMERIC, parser.getText()));
+      byte[] digits = parser.getText().getBytes(UTF_8);
+      String number = NumberText.parseNumeric(digits, 0, digits.length).toPlainString();
       // Spelled out, it must still be short enough to be read again.
       parser.streamReadConstraints().validateFPLength(number.length());
       return number;

@@ -23,7 +23,7 @@ final class JsonOrder {
       return byKind;
     }
     return switch (kind) {
-      case "string" -> ValueOrder.compareText(Json.asText(left), Json.asText(right));
+      case "string" -> Collation.compare(Json.asText(left), Json.asText(right));
       case "number" -> new BigDecimal(left).compareTo(new BigDecimal(right));
       case "array", "object" -> compareMembers(Json.members(left), Json.members(right));
       default -> left.compareTo(right);
@@ -34,7 +34,7 @@ final class JsonOrder {
     int order = Integer.compare(left.size(), right.size());
     for (int at = 0; order == 0 && at < left.size(); at++) {
       String key = left.get(at).key();
-      order = key == null ? 0 : ValueOrder.compareText(key, right.get(at).key());
+      order = key == null ? 0 : Collation.compare(key, right.get(at).key());
       order = order != 0 ? order : compareNested(left.get(at).value(), right.get(at).value());
     }
     return order;

@@ -1,15 +1,7 @@
 package org.geoquilt.data.type;
 
-import java.util.Comparator;
 import java.util.List;
-import java.util.StringJoiner;
 import java.util.function.Function;
-import java.util.stream.IntStream;
-import org.geoquilt.data.codec.ByteSink;
-import org.geoquilt.data.codec.ByteSource;
-import org.geoquilt.data.codec.ValueCodec;
-import org.geoquilt.data.format.Ascii;
-import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 
@@ -42,53 +34,5 @@ public record RowValue(List<String> names, List<Type> types, List<?> values) {
           "the record has no column \"%s\" of type %s".formatted(name, type.sqlName()));
     }
     return ((List<?>) lists.get(2)).get(position);
-  }
-
-  /** Bytes that, unlike PostgreSQL's binary format, keep the names. */
-  public static byte[] pack(Object boxed) {
-    ByteSink sink = new ByteSink();
-    ValueCodec.write(boxed, sink);
-    return sink.toBytes();
-  }
-
-  public static Object unpack(byte[] packed) {
-    return ValueCodec.read(new ByteSource(packed));
-  }
-
-  public String print() {
-    StringJoiner out = new StringJoiner(",", "(", ")");
-    for (int i = 0; i < values.size(); i++) {
-      out.add(values.get(i) == null ? "" : quote(TextFormat.print(types.get(i), values.get(i))));
-    }
-    return out.toString();
-  }
-
-  private static String quote(String field) {
-    boolean plain =
-        !field.isEmpty()
-            && field.chars().noneMatch(c -> Ascii.isSpace(c) || "(),\"\\".indexOf(c) >= 0);
-    return plain ? field : '"' + field.replace("\\", "\\\\").replace("\"", "\"\"") + '"';
-  }
-
-  /** Field by field, with NULL last. */
-  int compareWith(RowValue other) {
-    if (!types.equals(other.types)) {
-      throw new SqlException(
-          SqlState.DATATYPE_MISMATCH, "cannot compare records of different types");
-    }
-    int order = 0;
-    for (int i = 0; i < values.size() && order == 0; i++) {
-      Type type = types.get(i);
-      order =
-          Comparator.nullsLast((a, b) -> ValueOrder.compare(type, a, b))
-              .compare(values.get(i), other.values.get(i));
-    }
-    return order;
-  }
-
-  Object key() {
-    return IntStream.range(0, values.size())
-        .mapToObj(i -> values.get(i) == null ? null : ValueOrder.key(types.get(i), values.get(i)))
-        .toList();
   }
 }

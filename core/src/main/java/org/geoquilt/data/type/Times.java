@@ -16,7 +16,7 @@ public final class Times {
   public static final long MICROS_PER_DAY = 24 * MICROS_PER_HOUR;
 
   /** The timestamp from which PostgreSQL counts. */
-  static final long START_OF_2000 = LocalDate.of(2000, 1, 1).toEpochDay() * MICROS_PER_DAY;
+  public static final long START_OF_2000 = LocalDate.of(2000, 1, 1).toEpochDay() * MICROS_PER_DAY;
 
   /** What a month counts for wherever an interval must have one length. */
   public static final int DAYS_PER_MONTH = 30;

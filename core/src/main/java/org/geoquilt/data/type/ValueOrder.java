@@ -6,7 +6,10 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.geoquilt.data.format.BinaryFormat;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 
 /**
  * Order, equality and hashing of values that are not NULL, as in PostgreSQL: NaN equals itself and
@@ -24,10 +27,12 @@ public final class ValueOrder {
       case Long number -> Long.compare(number, (Long) right);
       case Double number -> compareDoubles(number, (Double) right);
       case String json when type == Type.JSONB -> JsonOrder.compare(json, (String) right);
-      case String text -> compareText(significant(type, text), significant(type, (String) right));
+      case String text ->
+          Collation.compare(significant(type, text), significant(type, (String) right));
       case BigDecimal number -> number.compareTo((BigDecimal) right);
       case Interval interval -> interval.spanMicros().compareTo(((Interval) right).spanMicros());
-      case List<?> _ when type == Type.RECORD -> RowValue.of(left).compareWith(RowValue.of(right));
+      case List<?> _ when type == Type.RECORD ->
+          compareRecords(RowValue.of(left), RowValue.of(right));
       case List<?> elements -> compareArrays(type.element(), elements, (List<?>) right);
       default ->
           Arrays.compareUnsigned(BinaryFormat.write(type, left), BinaryFormat.write(type, right));
@@ -52,7 +57,7 @@ public final class ValueOrder {
       case Double number -> canonicalBits(number);
       case BigDecimal number -> number.stripTrailingZeros();
       case Interval interval -> interval.spanMicros();
-      case List<?> _ when type == Type.RECORD -> RowValue.of(value).key();
+      case List<?> _ when type == Type.RECORD -> recordKey(RowValue.of(value));
       case List<?> elements ->
           elements.stream().map(each -> each == null ? null : key(type.element(), each)).toList();
       default -> ByteBuffer.wrap(BinaryFormat.write(type, value));
@@ -72,19 +77,31 @@ public final class ValueOrder {
     return Double.doubleToLongBits(value + 0.0);
   }
 
-  /** By code point, which is the order of UTF-8 bytes but not that of Java's UTF-16. */
-  public static int compareText(String left, String right) {
-    int shared = Math.min(left.length(), right.length());
-    for (int at = 0; at < shared; at++) {
-      if (left.charAt(at) != right.charAt(at)) {
-        return Integer.compare(left.codePointAt(at), right.codePointAt(at));
-      }
-    }
-    return Integer.compare(left.length(), right.length());
-  }
-
   private static int compareArrays(Type element, List<?> left, List<?> right) {
     Comparator<Object> order = Comparator.nullsLast((a, b) -> compare(element, a, b));
     return Arrays.compare(left.toArray(), right.toArray(), order);
+  }
+
+  /** Field by field, with NULL last. */
+  private static int compareRecords(RowValue left, RowValue right) {
+    if (!left.types().equals(right.types())) {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH, "cannot compare records of different types");
+    }
+    int order = 0;
+    for (int i = 0; i < left.values().size() && order == 0; i++) {
+      Type type = left.types().get(i);
+      order =
+          Comparator.nullsLast((a, b) -> compare(type, a, b))
+              .compare(left.values().get(i), right.values().get(i));
+    }
+    return order;
+  }
+
+  private static Object recordKey(RowValue row) {
+    List<?> values = row.values();
+    return IntStream.range(0, values.size())
+        .mapToObj(i -> values.get(i) == null ? null : key(row.types().get(i), values.get(i)))
+        .toList();
   }
 }

@@ -4,8 +4,6 @@ import java.util.Arrays;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.Vector;
-import org.geoquilt.expression.ExpressionCompiler;
-import org.geoquilt.expression.ir.Expr;
 
 /**
  * A compiled expression: a tree of loops over batches. Compiling generates no code and is cheap. An
@@ -17,10 +15,6 @@ public abstract class Evaluator {
   private int[] room = {};
 
   public Evaluator() {}
-
-  public static Evaluator compile(Expr expr) {
-    return ExpressionCompiler.compile(expr);
-  }
 
   /** The value for each row, in any kind of vector. */
   public final Vector evaluate(Batch batch) {

@@ -1,6 +1,7 @@
 package org.geoquilt.expression.eval;
 
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
@@ -21,11 +22,11 @@ public final class Let extends Evaluator {
   /** It reads those columns, and then the value. */
   private final Evaluator body;
 
-  public Let(Expr.Call call) {
-    value = Evaluator.compile(call.arguments().getFirst());
+  public Let(Expr.Call call, Function<Expr, Evaluator> compiler) {
+    value = compiler.apply(call.arguments().getFirst());
     Expr written = call.arguments().getLast();
     columns = written.inputs().stream().boxed().toList();
-    body = Evaluator.compile(bound(written.renumber(columns::indexOf), columns.size()));
+    body = compiler.apply(bound(written.renumber(columns::indexOf), columns.size()));
   }
 
   public static Expr of(Expr value, UnaryOperator<Expr> body) {

@@ -12,6 +12,7 @@ import java.util.SplittableRandom;
 import org.geoquilt.data.format.BinaryFormat;
 import org.geoquilt.data.format.Ewkb;
 import org.geoquilt.data.format.TextFormat;
+import org.geoquilt.data.format.TypeModifierText;
 import org.geoquilt.error.SqlException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -159,14 +160,14 @@ class ValueFormsTest {
 
   @Test
   void modifiersRoundCutOrRefuse() {
-    TypeModifiers money = TypeModifiers.of(Type.NUMERIC, List.of("4", "2"));
+    TypeModifiers money = TypeModifierText.parse(Type.NUMERIC, List.of("4", "2"));
     assertThat(money.coerce(new BigDecimal("-1.005"))).isEqualTo(new BigDecimal("-1.01"));
     assertThatThrownBy(() -> money.coerce(new BigDecimal("99.995")))
         .hasMessageContaining("overflow");
-    TypeModifiers code = TypeModifiers.of(Type.VARCHAR, List.of("2"));
+    TypeModifiers code = TypeModifierText.parse(Type.VARCHAR, List.of("2"));
     assertThat(code.coerce("ab  ")).isEqualTo("ab");
     assertThatThrownBy(() -> code.coerce("abc")).hasMessageContaining("too long");
-    TypeModifiers place = TypeModifiers.of(Type.GEOMETRY, List.of("point", "4326"));
+    TypeModifiers place = TypeModifierText.parse(Type.GEOMETRY, List.of("point", "4326"));
     assertThat(((Geometry) place.coerce(Geometries.point(1, 2, 0))).getSRID()).isEqualTo(4326);
     assertThatThrownBy(() -> place.coerce(Geometries.point(1, 2, 3857)))
         .hasMessageContaining("SRID");

@@ -20,6 +20,7 @@ import org.geoquilt.data.vector.LazyVector;
 import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
+import org.geoquilt.expression.ExpressionCompiler;
 import org.geoquilt.expression.Functions;
 import org.geoquilt.expression.ir.Expr;
 import org.junit.jupiter.api.Test;
@@ -40,7 +41,7 @@ class EvaluatorTest {
   void batchesAgreeWithPlainEvaluationOfEachRow() {
     for (int round = 0; round < 2000; round++) {
       Expr condition = condition(3);
-      Evaluator evaluator = Evaluator.compile(condition);
+      Evaluator evaluator = ExpressionCompiler.compile(condition);
       for (int repeat = 0; repeat < 3; repeat++) {
         Batch batch = randomBatch(random.nextInt(30));
         int[] rows = IntStream.range(0, batch.size()).filter(_ -> random.nextInt(3) > 0).toArray();
@@ -65,7 +66,7 @@ class EvaluatorTest {
             4,
             List.of(Vector.of(BIGINT, 0L, 1L, 0L, 1L), new Stored(RowNumbers.range(0, 4), read)));
     Expr condition = call("and", call("=", A, number(1L)), call(">", B, number(1L)));
-    assertThat(Evaluator.compile(condition).select(batch)).containsExactly(3);
+    assertThat(ExpressionCompiler.compile(condition).select(batch)).containsExactly(3);
     assertThat(read).containsExactly(1, 3);
   }
 
@@ -76,18 +77,18 @@ class EvaluatorTest {
             3, List.of(new LongVector(new long[] {0, 5, 0}, new boolean[] {false, false, true})));
     Expr quotient = call("/", number(10L), A);
     Vector guarded =
-        Evaluator.compile(call("case", call("=", A, number(0L)), number(-1L), quotient))
+        ExpressionCompiler.compile(call("case", call("=", A, number(0L)), number(-1L), quotient))
             .evaluate(batch);
     assertThat(Arrays.asList(guarded.get(0), guarded.get(1), guarded.get(2)))
         .containsExactly(-1L, 2L, null);
-    assertThatThrownBy(() -> Evaluator.compile(quotient).evaluate(batch))
+    assertThatThrownBy(() -> ExpressionCompiler.compile(quotient).evaluate(batch))
         .hasMessage("division by zero");
   }
 
   @Test
   void anUnusedDictionaryEntryRaisesNoError() {
     Vector dictionary = Vector.of(TEXT, "12", "twelve");
-    Evaluator parse = Evaluator.compile(Functions.cast(new Expr.Input(0, TEXT), INTEGER));
+    Evaluator parse = ExpressionCompiler.compile(Functions.cast(new Expr.Input(0, TEXT), INTEGER));
     Batch bad = new Batch(1, List.of(new DictionaryVector(dictionary, new int[] {1})));
     assertThat(
             parse
@@ -102,7 +103,7 @@ class EvaluatorTest {
   @Test
   void numbersGiveTheSameWhetherOrNotTheyLieCloseTogether() {
     Expr remainder = call("coalesce", call("%", A, number(7L)), number(-9L));
-    Evaluator evaluator = Evaluator.compile(Functions.cast(remainder, TEXT));
+    Evaluator evaluator = ExpressionCompiler.compile(Functions.cast(remainder, TEXT));
     for (long first : List.of(0L, 100L, -3000L, 9000L, 1L << 40, Long.MIN_VALUE, 0L)) {
       Object[] numbers = new Object[2000];
       Arrays.setAll(numbers, row -> row % 50 == 0 ? null : first + random.nextInt(1500));
@@ -118,10 +119,12 @@ class EvaluatorTest {
   void overflowIsOfTheResultsOwnType() {
     Batch batch = new Batch(1, List.of(Vector.of(INTEGER, (long) Integer.MAX_VALUE)));
     Expr column = new Expr.Input(0, INTEGER);
-    assertThat(Evaluator.compile(call("+", column, number(1L))).evaluate(batch).get(0))
+    assertThat(ExpressionCompiler.compile(call("+", column, number(1L))).evaluate(batch).get(0))
         .isEqualTo(1L << 31);
     assertThatThrownBy(
-            () -> Evaluator.compile(call("+", column, Functions.number("1"))).evaluate(batch))
+            () ->
+                ExpressionCompiler.compile(call("+", column, Functions.number("1")))
+                    .evaluate(batch))
         .hasMessage("integer out of range");
   }
 

@@ -9,6 +9,7 @@ import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.format.WktWriter;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
+import org.geoquilt.expression.ExpressionCompiler;
 import org.geoquilt.expression.Functions;
 import org.geoquilt.expression.ir.Expr;
 import org.junit.jupiter.api.Test;
@@ -127,7 +128,7 @@ class OddShapesTest {
   }
 
   private static Object value(Expr expr) {
-    return Evaluator.compile(expr).evaluate(new Batch(1, List.of())).get(0);
+    return ExpressionCompiler.compile(expr).evaluate(new Batch(1, List.of())).get(0);
   }
 
   private static String print(Expr expr) {

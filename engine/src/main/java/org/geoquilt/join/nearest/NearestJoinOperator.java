@@ -11,6 +11,7 @@ import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
+import org.geoquilt.expression.ExpressionCompiler;
 import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.KeyRanges;
@@ -62,8 +63,8 @@ public final class NearestJoinOperator implements BatchSource {
     input = task.opener.apply(plan.input());
     link = new SpatialJoinOperator(plan.edge(), task);
     keys = new Projection(plan.keys());
-    distance = Evaluator.compile(plan.keys().getFirst());
-    condition = Evaluator.compile(plan.condition());
+    distance = ExpressionCompiler.compile(plan.keys().getFirst());
+    condition = ExpressionCompiler.compile(plan.condition());
     memory = task.context.memory().reserve("a nearest-neighbour join");
     width = plan.input().types().size();
   }
@@ -209,7 +210,7 @@ public final class NearestJoinOperator implements BatchSource {
     if (isGeodesic()) {
       return HALF_WAY_ROUND;
     }
-    Vector geometry = Evaluator.compile(plan.edge().probe().geometry()).evaluate(batch);
+    Vector geometry = ExpressionCompiler.compile(plan.edge().probe().geometry()).evaluate(batch);
     Box all = extent;
     for (int row = 0; row < batch.size(); row++) {
       all = geometry.isNull(row) ? all : all.union(Box.of((Geometry) geometry.get(row)));

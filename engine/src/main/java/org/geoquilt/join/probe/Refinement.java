@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.Vector;
+import org.geoquilt.expression.ExpressionCompiler;
 import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.geometry.AreaRelation;
 import org.geoquilt.geometry.PointTree.Where;
@@ -69,7 +70,7 @@ public final class Refinement {
 
   /** The positions of the pairs for which the predicate holds. The distance may be null. */
   int[] select(Vector probes, Vector partners, Vector distance) {
-    evaluator = evaluator == null ? Evaluator.compile(predicate.test()) : evaluator;
+    evaluator = evaluator == null ? ExpressionCompiler.compile(predicate.test()) : evaluator;
     List<Vector> columns = new ArrayList<>(List.of(probes, partners));
     if (distance != null) {
       columns.add(distance);

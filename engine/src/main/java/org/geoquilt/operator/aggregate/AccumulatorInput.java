@@ -10,6 +10,7 @@ import org.geoquilt.data.vector.DoubleVector;
 import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
+import org.geoquilt.expression.ExpressionCompiler;
 import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.AggregateCall;
@@ -31,7 +32,9 @@ public final class AccumulatorInput {
   public AccumulatorInput(AggregateCall call) {
     columns = columns(call);
     filter =
-        call.filter() < 0 ? null : Evaluator.compile(new Expr.Input(call.filter(), Type.BOOLEAN));
+        call.filter() < 0
+            ? null
+            : ExpressionCompiler.compile(new Expr.Input(call.filter(), Type.BOOLEAN));
     int strict = CollectedResults.of(call) == null ? call.arguments().size() : 1;
     strictArguments = SEE_NULLS.contains(call.function()) ? 0 : strict;
     flattens = !call.distinct();

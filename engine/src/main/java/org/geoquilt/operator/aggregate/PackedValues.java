@@ -2,8 +2,8 @@ package org.geoquilt.operator.aggregate;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.geoquilt.data.codec.ValueCodec;
 import org.geoquilt.data.format.BinaryFormat;
-import org.geoquilt.data.type.RowValue;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.Vector;
@@ -102,12 +102,12 @@ final class PackedValues {
   }
 
   private static byte[] write(Type type, Object value) {
-    return type == Type.RECORD ? RowValue.pack(value) : BinaryFormat.write(type, value);
+    return type == Type.RECORD ? ValueCodec.pack(value) : BinaryFormat.write(type, value);
   }
 
   private static Object read(Type type, byte[] bytes, int from, int to) {
     return type == Type.RECORD
-        ? RowValue.unpack(Arrays.copyOfRange(bytes, from, to))
+        ? ValueCodec.unpack(Arrays.copyOfRange(bytes, from, to))
         : BinaryFormat.read(type, bytes, from, to);
   }
 }

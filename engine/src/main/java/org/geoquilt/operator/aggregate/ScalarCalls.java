@@ -2,8 +2,8 @@ package org.geoquilt.operator.aggregate;
 
 import java.util.List;
 import org.geoquilt.data.vector.Batch;
+import org.geoquilt.expression.ExpressionCompiler;
 import org.geoquilt.expression.Functions;
-import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.expression.ir.Expr;
 
 /** Applies a scalar function to a group's values, so that no aggregate repeats its rules. */
@@ -12,6 +12,6 @@ final class ScalarCalls {
 
   static Object call(String function, Expr.Constant... arguments) {
     Expr call = Functions.call(function, arguments);
-    return Evaluator.compile(call).evaluate(new Batch(1, List.of())).get(0);
+    return ExpressionCompiler.compile(call).evaluate(new Batch(1, List.of())).get(0);
   }
 }

@@ -6,6 +6,7 @@ import java.util.function.UnaryOperator;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.ConcatenatedSource;
+import org.geoquilt.expression.ExpressionCompiler;
 import org.geoquilt.expression.eval.AdaptiveBatchSize;
 import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.operator.GenerateOperator;
@@ -98,7 +99,7 @@ public final class OperatorFactory {
   }
 
   private BatchSource filter(Filter filter) {
-    Evaluator condition = Evaluator.compile(filter.condition());
+    Evaluator condition = ExpressionCompiler.compile(filter.condition());
     UnaryOperator<Batch> passing =
         batch -> {
           context.checkpoint();

@@ -12,6 +12,7 @@ import org.geoquilt.data.vector.ConcatenatedSource;
 import org.geoquilt.data.vector.DictionaryVector;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
+import org.geoquilt.expression.ExpressionCompiler;
 import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.JoinKind;
@@ -55,7 +56,8 @@ public final class JoinOutput {
     this.residual =
         residual.equals(Expr.TRUE)
             ? null
-            : Evaluator.compile(residual.renumber(column -> Arrays.binarySearch(columns, column)));
+            : ExpressionCompiler.compile(
+                residual.renumber(column -> Arrays.binarySearch(columns, column)));
   }
 
   /**

@@ -9,9 +9,9 @@ import java.util.stream.IntStream;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.data.format.Quoting;
+import org.geoquilt.data.format.TypeModifierText;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
-import org.geoquilt.data.type.TypeModifiers;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.sql.lexer.Lexer;
@@ -158,7 +158,7 @@ public final class TableBuilder implements TableEditor {
 
   @Override
   public void add(Column column) {
-    TypeModifiers.of(column);
+    TypeModifierText.parse(column);
     columns.add(column);
     checkColumns(columns.stream().map(Column::name).toList());
     sources.add(null);
@@ -187,7 +187,7 @@ public final class TableBuilder implements TableEditor {
 
   @Override
   public void retype(String column, Type type, List<String> modifiers, String source) {
-    TypeModifiers.of(type, modifiers);
+    TypeModifierText.parse(type, modifiers);
     if (!retyped.add(column)) {
       throw SqlException.unsupported("retyping a column twice in one statement");
     }

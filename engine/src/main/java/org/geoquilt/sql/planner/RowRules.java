@@ -13,6 +13,7 @@ import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.ExpressionCompiler;
 import org.geoquilt.expression.Functions;
 import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.expression.ir.Expr;
@@ -45,7 +46,7 @@ public final class RowRules {
             violations.add(
                 new Violation(
                     name,
-                    Evaluator.compile(
+                    ExpressionCompiler.compile(
                         Functions.call(
                             "not",
                             QueryPlanner.expression(condition, table.columns(), environment)))));
@@ -99,7 +100,8 @@ public final class RowRules {
   }
 
   private Evaluator value(String column, Expr value) {
-    return Evaluator.compile(Functions.assign(value, table.columns().get(position(column))));
+    return ExpressionCompiler.compile(
+        Functions.assign(value, table.columns().get(position(column))));
   }
 
   /** The rows with the defaults of the columns that they omit. */

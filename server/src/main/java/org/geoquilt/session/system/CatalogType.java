@@ -3,6 +3,7 @@ package org.geoquilt.session.system;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import org.geoquilt.data.format.TypeModifierText;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Dimensions;
 import org.geoquilt.data.type.Type;
@@ -49,7 +50,7 @@ public final class CatalogType {
 
   /** {@code pg_attribute.atttypmod}. */
   public static int modifier(Column column) {
-    return TypeModifiers.of(column).packed();
+    return TypeModifierText.parse(column).packed();
   }
 
   /** The OID of the array of a type, or 0. */
@@ -64,7 +65,7 @@ public final class CatalogType {
   /** What {@code format_type} prints. */
   static String format(Column column) {
     String name = column.type().sqlName();
-    return switch (TypeModifiers.of(column)) {
+    return switch (TypeModifierText.parse(column)) {
       case TypeModifiers.None _ -> name;
       case TypeModifiers.Length length -> name + "(" + length.characters() + ")";
       case TypeModifiers.Padded padded -> name + "(" + padded.length().characters() + ")";
@@ -78,7 +79,7 @@ public final class CatalogType {
 
   /** What a spatial column demands of its values. */
   static TypeModifiers.Shape shape(Column column) {
-    return TypeModifiers.of(column) instanceof TypeModifiers.Shape shape
+    return TypeModifierText.parse(column) instanceof TypeModifiers.Shape shape
         ? shape
         : new TypeModifiers.Shape(null, Dimensions.XY, 0);
   }

@@ -3,6 +3,7 @@ package org.geoquilt.session.system;
 import static org.geoquilt.session.system.SystemView.row;
 
 import java.util.List;
+import org.geoquilt.data.format.TypeModifierText;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.TypeModifiers;
 import org.geoquilt.session.system.PgRelation.Attribute;
@@ -50,7 +51,7 @@ record InformationSchema(SystemCatalog database) {
         attribute.number(),
         column.notNull() ? "NO" : "YES",
         column.type().isSpatial() ? "USER-DEFINED" : type,
-        TypeModifiers.of(column) instanceof TypeModifiers.Length length
+        TypeModifierText.parse(column) instanceof TypeModifiers.Length length
             ? length.characters()
             : null,
         CatalogType.name(column.type()));

@@ -2,6 +2,7 @@ package org.geoquilt.data.format.copy;
 
 import java.util.Arrays;
 import org.geoquilt.data.format.TextFormat;
+import org.geoquilt.data.format.TypeModifierText;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.type.TypeModifiers;
@@ -25,7 +26,7 @@ final class ColumnParser {
   ColumnParser(Column column) {
     this.column = column;
     this.type = column.type();
-    this.modifiers = TypeModifiers.of(column);
+    this.modifiers = TypeModifierText.parse(column);
     this.unboxed = type.storage() != Type.Storage.OBJECT && column.modifiers().isEmpty();
     this.longs =
         unboxed && type.storage() == Type.Storage.LONG ? new long[Batch.TARGET_ROWS] : null;
