@@ -30,7 +30,7 @@ class LayeringTest {
   /** Each package, with its subpackages, may depend only on those before it. */
   private static final List<String> LAYERS =
       Stream.of(
-              "error runtime geometry data crs tiling expression",
+              "error runtime geometry data crs tiling expression export",
               "plan storage catalog operator scan join optimizer sql",
               "security metadata rpc cluster session pgwire console monitoring node",
               "client",

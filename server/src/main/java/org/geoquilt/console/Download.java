@@ -3,10 +3,10 @@ package org.geoquilt.console;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
-import org.geoquilt.data.format.export.GeoJsonOutput;
-import org.geoquilt.data.format.export.RowWriter;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.export.GeoJsonOutput;
+import org.geoquilt.export.RowWriter;
 import org.geoquilt.session.statement.StatementResult;
 
 /** All the rows of one query, as a file. */

@@ -4,9 +4,9 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.regex.Pattern;
-import org.geoquilt.data.format.export.CsvOutput;
-import org.geoquilt.data.format.export.RowWriter;
 import org.geoquilt.data.type.Column;
+import org.geoquilt.export.CsvOutput;
+import org.geoquilt.export.RowWriter;
 
 /**
  * A guard against formula injection: CSV that is safe to open with a double click. A spreadsheet

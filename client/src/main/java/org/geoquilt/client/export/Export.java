@@ -15,9 +15,9 @@ import java.util.List;
 import org.geoquilt.client.AtomicFile;
 import org.geoquilt.client.RowCounter;
 import org.geoquilt.data.format.TextFormat;
-import org.geoquilt.data.format.export.RowWriter;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.export.RowWriter;
 import org.postgresql.jdbc.PgResultSet;
 
 /** One query, and the form of its result. It runs in a transaction that cannot write. */

@@ -10,10 +10,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import org.geoquilt.data.format.export.CsvOutput;
-import org.geoquilt.data.format.export.GeoJsonOutput;
-import org.geoquilt.data.format.export.RowWriter;
 import org.geoquilt.data.type.Column;
+import org.geoquilt.export.CsvOutput;
+import org.geoquilt.export.GeoJsonOutput;
+import org.geoquilt.export.RowWriter;
 
 /** The forms in which a result can be written. */
 public enum ExportFormat {

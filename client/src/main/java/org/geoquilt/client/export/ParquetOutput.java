@@ -11,8 +11,8 @@ import org.apache.parquet.hadoop.metadata.CompressionCodecName;
 import org.apache.parquet.io.DelegatingPositionOutputStream;
 import org.apache.parquet.io.OutputFile;
 import org.apache.parquet.io.PositionOutputStream;
-import org.geoquilt.data.format.export.RowWriter;
 import org.geoquilt.data.type.Column;
+import org.geoquilt.export.RowWriter;
 
 /** Parquet with Snappy, in row groups small enough to hold in memory. */
 final class ParquetOutput implements RowWriter {

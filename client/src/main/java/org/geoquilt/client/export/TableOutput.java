@@ -14,9 +14,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
-import org.geoquilt.data.format.export.RowWriter;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.export.RowWriter;
 
 /** Aligned columns for a person to read. The first rows decide the widths. */
 final class TableOutput implements RowWriter {

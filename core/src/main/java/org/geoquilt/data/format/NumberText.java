@@ -15,7 +15,7 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 
 /** The text forms of integers, floating-point numbers and numerics. */
-public final class NumberText {
+final class NumberText {
   private static final Pattern NOT_FINITE = Pattern.compile("(?i)[+-]?(nan|inf|infinity)");
   private static final int DOUBLE_DIGITS = 15;
   private static final int REAL_DIGITS = 6;
@@ -82,7 +82,7 @@ public final class NumberText {
     return false;
   }
 
-  public static BigDecimal parseNumeric(byte[] text, int from, int to) {
+  static BigDecimal parseNumeric(byte[] text, int from, int to) {
     int at = Ascii.skipSpace(text, from, to);
     String digits = new String(text, at, Ascii.trimEnd(text, at, to) - at, ISO_8859_1);
     if (digits.length() > Numerics.MAX_WHOLE_DIGITS + Numerics.MAX_SCALE) {

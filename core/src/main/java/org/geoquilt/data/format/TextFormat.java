@@ -14,7 +14,6 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Interval;
-import org.geoquilt.data.type.Json;
 import org.geoquilt.data.type.RowValue;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;

@@ -40,7 +40,7 @@ public enum Type {
   BOX2D("box2d", Storage.OBJECT),
   /** A String. */
   JSON("json", Storage.OBJECT),
-  /** A String in the form that {@link Json#normalised} gives. */
+  /** A String in the form that {@code Json.normalised} gives. */
   JSONB("jsonb", Storage.OBJECT),
   /** A String in lower case, with hyphens. */
   UUID("uuid", Storage.OBJECT),

@@ -9,8 +9,8 @@ import static org.geoquilt.data.type.Type.VARCHAR;
 
 import java.util.List;
 import java.util.Map;
+import org.geoquilt.data.order.ValueOrder;
 import org.geoquilt.data.type.Type;
-import org.geoquilt.data.type.ValueOrder;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.DoubleVector;
 import org.geoquilt.data.vector.LongVector;

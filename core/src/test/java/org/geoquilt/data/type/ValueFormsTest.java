@@ -13,6 +13,7 @@ import org.geoquilt.data.format.BinaryFormat;
 import org.geoquilt.data.format.Ewkb;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.format.TypeModifierText;
+import org.geoquilt.data.order.ValueOrder;
 import org.geoquilt.error.SqlException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
-import org.geoquilt.data.type.ValueOrder;
+import org.geoquilt.data.order.ValueOrder;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.DictionaryVector;
 import org.geoquilt.data.vector.LazyVector;

@@ -2,8 +2,8 @@ package org.geoquilt.operator.key;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
+import org.geoquilt.data.order.ValueOrder;
 import org.geoquilt.data.type.Type;
-import org.geoquilt.data.type.ValueOrder;
 import org.geoquilt.data.vector.DoubleVector;
 import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.Vector;

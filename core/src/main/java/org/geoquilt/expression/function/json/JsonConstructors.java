@@ -14,7 +14,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.geoquilt.data.type.Json;
+import org.geoquilt.data.format.Json;
 import org.geoquilt.data.type.RowValue;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.Casts;

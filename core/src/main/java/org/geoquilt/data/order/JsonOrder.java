@@ -1,7 +1,9 @@
-package org.geoquilt.data.type;
+package org.geoquilt.data.order;
 
 import java.math.BigDecimal;
 import java.util.List;
+import org.geoquilt.data.format.Json;
+import org.geoquilt.data.type.Collation;
 
 /** PostgreSQL's order and equality of {@code jsonb}: by kind, then by size, then by content. */
 final class JsonOrder {

@@ -1,4 +1,4 @@
-package org.geoquilt.data.format.export;
+package org.geoquilt.export;
 
 import java.io.IOException;
 import java.util.List;

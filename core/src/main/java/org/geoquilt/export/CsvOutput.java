@@ -1,4 +1,4 @@
-package org.geoquilt.data.format.export;
+package org.geoquilt.export;
 
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;

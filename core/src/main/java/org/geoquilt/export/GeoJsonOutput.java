@@ -1,4 +1,4 @@
-package org.geoquilt.data.format.export;
+package org.geoquilt.export;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;

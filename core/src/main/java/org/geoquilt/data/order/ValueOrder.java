@@ -1,4 +1,4 @@
-package org.geoquilt.data.type;
+package org.geoquilt.data.order;
 
 import com.google.common.base.CharMatcher;
 import java.math.BigDecimal;
@@ -8,6 +8,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.geoquilt.data.format.BinaryFormat;
+import org.geoquilt.data.type.Collation;
+import org.geoquilt.data.type.Interval;
+import org.geoquilt.data.type.RowValue;
+import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 

@@ -1,4 +1,4 @@
-package org.geoquilt.data.type;
+package org.geoquilt.data.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -16,7 +16,7 @@ import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.geoquilt.data.format.NumberText;
+import org.geoquilt.data.type.Collation;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 
