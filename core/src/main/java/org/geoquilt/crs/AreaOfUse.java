@@ -7,7 +7,7 @@ public record AreaOfUse(double west, double south, double east, double north) {
   static final AreaOfUse WORLD = new AreaOfUse(-180, -90, 180, 90);
 
   static AreaOfUse parse(String text) {
-    double[] edges = CrsTables.numbers(text);
+    double[] edges = TableFiles.numbers(text);
     return new AreaOfUse(edges[0], edges[1], edges[2], edges[3]);
   }
 

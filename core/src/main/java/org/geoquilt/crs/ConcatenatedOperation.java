@@ -1,6 +1,5 @@
 package org.geoquilt.crs;
 
-import com.google.common.base.Splitter;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -29,43 +28,6 @@ final class ConcatenatedOperation implements CoordinateOperation {
     return flat.size() == 1
         ? flat.getFirst()
         : new ConcatenatedOperation(flat.toArray(CoordinateOperation[]::new));
-  }
-
-  /** From PROJ strings with the word "step" between them. */
-  static CoordinateOperation parse(String text) {
-    return of(
-        Splitter.on(" step ")
-            .omitEmptyStrings()
-            .splitToStream(text)
-            .map(ConcatenatedOperation::parseStep)
-            .toArray(CoordinateOperation[]::new));
-  }
-
-  private static CoordinateOperation parseStep(String text) {
-    ProjParameters parameters = new ProjParameters(text);
-    CoordinateOperation step =
-        switch (parameters.text("proj", "")) {
-          case "unitconvert" ->
-              AxisChange.scale(parameters.unit("xy_in") / parameters.unit("xy_out"));
-          case "axisswap" -> AxisChange.order(parameters);
-          case "longlat" -> {
-            Ellipsoid.of(parameters);
-            yield GeographicOffset.rotation(-parameters.meridian());
-          }
-          case "geogoffset" -> GeographicOffset.of(parameters);
-          case "cart" -> new Geocentric(Ellipsoid.of(parameters));
-          case "helmert", "molobadekas" -> Helmert.of(parameters);
-          case "hgridshift" -> GridShift.named(parameters.text("grids", ""));
-          // A shift sets heights aside. Transformation does that for all of them at once.
-          case "push", "pop" -> parameters.has("v_3") ? IDENTITY : null;
-          default -> of(MapProjection.of(parameters), AxisChange.directions(parameters));
-        };
-    if (step == null) {
-      throw parameters.refusal("proj");
-    }
-    boolean inverted = parameters.has("inv");
-    parameters.refuseUnread();
-    return inverted ? step.inverted() : step;
   }
 
   @Override

@@ -1,20 +1,13 @@
 package org.geoquilt.crs;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toMap;
 
-import com.google.common.base.Splitter;
 import com.google.common.base.Suppliers;
-import java.io.BufferedReader;
-import java.io.IOException;
-import java.io.InputStreamReader;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
-import java.util.zip.GZIPInputStream;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 
@@ -23,7 +16,6 @@ public final class CrsTables {
   /** A row of {@code spatial_ref_sys}. */
   public record Listing(int srid, String authority, String wellKnownText, String projText) {}
 
-  private static final Splitter TABS = Splitter.on('\t');
   private static final Pattern UNSHIFTED =
       Pattern.compile("datum=(WGS84|NAD83)|nadgrids=@null|towgs84=0(,0)+ ");
 
@@ -31,16 +23,17 @@ public final class CrsTables {
   private static final Supplier<Map<Integer, String>> SYSTEMS =
       Suppliers.memoize(
           () ->
-              lines("systems").stream()
+              TableFiles.lines("systems").stream()
                   .collect(toMap(line -> Integer.valueOf(key(line)), line -> line)));
 
   private static final Supplier<Map<String, List<String>>> SHIFTS =
-      Suppliers.memoize(() -> lines("shifts").stream().collect(groupingBy(CrsTables::key)));
+      Suppliers.memoize(
+          () -> TableFiles.lines("shifts").stream().collect(groupingBy(CrsTables::key)));
 
   private CrsTables() {}
 
   public static List<Listing> listings() {
-    return read("wkt").stream()
+    return TableFiles.read("wkt").stream()
         .map(
             text -> {
               int srid = Integer.parseInt(text.getFirst());
@@ -80,13 +73,13 @@ public final class CrsTables {
         Integer.parseInt(row.get(4)),
         Math.toRadians(Double.parseDouble(row.get(5))),
         AreaOfUse.parse(row.get(6)),
-        ConcatenatedOperation.parse(row.get(7)));
+        PipelineParser.parse(row.get(7)));
   }
 
   /** In the order of preference among those that cover equally much. */
   static List<DatumShift> shifts(int from, int to) {
     return SHIFTS.get().getOrDefault(from + " " + to, List.of()).stream()
-        .map(TABS::splitToList)
+        .map(TableFiles.TABS::splitToList)
         .map(
             row ->
                 new DatumShift(
@@ -103,30 +96,10 @@ public final class CrsTables {
       throw new SqlException(
           SqlState.INVALID_PARAMETER_VALUE, "Cannot find SRID (" + srid + ") in spatial_ref_sys");
     }
-    return TABS.splitToList(line);
-  }
-
-  static double[] numbers(String text) {
-    return Splitter.on(' ').splitToStream(text).mapToDouble(Double::parseDouble).toArray();
-  }
-
-  static List<List<String>> read(String table) {
-    return lines(table).stream().map(TABS::splitToList).toList();
+    return TableFiles.TABS.splitToList(line);
   }
 
   private static String key(String line) {
     return line.substring(0, line.indexOf('\t'));
-  }
-
-  private static List<String> lines(String table) {
-    try (BufferedReader reader =
-        new BufferedReader(
-            new InputStreamReader(
-                new GZIPInputStream(CrsTables.class.getResourceAsStream(table + ".tsv.gz")),
-                UTF_8))) {
-      return reader.lines().toList();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

@@ -11,7 +11,7 @@ import static org.geoquilt.crs.CoordinateOperation.set;
 record Geocentric(Ellipsoid ellipsoid) implements CoordinateOperation {
   @Override
   public void forward(double[] point) {
-    if (!MapProjection.isOnGlobe(point)) {
+    if (!Angles.isOnGlobe(point)) {
       fail(point);
       return;
     }

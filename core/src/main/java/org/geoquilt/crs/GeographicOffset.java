@@ -4,11 +4,11 @@ import static org.geoquilt.crs.CoordinateOperation.set;
 
 /** Adds constants to longitude and latitude, as a change of the prime meridian does. */
 record GeographicOffset(double east, double north) implements CoordinateOperation {
-  static final double ARC_SECOND = Math.toRadians(1 / 3600.0);
 
   static CoordinateOperation of(ProjParameters parameters) {
     return new GeographicOffset(
-        parameters.number("dlon", 0) * ARC_SECOND, parameters.number("dlat", 0) * ARC_SECOND);
+        parameters.number("dlon", 0) * Angles.ARC_SECOND,
+        parameters.number("dlat", 0) * Angles.ARC_SECOND);
   }
 
   static CoordinateOperation rotation(double east) {
@@ -17,11 +17,11 @@ record GeographicOffset(double east, double north) implements CoordinateOperatio
 
   @Override
   public void forward(double[] point) {
-    set(point, MapProjection.wrap(point[0] + east), point[1] + north);
+    set(point, Angles.wrap(point[0] + east), point[1] + north);
   }
 
   @Override
   public void inverse(double[] point) {
-    set(point, MapProjection.wrap(point[0] - east), point[1] - north);
+    set(point, Angles.wrap(point[0] - east), point[1] - north);
   }
 }

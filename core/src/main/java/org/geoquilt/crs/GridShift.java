@@ -1,8 +1,8 @@
 package org.geoquilt.crs;
 
+import static org.geoquilt.crs.Angles.ARC_SECOND;
 import static org.geoquilt.crs.CoordinateOperation.fail;
 import static org.geoquilt.crs.CoordinateOperation.set;
-import static org.geoquilt.crs.GeographicOffset.ARC_SECOND;
 
 import java.util.Arrays;
 import java.util.List;
@@ -24,7 +24,7 @@ final class GridShift implements CoordinateOperation {
   private final int[][] eastward, northward;
 
   private GridShift(List<List<String>> table) {
-    double[] lattice = CrsTables.numbers(table.getFirst().getFirst());
+    double[] lattice = TableFiles.numbers(table.getFirst().getFirst());
     west = lattice[0] * ARC_SECOND;
     south = lattice[1] * ARC_SECOND;
     cellWidth = lattice[2] * ARC_SECOND;
@@ -36,11 +36,11 @@ final class GridShift implements CoordinateOperation {
   /** Only the table of shifts names a grid; a client cannot. */
   static GridShift named(String file) {
     return LOADED.computeIfAbsent(
-        file.replace(".tif", ""), name -> new GridShift(CrsTables.read(name)));
+        file.replace(".tif", ""), name -> new GridShift(TableFiles.read(name)));
   }
 
   private static int[] sums(String differences) {
-    int[] sums = Arrays.stream(CrsTables.numbers(differences)).mapToInt(d -> (int) d).toArray();
+    int[] sums = Arrays.stream(TableFiles.numbers(differences)).mapToInt(d -> (int) d).toArray();
     for (int i = 1; i < sums.length; i++) {
       sums[i] += sums[i - 1];
     }
@@ -64,7 +64,7 @@ final class GridShift implements CoordinateOperation {
   }
 
   private double column(double[] point) {
-    return (MapProjection.wrap(point[0] - west - Math.PI / 2) + Math.PI / 2) / cellWidth;
+    return (Angles.wrap(point[0] - west - Math.PI / 2) + Math.PI / 2) / cellWidth;
   }
 
   private double row(double[] point) {
@@ -89,7 +89,7 @@ final class GridShift implements CoordinateOperation {
     double row = row(point);
     set(
         point,
-        MapProjection.wrap(longitude + sign * UNIT * interpolate(eastward, column, row)),
+        Angles.wrap(longitude + sign * UNIT * interpolate(eastward, column, row)),
         latitude + sign * UNIT * interpolate(northward, column, row));
   }
 

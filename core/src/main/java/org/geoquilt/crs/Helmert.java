@@ -1,6 +1,6 @@
 package org.geoquilt.crs;
 
-import static org.geoquilt.crs.GeographicOffset.ARC_SECOND;
+import static org.geoquilt.crs.Angles.ARC_SECOND;
 
 import java.util.Arrays;
 

@@ -20,10 +20,6 @@ record MapProjection(
     double easting,
     double northing)
     implements CoordinateOperation {
-  private static final double ROUNDING = 1e-12;
-
-  /** PROJ takes a longitude beyond so many radians for a mistake. */
-  private static final double MAX_LONGITUDE = 10;
 
   static CoordinateOperation of(ProjParameters parameters) {
     Ellipsoid ellipsoid = Ellipsoid.of(parameters);
@@ -85,25 +81,16 @@ record MapProjection(
     return definition.hashCode();
   }
 
-  /** The same longitude between -π and π. Either end stays what it is. */
-  static double wrap(double longitude) {
-    return Math.abs(longitude) < PI + ROUNDING
-        ? longitude
-        : longitude - 2 * PI * Math.floor((longitude + PI) / (2 * PI));
-  }
-
-  /** Whether a point is a longitude and a latitude. */
-  static boolean isOnGlobe(double[] point) {
-    return Math.abs(point[0]) <= MAX_LONGITUDE && Math.abs(point[1]) <= PI / 2 + ROUNDING;
-  }
-
   @Override
   public void forward(double[] point) {
-    if (!isOnGlobe(point)) {
+    if (!Angles.isOnGlobe(point)) {
       fail(point);
       return;
     }
-    set(point, wrap(wrap(point[0]) - meridian), Math.clamp(point[1], -PI / 2, PI / 2));
+    set(
+        point,
+        Angles.wrap(Angles.wrap(point[0]) - meridian),
+        Math.clamp(point[1], -PI / 2, PI / 2));
     method.forward(point);
     set(point, point[0] * radius + easting, point[1] * radius + northing);
   }
@@ -112,6 +99,6 @@ record MapProjection(
   public void inverse(double[] point) {
     set(point, (point[0] - easting) / radius, (point[1] - northing) / radius);
     method.inverse(point);
-    point[0] = wrap(point[0] + meridian);
+    point[0] = Angles.wrap(point[0] + meridian);
   }
 }

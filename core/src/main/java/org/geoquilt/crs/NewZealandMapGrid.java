@@ -1,7 +1,7 @@
 package org.geoquilt.crs;
 
+import static org.geoquilt.crs.Angles.ARC_SECOND;
 import static org.geoquilt.crs.CoordinateOperation.set;
-import static org.geoquilt.crs.GeographicOffset.ARC_SECOND;
 
 /** The New Zealand Map Grid: a complex polynomial, with the coefficients that LINZ publishes. */
 final class NewZealandMapGrid implements CoordinateOperation {

@@ -3,6 +3,8 @@ package org.geoquilt.crs;
 import static org.geoquilt.crs.CoordinateOperation.fail;
 import static org.geoquilt.crs.CoordinateOperation.set;
 
+import java.util.function.DoubleUnaryOperator;
+
 /** Inverts a projection by Newton's method, with finite differences for its derivatives. */
 final class NewtonInverse {
   private static final int MAX_ROUNDS = 30;
@@ -11,6 +13,8 @@ final class NewtonInverse {
 
   /** Far from their central meridian, the projections that need this fold over. */
   private static final double MAX_GUESS = 0.8;
+
+  private static final int MAX_SCALAR_ROUNDS = 100;
 
   private NewtonInverse() {}
 
@@ -48,5 +52,18 @@ final class NewtonInverse {
       CoordinateOperation projection, double[] point, double longitude, double latitude) {
     set(point, longitude, latitude);
     projection.forward(point);
+  }
+
+  /** Where a function has a value, by Newton's method. */
+  static double root(
+      DoubleUnaryOperator function, DoubleUnaryOperator derivative, double value, double guess) {
+    for (int round = 0; round < MAX_SCALAR_ROUNDS; round++) {
+      double correction = (function.applyAsDouble(guess) - value) / derivative.applyAsDouble(guess);
+      guess -= correction;
+      if (!(Math.abs(correction) > 1e-9)) {
+        break;
+      }
+    }
+    return guess;
   }
 }

@@ -52,7 +52,7 @@ final class ObliqueMercator implements CoordinateOperation {
   @Override
   public void forward(double[] point) {
     double isometric = exponent * ellipsoid.isometric(point[1]) + offset;
-    double longitude = exponent * MapProjection.wrap(point[0] - node);
+    double longitude = exponent * Angles.wrap(point[0] - node);
     double north = sinh(isometric);
     double east = sin(longitude);
     double across =

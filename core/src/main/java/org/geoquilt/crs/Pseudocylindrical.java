@@ -29,7 +29,6 @@ record Pseudocylindrical(
     implements CoordinateOperation {
   private static final DoubleUnaryOperator SAME = DoubleUnaryOperator.identity();
   private static final double ROOT_2 = sqrt(2);
-  private static final int MAX_ROUNDS = 100;
   private static final double[] AUTHALIC_RADIUS = {1, -1 / 6.0, -17 / 360.0, -67 / 3024.0};
 
   /** Y over the parameter, and Y's derivative, as polynomials in the parameter's square. */
@@ -141,7 +140,8 @@ record Pseudocylindrical(
       DoubleUnaryOperator fromHeight) {
     double whole = area.applyAsDouble(PI / 2);
     return new Pseudocylindrical(
-        at -> Math.abs(at) == PI / 2 ? at : solve(area, growth, whole * sin(at), at / 2),
+        at ->
+            Math.abs(at) == PI / 2 ? at : NewtonInverse.root(area, growth, whole * sin(at), at / 2),
         t -> arcsine(area.applyAsDouble(t) / whole),
         width,
         height,
@@ -160,20 +160,7 @@ record Pseudocylindrical(
         t -> ellipsoid.fromAuthalicSine(sin(t) / m),
         t -> radius * radius * cos(t) / (m * slope.applyAsDouble(t)),
         height,
-        y -> Math.abs(y) > pole + 1e-12 ? Double.NaN : solve(height, slope, y, y));
-  }
-
-  /** Where a function has a value, by Newton's method. */
-  static double solve(
-      DoubleUnaryOperator function, DoubleUnaryOperator derivative, double value, double guess) {
-    for (int round = 0; round < MAX_ROUNDS; round++) {
-      double correction = (function.applyAsDouble(guess) - value) / derivative.applyAsDouble(guess);
-      guess -= correction;
-      if (!(Math.abs(correction) > 1e-9)) {
-        break;
-      }
-    }
-    return guess;
+        y -> Math.abs(y) > pole + 1e-12 ? Double.NaN : NewtonInverse.root(height, slope, y, y));
   }
 
   @Override

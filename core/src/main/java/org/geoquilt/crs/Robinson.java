@@ -84,7 +84,7 @@ final class Robinson {
     }
     float[] c = HEIGHTS[row];
     return SPACING * row
-        + Pseudocylindrical.solve(
+        + NewtonInverse.root(
             t -> cubic(c, t), t -> c[1] + t * (2 * c[2] + 3 * t * c[3]), height, 0);
   }
 }

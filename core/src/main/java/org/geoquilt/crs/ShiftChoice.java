@@ -150,7 +150,7 @@ final class ShiftChoice {
         source.conversion.inverted(),
         shift.isNone()
             ? GeographicOffset.rotation(source.meridian - target.meridian)
-            : ConcatenatedOperation.parse(shift.pipeline()),
+            : PipelineParser.parse(shift.pipeline()),
         target.conversion);
   }
 

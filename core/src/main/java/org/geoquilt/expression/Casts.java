@@ -33,6 +33,7 @@ import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.EnumSet;
 import java.util.List;
+import org.geoquilt.crs.CrsTables;
 import org.geoquilt.data.format.BinaryFormat;
 import org.geoquilt.data.format.Ewkb;
 import org.geoquilt.data.format.Json;
@@ -44,16 +45,14 @@ import org.geoquilt.data.type.Numerics;
 import org.geoquilt.data.type.Times;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.function.Arguments;
-import org.geoquilt.expression.function.math.ArithmeticOperators;
 import org.geoquilt.expression.function.spatial.GeoJson;
-import org.geoquilt.expression.function.spatial.GeometryConstructors;
 import org.geoquilt.geometry.Box;
 import org.locationtech.jts.geom.Geometry;
 
 /** Which types convert to which, when, and how. */
 public final class Casts {
   /** Where a conversion may happen. Each allows all that those before it do. */
-  enum Context {
+  public enum Context {
     IMPLICIT,
     ASSIGNMENT,
     EXPLICIT
@@ -67,7 +66,7 @@ public final class Casts {
 
   private Casts() {}
 
-  static boolean allows(Type from, Type to, Context context) {
+  public static boolean allows(Type from, Type to, Context context) {
     Context needed = from == to || from == UNKNOWN ? Context.IMPLICIT : needed(from, to);
     return needed != null && needed.compareTo(context) <= 0;
   }
@@ -146,7 +145,7 @@ public final class Casts {
       case BigDecimal number -> fromNumeric(number, to);
       case Geometry shape -> fromShape(shape, to);
       case Interval span -> Math.floorMod(span.micros(), Times.MICROS_PER_DAY);
-      case Box box -> GeometryConstructors.ofBox(box, 0);
+      case Box box -> Geometries.ofBox(box, 0);
       case byte[] bytes -> BinaryFormat.read(to, bytes, 0, bytes.length);
       case List<?> elements ->
           elements.stream()
@@ -172,7 +171,7 @@ public final class Casts {
 
   private static Object fromDouble(double value, Type from, Type to) {
     if (to == REAL) {
-      return ArithmeticOperators.checked((float) value, Double.isInfinite(value), value == 0);
+      return Numerics.checked((float) value, Double.isInfinite(value), value == 0);
     }
     if (to == NUMERIC) {
       if (!Double.isFinite(value)) {
@@ -191,7 +190,7 @@ public final class Casts {
   private static Object fromNumeric(BigDecimal value, Type to) {
     if (!to.isInteger()) {
       double nearest = to == REAL ? value.floatValue() : value.doubleValue();
-      return ArithmeticOperators.checked(nearest, false, value.signum() == 0);
+      return Numerics.checked(nearest, false, value.signum() == 0);
     }
     BigInteger rounded = value.setScale(0, RoundingMode.HALF_UP).toBigInteger();
     if (rounded.bitLength() >= Long.SIZE) {
@@ -204,7 +203,8 @@ public final class Casts {
     return switch (to) {
       case GEOGRAPHY -> Geometries.toGeography(shape);
       case BOX2D -> shape.isEmpty() ? null : Box.of(shape);
-      case JSON -> GeoJson.write(shape, WktWriter.DEFAULT_DECIMALS, GeoJson.SHORT_CRS);
+      case JSON ->
+          GeoJson.write(shape, WktWriter.DEFAULT_DECIMALS, GeoJson.SHORT_CRS, CrsTables::authority);
       case JSONB -> Json.normalised((String) fromShape(shape, JSON));
       default -> Ewkb.write(shape);
     };

@@ -22,9 +22,9 @@ import org.geoquilt.expression.eval.Let;
 import org.geoquilt.expression.eval.NullCheck;
 import org.geoquilt.expression.eval.PacedCondition;
 import org.geoquilt.expression.eval.RangeCheck;
+import org.geoquilt.expression.eval.Try;
 import org.geoquilt.expression.function.Arguments;
 import org.geoquilt.expression.function.BoxedCall;
-import org.geoquilt.expression.function.FunctionRegistry;
 import org.geoquilt.expression.ir.Expr;
 
 /** Turns an expression into a tree of evaluators. */
@@ -53,7 +53,10 @@ public final class ExpressionCompiler {
       case Expr.Call call when isRelabelling(call) -> any(call.arguments().getFirst());
       case Expr.Call call -> {
         BitSet inputs = call.inputs();
-        if (!perEntry || inputs.cardinality() != 1 || isQuick(call) || Functions.isVolatile(call)) {
+        if (!perEntry
+            || inputs.cardinality() != 1
+            || isQuick(call)
+            || BuiltinFunctions.REGISTRY.isVolatile(call)) {
           yield call(call);
         }
         Evaluator ofEntry = new ExpressionCompiler(false).any(call.renumber(_ -> 0));
@@ -85,13 +88,12 @@ public final class ExpressionCompiler {
       case "cast" ->
           BoxedCall.strict(
               call, arguments, row -> Casts.convert(row.get(0), row.types().getFirst(), type));
-      case DeferredErrors.VALUE, DeferredErrors.ERROR ->
-          new DeferredErrors(call, arguments.getFirst());
+      case Try.VALUE, Try.ERROR -> new Try(call, arguments.getFirst());
       case "record" -> record(call, arguments);
       case "fit" -> fit(call, arguments);
       default ->
-          FunctionRegistry.STANDARD
-              .resolve(call.function(), Functions.typesOf(call.arguments()))
+          BuiltinFunctions.REGISTRY
+              .resolve(call.function(), call.argumentTypes())
               .implementation()
               .compile(call, arguments);
     };
@@ -106,7 +108,7 @@ public final class ExpressionCompiler {
 
   private static Evaluator record(Expr.Call call, List<Evaluator> arguments) {
     List<?> names = (List<?>) ((Expr.Constant) call.arguments().getFirst()).value();
-    List<Type> types = Functions.typesOf(call.arguments()).subList(1, arguments.size());
+    List<Type> types = call.argumentTypes().subList(1, arguments.size());
     Function<List<?>, Object> boxing =
         RowValue.boxing(names.stream().map(String.class::cast).toList(), types);
     return BoxedCall.total(

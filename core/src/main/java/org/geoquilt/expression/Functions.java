@@ -23,7 +23,6 @@ import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.eval.Let;
-import org.geoquilt.expression.function.FunctionRegistry;
 import org.geoquilt.expression.function.Overload;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.runtime.Checkpoint;
@@ -64,7 +63,7 @@ public final class Functions {
     if (SpecialForms.has(name)) {
       return SpecialForms.build(name, arguments);
     }
-    Overload overload = FunctionRegistry.STANDARD.resolve(name, typesOf(arguments));
+    Overload overload = BuiltinFunctions.REGISTRY.resolve(name, typesOf(arguments));
     List<Expr> coerced = new ArrayList<>();
     for (int i = 0; i < arguments.size(); i++) {
       coerced.add(coerce(arguments.get(i), overload.parameters().get(i)));
@@ -81,11 +80,6 @@ public final class Functions {
     call("=", Expr.TRUE, Expr.TRUE);
   }
 
-  /** The name of the function that gives all the values of a set-returning one, as an array. */
-  public static String allOf(String setFunction) {
-    return setFunction + "[]";
-  }
-
   /** A row as a value. */
   public static Expr record(List<String> names, List<Expr> fields) {
     List<Expr> arguments = new ArrayList<>(fields);
@@ -94,14 +88,12 @@ public final class Functions {
   }
 
   public static boolean exists(String name) {
-    return SpecialForms.has(name) || FunctionRegistry.STANDARD.has(name);
+    return SpecialForms.has(name) || BuiltinFunctions.REGISTRY.has(name);
   }
 
   /** Whether the same row may give another value next time. */
   public static boolean isVolatile(Expr expr) {
-    return expr instanceof Expr.Call call
-        && (FunctionRegistry.STANDARD.isVolatile(call.function())
-            || call.arguments().stream().anyMatch(Functions::isVolatile));
+    return BuiltinFunctions.REGISTRY.isVolatile(expr);
   }
 
   /** An expression that mentions an operand any number of times, but evaluates it as if once. */
@@ -199,7 +191,7 @@ public final class Functions {
    */
   public static Type comparedAs(Type left, Type right) {
     return commonType(
-        "=", FunctionRegistry.STANDARD.resolve("=", List.of(left, right)).parameters());
+        "=", BuiltinFunctions.REGISTRY.resolve("=", List.of(left, right)).parameters());
   }
 
   private static Optional<Expr> convert(Expr expr, Type type, Casts.Context context) {
@@ -238,7 +230,7 @@ public final class Functions {
     }
   }
 
-  public static List<Type> typesOf(List<Expr> expressions) {
+  static List<Type> typesOf(List<Expr> expressions) {
     return expressions.stream().map(Expr::type).toList();
   }
 

@@ -13,7 +13,6 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.geoquilt.data.type.Type;
-import org.geoquilt.expression.function.FunctionRegistry;
 import org.geoquilt.expression.ir.Expr;
 
 /** The typing of constructs that are no ordinary functions: they are lazy, or take any type. */
@@ -112,7 +111,7 @@ final class SpecialForms {
   /** A time or a char(n) is compared as it is, and so keeps its type. */
   private static Expr nullIf(List<Expr> operands) {
     Type compared =
-        FunctionRegistry.STANDARD.resolve("=", Functions.typesOf(operands)).parameters().getFirst();
+        BuiltinFunctions.REGISTRY.resolve("=", Functions.typesOf(operands)).parameters().getFirst();
     Type given = operands.getFirst().type();
     Type type = Casts.TIMES.contains(given) || given == Type.BPCHAR ? given : compared;
     Expr nothing = new Expr.Constant(null, type);

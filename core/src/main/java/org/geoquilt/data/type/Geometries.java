@@ -219,4 +219,51 @@ public final class Geometries {
   private static SqlException invalid(String message) {
     return new SqlException(SqlState.INVALID_PARAMETER_VALUE, message);
   }
+
+  /** The simplest shape that fills a box: a point, a line along an axis, or a rectangle. */
+  public static Geometry ofBox(Box box, int srid) {
+    boolean narrow = box.minX() == box.maxX();
+    boolean flat = box.minY() == box.maxY();
+    if (narrow && flat) {
+      return point(box.minX(), box.minY(), srid);
+    }
+    return narrow || flat
+        ? line(
+            factory(srid), Dimensions.XY.vertices(box.minX(), box.minY(), box.maxX(), box.maxY()))
+        : rectangle(box, srid);
+  }
+
+  public static Polygon rectangle(Box box, long srid) {
+    double west = box.minX();
+    double east = box.maxX();
+    CoordinateSequence ring =
+        Dimensions.XY.vertices(
+            west,
+            box.minY(),
+            west,
+            box.maxY(),
+            east,
+            box.maxY(),
+            east,
+            box.minY(),
+            west,
+            box.minY());
+    return polygon(factory(srid), List.of(ring));
+  }
+
+  public static CoordinateSequence vertices(List<Coordinate> coordinates, Dimensions dimensions) {
+    double[] ordinates = new double[coordinates.size() * dimensions.count()];
+    int next = 0;
+    for (Coordinate at : coordinates) {
+      ordinates[next++] = at.x;
+      ordinates[next++] = at.y;
+      if (dimensions.hasZ()) {
+        ordinates[next++] = Double.isNaN(at.getZ()) ? 0 : at.getZ();
+      }
+      if (dimensions.hasM()) {
+        ordinates[next++] = Double.isNaN(at.getM()) ? 0 : at.getM();
+      }
+    }
+    return dimensions.vertices(ordinates);
+  }
 }

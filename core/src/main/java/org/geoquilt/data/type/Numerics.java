@@ -90,4 +90,14 @@ public final class Numerics {
   public static SqlException overflow() {
     return new SqlException(SqlState.NUMERIC_OUT_OF_RANGE, "value overflows numeric format");
   }
+
+  /** The result, unless it is infinite or zero only because it left the range of its type. */
+  public static double checked(double result, boolean mayBeInfinite, boolean mayBeZero) {
+    if ((Double.isInfinite(result) && !mayBeInfinite) || (result == 0 && !mayBeZero)) {
+      throw new SqlException(
+          SqlState.NUMERIC_OUT_OF_RANGE,
+          "value out of range: " + (result == 0 ? "underflow" : "overflow"));
+    }
+    return result;
+  }
 }

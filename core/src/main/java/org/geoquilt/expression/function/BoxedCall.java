@@ -10,7 +10,6 @@ import org.geoquilt.data.vector.HeapSize;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.expression.Functions;
 import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.expression.function.spatial.GeometryErrors;
 import org.geoquilt.expression.ir.Expr;
@@ -39,7 +38,7 @@ public final class BoxedCall extends Evaluator {
     this.arguments = arguments.toArray(Evaluator[]::new);
     this.body = body;
     this.strict = strict;
-    this.row = new Arguments(Functions.typesOf(call.arguments()), new Object[arguments.size()]);
+    this.row = new Arguments(call.argumentTypes(), new Object[arguments.size()]);
     this.stepMask = row.types().stream().anyMatch(Type::isSpatial) ? 0 : 15;
   }
 

@@ -23,7 +23,7 @@ import org.geoquilt.expression.eval.RangeCheck;
 import org.geoquilt.expression.ir.Expr;
 
 /** The six comparison operators. */
-final class ComparisonOperators extends Evaluator {
+public final class ComparisonOperators extends Evaluator {
   /** Each operator is the set of outcomes that make it true. */
   private static final int LESS = 1;
 
@@ -56,7 +56,7 @@ final class ComparisonOperators extends Evaluator {
     this.right = right;
   }
 
-  static void defineIn(FunctionRegistry library) {
+  public static void defineIn(FunctionRegistry library) {
     library.define("is_single_row", BIGINT).returns(BOOLEAN, a -> requireSingleRow(a.integer(0)));
     String symbols = String.join(" ", OPERATORS.keySet());
     for (Type left : Type.values()) {

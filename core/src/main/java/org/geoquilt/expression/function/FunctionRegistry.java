@@ -13,71 +13,15 @@ import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
-import org.geoquilt.expression.DeferredErrors;
-import org.geoquilt.expression.Functions;
 import org.geoquilt.expression.OverloadResolver;
-import org.geoquilt.expression.function.array.ArrayFunctions;
-import org.geoquilt.expression.function.json.JsonConstructors;
-import org.geoquilt.expression.function.json.JsonOperators;
-import org.geoquilt.expression.function.math.ArithmeticOperators;
-import org.geoquilt.expression.function.math.MathFunctions;
-import org.geoquilt.expression.function.math.NumericFunctions;
-import org.geoquilt.expression.function.spatial.Dbscan;
-import org.geoquilt.expression.function.spatial.DumpFunctions;
-import org.geoquilt.expression.function.spatial.GeometryAccessors;
-import org.geoquilt.expression.function.spatial.GeometryConstructors;
-import org.geoquilt.expression.function.spatial.GeometryEditors;
-import org.geoquilt.expression.function.spatial.GeometryFormats;
-import org.geoquilt.expression.function.spatial.GeometryMeasures;
-import org.geoquilt.expression.function.spatial.GeometryProcessing;
-import org.geoquilt.expression.function.spatial.GridFunctions;
-import org.geoquilt.expression.function.spatial.HullFunctions;
-import org.geoquilt.expression.function.spatial.Linework;
-import org.geoquilt.expression.function.spatial.SpatialPredicates;
-import org.geoquilt.expression.function.text.ByteFunctions;
-import org.geoquilt.expression.function.text.FormatFunctions;
-import org.geoquilt.expression.function.text.PatternFunctions;
-import org.geoquilt.expression.function.text.TextFunctions;
-import org.geoquilt.expression.function.time.TimeFunctions;
+import org.geoquilt.expression.ir.Expr;
 
 /** The functions and operators, by name and parameter types. Unchanged once it is built. */
 public final class FunctionRegistry {
-  public static final FunctionRegistry STANDARD = standard();
 
   private final Map<String, Map<List<Type>, Overload>> overloads = new HashMap<>();
   private final Map<String, Overload> variadic = new HashMap<>();
   private final Set<String> volatileNames = new HashSet<>();
-
-  private static FunctionRegistry standard() {
-    FunctionRegistry library = new FunctionRegistry();
-    ComparisonOperators.defineIn(library);
-    DeferredErrors.defineIn(library);
-    ArithmeticOperators.defineIn(library);
-    MathFunctions.defineIn(library);
-    NumericFunctions.defineIn(library);
-    TextFunctions.defineIn(library);
-    FormatFunctions.defineIn(library);
-    ByteFunctions.defineIn(library);
-    PatternFunctions.defineIn(library);
-    TimeFunctions.defineIn(library);
-    ArrayFunctions.defineIn(library);
-    JsonConstructors.defineIn(library);
-    JsonOperators.defineIn(library);
-    RecordFields.defineIn(library);
-    DumpFunctions.defineIn(library);
-    GridFunctions.defineIn(library);
-    HullFunctions.defineIn(library);
-    Linework.defineIn(library);
-    Dbscan.defineIn(library);
-    GeometryConstructors.defineIn(library);
-    GeometryEditors.defineIn(library);
-    GeometryFormats.defineIn(library);
-    GeometryAccessors.defineIn(library);
-    SpatialPredicates.defineIn(library);
-    GeometryMeasures.defineIn(library);
-    GeometryProcessing.defineIn(library);
-    return library;
-  }
 
   /**
    * Starts the definition of one signature.
@@ -90,7 +34,7 @@ public final class FunctionRegistry {
 
   /** A set-returning function, as one that returns the array of its values. */
   public Definition defineSet(String name, Type... parameters) {
-    return define(Functions.allOf(name), parameters);
+    return define(allOf(name), parameters);
   }
 
   /** A function of any arguments, NULLs included. */
@@ -109,12 +53,14 @@ public final class FunctionRegistry {
   }
 
   /** Each name with each of its signatures, but for the variadic functions. */
-  void forEach(BiConsumer<String, Overload> action) {
+  public void forEach(BiConsumer<String, Overload> action) {
     overloads.forEach((name, all) -> all.values().forEach(each -> action.accept(name, each)));
   }
 
-  public boolean isVolatile(String name) {
-    return volatileNames.contains(name);
+  public boolean isVolatile(Expr expr) {
+    return expr instanceof Expr.Call call
+        && (volatileNames.contains(call.function())
+            || call.arguments().stream().anyMatch(this::isVolatile));
   }
 
   public Overload resolve(String name, List<Type> given) {
@@ -190,5 +136,10 @@ public final class FunctionRegistry {
         }
       }
     }
+  }
+
+  /** The name of the function that gives all the values of a set-returning one, as an array. */
+  public static String allOf(String setFunction) {
+    return setFunction + "[]";
   }
 }

@@ -52,7 +52,7 @@ public enum RecordFields {
     return "." + field;
   }
 
-  static void defineIn(FunctionRegistry library) {
+  public static void defineIn(FunctionRegistry library) {
     Stream.of(values())
         .flatMap(type -> type.fields.stream())
         .distinct()

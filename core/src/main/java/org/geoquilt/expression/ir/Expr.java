@@ -118,6 +118,10 @@ public sealed interface Expr {
       arguments = List.copyOf(arguments);
     }
 
+    public List<Type> argumentTypes() {
+      return arguments.stream().map(Expr::type).toList();
+    }
+
     @Override
     public List<Expr> conjuncts() {
       return function.equals("and")

@@ -1,5 +1,6 @@
 package org.geoquilt.sql.translator;
 
+import org.geoquilt.expression.function.FunctionRegistry;
 import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
@@ -32,7 +33,7 @@ record SetFunctionTranslator(ExpressionTranslator expressions, boolean ordered) 
 
   static boolean isOne(CallMeaning meaning) {
     return meaning instanceof CallMeaning.Function(String name)
-        && (NAMES.contains(name) || Functions.exists(Functions.allOf(name)));
+        && (NAMES.contains(name) || Functions.exists(FunctionRegistry.allOf(name)));
   }
 
   /** Gives the row the value of each such call among these. Inner calls go first. */
@@ -93,7 +94,7 @@ record SetFunctionTranslator(ExpressionTranslator expressions, boolean ordered) 
     List<Expr> arguments = new ArrayList<>(expressions.translate(OpaqueCalls.operands(call)));
     if (name.equals("generate_subscripts")) {
       Expr length = Functions.call("array_length", arguments);
-      return Functions.call(Functions.allOf("generate_series"), Functions.number("1"), length);
+      return Functions.call(FunctionRegistry.allOf("generate_series"), Functions.number("1"), length);
     }
     if (name.equals("unnest")) {
       if (arguments.size() != 1 || arguments.getFirst().type().element() == null) {
@@ -105,7 +106,7 @@ record SetFunctionTranslator(ExpressionTranslator expressions, boolean ordered) 
     if (!arguments.isEmpty() && arguments.getFirst().type() != Type.UNKNOWN) {
       arguments.set(0, row().computed(arguments.getFirst()));
     }
-    return Functions.call(Functions.allOf(name), arguments);
+    return Functions.call(FunctionRegistry.allOf(name), arguments);
   }
 
   private RowScope row() {

@@ -1,5 +1,6 @@
 package org.geoquilt.expression.function;
 
+import org.geoquilt.expression.BuiltinFunctions;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -10,7 +11,7 @@ public record SpatialSignature(String name, List<Type> parameters) {
   /** Read from the library itself, so that no function can be left out. */
   public static List<SpatialSignature> all() {
     List<SpatialSignature> all = new ArrayList<>();
-    FunctionRegistry.STANDARD.forEach(
+    BuiltinFunctions.REGISTRY.forEach(
         (name, overload) -> {
           boolean onShapes =
               !overload.parameters().isEmpty()

@@ -14,6 +14,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.geoquilt.crs.CrsTables;
 import org.geoquilt.data.format.Json;
 import org.geoquilt.data.type.RowValue;
 import org.geoquilt.data.type.Type;
@@ -21,7 +22,6 @@ import org.geoquilt.expression.Casts;
 import org.geoquilt.expression.function.Arguments;
 import org.geoquilt.expression.function.FunctionRegistry;
 import org.geoquilt.expression.function.spatial.GeoJson;
-import org.geoquilt.expression.function.spatial.GeometryFormats;
 import org.locationtech.jts.geom.Geometry;
 
 /** Functions that build JSON. {@link JsonOperators} takes it apart. */
@@ -123,8 +123,9 @@ public final class JsonConstructors {
         fields.values().get(shape) instanceof Geometry value
             ? GeoJson.write(
                 value,
-                (int) row.integer(2, GeometryFormats.GEOJSON_DECIMALS),
-                GeoJson.SHORT_CRS_UNLESS_WGS_84)
+                (int) row.integer(2, GeoJson.DEFAULT_DECIMALS),
+                GeoJson.SHORT_CRS_UNLESS_WGS_84,
+                CrsTables::authority)
             : "{\"type\": null}";
     Stream<Json.Member> properties =
         IntStream.range(0, fields.names().size())

@@ -15,8 +15,6 @@ import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.DoubleVector;
 import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.Vector;
-import org.geoquilt.error.SqlException;
-import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.expression.function.FunctionRegistry;
 import org.geoquilt.expression.ir.Expr;
@@ -133,17 +131,7 @@ public final class ArithmeticOperators extends Evaluator {
       throw Numerics.divisionByZero();
     }
     boolean infinite = Double.isInfinite(a) || Double.isInfinite(b);
-    return checked(
+    return Numerics.checked(
         result, infinite, operator == '+' || operator == '-' || a == 0 || b == 0 || infinite);
-  }
-
-  /** The result, unless it is infinite or zero only because it left the range of its type. */
-  public static double checked(double result, boolean mayBeInfinite, boolean mayBeZero) {
-    if ((Double.isInfinite(result) && !mayBeInfinite) || (result == 0 && !mayBeZero)) {
-      throw new SqlException(
-          SqlState.NUMERIC_OUT_OF_RANGE,
-          "value out of range: " + (result == 0 ? "underflow" : "overflow"));
-    }
-    return result;
   }
 }

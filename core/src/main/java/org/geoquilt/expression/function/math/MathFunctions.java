@@ -46,9 +46,7 @@ public final class MathFunctions {
     unary(
         library,
         "exp",
-        x ->
-            ArithmeticOperators.checked(
-                StrictMath.exp(x), Double.isInfinite(x), Double.isInfinite(x)));
+        x -> Numerics.checked(StrictMath.exp(x), Double.isInfinite(x), Double.isInfinite(x)));
     unary(library, "ln", x -> StrictMath.log(logarithmand(x)));
     unary(library, "log log10", x -> StrictMath.log10(logarithmand(x)));
     defineTrigonometry(library);
@@ -101,7 +99,7 @@ public final class MathFunctions {
     unary(
         library,
         "degrees",
-        x -> ArithmeticOperators.checked(x / RADIANS_PER_DEGREE, Double.isInfinite(x), x == 0));
+        x -> Numerics.checked(x / RADIANS_PER_DEGREE, Double.isInfinite(x), x == 0));
     unary(library, "sin", x -> StrictMath.sin(within(x, Double.MAX_VALUE)));
     unary(library, "cos", x -> StrictMath.cos(within(x, Double.MAX_VALUE)));
     unary(library, "tan", x -> StrictMath.tan(within(x, Double.MAX_VALUE)));
@@ -168,8 +166,7 @@ public final class MathFunctions {
     boolean infinite = Double.isInfinite(base) || Double.isInfinite(exponent);
     return base == 1 || (base == -1 && infinite)
         ? 1
-        : ArithmeticOperators.checked(
-            StrictMath.pow(base, exponent), infinite, infinite || base == 0);
+        : Numerics.checked(StrictMath.pow(base, exponent), infinite, infinite || base == 0);
   }
 
   private static long widthBucket(Arguments row) {

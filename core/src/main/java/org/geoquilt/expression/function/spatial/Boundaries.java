@@ -31,8 +31,7 @@ final class Boundaries {
     return switch (shape) {
       case Point _ -> factory.createPoint();
       case MultiPoint _ -> factory.createMultiPoint();
-      case LineString line ->
-          ends(shape, GeometryAccessors.isClosed(line) ? List.of() : Geodesy.simpleParts(line));
+      case LineString line -> ends(shape, isClosed(line) ? List.of() : Geodesy.simpleParts(line));
       case MultiLineString _ -> ends(shape, Geodesy.simpleParts(shape));
       case Polygon polygon ->
           shape.isEmpty()
@@ -56,8 +55,8 @@ final class Boundaries {
       Coordinate[] path = line.getCoordinates();
       for (Coordinate end : List.of(path[0], path[path.length - 1])) {
         odd.compute(
-            Simplification.ordinates(end),
-            (_, seen) -> seen == null ? GeometryConstructors.pointAt(end, like) : null);
+            Vertices.ordinates(end),
+            (_, seen) -> seen == null ? ShapeBuilders.pointAt(end, like) : null);
       }
     }
     return GeometryType.MULTIPOINT.collect(like.getFactory(), List.copyOf(odd.values()));
@@ -84,5 +83,21 @@ final class Boundaries {
     return kinds.size() == 1
         ? kinds.getFirst()
         : GeometryType.GEOMETRYCOLLECTION.collect(factory, kinds);
+  }
+
+  /** A line with Z must also end at the height where it began. */
+  static boolean isClosed(Geometry shape) {
+    return !shape.isEmpty()
+        && switch (shape) {
+          case GeometryCollection _ ->
+              Geometries.parts(shape).stream().allMatch(Boundaries::isClosed);
+          case LineString line ->
+              line.getCoordinateN(0).equals3D(line.getCoordinateN(line.getNumPoints() - 1));
+          case Polygon polygon ->
+              Geometries.rings(polygon).stream()
+                  .map(shape.getFactory()::createLineString)
+                  .allMatch(Boundaries::isClosed);
+          default -> true;
+        };
   }
 }

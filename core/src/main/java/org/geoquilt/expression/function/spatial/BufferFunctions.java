@@ -39,7 +39,7 @@ import org.locationtech.jts.operation.relateng.RelatePredicate;
  * {@code ST_Buffer}. JTS sometimes leaves out a piece, for instance beside a line whose last edge
  * is tiny. So a round buffer is checked, and if need be built again edge by edge.
  */
-final class BufferFunctions {
+public final class BufferFunctions {
   /** Segments per quarter circle beyond which a buffer would only fill memory. */
   private static final int MAX_QUADRANT_SEGMENTS = 10_000;
 
@@ -53,7 +53,7 @@ final class BufferFunctions {
 
   private BufferFunctions() {}
 
-  static void defineIn(FunctionRegistry library) {
+  public static void defineIn(FunctionRegistry library) {
     library
         .define("st_buffer", GEOMETRY, DOUBLE)
         .optional(TEXT)
@@ -62,7 +62,7 @@ final class BufferFunctions {
         .define("st_buffer", GEOMETRY, DOUBLE, INTEGER)
         .returns(GEOMETRY, row -> buffer(row.shape(0), row));
     Supplier<BoxedCall.Body> inMetres =
-        () -> TransformFunctions.inMetres(1, (shapes, row) -> buffer(shapes.getFirst(), row));
+        () -> Reprojection.inMetres(1, (shapes, row) -> buffer(shapes.getFirst(), row));
     library.define("st_buffer", GEOGRAPHY, DOUBLE).optional(TEXT).remembers(GEOGRAPHY, inMetres);
     library.define("st_buffer", GEOGRAPHY, DOUBLE, INTEGER).remembers(GEOGRAPHY, inMetres);
   }

@@ -1,21 +1,12 @@
 package org.geoquilt.expression.function.spatial;
 
-import static org.geoquilt.data.type.Type.DOUBLE;
-import static org.geoquilt.data.type.Type.GEOMETRY_ARRAY;
-import static org.geoquilt.expression.function.spatial.DimensionRule.KEEP_Z;
-
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.geoquilt.data.type.GeometryType;
 import org.geoquilt.expression.function.Arguments;
-import org.geoquilt.expression.function.FunctionRegistry;
 import org.geoquilt.runtime.Checkpoint;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
@@ -37,17 +28,6 @@ public final class Dbscan {
     this.shapes = shapes;
     this.distance = distance;
     present().forEach(i -> index.insert(shapes.get(i).getEnvelopeInternal(), i));
-  }
-
-  public static void defineIn(FunctionRegistry library) {
-    library
-        .define("st_clusterwithin", GEOMETRY_ARRAY, DOUBLE)
-        .returns(GEOMETRY_ARRAY, row -> collections(row.shapes(), row.real(1)));
-    library
-        .define("st_clusterintersecting", GEOMETRY_ARRAY)
-        .returns(
-            GEOMETRY_ARRAY,
-            row -> collections(row.shapes().stream().map(Dbscan::withoutM).toList(), 0));
   }
 
   /**
@@ -99,24 +79,5 @@ public final class Dbscan {
         .map(Integer.class::cast)
         .filter(i -> shape.isWithinDistance(shapes.get(i), distance))
         .toList();
-  }
-
-  private static Geometry withoutM(Geometry shape) {
-    return KEEP_Z.apply(shape, shape, (plain, _) -> plain.copy());
-  }
-
-  private static List<Geometry> collections(List<Geometry> shapes, double distance) {
-    int[] cluster = of(GeometryConstructors.shapes(shapes), distance, 1);
-    Map<Integer, List<Geometry>> groups = new LinkedHashMap<>();
-    for (int i = 0; i < cluster.length; i++) {
-      groups
-          .computeIfAbsent(cluster[i] == NOISE ? -1 - i : cluster[i], _ -> new ArrayList<>())
-          .add(shapes.get(i));
-    }
-    return groups.isEmpty()
-        ? null
-        : groups.values().stream()
-            .map(group -> GeometryConstructors.collect(GeometryType.GEOMETRYCOLLECTION, group))
-            .toList();
   }
 }

@@ -36,8 +36,7 @@ enum DimensionRule {
   KEEP_Z,
   /**
    * The result has the dimensions of the first argument, even if it is empty: a part, an edited
-   * shape. The body sees all ordinates, and makes new vertices with {@link
-   * LinearReferencing#between}.
+   * shape. The body sees all ordinates, and makes new vertices with {@link Vertices#between}.
    */
   AS_FIRST;
 

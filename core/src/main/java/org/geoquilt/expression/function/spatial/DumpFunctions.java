@@ -118,8 +118,7 @@ public final class DumpFunctions {
     return IntStream.rangeClosed(0, all.size() - length)
         .mapToObj(
             i -> {
-              CoordinateSequence run =
-                  GeometryConstructors.vertices(all.subList(i, i + length), dimensions);
+              CoordinateSequence run = Geometries.vertices(all.subList(i, i + length), dimensions);
               return path.child(
                   i, length == 1 ? factory.createPoint(run) : factory.createLineString(run));
             });
@@ -151,11 +150,9 @@ public final class DumpFunctions {
           .forEach(part -> halve(part, most, depth, pieces));
     } else if (shape.getNumPoints() > most && depth < MAX_SUBDIVISIONS) {
       for (Box half : halves(shape)) {
-        Geometry inside =
-            KEEP_Z.apply(
-                shape, GeometryConstructors.ofBox(half, 0), GeometryProcessing::intersection);
-        Geometry solid = GeometryConstructors.extract(inside, shape.getDimension());
-        halve(GeometryConstructors.compact(solid), most, depth + 1, pieces);
+        Geometry inside = KEEP_Z.apply(shape, Geometries.ofBox(half, 0), Overlays::intersection);
+        Geometry solid = ShapeBuilders.extract(inside, shape.getDimension());
+        halve(ShapeBuilders.compact(solid), most, depth + 1, pieces);
       }
     } else if (!shape.isEmpty()) {
       pieces.add(shape);

@@ -5,10 +5,10 @@ import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.DoubleBinaryOperator;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.geoquilt.crs.CrsTables;
 import org.geoquilt.data.format.WktWriter;
 import org.geoquilt.data.type.Dimensions;
 import org.geoquilt.data.type.Geometries;
@@ -21,6 +21,8 @@ import org.locationtech.jts.geom.Polygon;
 
 /** GeoJSON geometries, written character for character as PostGIS writes them. */
 public final class GeoJson {
+  public static final int DEFAULT_DECIMALS = 9;
+
   /** The option bits of {@code ST_AsGeoJSON}. */
   public static final int SHORT_CRS = 2;
 
@@ -36,13 +38,15 @@ public final class GeoJson {
     this.dimensions = Dimensions.of(Dimensions.of(shape).hasZ(), false);
   }
 
-  public static String write(Geometry shape, int decimals, int options) {
+  /** The authority, such as EPSG, of an SRID is asked for only if the output names the system. */
+  public static String write(
+      Geometry shape, int decimals, int options, IntFunction<String> authorityOf) {
     int srid = shape.getSRID();
     boolean named =
         srid != 0
             && ((options & (SHORT_CRS | LONG_CRS)) != 0
                 || ((options & SHORT_CRS_UNLESS_WGS_84) != 0 && srid != Geometries.WGS_84));
-    String authority = named ? CrsTables.authority(srid) : "";
+    String authority = named ? authorityOf.apply(srid) : "";
     String name =
         ((options & LONG_CRS) != 0 ? "urn:ogc:def:crs:" + authority + ":" : authority) + ":" + srid;
     String crs = "\"crs\":{\"type\":\"name\",\"properties\":{\"name\":\"" + name + "\"}},";

@@ -18,7 +18,6 @@ import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.GeometryType;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.expression.function.Arguments;
 import org.locationtech.jts.geom.CoordinateSequence;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryFactory;
@@ -56,7 +55,8 @@ final class GeoJsonParser {
       Geometry shape = parser.geometry(root);
       return Dimensions.of(parser.hasZ, false).force(shape);
     } catch (StreamConstraintsException _) {
-      throw Arguments.invalid(
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
           "GeoJSON is nested more than " + MAX_DEPTH + " levels deep, or has too long a value");
     } catch (JsonProcessingException _) {
       throw malformed("The text is not JSON.");

@@ -14,29 +14,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
-import org.geoquilt.data.format.WktWriter;
 import org.geoquilt.data.type.Dimensions;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.GeometryType;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.eval.ColumnValue;
 import org.geoquilt.expression.eval.Evaluator;
-import org.geoquilt.expression.function.Arguments;
 import org.geoquilt.expression.function.BoxedCall;
 import org.geoquilt.expression.function.FunctionRegistry;
 import org.geoquilt.expression.function.Overload;
+import org.geoquilt.expression.function.Validity;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Geodesy;
-import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.CoordinateSequence;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryCollection;
 import org.locationtech.jts.geom.LineString;
 import org.locationtech.jts.geom.LinearRing;
-import org.locationtech.jts.geom.Point;
 import org.locationtech.jts.geom.Polygon;
-import org.locationtech.jts.operation.valid.IsValidOp;
-import org.locationtech.jts.operation.valid.TopologyValidationError;
 
 /** Functions that tell what a shape is, or give one of its parts. */
 public final class GeometryAccessors {
@@ -65,13 +60,13 @@ public final class GeometryAccessors {
     define(library, "st_iscollection", BOOLEAN, GeometryCollection.class::isInstance);
     define(library, "st_issimple", BOOLEAN, GeometryAccessors::isSimple);
     define(library, "st_isvalid", BOOLEAN, Geometry::isValid);
-    define(library, "st_isvalidreason", TEXT, GeometryAccessors::validity);
-    define(library, "st_isclosed", BOOLEAN, GeometryAccessors::isClosed);
+    define(library, "st_isvalidreason", TEXT, Validity::describe);
+    define(library, "st_isclosed", BOOLEAN, Boundaries::isClosed);
     define(
         library,
         "st_isring",
         BOOLEAN,
-        shape -> !shape.isEmpty() && line(shape).isClosed() && isSimple(shape));
+        shape -> !shape.isEmpty() && ShapeChecks.line(shape).isClosed() && isSimple(shape));
     define(library, "st_npoints", INTEGER, Geometry::getNumPoints);
     define(
         library,
@@ -159,75 +154,16 @@ public final class GeometryAccessors {
     library.define(names, GEOMETRY).returns(result, result == GEOMETRY ? AS_FIRST.on(body) : body);
   }
 
-  static Point point(Geometry shape) {
-    if (shape instanceof Point point) {
-      return point;
-    }
-    throw Arguments.invalid("Argument must have type POINT, not " + GeometryType.of(shape));
-  }
-
-  static Point fullPoint(Geometry shape) {
-    if (point(shape).isEmpty()) {
-      throw Arguments.invalid("the point must not be empty");
-    }
-    return point(shape);
-  }
-
-  static LineString line(Geometry shape) {
-    if (shape instanceof LineString line) {
-      return line;
-    }
-    throw Arguments.invalid("Argument must have type LINESTRING, not " + GeometryType.of(shape));
-  }
-
   private static Double ordinate(Geometry shape, boolean present, int position) {
-    CoordinateSequence vertices = point(shape).getCoordinateSequence();
+    CoordinateSequence vertices = ShapeChecks.point(shape).getCoordinateSequence();
     return shape.isEmpty() || !present
         ? null
         : Dimensions.of(shape).ordinate(vertices, 0, position);
   }
 
-  /** A line with Z must also end at the height where it began. */
-  static boolean isClosed(Geometry shape) {
-    return !shape.isEmpty()
-        && switch (shape) {
-          case GeometryCollection _ ->
-              Geometries.parts(shape).stream().allMatch(GeometryAccessors::isClosed);
-          case LineString line ->
-              line.getCoordinateN(0).equals3D(line.getCoordinateN(line.getNumPoints() - 1));
-          case Polygon polygon ->
-              Geometries.rings(polygon).stream()
-                  .map(shape.getFactory()::createLineString)
-                  .allMatch(GeometryAccessors::isClosed);
-          default -> true;
-        };
-  }
-
   /** JTS takes a vertex that repeats at the end of a line for a crossing. */
   private static boolean isSimple(Geometry shape) {
-    return Simplification.withoutRepeatsInPaths(Dimensions.XY.force(shape)).isSimple();
-  }
-
-  static Point location(TopologyValidationError error) {
-    Coordinate at = error.getCoordinate();
-    return Geometries.factory(0)
-        .createPoint(
-            GeometryConstructors.vertices(
-                List.of(at), Dimensions.of(!Double.isNaN(at.getZ()), false)));
-  }
-
-  /** In the words of GEOS. */
-  static String reason(TopologyValidationError error) {
-    return error.getMessage().replace("distinct ", "");
-  }
-
-  static String validity(Geometry shape) {
-    TopologyValidationError error = new IsValidOp(shape).getValidationError();
-    if (error == null) {
-      return "Valid Geometry";
-    }
-    String place = WktWriter.iso(location(error), WktWriter.DEFAULT_DECIMALS);
-    return reason(error) + place.replaceFirst(".*\\((.*)\\)", "[$1]");
+    return Thinning.withoutRepeatsInPaths(Dimensions.XY.force(shape)).isSimple();
   }
 
   private static Geometry firstVertex(Geometry shape) {
@@ -236,7 +172,7 @@ public final class GeometryAccessors {
     }
     return shape instanceof GeometryCollection
         ? firstVertex(shape.getGeometryN(0))
-        : GeometryConstructors.pointAt(
+        : ShapeBuilders.pointAt(
             Geometries.vertexAsGiven(Geodesy.paths(shape).getFirst(), 0), shape);
   }
 
@@ -244,7 +180,7 @@ public final class GeometryAccessors {
   private static Geometry vertex(Geometry shape, long number) {
     long index = number < 0 ? shape.getNumPoints() + number : number - 1;
     return shape instanceof LineString line && index >= 0 && index < line.getNumPoints()
-        ? GeometryConstructors.pointAt(
+        ? ShapeBuilders.pointAt(
             Geometries.vertexAsGiven(line.getCoordinateSequence(), (int) index), line)
         : null;
   }

@@ -11,22 +11,17 @@ import static org.geoquilt.expression.function.spatial.DimensionRule.AS_FIRST;
 import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.data.type.Dimensions;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.GeometryType;
 import org.geoquilt.data.type.Type;
-import org.geoquilt.error.SqlException;
-import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.Casts;
 import org.geoquilt.expression.function.Arguments;
 import org.geoquilt.expression.function.FunctionRegistry;
 import org.geoquilt.geometry.Box;
-import org.geoquilt.geometry.Geodesy;
 import org.locationtech.jts.geom.Coordinate;
-import org.locationtech.jts.geom.CoordinateSequence;
 import org.locationtech.jts.geom.CoordinateXYZM;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryCollection;
@@ -84,7 +79,7 @@ public final class GeometryConstructors {
         .returns(
             GEOMETRY,
             row ->
-                rectangle(
+                Geometries.rectangle(
                     new Box(row.real(0), row.real(1), row.real(2), row.real(3)),
                     row.integer(4, 0)));
     library
@@ -105,7 +100,7 @@ public final class GeometryConstructors {
                         : collect(List.of(row.shape(0), row.shape(1))));
     library
         .define("st_collect", GEOMETRY_ARRAY)
-        .returns(GEOMETRY, row -> collect(shapes(row.array(0))));
+        .returns(GEOMETRY, row -> collect(ShapeChecks.shapes(row.array(0))));
     library.define("st_points", GEOMETRY).returns(GEOMETRY, row -> points(row.shape(0)));
     library
         .define("st_makeline", GEOMETRY, GEOMETRY)
@@ -113,18 +108,20 @@ public final class GeometryConstructors {
             GEOMETRY,
             row ->
                 line(
-                    shapes(
+                    ShapeChecks.shapes(
                         Stream.of(row.shape(0), row.shape(1))
                             .map(GeometryConstructors::pointOrLine)
                             .toList())));
     library
         .define("st_makeline", GEOMETRY_ARRAY)
-        .returns(GEOMETRY, row -> line(shapes(row.array(0))));
+        .returns(GEOMETRY, row -> line(ShapeChecks.shapes(row.array(0))));
     library
         .define("st_makepolygon", GEOMETRY)
         .optional(GEOMETRY_ARRAY)
         .returns(GEOMETRY, GeometryConstructors::polygon);
-    library.define("st_multi", GEOMETRY).returns(GEOMETRY, row -> multi(row.shape(0)));
+    library
+        .define("st_multi", GEOMETRY)
+        .returns(GEOMETRY, row -> ShapeBuilders.multi(row.shape(0)));
     library
         .define("st_collectionextract", GEOMETRY)
         .optional(INTEGER)
@@ -140,9 +137,9 @@ public final class GeometryConstructors {
         .returns(
             BOX2D,
             row -> {
-              PreparedPair.requireSameSrid(row.shape(0), row.shape(1));
-              return Box.of(GeometryAccessors.fullPoint(row.shape(0)))
-                  .union(Box.of(GeometryAccessors.fullPoint(row.shape(1))));
+              ShapeChecks.requireSameSrid(row.shape(0), row.shape(1));
+              return Box.of(ShapeChecks.fullPoint(row.shape(0)))
+                  .union(Box.of(ShapeChecks.fullPoint(row.shape(1))));
             });
     library
         .define("st_expand", BOX2D, DOUBLE)
@@ -154,66 +151,8 @@ public final class GeometryConstructors {
         .returns(GEOMETRY, row -> row.shape(0).isEmpty() ? row.get(0) : expand(row.shape(0), row));
   }
 
-  /** The shapes of an array that are not NULL. They must share an SRID. */
-  static List<Geometry> shapes(List<?> array) {
-    List<Geometry> shapes =
-        array.stream().filter(Objects::nonNull).map(Geometry.class::cast).toList();
-    shapes.forEach(shape -> PreparedPair.requireSameSrid(shapes.getFirst(), shape));
-    return shapes;
-  }
-
-  /** A point with the SRID and the dimensions of another shape. */
-  static Point pointAt(Coordinate at, Geometry like) {
-    return like.getFactory().createPoint(vertices(List.of(at), Dimensions.of(like)));
-  }
-
-  /** A line with the SRID and the dimensions of another shape. */
-  static Geometry lineLike(Geometry like, List<Coordinate> path) {
-    Dimensions dimensions = Dimensions.of(like);
-    return dimensions.mark(Geometries.line(like.getFactory(), vertices(path, dimensions)));
-  }
-
-  static CoordinateSequence vertices(List<Coordinate> coordinates, Dimensions dimensions) {
-    double[] ordinates = new double[coordinates.size() * dimensions.count()];
-    int next = 0;
-    for (Coordinate at : coordinates) {
-      ordinates[next++] = at.x;
-      ordinates[next++] = at.y;
-      if (dimensions.hasZ()) {
-        ordinates[next++] = Double.isNaN(at.getZ()) ? 0 : at.getZ();
-      }
-      if (dimensions.hasM()) {
-        ordinates[next++] = Double.isNaN(at.getM()) ? 0 : at.getM();
-      }
-    }
-    return dimensions.vertices(ordinates);
-  }
-
-  /** The simplest shape that fills a box: a point, a line along an axis, or a rectangle. */
-  public static Geometry ofBox(Box box, int srid) {
-    boolean narrow = box.minX() == box.maxX();
-    boolean flat = box.minY() == box.maxY();
-    if (narrow && flat) {
-      return Geometries.point(box.minX(), box.minY(), srid);
-    }
-    return narrow || flat
-        ? Geometries.line(
-            Geometries.factory(srid),
-            Dimensions.XY.vertices(box.minX(), box.minY(), box.maxX(), box.maxY()))
-        : rectangle(box, srid);
-  }
-
-  /** All parts of one dimension, as a multi-part shape. */
-  static Geometry extract(Geometry shape, int dimension) {
-    List<Geometry> parts =
-        Geodesy.simpleParts(shape).stream()
-            .filter(part -> part.getDimension() == dimension)
-            .toList();
-    return GeometryType.values()[dimension].multi().collect(shape.getFactory(), parts);
-  }
-
   private static Geometry envelope(Geometry shape) {
-    return ofBox(Box.of(shape), shape.getSRID());
+    return Geometries.ofBox(Box.of(shape), shape.getSRID());
   }
 
   /** Type 0 stands for the highest dimension that the shape has. */
@@ -228,7 +167,7 @@ public final class GeometryConstructors {
     if (shape instanceof GeometryCollection) {
       return shape.isEmpty() && type == 0
           ? shape.getFactory().createGeometryCollection()
-          : extract(shape, dimension);
+          : ShapeBuilders.extract(shape, dimension);
     }
     return shape.getDimension() == dimension ? shape : shape.getFactory().createEmpty(dimension);
   }
@@ -239,24 +178,6 @@ public final class GeometryConstructors {
         .createPoint(dimensions.vertices(ordinates));
   }
 
-  private static Polygon rectangle(Box box, long srid) {
-    double west = box.minX();
-    double east = box.maxX();
-    CoordinateSequence ring =
-        Dimensions.XY.vertices(
-            west,
-            box.minY(),
-            west,
-            box.maxY(),
-            east,
-            box.maxY(),
-            east,
-            box.minY(),
-            west,
-            box.minY());
-    return Geometries.polygon(Geometries.factory(srid), List.of(ring));
-  }
-
   private static Polygon mapTile(long zoom, long column, long row) {
     if (zoom < 0 || zoom >= Integer.SIZE || (column | row) >>> zoom != 0) {
       throw Arguments.invalid(
@@ -264,7 +185,7 @@ public final class GeometryConstructors {
     }
     double size = 2 * MERCATOR_EDGE / (double) (1L << zoom);
     // Each edge is found from its own number, so that neighbours share it to the bit.
-    return rectangle(
+    return Geometries.rectangle(
         new Box(
             size * (double) column - MERCATOR_EDGE,
             MERCATOR_EDGE - size * (double) (row + 1),
@@ -287,86 +208,35 @@ public final class GeometryConstructors {
     DoubleSummaryStatistics m =
         Stream.of(shape.getCoordinates()).mapToDouble(Coordinate::getM).summaryStatistics();
     List<Coordinate> ring = new ArrayList<>();
-    for (Coordinate at : rectangle(expand(Box.of(shape), row), 0).getCoordinates()) {
+    for (Coordinate at : Geometries.rectangle(expand(Box.of(shape), row), 0).getCoordinates()) {
       ring.add(
           ring.size() == 2 || ring.size() == 3
               ? new CoordinateXYZM(at.x, at.y, z.getMax() + by, m.getMax() + by)
               : new CoordinateXYZM(at.x, at.y, z.getMin() - by, m.getMin() - by));
     }
-    return Geometries.polygon(shape.getFactory(), List.of(vertices(ring, Dimensions.of(shape))));
+    return Geometries.polygon(
+        shape.getFactory(), List.of(Geometries.vertices(ring, Dimensions.of(shape))));
   }
 
   private static Geometry collect(List<Geometry> parts) {
-    if (shapes(parts).isEmpty()) {
+    if (ShapeChecks.shapes(parts).isEmpty()) {
       return null;
     }
     GeometryType kind = GeometryType.of(parts.getFirst());
     boolean alike = parts.stream().allMatch(part -> GeometryType.of(part) == kind);
-    return collect(alike ? kind.multi() : GeometryType.GEOMETRYCOLLECTION, parts);
-  }
-
-  /** Of one or more shapes from anywhere, which must have the same dimensions. */
-  static Geometry collect(GeometryType kind, List<Geometry> parts) {
-    return sharedDimensions(parts).mark(kind.collect(parts.getFirst().getFactory(), parts));
-  }
-
-  private static Dimensions sharedDimensions(List<Geometry> shapes) {
-    Dimensions first = Dimensions.of(shapes.getFirst());
-    for (Geometry shape : shapes) {
-      if (Dimensions.of(shape) != first) {
-        throw new SqlException(
-            SqlState.INVALID_PARAMETER_VALUE,
-            "can not mix dimensionality in a geometry: %s and %s"
-                .formatted(first, Dimensions.of(shape)),
-            "Use ST_Force2D or ST_Force3D.",
-            null);
-      }
-    }
-    return first;
-  }
-
-  /** Of the same kind and dimensions. */
-  static Geometry emptyLike(Geometry shape) {
-    return Dimensions.of(shape)
-        .mark(
-            shape instanceof GeometryCollection
-                ? GeometryType.of(shape).collect(shape.getFactory(), List.of())
-                : shape.getFactory().createEmpty(shape.getDimension()));
-  }
-
-  /** As GEOS rebuilds a shape: without empty parts, and a multi-part shape of one as that part. */
-  static Geometry compact(Geometry shape) {
-    if (!(shape instanceof GeometryCollection)) {
-      return shape;
-    }
-    List<Geometry> parts =
-        Geometries.parts(shape).stream()
-            .filter(part -> !part.isEmpty())
-            .map(GeometryConstructors::compact)
-            .toList();
-    return parts.size() == 1 && GeometryType.of(shape).part() != null
-        ? parts.getFirst()
-        : GeometryType.of(shape).collect(shape.getFactory(), parts);
+    return ShapeBuilders.collect(alike ? kind.multi() : GeometryType.GEOMETRYCOLLECTION, parts);
   }
 
   private static Geometry points(Geometry shape) {
     List<Point> points =
-        Geometries.verticesAsGiven(shape).stream().map(at -> pointAt(at, shape)).toList();
+        Geometries.verticesAsGiven(shape).stream()
+            .map(at -> ShapeBuilders.pointAt(at, shape))
+            .toList();
     return Dimensions.of(shape).mark(GeometryType.MULTIPOINT.collect(shape.getFactory(), points));
   }
 
-  static Geometry multi(Geometry shape) {
-    return shape instanceof GeometryCollection
-        ? shape
-        : Dimensions.of(shape)
-            .mark(
-                GeometryType.of(shape)
-                    .multi()
-                    .collect(shape.getFactory(), Geodesy.simpleParts(shape)));
-  }
-
   private static Geometry pointOrLine(Geometry shape) {
-    return shape instanceof Point ? shape : GeometryAccessors.line(shape);
+    return shape instanceof Point ? shape : ShapeChecks.line(shape);
   }
 
   /**
@@ -393,7 +263,7 @@ public final class GeometryConstructors {
     return pieces.isEmpty()
         ? null
         : dimensions.mark(
-            Geometries.line(pieces.getFirst().getFactory(), vertices(path, dimensions)));
+            Geometries.line(pieces.getFirst().getFactory(), Geometries.vertices(path, dimensions)));
   }
 
   private static Geometry polygon(Arguments row) {
@@ -402,11 +272,11 @@ public final class GeometryConstructors {
     if (rings.contains(null)) {
       throw Arguments.invalid("a hole must not be NULL");
     }
-    sharedDimensions(shapes(rings));
+    ShapeChecks.sharedDimensions(ShapeChecks.shapes(rings));
     return Geometries.polygon(
         row.shape(0).getFactory(),
-        shapes(rings).stream()
-            .map(ring -> GeometryAccessors.line(ring).getCoordinateSequence())
+        ShapeChecks.shapes(rings).stream()
+            .map(ring -> ShapeChecks.line(ring).getCoordinateSequence())
             .toList());
   }
 }

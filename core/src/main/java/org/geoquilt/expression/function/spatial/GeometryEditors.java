@@ -85,7 +85,7 @@ public final class GeometryEditors {
         .returns(
             GEOMETRY,
             row ->
-                GeometryAccessors.point(row.shape(2)).isEmpty()
+                ShapeChecks.point(row.shape(2)).isEmpty()
                     ? null
                     : rotate(row, row.shape(2).getCoordinate()));
     library
@@ -170,7 +170,7 @@ public final class GeometryEditors {
       rings.add(
           stays
               ? ring
-              : GeometryConstructors.vertices(
+              : Geometries.vertices(
                   Geometries.verticesAsGiven(ring).reversed(), Dimensions.of(shape)));
     }
     return Geometries.polygon(shape.getFactory(), rings);

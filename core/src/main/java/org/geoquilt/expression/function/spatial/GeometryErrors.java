@@ -4,7 +4,8 @@ import java.util.List;
 import org.geoquilt.data.type.GeometryType;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.function.FunctionRegistry;
+import org.geoquilt.expression.function.Validity;
 import org.locationtech.jts.geom.Geometry;
 
 /**
@@ -27,13 +28,13 @@ public final class GeometryErrors {
   }
 
   public static SqlException explain(String function, List<Geometry> shapes, Throwable failure) {
-    String name = function.replace(Functions.allOf(""), "");
+    String name = function.replace(FunctionRegistry.allOf(""), "");
     for (Geometry shape : shapes) {
       if (!shape.isValid()) {
         return new SqlException(
             SqlState.INVALID_PARAMETER_VALUE,
             "%s cannot work with an invalid %s: %s"
-                .formatted(name, GeometryType.of(shape).title(), GeometryAccessors.validity(shape)),
+                .formatted(name, GeometryType.of(shape).title(), Validity.describe(shape)),
             "Repair it with ST_MakeValid.",
             failure);
       }

@@ -12,6 +12,7 @@ import java.nio.ByteOrder;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import org.geoquilt.crs.CrsTables;
 import org.geoquilt.data.format.Ewkb;
 import org.geoquilt.data.format.WktWriter;
 import org.geoquilt.data.type.Geometries;
@@ -26,7 +27,6 @@ import org.locationtech.jts.geom.Geometry;
 
 /** Shapes to and from text, well-known binary, GeoJSON and geohashes. */
 public final class GeometryFormats {
-  public static final int GEOJSON_DECIMALS = 9;
   private static final String GEOHASH_DIGITS = "0123456789bcdefghjkmnpqrstuvwxyz";
   private static final int GEOHASH_LENGTH = 20;
 
@@ -59,8 +59,9 @@ public final class GeometryFormats {
               row ->
                   GeoJson.write(
                       row.shape(0),
-                      decimals(row, GEOJSON_DECIMALS),
-                      (int) row.integer(2, options)));
+                      decimals(row, GeoJson.DEFAULT_DECIMALS),
+                      (int) row.integer(2, options),
+                      CrsTables::authority));
       library
           .define("st_geohash", type)
           .optional(INTEGER)
@@ -95,7 +96,9 @@ public final class GeometryFormats {
         .returns(GEOGRAPHY, row -> Geometries.toGeography(read(row)));
     library
         .define("st_asgeojson", TEXT)
-        .returns(TEXT, row -> GeoJson.write(read(row), GEOJSON_DECIMALS, 0));
+        .returns(
+            TEXT,
+            row -> GeoJson.write(read(row), GeoJson.DEFAULT_DECIMALS, 0, CrsTables::authority));
     library
         .define("st_geomfromgeojson", TEXT)
         .returns(GEOMETRY, row -> GeoJsonParser.parse(row.text(0)));

@@ -37,10 +37,10 @@ public final class GeometryMeasures {
     library.define("st_area st_area2d", GEOMETRY).returns(DOUBLE, row -> row.shape(0).getArea());
     library
         .define("st_length st_length2d", GEOMETRY)
-        .returns(DOUBLE, row -> GeometryConstructors.extract(row.shape(0), 1).getLength());
+        .returns(DOUBLE, row -> ShapeBuilders.extract(row.shape(0), 1).getLength());
     library
         .define("st_perimeter st_perimeter2d", GEOMETRY)
-        .returns(DOUBLE, row -> GeometryConstructors.extract(row.shape(0), 2).getLength());
+        .returns(DOUBLE, row -> ShapeBuilders.extract(row.shape(0), 2).getLength());
     library
         .define("st_distance <->", GEOMETRY, GEOMETRY)
         .remembers(DOUBLE, PreparedPair.bodies((pair, _) -> pair.distance()));
@@ -111,8 +111,7 @@ public final class GeometryMeasures {
 
   private static double metres(Arguments row, int dimension) {
     return Geodesy.length(
-        GeometryConstructors.extract(row.shape(0), dimension),
-        PreparedPair.earth(row.truth(1, true)));
+        ShapeBuilders.extract(row.shape(0), dimension), PreparedPair.earth(row.truth(1, true)));
   }
 
   private static Geodesic spheroid(String text) {
@@ -156,8 +155,8 @@ public final class GeometryMeasures {
 
   /** Radians clockwise from north; null between equal points. */
   private static Double azimuth(Arguments row, boolean geodesic) {
-    Coordinate from = GeometryAccessors.point(row.shape(0)).getCoordinate();
-    Coordinate to = GeometryAccessors.point(row.shape(1)).getCoordinate();
+    Coordinate from = ShapeChecks.point(row.shape(0)).getCoordinate();
+    Coordinate to = ShapeChecks.point(row.shape(1)).getCoordinate();
     if (from == null || to == null || from.equals2D(to)) {
       return null;
     }
@@ -169,7 +168,7 @@ public final class GeometryMeasures {
   }
 
   private static Point project(Arguments row) {
-    Point from = GeometryAccessors.point(row.shape(0));
+    Point from = ShapeChecks.point(row.shape(0));
     if (from.isEmpty()) {
       return null;
     }

@@ -23,6 +23,7 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.expression.function.Arguments;
 import org.geoquilt.expression.function.FunctionRegistry;
 import org.geoquilt.expression.function.RecordFields;
+import org.geoquilt.expression.function.Validity;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.GeodesicCentroid;
 import org.geoquilt.geometry.Geodesy;
@@ -32,7 +33,6 @@ import org.locationtech.jts.geom.Point;
 import org.locationtech.jts.geom.Polygon;
 import org.locationtech.jts.geom.PrecisionModel;
 import org.locationtech.jts.operation.distance.DistanceOp;
-import org.locationtech.jts.operation.linemerge.LineMerger;
 import org.locationtech.jts.operation.overlayng.OverlayNG;
 import org.locationtech.jts.operation.valid.IsValidOp;
 import org.locationtech.jts.operation.valid.TopologyValidationError;
@@ -58,8 +58,8 @@ public final class GeometryProcessing {
     library
         .define("st_makevalid", GEOMETRY)
         .returns(GEOMETRY, KEEP_Z.on(row -> MakeValid.of(row.shape(0))));
-    unary(library, "st_unaryunion", shape -> union(List.of(shape), shape));
-    unary(library, "st_linemerge", GeometryProcessing::mergeLines);
+    unary(library, "st_unaryunion", shape -> Overlays.sortedUnion(List.of(shape), shape));
+    unary(library, "st_linemerge", LineAssembly::mergeLines);
     library
         .define("st_reduceprecision", GEOMETRY, DOUBLE)
         .returns(
@@ -75,15 +75,11 @@ public final class GeometryProcessing {
         .define("st_isvaliddetail", GEOMETRY)
         .returns(Type.RECORD, row -> validity(row.shape(0)));
     defineOverlays(library);
-    BufferFunctions.defineIn(library);
-    LinearReferencing.defineIn(library);
-    Simplification.defineIn(library);
-    TransformFunctions.defineIn(library);
   }
 
   private static void defineOverlays(FunctionRegistry library) {
-    binary(library, "st_intersection", GeometryProcessing::intersection);
-    binary(library, "st_difference", GeometryProcessing::difference);
+    binary(library, "st_intersection", Overlays::intersection);
+    binary(library, "st_difference", Overlays::difference);
     library
         .define("st_union", GEOMETRY_ARRAY)
         .returns(
@@ -113,7 +109,7 @@ public final class GeometryProcessing {
                 ? null
                 : a.getFactory()
                     .createLineString(
-                        GeometryConstructors.vertices(
+                        Geometries.vertices(
                             List.of(DistanceOp.nearestPoints(a, b)), Dimensions.XY)));
 
     library
@@ -121,13 +117,10 @@ public final class GeometryProcessing {
         .remembers(
             GEOGRAPHY,
             () ->
-                TransformFunctions.inMetres(
+                Reprojection.inMetres(
                     2,
                     (shapes, _) ->
-                        KEEP_Z.apply(
-                            shapes.getFirst(),
-                            shapes.getLast(),
-                            GeometryProcessing::intersection)));
+                        KEEP_Z.apply(shapes.getFirst(), shapes.getLast(), Overlays::intersection)));
   }
 
   /** An empty shape is its own result. */
@@ -163,13 +156,12 @@ public final class GeometryProcessing {
       return shape;
     }
     if (!box.intersects(Box.of(shape))) {
-      return Dimensions.XY.force(GeometryConstructors.emptyLike(shape));
+      return Dimensions.XY.force(ShapeBuilders.emptyLike(shape));
     }
     if (box.area() == 0) {
       return null;
     }
-    return KEEP_Z.apply(
-        shape, GeometryConstructors.ofBox(box, shape.getSRID()), GeometryProcessing::inside);
+    return KEEP_Z.apply(shape, Geometries.ofBox(box, shape.getSRID()), GeometryProcessing::inside);
   }
 
   private static Geometry inside(Geometry shape, Geometry window) {
@@ -185,7 +177,7 @@ public final class GeometryProcessing {
   /** What lies only on the window's rim is left out. */
   private static List<Geometry> piecesInside(Geometry part, Geometry window) {
     List<Geometry> pieces =
-        Geodesy.simpleParts(intersection(part, window)).stream()
+        Geodesy.simpleParts(Overlays.intersection(part, window)).stream()
             .filter(piece -> piece instanceof Polygon || !window.getBoundary().covers(piece))
             .toList();
     boolean collapsed = pieces.stream().anyMatch(piece -> !(piece instanceof Polygon));
@@ -211,38 +203,6 @@ public final class GeometryProcessing {
     return new Coordinate(at.x, at.y);
   }
 
-  /** JTS overlays no general collections, so they are taken part by part. */
-  private static boolean isMixed(Geometry shape) {
-    return GeometryType.of(shape) == GeometryType.GEOMETRYCOLLECTION;
-  }
-
-  static Geometry intersection(Geometry a, Geometry b) {
-    if (a.isEmpty() || b.isEmpty()) {
-      return b.isEmpty() ? b : a;
-    }
-    if (isMixed(a)) {
-      return union(Geodesy.simpleParts(a).stream().map(part -> intersection(part, b)).toList(), a);
-    }
-    return isMixed(b) ? intersection(b, a) : Overlays.overlay(a, b, OverlayNG.INTERSECTION);
-  }
-
-  static Geometry difference(Geometry a, Geometry b) {
-    if (a.isEmpty() || b.isEmpty()) {
-      return a;
-    }
-    if (isMixed(a)) {
-      return union(Geodesy.simpleParts(a).stream().map(part -> difference(part, b)).toList(), a);
-    }
-    if (isMixed(b)) {
-      Geometry rest = a;
-      for (Geometry part : Geodesy.simpleParts(b)) {
-        rest = difference(rest, part);
-      }
-      return rest;
-    }
-    return Overlays.overlay(a, b, OverlayNG.DIFFERENCE);
-  }
-
   /**
    * A union or a symmetric difference. Shapes whose boxes are apart are put together as they are.
    */
@@ -255,39 +215,28 @@ public final class GeometryProcessing {
           .buildGeometry(
               Stream.concat(Geometries.parts(a).stream(), Geometries.parts(b).stream()).toList());
     }
-    if (!isMixed(a) && !isMixed(b)) {
+    if (!Overlays.isMixed(a) && !Overlays.isMixed(b)) {
       return Overlays.overlay(a, b, operation);
     }
-    return union(
-        operation == OverlayNG.UNION ? List.of(a, b) : List.of(difference(a, b), difference(b, a)),
+    return Overlays.sortedUnion(
+        operation == OverlayNG.UNION
+            ? List.of(a, b)
+            : List.of(Overlays.difference(a, b), Overlays.difference(b, a)),
         a);
   }
 
   private static Geometry unionOf(Arguments row) {
-    List<Geometry> shapes = GeometryConstructors.shapes(row.array(0));
+    List<Geometry> shapes = ShapeChecks.shapes(row.array(0));
     if (shapes.stream().allMatch(Geometry::isEmpty)) {
       return shapes.stream().max(Comparator.comparing(GeometryType::of)).orElse(null);
     }
-    return union(shapes, shapes.getFirst());
-  }
-
-  private static Geometry union(List<Geometry> shapes, Geometry like) {
-    Geometry union = Overlays.union(shapes, like.getFactory());
-    // PostGIS lists points in the order of their coordinates.
-    return union.getDimension() == 0 ? union.norm() : union;
-  }
-
-  static Geometry mergeLines(Geometry shape) {
-    LineMerger merger = new LineMerger();
-    merger.add(GeometryConstructors.extract(shape, 1));
-    return shape.getFactory().buildGeometry(merger.getMergedLineStrings());
+    return Overlays.sortedUnion(shapes, shapes.getFirst());
   }
 
   private static Object validity(Geometry shape) {
     TopologyValidationError error = new IsValidOp(shape).getValidationError();
     return error == null
         ? RecordFields.VALIDITY.of(1L, null, null)
-        : RecordFields.VALIDITY.of(
-            0L, GeometryAccessors.reason(error), GeometryAccessors.location(error));
+        : RecordFields.VALIDITY.of(0L, Validity.reason(error), Validity.location(error));
   }
 }

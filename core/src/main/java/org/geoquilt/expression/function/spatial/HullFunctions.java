@@ -209,6 +209,6 @@ public final class HullFunctions {
             ends ->
                 row.shape(0)
                     .getFactory()
-                    .createLineString(GeometryConstructors.vertices(List.of(ends), Dimensions.XY)));
+                    .createLineString(Geometries.vertices(List.of(ends), Dimensions.XY)));
   }
 }

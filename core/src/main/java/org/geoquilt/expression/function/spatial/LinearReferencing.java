@@ -18,7 +18,6 @@ import org.geoquilt.geometry.Geodesy;
 import org.geoquilt.runtime.HeapGuard;
 import org.locationtech.jts.algorithm.PointLocation;
 import org.locationtech.jts.geom.Coordinate;
-import org.locationtech.jts.geom.CoordinateXYZM;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.LineSegment;
 import org.locationtech.jts.geom.LineString;
@@ -29,7 +28,7 @@ import org.locationtech.jts.geom.Point;
  * Linear referencing: places on a line, named by the share of its planar length that lies before
  * them. A place between two vertices has their Z and M in proportion.
  */
-final class LinearReferencing {
+public final class LinearReferencing {
   private static final long POINT_BYTES = 150;
 
   private final LineString line;
@@ -39,7 +38,7 @@ final class LinearReferencing {
   private final double[] reached;
 
   private LinearReferencing(Geometry shape) {
-    line = GeometryAccessors.line(shape);
+    line = ShapeChecks.line(shape);
     path = line.getCoordinates();
     reached = new double[path.length];
     for (int i = 1; i < path.length; i++) {
@@ -47,7 +46,7 @@ final class LinearReferencing {
     }
   }
 
-  static void defineIn(FunctionRegistry library) {
+  public static void defineIn(FunctionRegistry library) {
     library
         .define("st_lineinterpolatepoint", GEOMETRY, DOUBLE)
         .returns(
@@ -72,17 +71,7 @@ final class LinearReferencing {
             DOUBLE,
             PreparedPair.bodies(
                 (_, row) ->
-                    new LinearReferencing(row.shape(0))
-                        .locate(GeometryAccessors.point(row.shape(1)))));
-  }
-
-  /** The place at a fraction of an edge. Every new vertex with Z or M is made here. */
-  static Coordinate between(Coordinate from, Coordinate to, double fraction) {
-    return new CoordinateXYZM(
-        from.x + (to.x - from.x) * fraction,
-        from.y + (to.y - from.y) * fraction,
-        from.getZ() + (to.getZ() - from.getZ()) * fraction,
-        from.getM() + (to.getM() - from.getM()) * fraction);
+                    new LinearReferencing(row.shape(0)).locate(ShapeChecks.point(row.shape(1)))));
   }
 
   private static double fraction(Arguments row, int argument) {
@@ -107,7 +96,7 @@ final class LinearReferencing {
             LongStream.rangeClosed(1, count)
                 .mapToObj(
                     i ->
-                        GeometryConstructors.pointAt(
+                        ShapeBuilders.pointAt(
                             i * step == 0 ? path[0] : leaving(i * step * length()), line))
                 .toList());
   }
@@ -125,7 +114,7 @@ final class LinearReferencing {
   }
 
   private Coordinate onEdgeTo(int end, double distance) {
-    return between(
+    return Vertices.between(
         path[end - 1],
         path[end],
         (distance - reached[end - 1]) / (reached[end] - reached[end - 1]));
@@ -182,8 +171,8 @@ final class LinearReferencing {
         .forEach(i -> kept.add(path[i]));
     kept.add(arriving(to));
     return from == to
-        ? GeometryConstructors.pointAt(kept.getFirst(), line)
-        : GeometryConstructors.lineLike(line, Simplification.withoutRepeats(kept, 2));
+        ? ShapeBuilders.pointAt(kept.getFirst(), line)
+        : ShapeBuilders.lineLike(line, Thinning.withoutRepeats(kept, 2));
   }
 
   /** The fraction at which the line comes nearest to a point, the first if there are several. */
@@ -218,7 +207,8 @@ final class LinearReferencing {
     for (int end = 1; end < path.size(); end++) {
       if (PointLocation.isOnSegment(place, path.get(end - 1), path.get(end))) {
         Coordinate cut =
-            between(path.get(end - 1), path.get(end), whole.edgeTo(end).segmentFraction(place));
+            Vertices.between(
+                path.get(end - 1), path.get(end), whole.edgeTo(end).segmentFraction(place));
         cut.setX(place.x);
         cut.setY(place.y);
         List<Coordinate> before = new ArrayList<>(path.subList(0, end));
@@ -231,9 +221,7 @@ final class LinearReferencing {
         }
         return Stream.of(before, after).anyMatch(piece -> piece.stream().allMatch(cut::equals2D))
             ? List.of(shape)
-            : List.of(
-                GeometryConstructors.lineLike(shape, before),
-                GeometryConstructors.lineLike(shape, after));
+            : List.of(ShapeBuilders.lineLike(shape, before), ShapeBuilders.lineLike(shape, after));
       }
     }
     return List.of(shape);

@@ -14,7 +14,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.stream.Stream;
 import org.geoquilt.data.type.Dimensions;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.GeometryType;
@@ -37,7 +36,6 @@ import org.locationtech.jts.geom.Polygon;
 import org.locationtech.jts.geom.Puntal;
 import org.locationtech.jts.operation.buffer.OffsetCurve;
 import org.locationtech.jts.operation.overlayng.OverlayNG;
-import org.locationtech.jts.operation.polygonize.Polygonizer;
 
 /** Functions that cut lines where they meet, build areas from them, or change their vertices. */
 public final class Linework {
@@ -47,7 +45,8 @@ public final class Linework {
     library.define("st_node", GEOMETRY).returns(GEOMETRY, KEEP_Z.on(row -> node(row.shape(0))));
     library
         .define("st_polygonize", GEOMETRY_ARRAY)
-        .returns(GEOMETRY, KEEP_Z.on(row -> polygonize(GeometryConstructors.shapes(row.array(0)))));
+        .returns(
+            GEOMETRY, KEEP_Z.on(row -> LineAssembly.polygonize(ShapeChecks.shapes(row.array(0)))));
     library
         .define("st_buildarea", GEOMETRY)
         .returns(
@@ -120,8 +119,7 @@ public final class Linework {
       }
     }
     List<Geometry> pieces = new ArrayList<>();
-    for (Geometry merged :
-        Geodesy.simpleParts(GeometryProcessing.mergeLines(Overlays.union(lines)))) {
+    for (Geometry merged : Geodesy.simpleParts(LineAssembly.mergeLines(Overlays.union(lines)))) {
       Coordinate[] path = merged.getCoordinates();
       for (int from = 0, to = 1; to < path.length; to++) {
         if (to == path.length - 1 || ends.contains(path[to])) {
@@ -143,8 +141,7 @@ public final class Linework {
             Geodesy.simpleParts(lines).stream()
                 .flatMap(
                     line ->
-                        Geometries.parts(
-                            OffsetCurve.getCurve(GeometryAccessors.line(line), distance))
+                        Geometries.parts(OffsetCurve.getCurve(ShapeChecks.line(line), distance))
                             .stream())
                 .toList());
   }
@@ -153,25 +150,12 @@ public final class Linework {
     if (!(points instanceof MultiPoint)) {
       throw Arguments.invalid("Argument must have type MULTIPOINT, not " + GeometryType.of(points));
     }
-    return GeometryConstructors.lineLike(points, Geometries.verticesAsGiven(points));
-  }
-
-  private static Geometry collection(Geometry like, Stream<Geometry> parts) {
-    return like.getFactory().createGeometryCollection(parts.toArray(Geometry[]::new));
-  }
-
-  /** In normal form, since JTS finds the faces in an order that differs from run to run. */
-  static Geometry polygonize(List<Geometry> lines) {
-    Polygonizer polygonizer = new Polygonizer();
-    polygonizer.add(lines);
-    return lines.isEmpty()
-        ? null
-        : collection(lines.getFirst(), Geometries.parts(polygonizer.getGeometry().norm()).stream());
+    return ShapeBuilders.lineLike(points, Geometries.verticesAsGiven(points));
   }
 
   /** The faces that lie within an odd number of rings. */
   private static Geometry buildArea(Geometry lines) {
-    List<Geometry> faces = Geometries.parts(polygonize(List.of(lines)));
+    List<Geometry> faces = Geometries.parts(LineAssembly.polygonize(List.of(lines)));
     List<Polygon> shells =
         faces.stream()
             .map(face -> lines.getFactory().createPolygon(((Polygon) face).getExteriorRing()))
@@ -199,7 +183,7 @@ public final class Linework {
   private static Geometry split(Arguments row) {
     Geometry shape = row.shape(0);
     Geometry blade = row.shape(1);
-    return collection(shape, pieces(shape, blade).stream());
+    return ShapeBuilders.collection(shape, pieces(shape, blade).stream());
   }
 
   private static List<Geometry> pieces(Geometry part, Geometry blade) {
@@ -209,7 +193,7 @@ public final class Linework {
     if (part instanceof Polygon && blade instanceof Lineal) {
       Geometry noded = Overlays.overlay(part.getBoundary(), blade, OverlayNG.UNION);
       IndexedPointInAreaLocator area = new IndexedPointInAreaLocator(part);
-      return Geometries.parts(polygonize(List.of(noded))).stream()
+      return Geometries.parts(LineAssembly.polygonize(List.of(noded))).stream()
           .filter(face -> area.locate(face.getInteriorPoint().getCoordinate()) == Location.INTERIOR)
           .toList();
     }
@@ -222,10 +206,10 @@ public final class Linework {
       return cutAt(line, blade);
     }
     Geometry edge = blade instanceof Lineal ? blade : blade.getBoundary();
-    if (GeometryProcessing.intersection(line, edge).getLength() > 0) {
+    if (Overlays.intersection(line, edge).getLength() > 0) {
       throw Arguments.invalid("Splitter line has linear intersection with input");
     }
-    return Geometries.parts(GeometryProcessing.difference(line, edge));
+    return Geometries.parts(Overlays.difference(line, edge));
   }
 
   /** At those of the points that lie exactly on the line. */
@@ -240,7 +224,7 @@ public final class Linework {
   }
 
   private static Coordinate vertex(Geometry point) {
-    return Geometries.verticesAsGiven(GeometryAccessors.fullPoint(point)).getFirst();
+    return Geometries.verticesAsGiven(ShapeChecks.fullPoint(point)).getFirst();
   }
 
   private static Geometry removePoint(Arguments row) {
@@ -254,12 +238,12 @@ public final class Linework {
   private static Geometry edited(
       Arguments row, long index, int beyond, BiConsumer<List<Coordinate>, Integer> edit) {
     List<Coordinate> all =
-        new ArrayList<>(Geometries.verticesAsGiven(GeometryAccessors.line(row.shape(0))));
+        new ArrayList<>(Geometries.verticesAsGiven(ShapeChecks.line(row.shape(0))));
     long at = index < 0 ? index + all.size() + beyond : index;
     if (at < 0 || at >= all.size() + beyond) {
       throw Arguments.invalid("point index " + index + " is out of range");
     }
     edit.accept(all, (int) at);
-    return GeometryConstructors.lineLike(row.shape(0), all);
+    return ShapeBuilders.lineLike(row.shape(0), all);
   }
 }

@@ -41,7 +41,7 @@ final class MakeValid {
       return fixer.getResult();
     }
     Geometry repaired = ofLinework(shape);
-    return shape instanceof MultiPolygon ? GeometryConstructors.multi(repaired) : repaired;
+    return shape instanceof MultiPolygon ? ShapeBuilders.multi(repaired) : repaired;
   }
 
   /** A path that is then too short repeats its first vertex, and collapses in the repair. */
@@ -95,6 +95,6 @@ final class MakeValid {
 
   /** All that lies inside the outermost rings. */
   private static Geometry enclosedBy(Geometry edges) {
-    return Overlays.union(Linework.polygonize(List.of(edges)));
+    return Overlays.union(LineAssembly.polygonize(List.of(edges)));
   }
 }

@@ -2,6 +2,8 @@ package org.geoquilt.expression.function.spatial;
 
 import java.util.Collection;
 import java.util.List;
+import org.geoquilt.data.type.GeometryType;
+import org.geoquilt.geometry.Geodesy;
 import org.geoquilt.runtime.Checkpoint;
 import org.geoquilt.runtime.HeapGuard;
 import org.locationtech.jts.geom.Geometry;
@@ -61,5 +63,45 @@ final class Overlays {
     UnaryUnionOp union = new UnaryUnionOp(shapes, factory);
     union.setUnionFunction(PAIRWISE);
     return union.union();
+  }
+
+  static Geometry sortedUnion(List<Geometry> shapes, Geometry like) {
+    Geometry union = union(shapes, like.getFactory());
+    // PostGIS lists points in the order of their coordinates.
+    return union.getDimension() == 0 ? union.norm() : union;
+  }
+
+  static Geometry intersection(Geometry a, Geometry b) {
+    if (a.isEmpty() || b.isEmpty()) {
+      return b.isEmpty() ? b : a;
+    }
+    if (isMixed(a)) {
+      return sortedUnion(
+          Geodesy.simpleParts(a).stream().map(part -> intersection(part, b)).toList(), a);
+    }
+    return isMixed(b) ? intersection(b, a) : overlay(a, b, OverlayNG.INTERSECTION);
+  }
+
+  static Geometry difference(Geometry a, Geometry b) {
+    if (a.isEmpty() || b.isEmpty()) {
+      return a;
+    }
+    if (isMixed(a)) {
+      return sortedUnion(
+          Geodesy.simpleParts(a).stream().map(part -> difference(part, b)).toList(), a);
+    }
+    if (isMixed(b)) {
+      Geometry rest = a;
+      for (Geometry part : Geodesy.simpleParts(b)) {
+        rest = difference(rest, part);
+      }
+      return rest;
+    }
+    return overlay(a, b, OverlayNG.DIFFERENCE);
+  }
+
+  /** JTS overlays no general collections, so they are taken part by part. */
+  static boolean isMixed(Geometry shape) {
+    return GeometryType.of(shape) == GeometryType.GEOMETRYCOLLECTION;
   }
 }

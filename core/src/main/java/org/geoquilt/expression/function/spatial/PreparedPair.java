@@ -7,8 +7,6 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import net.sf.geographiclib.Geodesic;
 import org.geoquilt.data.type.Dimensions;
-import org.geoquilt.data.type.Geometries;
-import org.geoquilt.data.type.GeometryType;
 import org.geoquilt.expression.function.Arguments;
 import org.geoquilt.expression.function.BoxedCall;
 import org.geoquilt.geometry.Arrangement;
@@ -111,7 +109,7 @@ final class PreparedPair {
     return () -> {
       PreparedPair pair = new PreparedPair();
       return row -> {
-        requireSameSrid(row.shape(0), row.shape(1));
+        ShapeChecks.requireSameSrid(row.shape(0), row.shape(1));
         pair.first = pair.next(pair.first, row.shape(0));
         pair.second = pair.next(pair.second, row.shape(1));
         return function.apply(pair, row);
@@ -121,14 +119,6 @@ final class PreparedPair {
 
   private static void requireRoomToIndex(Geometry shape) {
     HeapGuard.require(INDEX_BYTES_PER_VERTEX * shape.getNumPoints());
-  }
-
-  static void requireSameSrid(Geometry one, Geometry other) {
-    if (one.getSRID() != other.getSRID()) {
-      throw Geometries.mixedSrids(
-          GeometryType.of(one).title() + ", " + one.getSRID(),
-          GeometryType.of(other).title() + ", " + other.getSRID());
-    }
   }
 
   static Geodesic earth(boolean spheroid) {

@@ -32,10 +32,10 @@ final class Segmentize {
     HeapGuard.require(2 * HeapSize.VERTEX_BYTES * (long) (shape.getLength() / longest));
     Dimensions dimensions = Dimensions.of(shape);
     return Geometries.rebuild(
-        Simplification.withoutRepeatsInPaths(shape),
+        Thinning.withoutRepeatsInPaths(shape),
         shape.getSRID(),
         path ->
-            GeometryConstructors.vertices(
+            Geometries.vertices(
                 onSphere
                     ? halve(Geometries.verticesAsGiven(path).toArray(Coordinate[]::new), longest)
                     : cut(Geometries.verticesAsGiven(path).toArray(Coordinate[]::new), longest),
@@ -49,7 +49,7 @@ final class Segmentize {
       Coordinate from = vertices.isEmpty() ? to : vertices.getLast();
       double pieces = Math.ceil(from.distance(to) / longest);
       for (int piece = 1; piece < pieces; piece++) {
-        vertices.add(LinearReferencing.between(from, to, piece / pieces));
+        vertices.add(Vertices.between(from, to, piece / pieces));
       }
       vertices.add(to);
     }
@@ -68,7 +68,7 @@ final class Segmentize {
       }
       for (int piece = 1; piece < pieces; piece++) {
         GeodesicData at = Geodesy.SPHERE.Direct(from.y, from.x, arc.azi1, arc.s12 * piece / pieces);
-        Coordinate vertex = LinearReferencing.between(from, to, (double) piece / pieces);
+        Coordinate vertex = Vertices.between(from, to, (double) piece / pieces);
         vertex.setX(at.lon2);
         vertex.setY(at.lat2);
         vertices.add(vertex);

@@ -9,22 +9,14 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.TreeSet;
-import org.geoquilt.data.type.Dimensions;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.GeometryType;
 import org.geoquilt.expression.function.Arguments;
 import org.geoquilt.expression.function.FunctionRegistry;
-import org.geoquilt.geometry.Geodesy;
 import org.locationtech.jts.algorithm.Distance;
 import org.locationtech.jts.geom.Coordinate;
-import org.locationtech.jts.geom.CoordinateSequence;
 import org.locationtech.jts.geom.Geometry;
-import org.locationtech.jts.geom.GeometryCollection;
 import org.locationtech.jts.geom.LineString;
-import org.locationtech.jts.geom.MultiPoint;
-import org.locationtech.jts.geom.Point;
-import org.locationtech.jts.geom.Polygon;
 import org.locationtech.jts.geom.util.LinearComponentExtracter;
 import org.locationtech.jts.simplify.TopologyPreservingSimplifier;
 
@@ -32,17 +24,11 @@ import org.locationtech.jts.simplify.TopologyPreservingSimplifier;
  * Functions that drop vertices. Unlike JTS's, and like PostGIS's, they keep a ring's first vertex,
  * drop what collapses, and do not repair the result.
  */
-final class Simplification {
-  private static final int RING_VERTICES = 4;
-
-  /** Thins one path, to no fewer than so many vertices if it can. */
-  private interface Rule {
-    List<Coordinate> apply(List<Coordinate> path, int fewest);
-  }
+public final class Simplification {
 
   private Simplification() {}
 
-  static void defineIn(FunctionRegistry library) {
+  public static void defineIn(FunctionRegistry library) {
     library
         .define("st_simplify", GEOMETRY, DOUBLE)
         .optional(BOOLEAN)
@@ -51,7 +37,7 @@ final class Simplification {
             row ->
                 ifThinner(
                     row.shape(0),
-                    thin(
+                    Thinning.thin(
                         row.shape(0),
                         row.truth(2, false),
                         (path, fewest) -> simplify(path, row.real(1), fewest))));
@@ -61,10 +47,10 @@ final class Simplification {
             GEOMETRY,
             KEEP_Z.on(
                 empty -> empty,
-                row -> simplifyTogether(GeometryConstructors.compact(row.shape(0)), row.real(1))));
+                row -> simplifyTogether(ShapeBuilders.compact(row.shape(0)), row.real(1))));
     library
         .define("st_removerepeatedpoints", GEOMETRY)
-        .returns(GEOMETRY, row -> ifThinner(row.shape(0), withoutRepeats(row.shape(0))));
+        .returns(GEOMETRY, row -> ifThinner(row.shape(0), Thinning.withoutRepeats(row.shape(0))));
     library
         .define("st_snaptogrid", GEOMETRY, DOUBLE)
         .optional(DOUBLE)
@@ -120,102 +106,13 @@ final class Simplification {
                         : at[axis];
               }
             });
-    Geometry thinned = thin(snapped, false, (path, _) -> withoutRepeats(path, 1));
-    return thinned == null ? GeometryConstructors.emptyLike(shape) : thinned;
-  }
-
-  /** Null if all of it collapses. */
-  private static Geometry thin(Geometry shape, boolean keepCollapsed, Rule rule) {
-    if (shape.isEmpty() || shape instanceof Point) {
-      return shape;
-    }
-    if (shape instanceof LineString) {
-      List<Coordinate> kept = rule.apply(Geometries.verticesAsGiven(shape), 2);
-      return !keepCollapsed
-              && kept.size() < shape.getNumPoints()
-              && withoutRepeats(kept, 1).size() < 2
-          ? null
-          : Geometries.line(
-              shape.getFactory(), GeometryConstructors.vertices(kept, Dimensions.of(shape)));
-    }
-    if (shape instanceof Polygon polygon) {
-      return thinRings(polygon, keepCollapsed, rule);
-    }
-    List<Geometry> parts =
-        Geometries.parts(shape).stream()
-            .map(part -> thin(part, keepCollapsed, rule))
-            .filter(part -> part != null && !part.isEmpty())
-            .toList();
-    return parts.isEmpty() ? null : GeometryType.of(shape).collect(shape.getFactory(), parts);
-  }
-
-  private static Geometry thinRings(Polygon polygon, boolean keepCollapsed, Rule rule) {
-    List<CoordinateSequence> rings = new ArrayList<>();
-    for (CoordinateSequence ring : Geometries.rings(polygon)) {
-      List<Coordinate> kept =
-          rule.apply(
-              Geometries.verticesAsGiven(ring),
-              keepCollapsed && rings.isEmpty() ? RING_VERTICES : 0);
-      if (kept.size() >= RING_VERTICES) {
-        rings.add(GeometryConstructors.vertices(kept, Dimensions.of(polygon)));
-      } else if (rings.isEmpty()) {
-        return null;
-      }
-    }
-    return Geometries.polygon(polygon.getFactory(), rings);
+    Geometry thinned = Thinning.thin(snapped, false, (path, _) -> Thinning.withoutRepeats(path, 1));
+    return thinned == null ? ShapeBuilders.emptyLike(shape) : thinned;
   }
 
   /** A shape that has lost no vertex stays just as it was. */
   private static Geometry ifThinner(Geometry shape, Geometry thinned) {
     return thinned != null && thinned.getNumPoints() == shape.getNumPoints() ? shape : thinned;
-  }
-
-  /** The points of a multipoint count by their place alone, and come out sorted, as in PostGIS. */
-  private static Geometry withoutRepeats(Geometry shape) {
-    if (!(shape instanceof GeometryCollection)) {
-      return withoutRepeatsInPaths(shape);
-    }
-    return GeometryType.of(shape)
-        .collect(
-            shape.getFactory(),
-            shape instanceof MultiPoint
-                ? List.copyOf(new TreeSet<Geometry>(Geodesy.simpleParts(shape)))
-                : Geometries.parts(shape).stream().map(Simplification::withoutRepeats).toList());
-  }
-
-  /** No line or ring loses so many vertices that it ceases to be one. */
-  static Geometry withoutRepeatsInPaths(Geometry shape) {
-    if (shape instanceof GeometryCollection && !shape.isEmpty()) {
-      return GeometryType.of(shape)
-          .collect(
-              shape.getFactory(),
-              Geometries.parts(shape).stream().map(Simplification::withoutRepeatsInPaths).toList());
-    }
-    return thin(
-        shape,
-        true,
-        (path, _) -> withoutRepeats(path, shape instanceof Polygon ? RING_VERTICES : 2));
-  }
-
-  /** Drops each vertex that equals the one before it, in Z and M too, while enough remain. */
-  static List<Coordinate> withoutRepeats(List<Coordinate> path, int fewest) {
-    List<Coordinate> kept = new ArrayList<>();
-    for (int i = 0; i < path.size(); i++) {
-      Coordinate vertex = path.get(i);
-      boolean repeats =
-          i > 0
-              && vertex.equals2D(kept.getLast())
-              && ordinates(vertex).equals(ordinates(kept.getLast()));
-      if (!repeats || kept.size() + path.size() - i <= fewest) {
-        kept.add(vertex);
-      }
-    }
-    return kept;
-  }
-
-  /** Equal for vertices that are alike in all they have. */
-  static List<Double> ordinates(Coordinate vertex) {
-    return List.of(vertex.x + 0.0, vertex.y + 0.0, vertex.getZ() + 0.0, vertex.getM() + 0.0);
   }
 
   /** Douglas and Peucker's algorithm, from the start of the path on, without recursion. */

@@ -30,13 +30,13 @@ final class Snapping {
   static Geometry snap(Geometry shape, Geometry reference, double tolerance) {
     List<Coordinate> targets = Stream.of(reference.getCoordinates()).distinct().toList();
     return Geometries.rebuild(
-        GeometryConstructors.compact(shape),
+        ShapeBuilders.compact(shape),
         shape.getSRID(),
         vertices -> {
           Snapping snapping = new Snapping(vertices, tolerance);
           targets.forEach(snapping::moveVertexTo);
           targets.forEach(snapping::bendEdgeTo);
-          return GeometryConstructors.vertices(snapping.path, Dimensions.of(shape));
+          return Geometries.vertices(snapping.path, Dimensions.of(shape));
         });
   }
 
@@ -63,7 +63,7 @@ final class Snapping {
     if (fraction <= 0 || fraction >= 1) {
       displace(edge, fraction >= 1, target);
     } else {
-      Coordinate foot = LinearReferencing.between(path.get(edge), path.get(edge + 1), fraction);
+      Coordinate foot = Vertices.between(path.get(edge), path.get(edge + 1), fraction);
       path.add(edge + 1, withZ(target, foot));
     }
   }

@@ -20,9 +20,8 @@ public final class ByteFunctions {
 
   private ByteFunctions() {}
 
-  @SuppressWarnings("deprecation")
-  public // MD5 is what the SQL function is defined to compute.
-  static void defineIn(FunctionRegistry library) {
+  @SuppressWarnings("deprecation") // MD5 is what the SQL function is defined to compute.
+  public static void defineIn(FunctionRegistry library) {
     library
         .define("octet_length", TEXT)
         .returns(INTEGER, row -> row.text(0).getBytes(UTF_8).length);
