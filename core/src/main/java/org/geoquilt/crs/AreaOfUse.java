@@ -1,6 +1,7 @@
 package org.geoquilt.crs;
 
 import java.util.List;
+import org.geoquilt.crs.operation.TableFiles;
 
 /** A box in degrees from Greenwich. It crosses the antimeridian if west is greater than east. */
 public record AreaOfUse(double west, double south, double east, double north) {

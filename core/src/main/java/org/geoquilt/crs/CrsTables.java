@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import org.geoquilt.crs.operation.TableFiles;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 

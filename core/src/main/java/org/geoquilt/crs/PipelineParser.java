@@ -1,6 +1,16 @@
 package org.geoquilt.crs;
 
 import com.google.common.base.Splitter;
+import org.geoquilt.crs.datum.Geocentric;
+import org.geoquilt.crs.datum.GeographicOffset;
+import org.geoquilt.crs.datum.GridShift;
+import org.geoquilt.crs.datum.Helmert;
+import org.geoquilt.crs.operation.AxisChange;
+import org.geoquilt.crs.operation.ConcatenatedOperation;
+import org.geoquilt.crs.operation.CoordinateOperation;
+import org.geoquilt.crs.operation.Ellipsoid;
+import org.geoquilt.crs.operation.ProjParameters;
+import org.geoquilt.crs.projection.MapProjection;
 
 /** Reads PROJ's pipelines. This is the list of the operations that a step may name. */
 final class PipelineParser {

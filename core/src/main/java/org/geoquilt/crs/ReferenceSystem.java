@@ -3,6 +3,15 @@ package org.geoquilt.crs;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.geoquilt.crs.datum.Geocentric;
+import org.geoquilt.crs.datum.GeographicOffset;
+import org.geoquilt.crs.datum.Helmert;
+import org.geoquilt.crs.operation.AxisChange;
+import org.geoquilt.crs.operation.ConcatenatedOperation;
+import org.geoquilt.crs.operation.CoordinateOperation;
+import org.geoquilt.crs.operation.Ellipsoid;
+import org.geoquilt.crs.operation.ProjParameters;
+import org.geoquilt.crs.projection.MapProjection;
 
 /** A coordinate reference system, with X to the east and Y to the north wherever PostGIS has so. */
 public final class ReferenceSystem {

@@ -1,13 +1,16 @@
 package org.geoquilt.crs;
 
 import static java.util.Comparator.comparing;
-import static org.geoquilt.crs.CoordinateOperation.failed;
-import static org.geoquilt.crs.CoordinateOperation.set;
 import static org.geoquilt.crs.ReferenceSystem.UNKNOWN_DATUM;
 import static org.geoquilt.crs.ReferenceSystem.WGS_84;
+import static org.geoquilt.crs.operation.CoordinateOperation.failed;
+import static org.geoquilt.crs.operation.CoordinateOperation.set;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.geoquilt.crs.datum.GeographicOffset;
+import org.geoquilt.crs.operation.ConcatenatedOperation;
+import org.geoquilt.crs.operation.CoordinateOperation;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.geometry.Box;
 

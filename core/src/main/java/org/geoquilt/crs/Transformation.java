@@ -1,11 +1,12 @@
 package org.geoquilt.crs;
 
-import static org.geoquilt.crs.CoordinateOperation.failed;
+import static org.geoquilt.crs.operation.CoordinateOperation.failed;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import java.util.List;
 import org.geoquilt.crs.ReferenceSystem.Kind;
+import org.geoquilt.crs.operation.ProjParameters;
 import org.geoquilt.data.type.Dimensions;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.error.SqlException;

@@ -1,10 +1,10 @@
 package org.geoquilt.expression;
 
-import org.geoquilt.expression.function.ComparisonOperators;
 import org.geoquilt.expression.function.FunctionRegistry;
 import org.geoquilt.expression.function.RaiseError;
 import org.geoquilt.expression.function.RecordFields;
 import org.geoquilt.expression.function.array.ArrayFunctions;
+import org.geoquilt.expression.function.comparison.ComparisonOperators;
 import org.geoquilt.expression.function.json.JsonConstructors;
 import org.geoquilt.expression.function.json.JsonOperators;
 import org.geoquilt.expression.function.math.ArithmeticOperators;
@@ -21,9 +21,9 @@ import org.geoquilt.expression.function.spatial.GeometryMeasures;
 import org.geoquilt.expression.function.spatial.GeometryProcessing;
 import org.geoquilt.expression.function.spatial.GridFunctions;
 import org.geoquilt.expression.function.spatial.HullFunctions;
-import org.geoquilt.expression.function.spatial.LinearReferencing;
-import org.geoquilt.expression.function.spatial.Linework;
-import org.geoquilt.expression.function.spatial.Simplification;
+import org.geoquilt.expression.function.spatial.LinearReferencingFunctions;
+import org.geoquilt.expression.function.spatial.LineworkFunctions;
+import org.geoquilt.expression.function.spatial.SimplificationFunctions;
 import org.geoquilt.expression.function.spatial.SpatialPredicates;
 import org.geoquilt.expression.function.spatial.TransformFunctions;
 import org.geoquilt.expression.function.text.ByteFunctions;
@@ -67,7 +67,7 @@ public final class BuiltinFunctions {
     DumpFunctions.defineIn(library);
     GridFunctions.defineIn(library);
     HullFunctions.defineIn(library);
-    Linework.defineIn(library);
+    LineworkFunctions.defineIn(library);
     ClusteringFunctions.defineIn(library);
     GeometryConstructors.defineIn(library);
     GeometryEditors.defineIn(library);
@@ -77,8 +77,8 @@ public final class BuiltinFunctions {
     GeometryMeasures.defineIn(library);
     GeometryProcessing.defineIn(library);
     BufferFunctions.defineIn(library);
-    LinearReferencing.defineIn(library);
-    Simplification.defineIn(library);
+    LinearReferencingFunctions.defineIn(library);
+    SimplificationFunctions.defineIn(library);
     TransformFunctions.defineIn(library);
     return library;
   }

@@ -25,6 +25,7 @@ import org.geoquilt.expression.eval.RangeCheck;
 import org.geoquilt.expression.eval.Try;
 import org.geoquilt.expression.function.Arguments;
 import org.geoquilt.expression.function.BoxedCall;
+import org.geoquilt.expression.function.Casts;
 import org.geoquilt.expression.ir.Expr;
 
 /** Turns an expression into a tree of evaluators. */

@@ -23,7 +23,9 @@ import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.eval.Let;
+import org.geoquilt.expression.function.Casts;
 import org.geoquilt.expression.function.Overload;
+import org.geoquilt.expression.function.OverloadResolver;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.runtime.Checkpoint;
 

@@ -13,6 +13,8 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.function.Casts;
+import org.geoquilt.expression.function.OverloadResolver;
 import org.geoquilt.expression.ir.Expr;
 
 /** The typing of constructs that are no ordinary functions: they are lazy, or take any type. */

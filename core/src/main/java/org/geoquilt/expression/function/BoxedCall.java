@@ -11,7 +11,6 @@ import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.eval.Evaluator;
-import org.geoquilt.expression.function.spatial.GeometryErrors;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.runtime.Checkpoint;
 import org.geoquilt.runtime.HeapGuard;

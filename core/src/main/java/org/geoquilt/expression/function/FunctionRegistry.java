@@ -13,7 +13,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
-import org.geoquilt.expression.OverloadResolver;
 import org.geoquilt.expression.ir.Expr;
 
 /** The functions and operators, by name and parameter types. Unchanged once it is built. */

@@ -6,7 +6,7 @@ import java.util.stream.IntStream;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.expression.function.spatial.Dbscan;
+import org.geoquilt.expression.function.spatial.algorithm.Dbscan;
 import org.geoquilt.plan.WindowCall;
 import org.locationtech.jts.geom.Geometry;
 

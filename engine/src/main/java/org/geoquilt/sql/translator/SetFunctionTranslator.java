@@ -1,6 +1,5 @@
 package org.geoquilt.sql.translator;
 
-import org.geoquilt.expression.function.FunctionRegistry;
 import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.function.FunctionRegistry;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Generate;
 import org.geoquilt.plan.PlanBuilder;
@@ -94,7 +94,8 @@ record SetFunctionTranslator(ExpressionTranslator expressions, boolean ordered) 
     List<Expr> arguments = new ArrayList<>(expressions.translate(OpaqueCalls.operands(call)));
     if (name.equals("generate_subscripts")) {
       Expr length = Functions.call("array_length", arguments);
-      return Functions.call(FunctionRegistry.allOf("generate_series"), Functions.number("1"), length);
+      return Functions.call(
+          FunctionRegistry.allOf("generate_series"), Functions.number("1"), length);
     }
     if (name.equals("unnest")) {
       if (arguments.size() != 1 || arguments.getFirst().type().element() == null) {

@@ -1,10 +1,10 @@
 package org.geoquilt.expression.function;
 
-import org.geoquilt.expression.BuiltinFunctions;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.BuiltinFunctions;
 
 /** An entry of the function library that is PostGIS's: an {@code ST_} name, or one on shapes. */
 public record SpatialSignature(String name, List<Type> parameters) {

@@ -15,13 +15,13 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.crs.CrsTables;
+import org.geoquilt.data.format.GeoJsonWriter;
 import org.geoquilt.data.format.Json;
 import org.geoquilt.data.type.RowValue;
 import org.geoquilt.data.type.Type;
-import org.geoquilt.expression.Casts;
 import org.geoquilt.expression.function.Arguments;
+import org.geoquilt.expression.function.Casts;
 import org.geoquilt.expression.function.FunctionRegistry;
-import org.geoquilt.expression.function.spatial.GeoJson;
 import org.locationtech.jts.geom.Geometry;
 
 /** Functions that build JSON. {@link JsonOperators} takes it apart. */
@@ -121,10 +121,10 @@ public final class JsonConstructors {
             .orElseThrow(() -> Arguments.invalid("geometry column is missing"));
     String geometry =
         fields.values().get(shape) instanceof Geometry value
-            ? GeoJson.write(
+            ? GeoJsonWriter.write(
                 value,
-                (int) row.integer(2, GeoJson.DEFAULT_DECIMALS),
-                GeoJson.SHORT_CRS_UNLESS_WGS_84,
+                (int) row.integer(2, GeoJsonWriter.DEFAULT_DECIMALS),
+                GeoJsonWriter.SHORT_CRS_UNLESS_WGS_84,
                 CrsTables::authority)
             : "{\"type\": null}";
     Stream<Json.Member> properties =

@@ -7,7 +7,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
-import org.geoquilt.expression.Casts;
+import org.geoquilt.expression.function.Casts;
 
 /** The templates of {@code to_char} for numbers: digits, group separators and a decimal point. */
 public final class NumberTemplate {

@@ -10,6 +10,9 @@ import java.util.List;
 import java.util.Map;
 import org.geoquilt.data.type.GeometryType;
 import org.geoquilt.expression.function.FunctionRegistry;
+import org.geoquilt.expression.function.spatial.algorithm.Dbscan;
+import org.geoquilt.expression.function.spatial.algorithm.ShapeBuilders;
+import org.geoquilt.expression.function.spatial.algorithm.ShapeChecks;
 import org.locationtech.jts.geom.Geometry;
 
 /**
@@ -27,7 +30,8 @@ public final class ClusteringFunctions {
         .define("st_clusterintersecting", GEOMETRY_ARRAY)
         .returns(
             GEOMETRY_ARRAY,
-            row -> collections(row.shapes().stream().map(Dbscan::withoutM).toList(), 0));
+            row ->
+                collections(row.shapes().stream().map(ClusteringFunctions::withoutM).toList(), 0));
   }
 
   private static Geometry withoutM(Geometry shape) {

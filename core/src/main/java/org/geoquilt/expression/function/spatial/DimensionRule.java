@@ -36,7 +36,7 @@ enum DimensionRule {
   KEEP_Z,
   /**
    * The result has the dimensions of the first argument, even if it is empty: a part, an edited
-   * shape. The body sees all ordinates, and makes new vertices with {@link Vertices#between}.
+   * shape. The body sees all ordinates, and makes new vertices with {@code Vertices.between}.
    */
   AS_FIRST;
 

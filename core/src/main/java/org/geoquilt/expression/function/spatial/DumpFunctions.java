@@ -17,6 +17,8 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.function.Arguments;
 import org.geoquilt.expression.function.FunctionRegistry;
 import org.geoquilt.expression.function.RecordFields;
+import org.geoquilt.expression.function.spatial.algorithm.Overlays;
+import org.geoquilt.expression.function.spatial.algorithm.ShapeBuilders;
 import org.geoquilt.geometry.Box;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.CoordinateSequence;

@@ -14,13 +14,15 @@ import java.util.List;
 import java.util.Map;
 import org.geoquilt.crs.CrsTables;
 import org.geoquilt.data.format.Ewkb;
+import org.geoquilt.data.format.GeoJsonParser;
+import org.geoquilt.data.format.GeoJsonWriter;
 import org.geoquilt.data.format.WktWriter;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.GeometryType;
 import org.geoquilt.data.type.Type;
-import org.geoquilt.expression.Casts;
 import org.geoquilt.expression.function.Arguments;
 import org.geoquilt.expression.function.BoxedCall;
+import org.geoquilt.expression.function.Casts;
 import org.geoquilt.expression.function.FunctionRegistry;
 import org.geoquilt.geometry.Box;
 import org.locationtech.jts.geom.Geometry;
@@ -50,16 +52,16 @@ public final class GeometryFormats {
           .define("st_asbinary", type)
           .optional(TEXT)
           .returns(BYTEA, row -> Ewkb.writeIso(row.shape(0), order(row)));
-      int options = type == GEOMETRY ? GeoJson.SHORT_CRS_UNLESS_WGS_84 : 0;
+      int options = type == GEOMETRY ? GeoJsonWriter.SHORT_CRS_UNLESS_WGS_84 : 0;
       library
           .define("st_asgeojson", type)
           .optional(INTEGER, INTEGER)
           .returns(
               TEXT,
               row ->
-                  GeoJson.write(
+                  GeoJsonWriter.write(
                       row.shape(0),
-                      decimals(row, GeoJson.DEFAULT_DECIMALS),
+                      decimals(row, GeoJsonWriter.DEFAULT_DECIMALS),
                       (int) row.integer(2, options),
                       CrsTables::authority));
       library
@@ -98,7 +100,9 @@ public final class GeometryFormats {
         .define("st_asgeojson", TEXT)
         .returns(
             TEXT,
-            row -> GeoJson.write(read(row), GeoJson.DEFAULT_DECIMALS, 0, CrsTables::authority));
+            row ->
+                GeoJsonWriter.write(
+                    read(row), GeoJsonWriter.DEFAULT_DECIMALS, 0, CrsTables::authority));
     library
         .define("st_geomfromgeojson", TEXT)
         .returns(GEOMETRY, row -> GeoJsonParser.parse(row.text(0)));

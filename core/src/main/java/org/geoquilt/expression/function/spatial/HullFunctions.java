@@ -17,6 +17,7 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.expression.function.Arguments;
 import org.geoquilt.expression.function.FunctionRegistry;
 import org.geoquilt.expression.function.RecordFields;
+import org.geoquilt.expression.function.spatial.algorithm.PreparedPair;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.runtime.Checkpoint;
 import org.geoquilt.runtime.HeapGuard;

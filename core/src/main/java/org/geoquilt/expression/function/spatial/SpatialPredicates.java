@@ -20,6 +20,7 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.expression.function.Arguments;
 import org.geoquilt.expression.function.FunctionRegistry;
+import org.geoquilt.expression.function.spatial.algorithm.PreparedPair;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.GeocentricBox;
 import org.locationtech.jts.geom.Geometry;

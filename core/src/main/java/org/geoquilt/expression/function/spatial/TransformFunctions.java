@@ -7,6 +7,7 @@ import static org.geoquilt.data.type.Type.TEXT;
 import java.util.List;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.function.FunctionRegistry;
+import org.geoquilt.expression.function.spatial.algorithm.Reprojection;
 
 /** {@code ST_Transform}, between SRIDs or PROJ strings. */
 public final class TransformFunctions {

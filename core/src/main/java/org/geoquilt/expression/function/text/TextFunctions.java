@@ -17,8 +17,8 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.HeapSize;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.expression.Casts;
 import org.geoquilt.expression.function.Arguments;
+import org.geoquilt.expression.function.Casts;
 import org.geoquilt.expression.function.FunctionRegistry;
 import org.geoquilt.runtime.HeapGuard;
 

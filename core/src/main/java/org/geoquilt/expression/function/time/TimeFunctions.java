@@ -23,8 +23,8 @@ import org.geoquilt.data.type.Interval;
 import org.geoquilt.data.type.Times;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
-import org.geoquilt.expression.Casts;
 import org.geoquilt.expression.function.Arguments;
+import org.geoquilt.expression.function.Casts;
 import org.geoquilt.expression.function.FunctionRegistry;
 import org.geoquilt.expression.function.math.NumberTemplate;
 

@@ -1,0 +1,157 @@
+package org.geoquilt.expression.function.comparison;
+
+import static org.geoquilt.data.type.Type.BIGINT;
+import static org.geoquilt.data.type.Type.BOOLEAN;
+import static org.geoquilt.data.type.Type.BOX2D;
+import static org.geoquilt.data.type.Type.JSON;
+import static org.geoquilt.data.type.Type.UNKNOWN;
+import static org.geoquilt.data.type.Type.VARCHAR;
+
+import java.util.List;
+import java.util.Map;
+import org.geoquilt.data.order.ValueOrder;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.DoubleVector;
+import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.eval.ConstantValue;
+import org.geoquilt.expression.eval.Evaluator;
+import org.geoquilt.expression.eval.RangeCheck;
+import org.geoquilt.expression.function.BoxedCall;
+import org.geoquilt.expression.function.FunctionRegistry;
+import org.geoquilt.expression.ir.Expr;
+
+/** The six comparison operators. */
+public final class ComparisonOperators extends Evaluator {
+  /** Each operator is the set of outcomes that make it true. */
+  private static final int LESS = 1;
+
+  private static final int EQUAL = 2;
+  private static final int GREATER = 4;
+  private static final Map<String, Integer> OPERATORS =
+      Map.of(
+          "<",
+          LESS,
+          "=",
+          EQUAL,
+          ">",
+          GREATER,
+          "<=",
+          LESS | EQUAL,
+          ">=",
+          GREATER | EQUAL,
+          "<>",
+          LESS | GREATER,
+          "!=",
+          LESS | GREATER);
+
+  private final int outcomes;
+  private final Evaluator left;
+  private final Evaluator right;
+
+  private ComparisonOperators(int outcomes, Evaluator left, Evaluator right) {
+    this.outcomes = outcomes;
+    this.left = left;
+    this.right = right;
+  }
+
+  public static void defineIn(FunctionRegistry library) {
+    library.define("is_single_row", BIGINT).returns(BOOLEAN, a -> requireSingleRow(a.integer(0)));
+    String symbols = String.join(" ", OPERATORS.keySet());
+    for (Type left : Type.values()) {
+      for (Type right : Type.values()) {
+        if (comparable(left, right)) {
+          library.define(symbols, left, right).compiles(BOOLEAN, ComparisonOperators::compile);
+        }
+      }
+    }
+    library
+        .define("not", BOOLEAN)
+        .compiles(BOOLEAN, (_, operands) -> new RangeCheck(operands.getFirst(), 0, 0));
+  }
+
+  private static boolean comparable(Type left, Type right) {
+    return left == right
+        ? left != UNKNOWN
+            && left != JSON
+            && left != VARCHAR
+            && left != Type.BPCHAR
+            && left != Type.JSON_ARRAY
+            && left != BOX2D
+        : (left.isInteger() && right.isInteger())
+            || (left.storage() == Type.Storage.DOUBLE && right.storage() == Type.Storage.DOUBLE);
+  }
+
+  private static Evaluator compile(Expr.Call call, List<Evaluator> operands) {
+    int outcomes = OPERATORS.get(call.function());
+    Type type = call.arguments().getFirst().type();
+    if (type.storage() == Type.Storage.OBJECT) {
+      return BoxedCall.strict(
+          call,
+          operands,
+          row -> truth(outcomes, Integer.signum(ValueOrder.compare(type, row.get(0), row.get(1)))));
+    }
+    Evaluator range = asRange(outcomes, operands.getFirst(), operands.getLast());
+    if (range == null) {
+      int mirrored = (outcomes & EQUAL) | (outcomes & LESS) << 2 | (outcomes & GREATER) >> 2;
+      range = asRange(mirrored, operands.getLast(), operands.getFirst());
+    }
+    return range != null
+        ? range
+        : new ComparisonOperators(outcomes, operands.getFirst(), operands.getLast());
+  }
+
+  /** Null unless the bound is a constant long and the true values are one range, or none. */
+  private static Evaluator asRange(int outcomes, Evaluator value, Evaluator bound) {
+    if (!(bound instanceof ConstantValue constant && constant.value() instanceof Long limit)
+        || outcomes == (LESS | GREATER)
+        || limit == Long.MIN_VALUE
+        || limit == Long.MAX_VALUE) {
+      return null;
+    }
+    long strictness = (outcomes & EQUAL) == 0 ? 1 : 0;
+    return new RangeCheck(
+        value,
+        (outcomes & LESS) != 0 ? Long.MIN_VALUE : limit + strictness,
+        (outcomes & GREATER) != 0 ? Long.MAX_VALUE : limit - strictness);
+  }
+
+  @Override
+  public Vector evaluate(Batch batch, int[] rows) {
+    long[] truths = new long[count(batch, rows)];
+    Vector first = left.operand(batch, rows);
+    Vector second = right.operand(batch, rows);
+    if (first instanceof LongVector(long[] a, boolean[] aNulls)) {
+      LongVector other = (LongVector) second;
+      long[] b = other.values();
+      for (int i = 0; i < truths.length; i++) {
+        truths[i] = truth(outcomes, (a[i] > b[i] ? 1 : 0) - (a[i] < b[i] ? 1 : 0));
+      }
+      return new LongVector(truths, eitherNull(aNulls, other.nulls(), truths.length));
+    }
+    DoubleVector a = (DoubleVector) first;
+    DoubleVector b = (DoubleVector) second;
+    for (int i = 0; i < truths.length; i++) {
+      truths[i] =
+          truth(outcomes, Integer.signum(ValueOrder.compareDoubles(a.values()[i], b.values()[i])));
+    }
+    return new LongVector(truths, eitherNull(a.nulls(), b.nulls(), truths.length));
+  }
+
+  private static long truth(int outcomes, int sign) {
+    return outcomes >> (sign + 1) & 1;
+  }
+
+  /** True, unless a scalar subquery has had too many rows. */
+  private static long requireSingleRow(long rows) {
+    if (rows > 1) {
+      throw new SqlException(
+          SqlState.CARDINALITY_VIOLATION,
+          "more than one row returned by a subquery used as an expression");
+    }
+    return 1;
+  }
+}

@@ -1,0 +1,107 @@
+package org.geoquilt.expression.function.spatial.algorithm;
+
+import java.util.Collection;
+import java.util.List;
+import org.geoquilt.data.type.GeometryType;
+import org.geoquilt.geometry.Geodesy;
+import org.geoquilt.runtime.Checkpoint;
+import org.geoquilt.runtime.HeapGuard;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.GeometryFactory;
+import org.locationtech.jts.geom.TopologyException;
+import org.locationtech.jts.noding.MCIndexNoder;
+import org.locationtech.jts.noding.Noder;
+import org.locationtech.jts.noding.ValidatingNoder;
+import org.locationtech.jts.operation.overlayng.OverlayNG;
+import org.locationtech.jts.operation.overlayng.OverlayNGRobust;
+import org.locationtech.jts.operation.union.UnaryUnionOp;
+import org.locationtech.jts.operation.union.UnionStrategy;
+import org.locationtech.jts.util.AssertionFailedException;
+
+/** The results of {@link OverlayNGRobust}, under the watch of {@link InterruptibleNoder}. */
+public final class Overlays {
+  /** The copies that noding makes, and a share of a monotone chain. */
+  private static final long BYTES_PER_VERTEX = 100;
+
+  private static final UnionStrategy PAIRWISE =
+      new UnionStrategy() {
+        @Override
+        public Geometry union(Geometry one, Geometry other) {
+          return overlay(one, other, OverlayNG.UNION);
+        }
+
+        @Override
+        public boolean isFloatingPrecision() {
+          return true;
+        }
+      };
+
+  private Overlays() {}
+
+  /** The operation is one of {@link OverlayNG}'s. */
+  public static Geometry overlay(Geometry one, Geometry other, int operation) {
+    Checkpoint.pass();
+    long vertices = (long) one.getNumPoints() + other.getNumPoints();
+    try (HeapGuard guard = new HeapGuard()) {
+      Noder noder =
+          new ValidatingNoder(
+              new MCIndexNoder(new InterruptibleNoder(guard, BYTES_PER_VERTEX * vertices)));
+      try {
+        return OverlayNG.overlay(one, other, operation, one.getPrecisionModel(), noder);
+      } catch (TopologyException | AssertionFailedException _) {
+        // Rounding defeated the plain way. Snapping needs about as much memory.
+        return OverlayNGRobust.overlay(one, other, operation);
+      }
+    }
+  }
+
+  public static Geometry union(Geometry shape) {
+    return union(List.of(shape), shape.getFactory());
+  }
+
+  public static Geometry union(Collection<Geometry> shapes, GeometryFactory factory) {
+    UnaryUnionOp union = new UnaryUnionOp(shapes, factory);
+    union.setUnionFunction(PAIRWISE);
+    return union.union();
+  }
+
+  public static Geometry sortedUnion(List<Geometry> shapes, Geometry like) {
+    Geometry union = union(shapes, like.getFactory());
+    // PostGIS lists points in the order of their coordinates.
+    return union.getDimension() == 0 ? union.norm() : union;
+  }
+
+  public static Geometry intersection(Geometry a, Geometry b) {
+    if (a.isEmpty() || b.isEmpty()) {
+      return b.isEmpty() ? b : a;
+    }
+    if (isMixed(a)) {
+      return sortedUnion(
+          Geodesy.simpleParts(a).stream().map(part -> intersection(part, b)).toList(), a);
+    }
+    return isMixed(b) ? intersection(b, a) : overlay(a, b, OverlayNG.INTERSECTION);
+  }
+
+  public static Geometry difference(Geometry a, Geometry b) {
+    if (a.isEmpty() || b.isEmpty()) {
+      return a;
+    }
+    if (isMixed(a)) {
+      return sortedUnion(
+          Geodesy.simpleParts(a).stream().map(part -> difference(part, b)).toList(), a);
+    }
+    if (isMixed(b)) {
+      Geometry rest = a;
+      for (Geometry part : Geodesy.simpleParts(b)) {
+        rest = difference(rest, part);
+      }
+      return rest;
+    }
+    return overlay(a, b, OverlayNG.DIFFERENCE);
+  }
+
+  /** JTS overlays no general collections, so they are taken part by part. */
+  public static boolean isMixed(Geometry shape) {
+    return GeometryType.of(shape) == GeometryType.GEOMETRYCOLLECTION;
+  }
+}

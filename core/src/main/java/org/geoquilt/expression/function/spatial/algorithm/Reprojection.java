@@ -1,0 +1,97 @@
+package org.geoquilt.expression.function.spatial.algorithm;
+
+import java.util.List;
+import java.util.function.BiFunction;
+import org.geoquilt.crs.CrsTables;
+import org.geoquilt.crs.Transformation;
+import org.geoquilt.data.type.Geometries;
+import org.geoquilt.expression.function.Arguments;
+import org.geoquilt.expression.function.BoxedCall;
+import org.geoquilt.expression.function.LastValueCache;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.GeocentricBox;
+import org.locationtech.jts.geom.Geometry;
+
+/**
+ * Moves shapes between reference systems. One instance keeps its latest transformation, for one
+ * thread.
+ */
+public final class Reprojection {
+  private static final String LON_LAT = "+proj=longlat +datum=WGS84";
+  private static final String IN_METRES = " +datum=WGS84 +units=m";
+
+  private final LastValueCache<List<Object>, Transformation> transformation =
+      new LastValueCache<>(ends -> Transformation.between(ends.getFirst(), ends.getLast()));
+
+  private final LastValueCache<Integer, String> projText =
+      new LastValueCache<>(CrsTables::projText);
+
+  /**
+   * A planar function of the first few arguments, which are geographies. As in PostGIS, it works in
+   * a projection that suits their extent.
+   */
+  public static BoxedCall.Body inMetres(
+      int shapeCount, BiFunction<List<Geometry>, Arguments, Geometry> function) {
+    Reprojection there = new Reprojection();
+    Reprojection back = new Reprojection();
+    return row -> {
+      List<Geometry> shapes = ShapeChecks.shapes(List.of(row.values()).subList(0, shapeCount));
+      String plane =
+          suitablePlane(
+              new GeocentricBox(row.shape(0).getFactory().buildGeometry(shapes)).roughExtent());
+      Geometry result =
+          function.apply(
+              shapes.stream().map(shape -> there.project(shape, LON_LAT, plane, 0)).toList(), row);
+      return Geometries.toGeography(back.project(result, plane, LON_LAT, row.shape(0).getSRID()));
+    };
+  }
+
+  /** As in PostGIS, an SRID that is paired with a text stands for its {@code proj4text}. */
+  public Geometry transform(Arguments row) {
+    Geometry shape = row.shape(0);
+    if (row.size() == 2 && shape.getSRID() == 0) {
+      throw Arguments.invalid("ST_Transform: Input geometry has unknown (0) SRID");
+    }
+    if (!(row.get(row.size() - 1) instanceof Long target)) {
+      Object source = row.size() == 2 ? projText.of(shape.getSRID()) : row.get(1);
+      return project(shape, source, row.get(row.size() - 1), 0);
+    }
+    int srid = target.intValue();
+    if (row.size() == 3) {
+      return project(shape, row.get(1), projText.of(srid), srid);
+    }
+    return srid == shape.getSRID() ? shape : project(shape, shape.getSRID(), srid, srid);
+  }
+
+  private Geometry project(Geometry shape, Object from, Object to, int srid) {
+    return transformation.of(List.of(from, to)).apply(shape, srid);
+  }
+
+  /** A polar plane, a UTM zone, an equal-area zone 30 degrees high, or else Mercator's. */
+  private static String suitablePlane(Box box) {
+    double x = (box.minX() + box.maxX()) / 2;
+    double y = (box.minY() + box.maxY()) / 2;
+    double width = box.maxX() - box.minX();
+    double height = box.maxY() - box.minY();
+    if (Math.abs(y) > 70 && height < 45) {
+      return (y > 0 ? "+proj=laea +lat_0=90 +lon_0=-40" : "+proj=laea +lat_0=-90 +lon_0=0")
+          + IN_METRES;
+    }
+
+    if (width < 6) {
+      return "+proj=utm +zone="
+          + Math.min(60, (int) ((x + 180) / 6) + 1)
+          + (y < 0 ? " +south" : "")
+          + IN_METRES;
+    }
+    double latitude = Math.floor(y / 30) * 30 + 15;
+    double zoneWidth = Math.abs(latitude) < 30 ? 30 : Math.abs(latitude) < 60 ? 45 : 90;
+    return height < 25 && width < zoneWidth
+        ? "+proj=laea +lat_0="
+            + latitude
+            + " +lon_0="
+            + (Math.floor(x / zoneWidth) + 0.5) * zoneWidth
+            + IN_METRES
+        : "+proj=merc" + IN_METRES;
+  }
+}

@@ -1,0 +1,112 @@
+package org.geoquilt.expression.function.spatial.algorithm;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeSet;
+import org.geoquilt.data.type.Dimensions;
+import org.geoquilt.data.type.Geometries;
+import org.geoquilt.data.type.GeometryType;
+import org.geoquilt.geometry.Geodesy;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.CoordinateSequence;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.GeometryCollection;
+import org.locationtech.jts.geom.LineString;
+import org.locationtech.jts.geom.MultiPoint;
+import org.locationtech.jts.geom.Point;
+import org.locationtech.jts.geom.Polygon;
+
+/** Drops vertices from each path of a shape by a rule, and then the paths that have collapsed. */
+public final class Thinning {
+  private static final int RING_VERTICES = 4;
+
+  /** Thins one path, to no fewer than so many vertices if it can. */
+  public interface Rule {
+    List<Coordinate> apply(List<Coordinate> path, int fewest);
+  }
+
+  private Thinning() {}
+
+  /** Null if all of it collapses. */
+  public static Geometry thin(Geometry shape, boolean keepCollapsed, Rule rule) {
+    if (shape.isEmpty() || shape instanceof Point) {
+      return shape;
+    }
+    if (shape instanceof LineString) {
+      List<Coordinate> kept = rule.apply(Geometries.verticesAsGiven(shape), 2);
+      return !keepCollapsed
+              && kept.size() < shape.getNumPoints()
+              && withoutRepeats(kept, 1).size() < 2
+          ? null
+          : Geometries.line(shape.getFactory(), Geometries.vertices(kept, Dimensions.of(shape)));
+    }
+    if (shape instanceof Polygon polygon) {
+      return thinRings(polygon, keepCollapsed, rule);
+    }
+    List<Geometry> parts =
+        Geometries.parts(shape).stream()
+            .map(part -> thin(part, keepCollapsed, rule))
+            .filter(part -> part != null && !part.isEmpty())
+            .toList();
+    return parts.isEmpty() ? null : GeometryType.of(shape).collect(shape.getFactory(), parts);
+  }
+
+  private static Geometry thinRings(Polygon polygon, boolean keepCollapsed, Rule rule) {
+    List<CoordinateSequence> rings = new ArrayList<>();
+    for (CoordinateSequence ring : Geometries.rings(polygon)) {
+      List<Coordinate> kept =
+          rule.apply(
+              Geometries.verticesAsGiven(ring),
+              keepCollapsed && rings.isEmpty() ? RING_VERTICES : 0);
+      if (kept.size() >= RING_VERTICES) {
+        rings.add(Geometries.vertices(kept, Dimensions.of(polygon)));
+      } else if (rings.isEmpty()) {
+        return null;
+      }
+    }
+    return Geometries.polygon(polygon.getFactory(), rings);
+  }
+
+  /** The points of a multipoint count by their place alone, and come out sorted, as in PostGIS. */
+  public static Geometry withoutRepeats(Geometry shape) {
+    if (!(shape instanceof GeometryCollection)) {
+      return withoutRepeatsInPaths(shape);
+    }
+    return GeometryType.of(shape)
+        .collect(
+            shape.getFactory(),
+            shape instanceof MultiPoint
+                ? List.copyOf(new TreeSet<Geometry>(Geodesy.simpleParts(shape)))
+                : Geometries.parts(shape).stream().map(Thinning::withoutRepeats).toList());
+  }
+
+  /** Drops each vertex that equals the one before it, in Z and M too, while enough remain. */
+  public static List<Coordinate> withoutRepeats(List<Coordinate> path, int fewest) {
+    List<Coordinate> kept = new ArrayList<>();
+    for (int i = 0; i < path.size(); i++) {
+      Coordinate vertex = path.get(i);
+      boolean repeats =
+          i > 0
+              && vertex.equals2D(kept.getLast())
+              && Vertices.ordinates(vertex).equals(Vertices.ordinates(kept.getLast()));
+      if (!repeats || kept.size() + path.size() - i <= fewest) {
+        kept.add(vertex);
+      }
+    }
+    return kept;
+  }
+
+  /** No line or ring loses so many vertices that it ceases to be one. */
+  public static Geometry withoutRepeatsInPaths(Geometry shape) {
+    if (shape instanceof GeometryCollection && !shape.isEmpty()) {
+      return GeometryType.of(shape)
+          .collect(
+              shape.getFactory(),
+              Geometries.parts(shape).stream().map(Thinning::withoutRepeatsInPaths).toList());
+    }
+    return thin(
+        shape,
+        true,
+        (path, _) -> withoutRepeats(path, shape instanceof Polygon ? RING_VERTICES : 2));
+  }
+}
