@@ -20,7 +20,7 @@ import org.geoquilt.expression.function.FunctionRegistry;
 import org.geoquilt.expression.function.spatial.algorithm.InterruptibleNoder;
 import org.geoquilt.expression.function.spatial.algorithm.InterruptiblePredicate;
 import org.geoquilt.expression.function.spatial.algorithm.Overlays;
-import org.geoquilt.expression.function.spatial.algorithm.Reprojection;
+import org.geoquilt.expression.function.spatial.algorithm.ShapeTransformer;
 import org.geoquilt.geometry.Geodesy;
 import org.geoquilt.runtime.Checkpoint;
 import org.geoquilt.runtime.HeapGuard;
@@ -66,7 +66,7 @@ public final class BufferFunctions {
         .define("st_buffer", GEOMETRY, DOUBLE, INTEGER)
         .returns(GEOMETRY, row -> buffer(row.shape(0), row));
     Supplier<BoxedCall.Body> inMetres =
-        () -> Reprojection.inMetres(1, (shapes, row) -> buffer(shapes.getFirst(), row));
+        () -> ShapeTransformer.inMetres(1, (shapes, row) -> buffer(shapes.getFirst(), row));
     library.define("st_buffer", GEOGRAPHY, DOUBLE).optional(TEXT).remembers(GEOGRAPHY, inMetres);
     library.define("st_buffer", GEOGRAPHY, DOUBLE, INTEGER).remembers(GEOGRAPHY, inMetres);
   }

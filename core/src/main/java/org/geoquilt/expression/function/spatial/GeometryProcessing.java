@@ -29,9 +29,9 @@ import org.geoquilt.expression.function.spatial.algorithm.LineAssembly;
 import org.geoquilt.expression.function.spatial.algorithm.MakeValid;
 import org.geoquilt.expression.function.spatial.algorithm.Overlays;
 import org.geoquilt.expression.function.spatial.algorithm.PreparedPair;
-import org.geoquilt.expression.function.spatial.algorithm.Reprojection;
 import org.geoquilt.expression.function.spatial.algorithm.ShapeBuilders;
 import org.geoquilt.expression.function.spatial.algorithm.ShapeChecks;
+import org.geoquilt.expression.function.spatial.algorithm.ShapeTransformer;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.GeodesicCentroid;
 import org.geoquilt.geometry.Geodesy;
@@ -125,7 +125,7 @@ public final class GeometryProcessing {
         .remembers(
             GEOGRAPHY,
             () ->
-                Reprojection.inMetres(
+                ShapeTransformer.inMetres(
                     2,
                     (shapes, _) ->
                         KEEP_Z.apply(shapes.getFirst(), shapes.getLast(), Overlays::intersection)));

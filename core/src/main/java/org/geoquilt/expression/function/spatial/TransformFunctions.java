@@ -7,7 +7,7 @@ import static org.geoquilt.data.type.Type.TEXT;
 import java.util.List;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.function.FunctionRegistry;
-import org.geoquilt.expression.function.spatial.algorithm.Reprojection;
+import org.geoquilt.expression.function.spatial.algorithm.ShapeTransformer;
 
 /** {@code ST_Transform}, between SRIDs or PROJ strings. */
 public final class TransformFunctions {
@@ -17,10 +17,10 @@ public final class TransformFunctions {
     for (Type target : List.of(INTEGER, TEXT)) {
       library
           .define("st_transform", GEOMETRY, target)
-          .remembers(GEOMETRY, () -> new Reprojection()::transform);
+          .remembers(GEOMETRY, () -> new ShapeTransformer()::transform);
       library
           .define("st_transform", GEOMETRY, TEXT, target)
-          .remembers(GEOMETRY, () -> new Reprojection()::transform);
+          .remembers(GEOMETRY, () -> new ShapeTransformer()::transform);
     }
   }
 }

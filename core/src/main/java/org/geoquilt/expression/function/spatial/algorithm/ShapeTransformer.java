@@ -16,7 +16,7 @@ import org.locationtech.jts.geom.Geometry;
  * Moves shapes between reference systems. One instance keeps its latest transformation, for one
  * thread.
  */
-public final class Reprojection {
+public final class ShapeTransformer {
   private static final String LON_LAT = "+proj=longlat +datum=WGS84";
   private static final String IN_METRES = " +datum=WGS84 +units=m";
 
@@ -32,8 +32,8 @@ public final class Reprojection {
    */
   public static BoxedCall.Body inMetres(
       int shapeCount, BiFunction<List<Geometry>, Arguments, Geometry> function) {
-    Reprojection there = new Reprojection();
-    Reprojection back = new Reprojection();
+    ShapeTransformer there = new ShapeTransformer();
+    ShapeTransformer back = new ShapeTransformer();
     return row -> {
       List<Geometry> shapes = ShapeChecks.shapes(List.of(row.values()).subList(0, shapeCount));
       String plane =
