@@ -59,6 +59,18 @@ public record Layout(List<Tile> tiles) {
     return touched;
   }
 
+  /** The size of {@link #touching(KeyRanges)}, without a walk over the tiles. */
+  public int countTouching(KeyRanges ranges) {
+    int count = 0;
+    int next = 0;
+    for (int range = 0; range < ranges.size(); range++) {
+      int first = Math.max(next, indexOf(ranges.firstKey(range)));
+      next = indexOf(ranges.endKey(range) - 1) + 1;
+      count += next - first;
+    }
+    return count;
+  }
+
   /** The positions of the tiles that hold any point of a box, in any slice, in key order. */
   public int[] touching(Box box) {
     IntArrayList positions = new IntArrayList();

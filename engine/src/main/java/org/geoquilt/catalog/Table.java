@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.geometry.GeometrySummary;
+import org.geoquilt.geometry.KeyRanges;
 
 /**
  * A table at one snapshot. Its id is never used again.
@@ -99,6 +100,14 @@ public record Table(
 
   public long rows() {
     return parts.stream().mapToLong(part -> part.tombstones() ? -part.rows() : part.rows()).sum();
+  }
+
+  /** The keys outside which none of its rows is present. */
+  public KeyRanges footprint() {
+    return parts.stream()
+        .filter(part -> !part.tombstones())
+        .map(Part::footprint)
+        .reduce(KeyRanges.NONE, KeyRanges::union);
   }
 
   /** Of the tiled column; deleted rows still count until they are compacted away. */

@@ -1,72 +1,70 @@
 package org.geoquilt.optimizer;
 
-import java.util.Comparator;
-import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.function.Function;
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.operator.TaskContext;
+import org.geoquilt.optimizer.adaptive.BroadcastSubjoin;
+import org.geoquilt.optimizer.adaptive.SridResolution;
 import org.geoquilt.optimizer.cost.CardinalityEstimator;
-import org.geoquilt.optimizer.joinorder.BaseRelation;
-import org.geoquilt.optimizer.joinorder.JoinGraph;
-import org.geoquilt.optimizer.joinorder.JoinTree;
-import org.geoquilt.optimizer.joinorder.NearestJoinPlanner;
+import org.geoquilt.optimizer.distribution.ExchangePlanner;
+import org.geoquilt.optimizer.distribution.PartitionPruning;
+import org.geoquilt.optimizer.explain.PlanPrinter;
+import org.geoquilt.optimizer.joinorder.JoinReorderer;
 import org.geoquilt.optimizer.rule.ColumnPruning;
 import org.geoquilt.optimizer.rule.EagerAggregation;
 import org.geoquilt.optimizer.rule.ImpliedConditions;
 import org.geoquilt.optimizer.rule.OuterJoinRewrite;
 import org.geoquilt.optimizer.rule.PredicatePushdown;
-import org.geoquilt.plan.NearestJoin;
+import org.geoquilt.plan.Gather;
 import org.geoquilt.plan.Plan;
-import org.geoquilt.runtime.Checkpoint;
 
-/** Makes a logical plan one that can run: filters first, few columns, and joins in a good order. */
+/**
+ * The query optimiser's entry point: rewrite rules, cost-based join ordering, then exchanges and
+ * partition pruning. {@link #plan} is pure, and its decisions are in the plan that it returns. The
+ * two adaptive steps refine that plan with what only running a part of it can tell.
+ */
 public final class Optimizer {
-  /** Planning tries each relation as the root; beyond this many, only the largest. */
-  private static final int MOST_ROOTS = 8;
+  private Optimizer() {}
 
-  public final CardinalityEstimator estimates;
+  /** A distributed plan for the gateway, with the same rows and columns. */
+  public static Plan plan(Plan logical, Snapshot snapshot) {
+    CardinalityEstimator estimates = new CardinalityEstimator(snapshot);
+    Plan filtered = new ImpliedConditions(estimates).rewrite(PredicatePushdown.apply(logical));
+    Plan oneSided = new OuterJoinRewrite(estimates).rewrite(filtered);
+    Plan ordered = new JoinReorderer(estimates).order(ColumnPruning.apply(oneSided));
+    return distribute(EagerAggregation.rewrite(ordered, estimates), snapshot);
+  }
+
+  private static Plan distribute(Plan plan, Snapshot snapshot) {
+    return PartitionPruning.apply(ExchangePlanner.plan(plan), snapshot);
+  }
+
+  /** The lines of EXPLAIN, for what {@link #plan} returned. */
+  public static List<String> explain(Plan plan, Snapshot snapshot) {
+    return new PlanPrinter(snapshot).lines(plan);
+  }
 
   /**
-   * Each root that is tried asks for the same subqueries, which would multiply with their depth.
+   * Adaptive, once before a query runs: the plan, with the SRIDs that its tables really have.
+   *
+   * @param gateway runs a distributed plan
    */
-  private final IdentityHashMap<Plan, Plan> memo = new IdentityHashMap<>();
-
-  private Optimizer(Snapshot snapshot) {
-    estimates = new CardinalityEstimator(snapshot);
+  public static Plan adaptQuery(Plan plan, Snapshot snapshot, Function<Plan, BatchSource> gateway) {
+    return new SridResolution(rows -> gateway.apply(distribute(rows, snapshot))).applyTo(plan);
   }
 
-  /** A plan with the same rows and columns. */
-  public static Plan plan(Plan logical, Snapshot snapshot) {
-    Optimizer planner = new Optimizer(snapshot);
-    Plan filtered =
-        new ImpliedConditions(planner.estimates).rewrite(PredicatePushdown.apply(logical));
-    Plan oneSided = new OuterJoinRewrite(planner.estimates).rewrite(filtered);
-    Plan ordered = planner.order(ColumnPruning.apply(oneSided));
-    return EagerAggregation.rewrite(ordered, planner.estimates);
-  }
-
-  public Plan order(Plan plan) {
-    Checkpoint.pass();
-    if (!memo.containsKey(plan)) {
-      memo.put(plan, orderAnew(plan));
-    }
-    return memo.get(plan);
-  }
-
-  private Plan orderAnew(Plan plan) {
-    if (plan instanceof NearestJoin nearest) {
-      return NearestJoinPlanner.plan(nearest, this);
-    } else if (!JoinGraph.absorbs(plan) && !JoinGraph.isPinned(plan)) {
-      return plan.mapInputs(this::order);
-    }
-    JoinGraph graph = new JoinGraph(plan, this);
-    return graph.relations.stream()
-        .sorted(
-            Comparator.comparingDouble((BaseRelation relation) -> -relation.storedRows())
-                .thenComparing(BaseRelation::name)
-                .thenComparingDouble(relation -> -relation.rows()))
-        .limit(MOST_ROOTS)
-        .map(root -> new JoinTree(graph, this).from(root))
-        .reduce((best, next) -> next.cost() < best.cost() ? next : best)
-        .orElseThrow()
-        .plan();
+  /**
+   * Adaptive, just before a stage's tasks are sent, when its broadcasts have become values: the
+   * stage with its final keys, and with the subjoins that are worth broadcasting.
+   */
+  public static Gather adaptStage(Gather stage, Snapshot snapshot, TaskContext gateway) {
+    KeyRanges ranges = PartitionPruning.atRunTime(stage, snapshot);
+    long tiles = snapshot.layout().countTouching(ranges);
+    int workers = (int) Math.ceilDiv(gateway.workers() * tiles, snapshot.layout().tiles().size());
+    Plan task = new BroadcastSubjoin(snapshot, gateway, ranges, workers).addTo(stage.task());
+    return new Gather(task, new Gather.Pruning(ranges, false));
   }
 }

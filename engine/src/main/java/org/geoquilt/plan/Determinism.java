@@ -6,9 +6,10 @@ import org.geoquilt.expression.Functions;
 import org.geoquilt.expression.ir.Expr;
 
 /**
- * The law for rewrites that move, copy or merge expressions. One that is not deterministic, such as
- * {@code random()}, is evaluated exactly once for each row or pair of the operator in which it was
- * written. So it is not pushed down, inlined, hashed or searched by, and the operator runs once.
+ * Determinism and repeatability: the laws for rewrites that move, copy or merge expressions and
+ * plans. An expression that is not deterministic, such as {@code random()}, is evaluated exactly
+ * once for each row or pair of the operator in which it was written. So it is not pushed down,
+ * inlined, hashed or searched by, and the operator runs once.
  */
 public final class Determinism {
   private Determinism() {}
@@ -18,11 +19,14 @@ public final class Determinism {
     return !Functions.isVolatile(expression);
   }
 
+  private static boolean canMove(JoinOperand operand) {
+    return canMove(operand.geometry())
+        && (operand.distance() == null || canMove(operand.distance()));
+  }
+
   /** Whether the expression may be evaluated where there are only these columns. */
   public static boolean canPushTo(BitSet columns, Expr expression) {
-    BitSet others = expression.inputs();
-    others.andNot(columns);
-    return others.isEmpty() && canMove(expression);
+    return PlanBuilder.readsOnly(expression, columns) && canMove(expression);
   }
 
   /** Whether a logical operator may be merged with its neighbours. */
@@ -30,9 +34,50 @@ public final class Determinism {
     return expressions(operator).stream().allMatch(Determinism::canMove);
   }
 
-  /** Whether all the expressions of a logical plan allow it to run twice. */
+  /**
+   * Whether a logical plan has no volatile expression. It may still depend on the order of rows.
+   */
   public static boolean isDeterministic(Plan plan) {
     return canMerge(plan) && plan.inputs().stream().allMatch(Determinism::isDeterministic);
+  }
+
+  /**
+   * Whether a plan gives the same rows whenever and wherever it runs, so that it may run twice.
+   * Only such rows are exchanged, since some partitions may be read from a shuffle file and the
+   * rest from its replacement. Chance breaks that, and so does the order of rows, in which replicas
+   * differ.
+   */
+  public static boolean isRepeatable(Plan plan) {
+    // A broadcast is computed once.
+    return plan instanceof Broadcast
+        || (isRepeatableStep(plan) && plan.inputs().stream().allMatch(Determinism::isRepeatable));
+  }
+
+  private static boolean isRepeatableStep(Plan step) {
+    return switch (step) {
+      // Pre-aggregated rows differ, but the groups that they are added to do not.
+      case Values _,
+          PreAggregate _,
+          Union _,
+          Generate _,
+          Shuffle _,
+          PartialAggregate _,
+          Aggregate _,
+          Sort _,
+          Fence _ ->
+          true;
+      case Scan scan -> canMove(scan.filter());
+      case Filter _, Project _, Join _, NearestJoin _ -> canMerge(step);
+      case SpatialJoin(_, JoinEdge edge) ->
+          canMove(edge.residual())
+              && canMove(edge.probe())
+              && isRepeatable(edge.side().asPlan())
+              && (!(edge.side() instanceof JoinSide.BroadcastSide side) || canMove(side.operand()));
+      case FinalAggregate groups ->
+          groups.calls().stream()
+              .allMatch(call -> AggregateSignature.isOrderInsensitive(call.function()));
+      default -> false;
+    };
   }
 
   /** Those of one logical operator, and not of its inputs. */

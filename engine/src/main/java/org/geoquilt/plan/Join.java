@@ -8,6 +8,23 @@ import org.geoquilt.expression.ir.Expr;
 
 /** A join on any condition, which reads the left columns followed by the right ones. */
 public record Join(JoinKind kind, Plan left, Plan right, Expr condition) implements Plan {
+  /** A join of the same pairs with the sides exchanged, whose columns {@link #unswap} puts back. */
+  public Join swap(JoinKind other) {
+    int leftWidth = left.types().size();
+    int rightWidth = right.types().size();
+    Expr moved =
+        condition.renumber(column -> column < leftWidth ? column + rightWidth : column - leftWidth);
+    return new Join(other, /* left= */ right, /* right= */ left, moved);
+  }
+
+  /** Rows that have this join's right columns first, with the left ones first again. */
+  public Plan unswap(Plan rows) {
+    return new Project(
+        rows,
+        PlanBuilder.concat(
+            PlanBuilder.columns(left.types(), right.types().size()), PlanBuilder.columns(right)));
+  }
+
   @Override
   public List<Type> types() {
     return kind.outputsRight()

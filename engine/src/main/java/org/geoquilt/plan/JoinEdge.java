@@ -7,13 +7,11 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.ir.Expr;
 
 /**
- * One edge of a spatial join: each input row <em>probes</em> a partner with its geometry. The
- * partner's columns follow the input's, in the output and for the residual condition.
+ * One edge of a spatial join: each input row <em>probes</em> the other side with its geometry. That
+ * side's columns follow the input's, in the output and for the residual condition.
  *
  * @param kind INNER, LEFT, SEMI or ANTI
- * @param atReferencePoint whether the input is a scan of every shape <em>present</em> in the task's
- *     ranges, so that the task reports the pairs that it owns and asks nobody for the others.
- *     Otherwise each input row is in one task only, which finds all its partners.
+ * @param strategy BROADCAST exactly if the side is a {@link JoinSide.BroadcastSide}
  */
 public record JoinEdge(
     JoinKind kind,
@@ -21,7 +19,11 @@ public record JoinEdge(
     SpatialPredicate predicate,
     JoinSide side,
     Expr residual,
-    boolean atReferencePoint) {
+    JoinStrategy strategy) {
+  /** Whether a task reports only the pairs that it owns. */
+  public boolean atReferencePoint() {
+    return strategy == JoinStrategy.REFERENCE_POINT;
+  }
 
   /** The types of the columns that this adds to its input's. */
   public List<Type> addedTypes() {
@@ -49,12 +51,15 @@ public record JoinEdge(
   public JoinEdge renumber(IntUnaryOperator position) {
     Expr distance = probe.distance() == null ? null : probe.distance().renumber(position);
     JoinOperand moved = new JoinOperand(probe.geometry().renumber(position), distance);
-    return new JoinEdge(
-        kind, moved, predicate, side, residual.renumber(position), atReferencePoint);
+    return new JoinEdge(kind, moved, predicate, side, residual.renumber(position), strategy);
+  }
+
+  public JoinEdge withStrategy(JoinStrategy other) {
+    return new JoinEdge(kind, probe, predicate, side, residual, other);
   }
 
   public JoinEdge withSide(JoinSide other) {
-    return new JoinEdge(kind, probe, predicate, other, residual, atReferencePoint);
+    return new JoinEdge(kind, probe, predicate, other, residual, strategy);
   }
 
   JoinEdge mapBroadcastSides(UnaryOperator<Plan> rewrite) {

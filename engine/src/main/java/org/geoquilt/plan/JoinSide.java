@@ -57,11 +57,7 @@ public sealed interface JoinSide {
 
     @Override
     public Plan asPlan() {
-      Plan joined = scan;
-      for (JoinEdge edge : edges) {
-        joined = new SpatialJoin(joined, edge);
-      }
-      return new Project(new Filter(joined, filter), outputs);
+      return new Project(new Filter(PlanBuilder.spatialJoins(scan, edges), filter), outputs);
     }
 
     @Override

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.Functions;
 import org.geoquilt.expression.ir.Expr;
 
 /** Builds plan nodes, leaving out those that would do nothing. */
@@ -53,6 +54,15 @@ public final class PlanBuilder {
     return List.copyOf(both);
   }
 
+  /** The input, joined by each edge in turn. */
+  public static Plan spatialJoins(Plan input, List<JoinEdge> edges) {
+    Plan joined = input;
+    for (JoinEdge edge : edges) {
+      joined = new SpatialJoin(joined, edge);
+    }
+    return joined;
+  }
+
   public static Plan append(Plan input, List<Expr> expressions) {
     return project(input, concat(columns(input), expressions));
   }
@@ -87,6 +97,14 @@ public final class PlanBuilder {
 
   public static Expr bigint(long value) {
     return new Expr.Constant(value, Type.BIGINT);
+  }
+
+  /** One row for each SRID that the shapes have, leaving out those that are NULL or empty. */
+  public static Plan distinctSrids(Plan rows, Expr shape) {
+    Plan srids = new Project(rows, List.of(Functions.call("srid_unless_empty", shape)));
+    Plan distinct = new Aggregate(srids, List.of(0), List.of());
+    Expr srid = new Expr.Input(0, distinct.types().getFirst());
+    return new Filter(distinct, Functions.call("=", srid, srid));
   }
 
   /** The expression, over the input of a projection instead of its output. */

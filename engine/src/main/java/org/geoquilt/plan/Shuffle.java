@@ -26,6 +26,6 @@ public record Shuffle(Plan input, List<Integer> keys) implements DistributedPlan
 
   @Override
   public String describe() {
-    return "Shuffle by key: to the gateway if few rows, else among the workers";
+    return "Adaptive shuffle by key: to the gateway if few rows, else among the workers";
   }
 }

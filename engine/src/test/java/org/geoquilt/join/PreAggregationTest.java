@@ -16,7 +16,6 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.AwkwardShapes;
 import org.geoquilt.optimizer.Optimizer;
-import org.geoquilt.optimizer.distribution.ExchangePlanner;
 import org.geoquilt.optimizer.distribution.Quilt;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.AggregateCall;
@@ -65,12 +64,12 @@ class PreAggregationTest {
     Plan plain =
         Optimizer.plan(new Aggregate(new Limit(joined, 0, Long.MAX_VALUE), keys, calls), snapshot);
     assertThat(folds(plain)).isFalse();
-    List<String> first = RandomJoinsTest.print(quilt.run(ExchangePlanner.plan(folding)));
-    assertThat(RandomJoinsTest.print(quilt.run(ExchangePlanner.plan(plain))))
+    List<String> first = RandomJoinsTest.print(quilt.run(folding));
+    assertThat(RandomJoinsTest.print(quilt.run(plain)))
         .as("seed %d", seed)
         .isEqualTo(first)
         .as("seed %d, with the indexes built", seed)
-        .isEqualTo(RandomJoinsTest.print(quilt.run(ExchangePlanner.plan(folding))));
+        .isEqualTo(RandomJoinsTest.print(quilt.run(folding)));
     return folds(folding);
   }
 
@@ -109,9 +108,9 @@ class PreAggregationTest {
     Plan folding = Optimizer.plan(new Aggregate(joined, keys, calls), snapshot);
     Plan plain =
         Optimizer.plan(new Aggregate(new Limit(joined, 0, Long.MAX_VALUE), keys, calls), snapshot);
-    assertThat(RandomJoinsTest.print(quilt.run(ExchangePlanner.plan(plain))))
+    assertThat(RandomJoinsTest.print(quilt.run(plain)))
         .as("seed %d", seed)
-        .isEqualTo(RandomJoinsTest.print(quilt.run(ExchangePlanner.plan(folding))));
+        .isEqualTo(RandomJoinsTest.print(quilt.run(folding)));
   }
 
   private static Geometry area(AwkwardShapes shapes) {

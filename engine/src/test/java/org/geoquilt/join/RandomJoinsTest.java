@@ -25,7 +25,6 @@ import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.AwkwardShapes;
 import org.geoquilt.geometry.Disguise;
 import org.geoquilt.optimizer.Optimizer;
-import org.geoquilt.optimizer.distribution.ExchangePlanner;
 import org.geoquilt.optimizer.distribution.Quilt;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Join;
@@ -118,8 +117,8 @@ class RandomJoinsTest {
       try {
         Plan planned = Optimizer.plan(logical, snapshot);
         quilt.taskBytes = 1L << 30;
-        assertThat(print(quilt.run(ExchangePlanner.plan(planned)))).isEqualTo(expected);
-        compareStarved(quilt, ExchangePlanner.plan(planned), expected);
+        assertThat(print(quilt.run(planned))).isEqualTo(expected);
+        compareStarved(quilt, planned, expected);
       } catch (AssertionError failure) {
         throw new AssertionError("seed " + seed + ": " + logical, failure);
       }

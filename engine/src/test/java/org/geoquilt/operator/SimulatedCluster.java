@@ -101,7 +101,7 @@ final class SimulatedCluster implements AutoCloseable {
           plan,
           this,
           (leaf, _, _) ->
-              leaf instanceof Gather(Plan task)
+              leaf instanceof Gather(Plan task, _)
                   ? delegate(KeyRanges.ALL, task)
                   : scan((Scan) leaf));
     }

@@ -162,7 +162,7 @@ class ConsoleTest {
         run(
             "SELECT count(*), 9007199254740993, NULL FROM trees t JOIN plots p ON ST_Intersects(p.geom, t.geom) WHERE p.id < 0 OR t.id = 1410");
     assertThat(rows(events)).hasToString("[[\"1\",\"9007199254740993\",null]]");
-    assertThat(events).anyMatch(event -> event.path("plan").toString().contains("join by place"));
+    assertThat(events).anyMatch(event -> event.path("plan").toString().contains("spatial join"));
     assertThat(events.get(events.size() - 2).get("cpuNanos")).isNotEmpty();
     assertThat(events.getLast().get("tag").asText()).isEqualTo("SELECT 1");
   }

@@ -111,7 +111,7 @@ class PageTest {
     browser.awaitText("#status", "36 rows");
     browser.awaitText("#legends", "Result by");
     browser.click("[value=profile]");
-    browser.awaitText("#plan", "join by place");
+    browser.awaitText("#plan", "spatial join");
     browser.awaitText("#work", "worker-");
     browser.click("[value=csv]");
     Path file = downloads.resolve("result.csv");

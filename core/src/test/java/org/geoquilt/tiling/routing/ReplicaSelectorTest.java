@@ -71,7 +71,9 @@ class ReplicaSelectorTest {
       }
       assertThat(usable).containsAll(division.shares().keySet());
       assertThat(left).isEqualTo(unreadable);
-      assertThat(division.stranded()).isEqualTo(LAYOUT.touching(unreadable));
+      assertThat(division.stranded())
+          .isEqualTo(LAYOUT.touching(unreadable))
+          .hasSize(LAYOUT.countTouching(unreadable));
     }
   }
 

@@ -16,10 +16,10 @@ import org.geoquilt.operator.TaskContext;
 import org.geoquilt.operator.hashjoin.JoinKeys;
 import org.geoquilt.operator.memory.BufferedRows;
 import org.geoquilt.operator.memory.MemoryReservation;
-import org.geoquilt.optimizer.distribution.Repeatability;
 import org.geoquilt.plan.Broadcast;
 import org.geoquilt.plan.Exchange;
 import org.geoquilt.plan.Gather;
+import org.geoquilt.plan.Gather.Pruning;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.Limit;
 import org.geoquilt.plan.Plan;
@@ -28,12 +28,14 @@ import org.geoquilt.plan.Shuffle;
 import org.geoquilt.plan.Values;
 
 /**
- * The gateway's part in a plan that has a {@link Broadcast} or a {@link Shuffle}. It computes those
- * first, which turns the plan into one that tasks can run by themselves, and then runs that.
+ * Adaptive query execution: the gateway's part in a plan that has a {@link Broadcast} or a {@link
+ * Shuffle}. It computes those first, which turns the plan into one that tasks can run by
+ * themselves, and then runs that.
  *
  * <p>Nobody knows beforehand how many rows a grouping or a join's right side has, so the cheap way
  * is tried first: bring them to the gateway, but give up after a fixed number. Only then are they
- * exchanged among the workers.
+ * exchanged among the workers. That is all that is decided here; where it is allowed, the plan
+ * says.
  */
 public final class AdaptiveStageRunner extends ConcatenatedSource {
   /** Merging this many state rows takes the gateway about as long as an exchange takes to start. */
@@ -58,7 +60,7 @@ public final class AdaptiveStageRunner extends ConcatenatedSource {
 
   private final TaskContext context;
   private final Function<Plan, BatchSource> opener;
-  private final Function<Plan, BatchSource> tasks;
+  private final Function<Gather, BatchSource> tasks;
   private final MemoryReservation memory;
   private final Iterator<Plan> unstarted;
 
@@ -69,13 +71,13 @@ public final class AdaptiveStageRunner extends ConcatenatedSource {
    * The rows of a plan, computed when they are first asked for.
    *
    * @param opener runs a plan at the gateway
-   * @param tasks runs a plan as tasks over the keys of its stored tables
+   * @param tasks runs a gather that has no broadcast or shuffle left
    */
   public AdaptiveStageRunner(
       Plan plan,
       TaskContext context,
       Function<Plan, BatchSource> opener,
-      Function<Plan, BatchSource> tasks) {
+      Function<Gather, BatchSource> tasks) {
     this.unstarted = List.of(plan).iterator();
     this.context = context;
     this.opener = opener;
@@ -85,21 +87,30 @@ public final class AdaptiveStageRunner extends ConcatenatedSource {
 
   @Override
   protected BatchSource nextPhase() {
-    return unstarted.hasNext() ? run(prepare(unstarted.next())) : null;
+    if (!unstarted.hasNext()) {
+      return null;
+    }
+    Gather stage = asStage(unstarted.next());
+    return run(prepare(stage.task(), stage.pruning()), stage.pruning());
+  }
+
+  /** What is not under a gather runs at the gateway, and needs no keys. */
+  private static Gather asStage(Plan plan) {
+    return plan instanceof Gather stage ? stage : new Gather(plan, Pruning.NO_KEYS);
   }
 
   /** The same rows, as a plan without a broadcast or a shuffle outside of a nested gather. */
-  private Plan prepare(Plan plan) {
+  private Plan prepare(Plan plan, Pruning pruning) {
     return switch (plan) {
       case Gather _ -> plan;
-      case Broadcast broadcast -> collect(broadcast.input());
-      case Shuffle shuffle -> shuffle(prepare(shuffle.input()), shuffle.keys());
-      case Join join when join.right() instanceof Broadcast(Plan right) -> join(join, right);
-      default -> plan.mapInputs(this::prepare);
+      case Broadcast broadcast -> collect(broadcast.input(), Pruning.NO_KEYS);
+      case Shuffle shuffle -> shuffle(prepare(shuffle.input(), pruning), shuffle.keys(), pruning);
+      case Join join when join.right() instanceof Broadcast build -> join(join, build, pruning);
+      default -> plan.mapInputs(input -> prepare(input, pruning));
     };
   }
 
-  private Plan shuffle(Plan input, List<Integer> keys) {
+  private Plan shuffle(Plan input, List<Integer> keys, Pruning pruning) {
     if (site(input) == Site.GATEWAY) {
       return input;
     }
@@ -109,31 +120,35 @@ public final class AdaptiveStageRunner extends ConcatenatedSource {
     int workers = context.workers();
     int mostRows = Math.max(MOST_ROWS_MERGED, ROWS_MERGED_PER_WORKER * workers);
     long mostBytes = Math.max(MOST_BYTES_TRIED, BYTES_MERGED_PER_WORKER * workers);
-    return collectIfFew(input, mostRows, mostBytes).orElseGet(() -> exchange(input, columns));
+    return collectIfFew(input, pruning, mostRows, mostBytes)
+        .orElseGet(() -> exchange(input, pruning, columns));
   }
 
-  private Plan join(Join join, Plan broadcast) {
-    Plan left = prepare(join.left());
+  private Plan join(Join join, Broadcast build, Pruning pruning) {
+    Plan left = prepare(join.left(), pruning);
     BiFunction<Plan, Plan, Plan> joined = (a, b) -> new Join(join.kind(), a, b, join.condition());
     if (site(left) == Site.GATEWAY) {
-      return joined.apply(left, broadcast);
+      return joined.apply(left, build.input());
+    }
+    Pruning ofRight = asStage(build.input()).pruning();
+    Plan right =
+        build.input() instanceof Gather(Plan task, _) ? prepare(task, ofRight) : build.input();
+    if (!build.adaptive() || site(right) == Site.GATEWAY) {
+      return joined.apply(left, collect(right, ofRight));
     }
     JoinKeys keys = JoinKeys.of(join);
-    Plan right = broadcast instanceof Gather(Plan task) ? prepare(task) : broadcast;
-    if (keys.left().isEmpty()
-        || site(right) == Site.GATEWAY
-        || !Repeatability.holds(new Join(join.kind(), left, right, join.condition()))) {
-      return joined.apply(left, collect(right));
-    }
-    return collectIfFew(right, MOST_ROWS_BROADCAST, MOST_BYTES_TRIED)
+    return collectIfFew(right, ofRight, MOST_ROWS_BROADCAST, MOST_BYTES_TRIED)
         .map(rows -> joined.apply(left, rows))
-        .orElseGet(() -> joined.apply(exchange(left, keys.left()), exchange(right, keys.right())));
+        .orElseGet(
+            () ->
+                joined.apply(
+                    exchange(left, pruning, keys.left()), exchange(right, ofRight, keys.right())));
   }
 
-  private Values collect(Plan plan) {
+  private Values collect(Plan plan, Pruning pruning) {
     BufferedRows held = new BufferedRows(plan.types());
     long before = memory.bytes();
-    try (BatchSource rows = run(plan)) {
+    try (BatchSource rows = run(plan, pruning)) {
       for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
         held.add(batch);
         memory.resize(before + 2 * held.bytes());
@@ -143,11 +158,11 @@ public final class AdaptiveStageRunner extends ConcatenatedSource {
   }
 
   /** No task sends more than the limit, and if all together send fewer then none was cut short. */
-  private Optional<Plan> collectIfFew(Plan plan, int mostRows, long bytesTried) {
+  private Optional<Plan> collectIfFew(Plan plan, Pruning pruning, int mostRows, long bytesTried) {
     BufferedRows held = new BufferedRows(plan.types());
     long before = memory.bytes();
     long mostBytes = Math.min(bytesTried, context.memory().limit() / 4);
-    try (BatchSource rows = run(new Limit(plan, 0, mostRows))) {
+    try (BatchSource rows = run(new Limit(plan, 0, mostRows), pruning)) {
       for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
         held.add(batch);
         if (held.rows() >= mostRows
@@ -162,10 +177,10 @@ public final class AdaptiveStageRunner extends ConcatenatedSource {
   }
 
   /** Has the workers keep a plan's rows, and returns the leaf that pulls a partition of them. */
-  private Plan exchange(Plan source, List<Expr> keys) {
+  private Plan exchange(Plan source, Pruning pruning, List<Expr> keys) {
     Exchange exchange = new Exchange(UUID.randomUUID().toString(), asTask(source), keys);
     List<Exchange.OutputLocation> receipts = new ArrayList<>();
-    try (BatchSource rows = runTasks(new Exchange.Write(exchange), site(source))) {
+    try (BatchSource rows = runTasks(new Exchange.Write(exchange), site(source), pruning)) {
       for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
         for (int row = 0; row < batch.size(); row++) {
           receipts.add(ExchangeOperators.LOCATIONS.decode((byte[]) batch.column(0).get(row)));
@@ -178,9 +193,9 @@ public final class AdaptiveStageRunner extends ConcatenatedSource {
     return new Exchange.Pull(exchange, receipts, 0);
   }
 
-  private BatchSource run(Plan plan) {
+  private BatchSource run(Plan plan, Pruning pruning) {
     Site site = site(plan);
-    return site == Site.GATEWAY ? opener.apply(plan) : runTasks(asTask(plan), site);
+    return site == Site.GATEWAY ? opener.apply(plan) : runTasks(asTask(plan), site, pruning);
   }
 
   private Plan asTask(Plan plan) {
@@ -189,8 +204,8 @@ public final class AdaptiveStageRunner extends ConcatenatedSource {
         : plan;
   }
 
-  private BatchSource runTasks(Plan task, Site site) {
-    return site == Site.STORED ? tasks.apply(task) : homes.run(task, context);
+  private BatchSource runTasks(Plan task, Site site, Pruning pruning) {
+    return site == Site.STORED ? tasks.apply(new Gather(task, pruning)) : homes.run(task, context);
   }
 
   private static Site site(Plan plan) {

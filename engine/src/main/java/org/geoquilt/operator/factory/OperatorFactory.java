@@ -85,7 +85,7 @@ public final class OperatorFactory {
           new PartialAggregation(first, open(first.input()), context.memory());
       case Exchange.Step step -> new ExchangeOperators(context, this::open).open(step);
       case Broadcast broadcast -> open(broadcast.input());
-      case Gather gather -> stages(gather.task());
+      case Gather _ -> stages(plan);
       default -> needsBroadcast(plan) ? stages(plan) : extended(plan);
     };
   }
@@ -117,7 +117,7 @@ public final class OperatorFactory {
   }
 
   private BatchSource stages(Plan plan) {
-    return new AdaptiveStageRunner(plan, context, this::open, task -> extended(new Gather(task)));
+    return new AdaptiveStageRunner(plan, context, this::open, this::extended);
   }
 
   /** Deferred, so that a failure in opening it cannot leave a sibling open. */

@@ -1,10 +1,13 @@
 package org.geoquilt.optimizer.adaptive;
 
-import java.util.ArrayList;
+import static org.geoquilt.plan.PlanBuilder.concat;
+
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
@@ -13,23 +16,28 @@ import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.operator.memory.BufferedRows;
-import org.geoquilt.optimizer.distribution.PartitionPruning;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.JoinSide;
 import org.geoquilt.plan.Limit;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.SpatialJoin;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Has the shapes that lie on many workers follow their links once, at their homes, and puts what
- * they found into the plan. Otherwise each of a shape's workers would ask all the others.
+ * Broadcast of a subjoin: the shapes of an indexed side that lie on many workers follow their own
+ * edges once, at their homes, and what they found is put into the plan. Otherwise each of a shape's
+ * workers would ask all the others.
  *
- * <p>The lists only save work. Whichever rows are listed, and if none are, the answer is the same.
+ * <p>It only saves work. Whichever rows are materialised, and if none are, the answer is the same.
  */
 public final class BroadcastSubjoin {
+  private static final Logger LOG = LoggerFactory.getLogger(BroadcastSubjoin.class);
+
   /** In a smaller cluster every worker has a replica of everything, and asks nobody. */
   private static final int LEAST_WORKERS = 4;
 
@@ -85,14 +93,11 @@ public final class BroadcastSubjoin {
   }
 
   private KeyRanges homesToList(JoinSide.IndexedSide branch) {
-    long rows = snapshot.table(branch.scan().table()).orElseThrow().rows();
-    boolean few = branch.geometry().shapes() > 0 && rows <= (long) FEW_ROWS_A_WORKER * workers;
+    Table table = snapshot.table(branch.scan().table()).orElseThrow();
+    boolean few =
+        branch.geometry().shapes() > 0 && table.rows() <= (long) FEW_ROWS_A_WORKER * workers;
     KeyRanges near =
-        few
-            ? PartitionPruning.ranges(branch.scan(), snapshot)
-                .intersection(ranges)
-                .coarsen(MOST_RANGES)
-            : KeyRanges.NONE;
+        few ? table.footprint().intersection(ranges).coarsen(MOST_RANGES) : KeyRanges.NONE;
     return branch.geometry().widest().stream()
         .map(shape -> KeyRanges.of(shape.homeKey(), shape.homeKey() + 1))
         .reduce(near, KeyRanges::union);
@@ -102,24 +107,21 @@ public final class BroadcastSubjoin {
   private static Plan listing(JoinSide.IndexedSide branch) {
     int width = branch.scan().columns().size();
     IntUnaryOperator afterId = column -> column < width ? column : column + 1;
-    Plan joined = withRowId(branch.scan());
-    for (JoinEdge edge : branch.edges()) {
-      joined = new SpatialJoin(joined, edge.renumber(afterId));
-    }
-    List<Type> types = joined.types();
-    List<Expr> columns = new ArrayList<>();
-    for (int column = width; column < types.size(); column++) {
-      columns.add(new Expr.Input(column, types.get(column)));
-    }
-    return new Project(new Filter(joined, branch.filter().renumber(afterId)), columns);
-  }
-
-  private static Scan withRowId(Scan scan) {
-    List<Integer> columns = new ArrayList<>(scan.columns());
-    List<Type> types = new ArrayList<>(scan.types());
-    columns.add(Scan.ROW_ID);
-    types.add(Type.BIGINT);
-    return new Scan(scan.table(), scan.name(), columns, types, scan.filter());
+    Scan scan = branch.scan();
+    Scan withIds =
+        new Scan(
+            scan.table(),
+            scan.name(),
+            concat(scan.columns(), List.of(Scan.ROW_ID)),
+            concat(scan.types(), List.of(Type.BIGINT)),
+            scan.filter());
+    Plan joined =
+        PlanBuilder.spatialJoins(
+            withIds, branch.edges().stream().map(edge -> edge.renumber(afterId)).toList());
+    List<Expr> columns = PlanBuilder.columns(joined);
+    return new Project(
+        new Filter(joined, branch.filter().renumber(afterId)),
+        List.copyOf(columns.subList(width, columns.size())));
   }
 
   /** Empty if they are too many, or cannot be had: the query itself may never reach those rows. */
@@ -127,8 +129,12 @@ public final class BroadcastSubjoin {
     BufferedRows held = new BufferedRows(listing.types());
     try (BatchSource rows = context.delegate(homes, new Limit(listing, 0, MOST_ROWS))) {
       return held.fill(rows, MOST_ROWS, MOST_BYTES) ? Optional.of(held.drain()) : Optional.empty();
-    } catch (SqlException _) {
+    } catch (SqlException e) {
       context.checkpoint();
+      LOG.info(
+          "doing without a broadcast subjoin, which failed with {} {}",
+          e.state().code(),
+          Quoting.forLog(e.getMessage()));
       return Optional.empty();
     }
   }

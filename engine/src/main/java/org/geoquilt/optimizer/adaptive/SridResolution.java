@@ -1,32 +1,27 @@
 package org.geoquilt.optimizer.adaptive;
 
-import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
-import org.geoquilt.expression.Functions;
 import org.geoquilt.expression.ir.Expr;
-import org.geoquilt.optimizer.distribution.ExchangePlanner;
-import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.Determinism;
-import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.JoinSide;
 import org.geoquilt.plan.NearestSearch;
 import org.geoquilt.plan.Plan;
-import org.geoquilt.plan.Project;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.SpatialJoin;
 import org.geoquilt.plan.SpatialPredicate.Reach;
 
 /**
- * Counts which SRIDs a stored partner really has, once before a query runs. The catalog also lists
+ * Measures which SRIDs an indexed side really has, once before a query runs. The catalog also lists
  * those of rows that are deleted or filtered out, for which {@code SridCheck} must not fail. A
  * table for which it lists one SRID is not read.
  *
- * @param gateway runs a distributed plan
+ * @param gateway distributes a plan and runs it
  */
 public record SridResolution(Function<Plan, BatchSource> gateway) {
   /** A plan with the same rows. */
@@ -53,8 +48,8 @@ public record SridResolution(Function<Plan, BatchSource> gateway) {
 
   private Set<Integer> sridsOf(Scan scan) {
     Set<Integer> srids = new TreeSet<>();
-    Plan distinct = distinctSrids(scan, new Expr.Input(0, scan.types().getFirst()));
-    try (BatchSource rows = gateway.apply(ExchangePlanner.plan(distinct))) {
+    Plan distinct = PlanBuilder.distinctSrids(scan, new Expr.Input(0, scan.types().getFirst()));
+    try (BatchSource rows = gateway.apply(distinct)) {
       for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
         for (int row = 0; row < batch.size(); row++) {
           srids.add(((Long) batch.column(0).get(row)).intValue());
@@ -62,13 +57,5 @@ public record SridResolution(Function<Plan, BatchSource> gateway) {
       }
     }
     return srids;
-  }
-
-  /** One row for each SRID that the shapes have, leaving out those that are NULL or empty. */
-  public static Plan distinctSrids(Plan rows, Expr shape) {
-    Plan srids = new Project(rows, List.of(Functions.call("srid_unless_empty", shape)));
-    Plan distinct = new Aggregate(srids, List.of(0), List.of());
-    Expr srid = new Expr.Input(0, distinct.types().getFirst());
-    return new Filter(distinct, Functions.call("=", srid, srid));
   }
 }

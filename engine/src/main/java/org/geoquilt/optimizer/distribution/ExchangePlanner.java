@@ -5,15 +5,14 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
-import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import org.geoquilt.data.type.Type;
-import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.operator.aggregate.GroupingSpec;
+import org.geoquilt.operator.hashjoin.JoinKeys;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.AggregateCall;
 import org.geoquilt.plan.Broadcast;
+import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.DistributedPlan;
 import org.geoquilt.plan.Fence;
 import org.geoquilt.plan.FinalAggregate;
@@ -42,7 +41,7 @@ public final class ExchangePlanner {
   /** A plan whose rows come from running it either in many tasks or once, at the gateway. */
   private record Placed(Plan plan, boolean inTasks) {
     Plan gathered() {
-      return inTasks ? new Gather(plan) : plan;
+      return inTasks ? new Gather(plan, Gather.Pruning.ALL_KEYS) : plan;
     }
 
     Placed then(UnaryOperator<Plan> step) {
@@ -102,7 +101,7 @@ public final class ExchangePlanner {
         rows -> new PartialAggregate(rows, keys, whole.calls(), grouping.stateTypes());
     UnaryOperator<Plan> merge =
         states -> new FinalAggregate(states, keys.size(), whole.calls(), grouping.rowTypes());
-    if (keys.isEmpty() || !Repeatability.holds(input.plan)) {
+    if (keys.isEmpty() || !Determinism.isRepeatable(input.plan)) {
       return input.merged(partial, merge);
     }
     List<Integer> stateKeys = IntStream.range(0, keys.size()).boxed().toList();
@@ -160,43 +159,31 @@ public final class ExchangePlanner {
   private static Placed window(Window window) {
     Placed input = place(window.input());
     UnaryOperator<Plan> step = rows -> window.mapInputs(_ -> rows);
-    return input.inTasks && !window.partition().isEmpty() && Repeatability.holds(input.plan)
+    return input.inTasks && !window.partition().isEmpty() && Determinism.isRepeatable(input.plan)
         ? input.then(rows -> new Shuffle(rows, window.partition())).then(step)
         : input.merged(UnaryOperator.identity(), step);
   }
 
+  /** The strategy of a hash join: at the gateway, or by a broadcast, which may be adaptive. */
   private static Placed join(Join join, Placed left, Placed right) {
     JoinKind kind = join.kind();
     if (right.inTasks && (kind == JoinKind.RIGHT || (kind == JoinKind.INNER && !left.inTasks))) {
-      Project mirror = mirrored(join);
-      return join((Join) mirror.input(), /* left= */ right, /* right= */ left)
-          .then(rows -> mirror.mapInputs(_ -> rows));
+      Join swapped = join.swap(kind == JoinKind.RIGHT ? JoinKind.LEFT : kind);
+      return join(swapped, /* left= */ right, /* right= */ left).then(join::unswap);
     }
     // Only one that sees all the left rows can tell that a right row has no partner.
     if (!left.inTasks || kind == JoinKind.RIGHT || kind == JoinKind.FULL) {
       return new Placed(new Join(kind, left.gathered(), right.gathered(), join.condition()), false);
     }
-    return left.then(
-        rows -> new Join(kind, rows, new Broadcast(right.gathered()), join.condition()));
+    Broadcast build = new Broadcast(right.gathered(), canPartition(join, left, right));
+    return left.then(rows -> new Join(kind, rows, build, join.condition()));
   }
 
-  /** An inner or a right join with its sides exchanged, and its columns put back. */
-  private static Project mirrored(Join join) {
-    int leftWidth = join.left().types().size();
-    int rightWidth = join.right().types().size();
-    IntUnaryOperator moved =
-        column -> column < leftWidth ? column + rightWidth : column - leftWidth;
-    JoinKind kind = join.kind() == JoinKind.RIGHT ? JoinKind.LEFT : JoinKind.INNER;
-    List<Type> types = join.types();
-    return new Project(
-        new Join(
-            kind,
-            /* left= */ join.right(),
-            /* right= */ join.left(),
-            join.condition().renumber(moved)),
-        IntStream.range(0, types.size())
-            .<Expr>mapToObj(column -> new Expr.Input(moved.applyAsInt(column), types.get(column)))
-            .toList());
+  /** Whether both sides could be shuffled by the join's keys, should the right one prove large. */
+  private static boolean canPartition(Join join, Placed left, Placed right) {
+    return right.inTasks
+        && !JoinKeys.of(join).left().isEmpty()
+        && Determinism.isRepeatable(new Join(join.kind(), left.plan, right.plan, join.condition()));
   }
 
   /** The branches share their tasks if all are sure to run where the stored rows are. */

@@ -2,7 +2,6 @@ package org.geoquilt.optimizer.distribution;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.type.Column;
@@ -14,6 +13,9 @@ import org.geoquilt.join.BroadcastSideIndex;
 import org.geoquilt.join.probe.BatchIndex;
 import org.geoquilt.join.probe.EnvelopeExpansion;
 import org.geoquilt.join.probe.SridCheck;
+import org.geoquilt.plan.Broadcast;
+import org.geoquilt.plan.Gather;
+import org.geoquilt.plan.Gather.Pruning;
 import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.JoinSide;
 import org.geoquilt.plan.Plan;
@@ -23,7 +25,9 @@ import org.geoquilt.plan.SpatialPredicate.Reach;
 import org.geoquilt.plan.Values;
 
 /**
- * Finds the keys that a plan needs, so that a query about one place asks only the workers there.
+ * Partition pruning: finds the keys that each {@link Gather} needs, so that a query about one place
+ * asks only the workers there. It is static for tables' footprints and constant shapes, and dynamic
+ * for shapes that a broadcast has yet to compute.
  */
 public final class PartitionPruning {
   /** Cells this much finer than a window cover little else. */
@@ -34,53 +38,67 @@ public final class PartitionPruning {
 
   private PartitionPruning() {}
 
-  /** Keys outside which a task of this plan has no input. */
-  public static KeyRanges ranges(Plan plan, Snapshot snapshot) {
+  /** The distributed plan, with each gather limited to the keys that it needs. */
+  public static Plan apply(Plan plan, Snapshot snapshot) {
+    Plan pruned = plan.mapInputs(input -> apply(input, snapshot));
+    return pruned instanceof Gather(Plan task, _)
+        ? new Gather(task, prune(task, snapshot))
+        : pruned;
+  }
+
+  /** The keys for a gather whose broadcasts have become values. */
+  public static KeyRanges atRunTime(Gather stage, Snapshot snapshot) {
+    return (stage.pruning().dynamic() ? prune(stage.task(), snapshot) : stage.pruning()).ranges();
+  }
+
+  private static Pruning prune(Plan plan, Snapshot snapshot) {
     List<JoinEdge> links = new ArrayList<>();
     Plan source = plan;
     while (source instanceof SpatialJoin(Plan input, JoinEdge edge)) {
       links.add(edge);
       source = input;
     }
+    if (source instanceof Broadcast) {
+      return Pruning.NO_KEYS;
+    }
     if (!(source instanceof Scan scan)) {
       return source.inputs().stream()
-          .map(input -> ranges(input, snapshot))
-          .reduce(KeyRanges.NONE, KeyRanges::union);
+          .map(input -> prune(input, snapshot))
+          .reduce(Pruning.NO_KEYS, Pruning::union);
     }
     Table table = snapshot.table(scan.table()).orElseThrow();
-    KeyRanges ranges =
-        table.parts().stream()
-            .filter(part -> !part.tombstones())
-            .map(Part::footprint)
-            .reduce(KeyRanges.NONE, KeyRanges::union);
+
+    Pruning pruning = new Pruning(table.footprint(), false);
     int tiled = scan.columns().indexOf(Column.tiledAmong(table.columns()));
     for (JoinEdge edge : links) {
       if (edge.needsMatch() && edge.probe().distance() == null && edge.probesWith(tiled)) {
-        ranges = ranges.intersection(near(edge, table.geometry()));
+        pruning = pruning.intersection(near(edge, table.geometry()));
       }
     }
-    return ranges;
+    return pruning;
   }
 
   /** Every key at which a row that has a partner by this link can be present. */
-  private static KeyRanges near(JoinEdge edge, GeometrySummary probes) {
+  private static Pruning near(JoinEdge edge, GeometrySummary probes) {
     Reach reach = edge.predicate().reach();
-    if (!(edge.side() instanceof JoinSide.BroadcastSide partner
-            && partner.rows() instanceof Values values
-            && values.rows().size() <= MOST_WINDOWS)
+    if (!(edge.side() instanceof JoinSide.BroadcastSide partner)
         || !EnvelopeExpansion.isFaithful(reach, probes.extent())
         || (reach == Reach.GEODESIC && probes.shapes() > 0)) {
-      return KeyRanges.ALL;
+      return Pruning.ALL_KEYS;
+    }
+    Plan rows = partner.rows() instanceof Broadcast broadcast ? broadcast.input() : partner.rows();
+    if (!(rows instanceof Values values && values.rows().size() <= MOST_WINDOWS)) {
+      return new Pruning(KeyRanges.ALL, !(rows instanceof Values));
     }
     BatchIndex windows = BroadcastSideIndex.index(partner.operand(), reach, values.rows());
     if (!new SridCheck(reach, windows.srids()).accepts(probes.srids())) {
-      return KeyRanges.ALL;
+      return Pruning.ALL_KEYS;
     }
     List<Cell> cells = new ArrayList<>();
     for (int window = 0; window < windows.size(); window++) {
       Box box = windows.reach(window).widen(probes.span(), probes.span());
       cells.addAll(Cell.covering(box.intersection(probes.extent()), DETAIL));
     }
-    return KeyRanges.of(cells);
+    return new Pruning(KeyRanges.of(cells), false);
   }
 }

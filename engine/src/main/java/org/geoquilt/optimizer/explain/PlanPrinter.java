@@ -9,9 +9,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
-import org.geoquilt.data.type.Column;
 import org.geoquilt.expression.ir.Expr;
-import org.geoquilt.optimizer.distribution.PartitionPruning;
+import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.AggregateCall;
 import org.geoquilt.plan.DistributedPlan;
@@ -24,6 +23,7 @@ import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.JoinSide;
+import org.geoquilt.plan.JoinStrategy;
 import org.geoquilt.plan.Limit;
 import org.geoquilt.plan.NearestJoin;
 import org.geoquilt.plan.NearestSearch;
@@ -39,8 +39,14 @@ import org.geoquilt.plan.SpatialJoin;
 import org.geoquilt.plan.Union;
 import org.geoquilt.plan.Values;
 import org.geoquilt.plan.Window;
+import org.geoquilt.tiling.Layout;
 
-/** The text of EXPLAIN. Rows flow upwards, and the first input of a join streams through it. */
+/**
+ * The text of EXPLAIN. It only reads the optimiser's decisions from the plan, and takes none. Rows
+ * flow upwards, and the first input of a join streams through it.
+ *
+ * @param snapshot for the names and sizes of tables, and the number of tiles
+ */
 public record PlanPrinter(Snapshot snapshot) {
   public List<String> lines(Plan plan) {
     ExplainNode root = step(plan);
@@ -49,7 +55,7 @@ public record PlanPrinter(Snapshot snapshot) {
 
   private ExplainNode step(Plan plan) {
     if (plan instanceof SpatialJoin join) {
-      return link(step(join.input()), join.edge(), probesWithPoints(join));
+      return link(step(join.input()), join.edge());
     } else if (plan instanceof NearestSearch search) {
       return nearest(search);
     }
@@ -68,7 +74,8 @@ public record PlanPrinter(Snapshot snapshot) {
       case Scan scan -> "Scan %s (%d rows)".formatted(scan.name(), table(scan).rows());
       case Values values -> "Values (%d rows)".formatted(values.rows().size());
       case Filter filter -> "Filter " + ExpressionPrinter.of(filter.condition(), names);
-      case Join join -> kind(join.kind()) + " on " + ExpressionPrinter.of(join.condition(), names);
+      case Join join ->
+          kind(join.kind()) + " join on " + ExpressionPrinter.of(join.condition(), names);
       case Aggregate _ -> "Aggregate " + String.join(", ", columns(plan, names));
       case Sort sort ->
           "Sort by "
@@ -79,7 +86,7 @@ public record PlanPrinter(Snapshot snapshot) {
               + (limit.count() == Long.MAX_VALUE ? "all" : limit.count())
               + (limit.offset() == 0 ? "" : " offset " + limit.offset());
       case DistributedPlan step -> step.describe();
-      case PreAggregate _ -> "Add up the points that have the same partners";
+      case PreAggregate _ -> "Pre-aggregate the points that have the same matches";
       case Union _ -> "Union all";
       case Window _,
           Fence _,
@@ -94,10 +101,14 @@ public record PlanPrinter(Snapshot snapshot) {
   }
 
   private List<String> details(Plan plan, List<String> names) {
-    if (plan instanceof Gather(Plan task)) {
-      int tiles = snapshot.layout().touching(PartitionPruning.ranges(task, snapshot)).size();
+    if (plan instanceof Gather(_, Gather.Pruning(KeyRanges ranges, boolean dynamic))) {
+      Layout layout = snapshot.layout();
       return List.of(
-          "Tiles: %d of %d".formatted(tiles, snapshot.layout().tiles().size()),
+          "Tiles: %d of %d%s"
+              .formatted(
+                  layout.countTouching(ranges),
+                  layout.tiles().size(),
+                  dynamic ? ", before dynamic pruning" : ""),
           "Moves: the rows of the step below, which runs on the workers");
     }
     return plan instanceof Scan scan
@@ -120,7 +131,7 @@ public record PlanPrinter(Snapshot snapshot) {
     };
   }
 
-  private ExplainNode link(ExplainNode input, JoinEdge edge, boolean points) {
+  private ExplainNode link(ExplainNode input, JoinEdge edge) {
     ExplainNode partner = partner(edge.side());
     List<String> both = concat(input.columns(), partner.columns());
     String distance =
@@ -133,9 +144,10 @@ public record PlanPrinter(Snapshot snapshot) {
             geometry(edge.side()),
             distance);
     return new ExplainNode(
-        kind(edge.kind()) + " by place: " + ExpressionPrinter.of(edge.predicate().test(), operands),
-        concat(
-            condition("Also", edge.residual(), both), List.of("Moves: " + movement(edge, points))),
+        kind(edge.kind())
+            + " spatial join on "
+            + ExpressionPrinter.of(edge.predicate().test(), operands),
+        concat(condition("Join filter", edge.residual(), both), describe(edge.strategy())),
         List.of(input, partner),
         edge.kind().outputsRight() ? both : input.columns());
   }
@@ -145,38 +157,25 @@ public record PlanPrinter(Snapshot snapshot) {
     List<String> probes = concat(input.columns(), List.of("position", "radius"));
     ExplainNode link =
         link(
-            new ExplainNode(input.title(), input.details(), input.inputs(), probes),
-            search.edge(),
-            false);
+            new ExplainNode(input.title(), input.details(), input.inputs(), probes), search.edge());
     List<String> partner = link.columns().subList(probes.size(), link.columns().size());
     String title =
         "%s, for the nearest %d as the radius grows".formatted(link.title(), search.count());
     return new ExplainNode(title, link.details(), link.inputs(), concat(input.columns(), partner));
   }
 
-  /** Whether the probes are the stored points of the scan below. */
-  private boolean probesWithPoints(SpatialJoin join) {
-    Plan source = join;
-    while (source instanceof SpatialJoin
-        || source instanceof Filter
-        || source instanceof PreAggregate) {
-      source = source.inputs().getFirst();
-    }
-    return source instanceof Scan scan
-        && table(scan).geometry().shapes() == 0
-        && join.edge().probesWith(scan.columns().indexOf(Column.tiledAmong(table(scan).columns())));
-  }
-
-  private static String movement(JoinEdge edge, boolean points) {
-    if (edge.side() instanceof JoinSide.BroadcastSide) {
-      return "the second input, to every task";
-    }
-    if (points && edge.findsIndexedMatchesAtPoints()) {
-      return "nothing; a point's partners are all in its tile";
-    }
-    return edge.atReferencePoint()
-        ? "only pairs with giants; a tile reports the pairs that it owns"
-        : "only rows of the first input whose search reaches another worker's tiles";
+  private static List<String> describe(JoinStrategy strategy) {
+    String moves =
+        switch (strategy) {
+          case COLOCATED -> "nothing; a point's matches are all in its tile";
+          case REFERENCE_POINT -> "only pairs with giants; a tile reports the pairs that it owns";
+          case REMOTE_PROBE ->
+              "only rows of the first input whose search reaches another worker's tiles";
+          case BROADCAST -> "the second input, to every task";
+        };
+    return List.of(
+        "Strategy: " + strategy.name().toLowerCase(Locale.ROOT).replace('_', ' '),
+        "Moves: " + moves);
   }
 
   private ExplainNode partner(JoinSide partner) {
@@ -193,11 +192,14 @@ public record PlanPrinter(Snapshot snapshot) {
     ExplainNode scan = step(stored.scan());
     ExplainNode rows =
         new ExplainNode(
-            scan.title().replaceFirst("Scan", "Search"), scan.details(), List.of(), scan.columns());
+            scan.title().replaceFirst("Scan", "Index scan"),
+            scan.details(),
+            List.of(),
+            scan.columns());
     for (JoinEdge edge : stored.edges()) {
-      rows = link(rows, edge, false);
+      rows = link(rows, edge);
     }
-    List<String> filter = condition("Then", stored.filter(), rows.columns());
+    List<String> filter = condition("Filter", stored.filter(), rows.columns());
     return new ExplainNode(
         rows.title(), concat(rows.details(), filter), rows.inputs(), rows.columns());
   }
@@ -241,7 +243,7 @@ public record PlanPrinter(Snapshot snapshot) {
   }
 
   private static String kind(JoinKind kind) {
-    return kind.name().charAt(0) + kind.name().substring(1).toLowerCase(Locale.ROOT) + " join";
+    return kind.name().charAt(0) + kind.name().substring(1).toLowerCase(Locale.ROOT);
   }
 
   private static List<String> condition(String label, Expr condition, List<String> names) {

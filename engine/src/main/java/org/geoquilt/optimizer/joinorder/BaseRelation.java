@@ -3,6 +3,7 @@ package org.geoquilt.optimizer.joinorder;
 import java.util.BitSet;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.GeometrySummary;
+import org.geoquilt.optimizer.rule.SpatialCondition;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 
@@ -15,15 +16,20 @@ import org.geoquilt.plan.PlanBuilder;
  * @param rows after its own conditions
  * @param storedRows before them; for a computed relation, the same as {@code rows}
  */
-public record BaseRelation(
+record BaseRelation(
     Plan plan, String name, int firstId, GeometrySummary geometry, double rows, double storedRows) {
-  public BitSet ids() {
+  BitSet ids() {
     return PlanBuilder.range(firstId, firstId + plan.types().size());
   }
 
   /** Whether this is the column by which the relation is stored. */
-  public boolean isTiledBy(Expr expression) {
+  boolean isTiledBy(Expr expression) {
     return geometry != null && expression instanceof Expr.Input input && input.index() == firstId;
+  }
+
+  /** Whether it can be the indexed side of a join on this condition, searched where it lies. */
+  boolean isIndexedFor(SpatialCondition condition) {
+    return isTiledBy(condition.side()) && !condition.hasDistanceFrom(ids());
   }
 
   boolean isPoints() {

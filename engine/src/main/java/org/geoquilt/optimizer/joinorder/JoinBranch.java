@@ -10,6 +10,7 @@ import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.JoinOperand;
 import org.geoquilt.plan.JoinSide;
+import org.geoquilt.plan.JoinStrategy;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Scan;
@@ -116,8 +117,14 @@ final class JoinBranch {
     JoinOperand probe = new JoinOperand(bind(condition.probe()), bind(distance));
     JoinEdge edge =
         new JoinEdge(
-            kind, probe, condition.predicate(), partner, bind(Expr.and(residual), payload), false);
-    extend(new SpatialJoin(plan, edge), kind, payload);
+            kind,
+            probe,
+            condition.predicate(),
+            partner,
+            bind(Expr.and(residual), payload),
+            JoinStrategy.REMOTE_PROBE);
+    JoinStrategy strategy = JoinStrategySelector.choose(anchor, plan, edge);
+    extend(new SpatialJoin(plan, edge.withStrategy(strategy)), kind, payload);
   }
 
   /** Keeps the columns of these ids, in the order of the ids. */
@@ -162,40 +169,8 @@ final class JoinBranch {
         JoinSide.MaterializedSubjoin.NONE);
   }
 
-  /**
-   * For the root: makes its last join of stored shapes with stored shapes one that each tile does
-   * for the pairs that it owns. However many pairs that join has, none then crosses the network.
-   */
+  /** For the root, once it has followed its edges. */
   void ownPairsAtReferencePoints() {
-    if (anchor.geometry() != null && !anchor.isPoints()) {
-      plan = withOwnedPairs(plan);
-    }
-  }
-
-  private static Plan withOwnedPairs(Plan plan) {
-    if (plan instanceof SpatialJoin(Plan input, JoinEdge edge)
-        && canBeOwned(edge)
-        && isPipeline(input)) {
-      return new SpatialJoin(
-          input,
-          new JoinEdge(
-              edge.kind(), edge.probe(), edge.predicate(), edge.side(), edge.residual(), true));
-    }
-    if (plan instanceof SpatialJoin(Plan input, JoinEdge edge)) {
-      return new SpatialJoin(withOwnedPairs(input), edge);
-    }
-    return plan instanceof Filter ? plan.mapInputs(JoinBranch::withOwnedPairs) : plan;
-  }
-
-  private static boolean canBeOwned(JoinEdge edge) {
-    return edge.kind() == JoinKind.INNER
-        && edge.predicate().reach() == Reach.INTERSECTION
-        && edge.probesWith(0)
-        && edge.side() instanceof JoinSide.IndexedSide partner
-        && partner.geometry().shapes() > 0;
-  }
-
-  private static boolean isPipeline(Plan plan) {
-    return plan instanceof Scan || (plan instanceof SpatialJoin join && isPipeline(join.input()));
+    plan = JoinStrategySelector.withReferencePoints(anchor, plan);
   }
 }

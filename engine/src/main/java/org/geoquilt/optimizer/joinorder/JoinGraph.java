@@ -7,11 +7,12 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.ir.Expr;
-import org.geoquilt.optimizer.Optimizer;
+import org.geoquilt.optimizer.cost.CardinalityEstimator;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Join;
@@ -25,7 +26,7 @@ import org.geoquilt.plan.Scan;
  * Joins, filters and projections with their order forgotten. Every column has an <em>id</em>, and
  * all the expressions here read ids.
  */
-public final class JoinGraph {
+final class JoinGraph {
   /**
    * The right side of a LEFT, SEMI or ANTI join. It may be joined as soon as the other columns that
    * its conditions read are there, since such a join commutes with inner joins of its left side.
@@ -42,20 +43,24 @@ public final class JoinGraph {
   }
 
   final List<Type> types = new ArrayList<>();
-  public final List<BaseRelation> relations = new ArrayList<>();
+  final List<BaseRelation> relations = new ArrayList<>();
   final List<Attachment> attachments = new ArrayList<>();
   final List<Expr> conditions = new ArrayList<>();
   final List<Expr> outputs;
 
-  private final Optimizer planner;
+  final CardinalityEstimator estimates;
 
-  public JoinGraph(Plan plan, Optimizer planner) {
-    this.planner = planner;
+  /** Orders the joins of a plan that this graph does not absorb. */
+  final UnaryOperator<Plan> reorder;
+
+  JoinGraph(Plan plan, CardinalityEstimator estimates, UnaryOperator<Plan> reorder) {
+    this.estimates = estimates;
+    this.reorder = reorder;
     outputs = isPinned(plan) ? addJoin((Join) plan, this::addLeaf) : add(plan);
   }
 
   /** Whether a graph takes this node apart, instead of making it a leaf. */
-  public static boolean absorbs(Plan plan) {
+  static boolean absorbs(Plan plan) {
     return Determinism.canMerge(plan)
         && (plan instanceof Scan
             || plan instanceof Filter
@@ -67,7 +72,7 @@ public final class JoinGraph {
    * Whether this is a join whose condition must see the very pairs of its two sides. It can be only
    * the top of a graph, and its left side is then a leaf.
    */
-  public static boolean isPinned(Plan plan) {
+  static boolean isPinned(Plan plan) {
     return followsLeft(plan) && !Determinism.canMerge(plan);
   }
 
@@ -101,8 +106,8 @@ public final class JoinGraph {
   }
 
   private List<Expr> addLeaf(Plan plan) {
-    double rows = planner.estimates.rows(plan);
-    relations.add(new BaseRelation(planner.order(plan), "", types.size(), null, rows, rows));
+    double rows = estimates.rows(plan);
+    relations.add(new BaseRelation(reorder.apply(plan), "", types.size(), null, rows, rows));
     return newColumns(plan.types());
   }
 
@@ -123,7 +128,7 @@ public final class JoinGraph {
   }
 
   private List<Expr> addTable(Scan scan) {
-    Table table = planner.estimates.table(scan);
+    Table table = estimates.table(scan);
     int tiled = Column.tiledAmong(table.columns());
     List<Integer> columns = new ArrayList<>(scan.columns());
     List<Type> columnTypes = new ArrayList<>(scan.types());
@@ -139,7 +144,7 @@ public final class JoinGraph {
             scan.name(),
             types.size(),
             spatial ? table.geometry() : null,
-            planner.estimates.rows(scan),
+            estimates.rows(scan),
             table.rows()));
     List<Expr> ids = newColumns(columnTypes);
     List<Expr> asScanned =

@@ -11,7 +11,6 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.expression.ir.Expr;
-import org.geoquilt.optimizer.Optimizer;
 import org.geoquilt.optimizer.joinorder.JoinGraph.Attachment;
 import org.geoquilt.optimizer.rule.SpatialCondition;
 import org.geoquilt.plan.Join;
@@ -28,8 +27,8 @@ import org.geoquilt.runtime.Checkpoint;
  * that only it has, so chains are reduced from their far end; a condition that closes a cycle
  * becomes a residual. The cost is a guess at the rows that must leave their worker.
  */
-public final class JoinTree {
-  public record Planned(Plan plan, double cost) {}
+final class JoinTree {
+  record Planned(Plan plan, double cost) {}
 
   /** One link that a branch could follow next; the fewer rows it leaves, the sooner. */
   private record Step(double rowsPerProbe, String name, Runnable take) {}
@@ -39,17 +38,17 @@ public final class JoinTree {
   private static final Values ONE_ROW = new Values(List.of(), new Batch(1, List.of()));
 
   private final JoinGraph graph;
-  private final Optimizer planner;
+
   private final RemainingGraph unjoined;
   private double cost;
 
-  public JoinTree(JoinGraph graph, Optimizer planner) {
+  JoinTree(JoinGraph graph) {
     this.graph = graph;
-    this.planner = planner;
+
     unjoined = new RemainingGraph(graph);
   }
 
-  public Planned from(BaseRelation root) {
+  Planned from(BaseRelation root) {
     JoinBranch trunk = grow(root, new BitSet(), 0);
     trunk.ownPairsAtReferencePoints();
     while (!unjoined.isEmpty()) {
@@ -117,8 +116,7 @@ public final class JoinTree {
     }
     return between(unjoined.conditions, branch.ids(), relation.ids())
         .sorted(
-            Comparator.comparing(
-                    (SpatialCondition condition) -> !condition.searchesStored(relation))
+            Comparator.comparing((SpatialCondition condition) -> !relation.isIndexedFor(condition))
                 .thenComparing(SpatialCondition::reach))
         .limit(1)
         .map(
@@ -152,8 +150,8 @@ public final class JoinTree {
     List<Expr> residual = unjoined.takeConditionsOver(both);
     BitSet payload = unjoined.stillRead(residual, far.ids());
     JoinSide partner;
-    if (condition.searchesStored(relation)
-        && !NetworkCost.favourBroadcast(branch.anchor, condition, relation)) {
+    if (relation.isIndexedFor(condition)
+        && !JoinStrategySelector.prefersBroadcast(branch.anchor, condition, relation)) {
       partner = far.asIndexedSide(graph.columns(payload));
       cost += NetworkCost.ofSearch(branch.anchor, condition, relation);
     } else {
@@ -178,8 +176,8 @@ public final class JoinTree {
             : indexedSide(rows, payload.cardinality(), branch, condition);
     if (partner == null) {
       List<Expr> outputs = PlanBuilder.columns(rows.types().subList(0, payload.cardinality()), 0);
-      partner = new JoinSide.BroadcastSide(planner.order(rows), operand, outputs);
-      cost += NetworkCost.ofBroadcast(planner.estimates.rows(rows));
+      partner = new JoinSide.BroadcastSide(graph.reorder.apply(rows), operand, outputs);
+      cost += NetworkCost.ofBroadcast(graph.estimates.rows(rows));
     }
     branch.spatialJoin(attachment.kind(), condition, partner, payload, residual);
   }
@@ -187,14 +185,14 @@ public final class JoinTree {
   /** The rows as a tree of links from the table that their geometry is stored by; else null. */
   private JoinSide indexedSide(
       Plan rows, int geometryColumn, JoinBranch branch, SpatialCondition condition) {
-    JoinGraph inner = new JoinGraph(rows, planner);
+    JoinGraph inner = new JoinGraph(rows, graph.estimates, graph.reorder);
     for (BaseRelation anchor : inner.relations) {
       if (anchor.isTiledBy(inner.outputs.get(geometryColumn))) {
-        JoinTree tree = new JoinTree(inner, planner);
+        JoinTree tree = new JoinTree(inner);
         int depth = Math.min(JoinBranch.DEEPEST, branch.depthOf(condition, anchor));
         JoinBranch far = tree.grow(anchor, new BitSet(), depth);
         if (tree.unjoined.isEmpty()
-            && !NetworkCost.favourBroadcast(branch.anchor, condition, anchor)) {
+            && !JoinStrategySelector.prefersBroadcast(branch.anchor, condition, anchor)) {
           cost += tree.cost + NetworkCost.ofSearch(branch.anchor, condition, anchor);
           return far.asIndexedSide(inner.outputs.subList(0, geometryColumn));
         }
@@ -212,11 +210,11 @@ public final class JoinTree {
     if (ready.isPresent()) {
       Attachment attachment = ready.get();
       unjoined.attachments.remove(attachment);
-      cost += NetworkCost.ofBroadcast(planner.estimates.rows(attachment.plan()));
+      cost += NetworkCost.ofBroadcast(graph.estimates.rows(attachment.plan()));
       join(
           trunk,
           attachment.kind(),
-          planner.order(attachment.plan()),
+          graph.reorder.apply(attachment.plan()),
           attachment.ids(),
           attachment.conditions());
       return;

@@ -2,13 +2,14 @@ package org.geoquilt.optimizer.joinorder;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.expression.Functions;
 import org.geoquilt.expression.ir.Expr;
-import org.geoquilt.optimizer.Optimizer;
+import org.geoquilt.optimizer.cost.CardinalityEstimator;
 import org.geoquilt.optimizer.rule.PredicatePushdown;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinEdge;
@@ -23,10 +24,10 @@ import org.geoquilt.plan.Values;
 /**
  * Plans a nearest-neighbour join as a distance join whose distance is a column yet to be filled.
  */
-public final class NearestJoinPlanner {
+final class NearestJoinPlanner {
   private NearestJoinPlanner() {}
 
-  public static Plan plan(NearestJoin join, Optimizer planner) {
+  static Plan plan(NearestJoin join, CardinalityEstimator estimates, UnaryOperator<Plan> reorder) {
     int width = join.left().types().size();
     List<Type> probeTypes =
         Stream.concat(join.left().types().stream(), NearestSearch.ADDED_COLUMNS.stream()).toList();
@@ -45,21 +46,26 @@ public final class NearestJoinPlanner {
     Plan search =
         PredicatePushdown.apply(
             new Join(JoinKind.LEFT, probes, join.right(), Expr.and(List.of(within, condition))));
-    if (!(planner.order(search) instanceof SpatialJoin(Plan _, JoinEdge edge))) {
+    if (!(reorder.apply(search) instanceof SpatialJoin(Plan _, JoinEdge edge))) {
       throw SqlException.unsupported("a nearest-neighbour join by this distance");
     }
     List<SortKey> order = new ArrayList<>(List.of(new SortKey(0, false, false)));
     join.tieBreaks()
         .forEach(tie -> order.add(new SortKey(order.size(), tie.descending(), tie.nullsFirst())));
     return new NearestSearch(
-        planner.order(join.left()),
+        reorder.apply(join.left()),
         join.kind(),
         new JoinEdge(
-            JoinKind.INNER, edge.probe(), edge.predicate(), edge.side(), edge.residual(), false),
+            JoinKind.INNER,
+            edge.probe(),
+            edge.predicate(),
+            edge.side(),
+            edge.residual(),
+            edge.strategy()),
         condition,
         keys,
         order,
         join.count(),
-        planner.estimates.rows(search.inputs().getLast()));
+        estimates.rows(search.inputs().getLast()));
   }
 }

@@ -12,14 +12,6 @@ final class NetworkCost {
   /** Points move only if nothing else will do. */
   private static final double POINT = 10;
 
-  /** A partner with more rows is broadcast only if it cannot be searched where it lies. */
-  private static final double MOST_ROWS_BY_CHOICE = 5_000;
-
-  /** Or, up to this many, if searching it would be little better than comparing all pairs. */
-  private static final double MOST_ROWS_OF_NEED = 200_000;
-
-  private static final double STRAYS_BORNE = 10;
-
   private NetworkCost() {}
 
   static double ofBroadcast(double rows) {
@@ -45,8 +37,7 @@ final class NetworkCost {
    * Every geodesic probe is widened by the worst bulge of the table that it searches, whereas the
    * rows of a broadcast are each widened by their own.
    */
-  private static double strayPairs(
-      BaseRelation probes, SpatialCondition condition, BaseRelation partner) {
+  static double strayPairs(BaseRelation probes, SpatialCondition condition, BaseRelation partner) {
     if (condition.reach() != Reach.GEODESIC
         || partner.geometry() == null
         || partner.geometry().bulge() == 0) {
@@ -58,15 +49,5 @@ final class NetworkCost {
         Math.min(1, side / (extent.maxX() - extent.minX()))
             * Math.min(1, side / (extent.maxY() - extent.minY()));
     return share * Math.max(1, probes.rows()) * partner.rows();
-  }
-
-  /** A search by distance sends probes away, so a small partner had better come to them. */
-  static boolean favourBroadcast(
-      BaseRelation probes, SpatialCondition condition, BaseRelation partner) {
-    boolean strays =
-        strayPairs(probes, condition, partner) > STRAYS_BORNE * ofBroadcast(partner.rows());
-    return condition.reach() != Reach.INTERSECTION
-        && partner.rows() <= (strays ? MOST_ROWS_OF_NEED : MOST_ROWS_BY_CHOICE)
-        && ofBroadcast(partner.rows()) < ofSearch(probes, condition, partner);
   }
 }

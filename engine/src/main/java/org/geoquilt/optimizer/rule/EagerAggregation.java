@@ -262,10 +262,9 @@ public final class EagerAggregation {
     IntUnaryOperator moved = column -> column < width ? column : column + totals.size();
     PreAggregate preAggregate =
         new PreAggregate(scan, geometry, totals.stream().map(Carried::total).toList());
-    Plan joined = preAggregate;
-    for (JoinEdge edge : links) {
-      joined = new SpatialJoin(joined, edge.renumber(moved));
-    }
+    Plan joined =
+        PlanBuilder.spatialJoins(
+            preAggregate, links.stream().map(edge -> edge.renumber(moved)).toList());
     return new Project(
         PlanBuilder.filter(joined, List.of(condition.renumber(moved))),
         Stream.concat(

@@ -12,7 +12,6 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.Functions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.GeometrySummary;
-import org.geoquilt.optimizer.adaptive.SridResolution;
 import org.geoquilt.optimizer.cost.CardinalityEstimator;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Filter;
@@ -226,8 +225,8 @@ public record ImpliedConditions(CardinalityEstimator estimates) {
     Plan clashes =
         new Join(
             JoinKind.INNER,
-            SridResolution.distinctSrids(join.left(), left),
-            SridResolution.distinctSrids(join.right(), right.renumber(column -> column - width)),
+            PlanBuilder.distinctSrids(join.left(), left),
+            PlanBuilder.distinctSrids(join.right(), right.renumber(column -> column - width)),
             Functions.call(
                 "fail_on_mixed_srids",
                 PlanBuilder.columns(List.of(Type.INTEGER, Type.INTEGER), 0)));

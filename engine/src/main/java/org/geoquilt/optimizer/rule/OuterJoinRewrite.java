@@ -3,21 +3,17 @@ package org.geoquilt.optimizer.rule;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.Stream;
-import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.optimizer.cost.CardinalityEstimator;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinKind;
-import org.geoquilt.plan.Limit;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.SpatialPredicate.Reach;
 import org.geoquilt.plan.Union;
-import org.geoquilt.plan.Window;
 
 /**
  * Rewrites spatial outer joins into the kinds that a link has. An outer join is its inner join plus
@@ -42,13 +38,13 @@ public record OuterJoinRewrite(CardinalityEstimator estimates) {
     return switch (join.kind()) {
       case INNER, SEMI, ANTI -> join;
       case LEFT -> left(join);
-      case RIGHT -> unswap(left(swap(join, JoinKind.LEFT)), join);
+      case RIGHT -> join.unswap(left(join.swap(JoinKind.LEFT)));
       case FULL ->
-          isRepeatable(join)
+          Determinism.isRepeatable(join)
               ? new Union(
                   List.of(
                       left(as(JoinKind.LEFT, join)),
-                      unswap(unmatched(swap(join, JoinKind.LEFT)), join)))
+                      join.unswap(unmatched(join.swap(JoinKind.LEFT)))))
               : join;
     };
   }
@@ -62,7 +58,7 @@ public record OuterJoinRewrite(CardinalityEstimator estimates) {
   private boolean isWorthSplitting(Join join) {
     return estimates.largestTable(join.right()) > LOPSIDED * estimates.largestTable(join.left())
         && searchable(join).stream().anyMatch(condition -> condition.reach() == Reach.INTERSECTION)
-        && isRepeatable(join);
+        && Determinism.isRepeatable(join);
   }
 
   private boolean needsNoAntiJoin(Aggregate grouping) {
@@ -99,24 +95,6 @@ public record OuterJoinRewrite(CardinalityEstimator estimates) {
     return new Join(kind, join.left(), join.right(), join.condition());
   }
 
-  private static Join swap(Join join, JoinKind kind) {
-    int left = join.left().types().size();
-    int right = join.right().types().size();
-    Expr condition =
-        join.condition().renumber(column -> column < left ? column + right : column - left);
-    return new Join(kind, join.right(), join.left(), condition);
-  }
-
-  private static Plan unswap(Plan swapped, Join original) {
-    List<Type> right = original.right().types();
-    return new Project(
-        swapped,
-        Stream.concat(
-                PlanBuilder.columns(original.left().types(), right.size()).stream(),
-                PlanBuilder.columns(right, 0).stream())
-            .toList());
-  }
-
   /** The conditions on one geometry from the left and one from the right. */
   private static List<SpatialCondition> searchable(Join join) {
     int width = join.left().types().size();
@@ -124,12 +102,5 @@ public record OuterJoinRewrite(CardinalityEstimator estimates) {
     return SpatialCondition.between(
             join.condition().conjuncts(), PlanBuilder.range(0, width), right)
         .toList();
-  }
-
-  /** Whether computing the plan twice surely gives the same rows. */
-  private static boolean isRepeatable(Plan plan) {
-    return !(plan instanceof Limit || plan instanceof Window)
-        && Determinism.canMerge(plan)
-        && plan.inputs().stream().allMatch(OuterJoinRewrite::isRepeatable);
   }
 }

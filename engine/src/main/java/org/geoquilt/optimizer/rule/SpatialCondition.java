@@ -7,7 +7,6 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.ir.Expr;
-import org.geoquilt.optimizer.joinorder.BaseRelation;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.JoinOperand;
 import org.geoquilt.plan.PlanBuilder;
@@ -182,11 +181,6 @@ public record SpatialCondition(
     }
     columns.add(distanceFrom(partnerIds));
     return new JoinOperand(geometry, new Expr.Input(columns.size() - 1, distance.type()));
-  }
-
-  /** Whether the relation, as the partner, can be searched where it is stored. */
-  public boolean searchesStored(BaseRelation relation) {
-    return relation.isTiledBy(side) && !hasDistanceFrom(relation.ids());
   }
 
   public Reach reach() {

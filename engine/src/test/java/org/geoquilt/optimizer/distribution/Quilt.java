@@ -157,16 +157,17 @@ public final class Quilt {
 
     private BatchSource openOther(
         Plan plan, TaskContext context, Function<Plan, BatchSource> opener) {
-      return plan instanceof Gather(Plan task)
-          ? gather(task)
+      return plan instanceof Gather stage
+          ? gather(stage)
           : SpatialOperators.open(plan, context, opener);
     }
 
     /** As if for clusters of different sizes, so that no rows are listed, or some, or all. */
-    private BatchSource gather(Plan task) {
+    private BatchSource gather(Gather stage) {
       int size = List.of(1, 4, 1000).get(random.nextInt(3));
-      KeyRanges wanted = PartitionPruning.ranges(task, snapshot);
-      return delegate(wanted, new BroadcastSubjoin(snapshot, this, wanted, size).addTo(task));
+      KeyRanges wanted = PartitionPruning.atRunTime(stage, snapshot);
+      return delegate(
+          wanted, new BroadcastSubjoin(snapshot, this, wanted, size).addTo(stage.task()));
     }
 
     @Override

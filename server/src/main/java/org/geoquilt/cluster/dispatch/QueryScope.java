@@ -25,8 +25,7 @@ import org.geoquilt.operator.TaskContext;
 import org.geoquilt.operator.factory.OperatorFactory;
 import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.operator.memory.ShuffleFiles;
-import org.geoquilt.optimizer.adaptive.BroadcastSubjoin;
-import org.geoquilt.optimizer.distribution.PartitionPruning;
+import org.geoquilt.optimizer.Optimizer;
 import org.geoquilt.plan.Gather;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.ReferencedTables;
@@ -102,16 +101,14 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
 
   private BatchSource openExtension(
       Plan plan, TaskContext context, Function<Plan, BatchSource> opener) {
-    return plan instanceof Gather(Plan task)
-        ? gather(task)
+    return plan instanceof Gather stage
+        ? gather(stage)
         : SpatialOperators.open(plan, context, opener);
   }
 
-  private BatchSource gather(Plan task) {
-    KeyRanges ranges = PartitionPruning.ranges(task, snapshot());
-    long tiles = layout().touching(ranges).size();
-    int workers = (int) Math.ceilDiv(workers() * tiles, layout().tiles().size());
-    return delegate(ranges, new BroadcastSubjoin(snapshot(), this, ranges, workers).addTo(task));
+  private BatchSource gather(Gather planned) {
+    Gather stage = Optimizer.adaptStage(planned, snapshot(), this);
+    return delegate(stage.pruning().ranges(), stage.task());
   }
 
   @Override

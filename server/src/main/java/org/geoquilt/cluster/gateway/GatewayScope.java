@@ -62,7 +62,7 @@ public final class GatewayScope extends QueryScope {
 
   @Override
   public boolean isNarrow(KeyRanges ranges) {
-    return layout().touching(ranges).size() * NARROW <= layout().tiles().size();
+    return layout().countTouching(ranges) * NARROW <= layout().tiles().size();
   }
 
   @Override

@@ -21,8 +21,6 @@ import org.geoquilt.cluster.health.WorkerStatus;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.optimizer.Optimizer;
-import org.geoquilt.optimizer.distribution.ExchangePlanner;
-import org.geoquilt.optimizer.explain.PlanPrinter;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.rpc.EmptyMessage;
 import org.geoquilt.rpc.RpcClient;
@@ -71,12 +69,12 @@ public final class QueryDriver {
   }
 
   private static Plan plan(QueryRequest request) {
-    return ExchangePlanner.plan(Optimizer.plan(request.plan(), request.snapshot()));
+    return Optimizer.plan(request.plan(), request.snapshot());
   }
 
   /** The lines of EXPLAIN: the join order, what runs where and what moves. */
   public List<String> explain(QueryRequest request) {
-    return new PlanPrinter(request.snapshot()).lines(plan(request));
+    return Optimizer.explain(plan(request), request.snapshot());
   }
 
   /** The lines of EXPLAIN ANALYZE: reads the query to its end, and closes it. */

@@ -13,8 +13,7 @@ import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.optimizer.adaptive.SridResolution;
-import org.geoquilt.optimizer.explain.PlanPrinter;
+import org.geoquilt.optimizer.Optimizer;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.runtime.Checkpoint;
 import org.slf4j.Logger;
@@ -78,7 +77,7 @@ final class RunningQuery implements Query {
   private Batch advance() {
     scope.throwIfCancelled();
     if (rows == null) {
-      rows = scope.open(new SridResolution(scope::open).applyTo(plan));
+      rows = scope.open(Optimizer.adaptQuery(plan, request.snapshot(), scope::open));
     }
     Batch batch = rows.next();
     if (batch == null) {
@@ -144,7 +143,7 @@ final class RunningQuery implements Query {
 
   @Override
   public List<String> explain() {
-    return new PlanPrinter(request.snapshot()).lines(plan);
+    return Optimizer.explain(plan, request.snapshot());
   }
 
   @Override

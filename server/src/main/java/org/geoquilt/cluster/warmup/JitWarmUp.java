@@ -13,7 +13,6 @@ import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.worker.TaskService;
 import org.geoquilt.data.codec.RecordCodec;
-import org.geoquilt.optimizer.distribution.PartitionPruning;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.storage.store.SegmentStore;
 import org.slf4j.Logger;
@@ -86,7 +85,7 @@ public final class JitWarmUp implements AutoCloseable {
   public static void planTasks() {
     Snapshot map = WarmUpTables.described();
     for (Plan task : new WarmUpQueries(map, new SplittableRandom(1)).tasks()) {
-      PartitionPruning.ranges(task, map);
+
       RecordCodec.of(Plan.class).encode(task);
     }
     map.tables().forEach(RecordCodec.of(Table.class)::encode);

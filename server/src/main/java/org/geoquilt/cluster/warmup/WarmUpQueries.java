@@ -25,7 +25,6 @@ import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.optimizer.Optimizer;
-import org.geoquilt.optimizer.distribution.ExchangePlanner;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.AggregateCall;
 import org.geoquilt.plan.Broadcast;
@@ -60,7 +59,7 @@ record WarmUpQueries(Snapshot map, RandomGenerator random) {
                 meeting(INNER, meeting(INNER, inWindow(), all(CELLS)), all(PATCHES)),
                 WIDTH + NAME,
                 aggregate("count", true, List.of(NUMBER))))
-        .map(query -> task(ExchangePlanner.plan(Optimizer.plan(query, map))))
+        .map(query -> task(Optimizer.plan(query, map)))
         .toList();
   }
 
@@ -72,7 +71,7 @@ record WarmUpQueries(Snapshot map, RandomGenerator random) {
 
   /** Only constants are broadcast here. */
   private static Plan withoutBroadcasts(Plan plan) {
-    return plan instanceof Broadcast(Plan rows)
+    return plan instanceof Broadcast(Plan rows, _)
         ? rows
         : plan.mapInputs(WarmUpQueries::withoutBroadcasts);
   }

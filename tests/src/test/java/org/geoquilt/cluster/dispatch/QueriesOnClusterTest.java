@@ -71,7 +71,7 @@ class QueriesOnClusterTest {
       })
   void aConditionThatImpliesNearnessIsSearchedByPlace(String condition) throws SQLException {
     assertThat(analyst.run("EXPLAIN SELECT count(*) FROM spots a JOIN spots b ON " + condition))
-        .anyMatch(line -> line.contains("join by place"));
+        .anyMatch(line -> line.contains("spatial join"));
   }
 
   @Test
@@ -87,7 +87,7 @@ class QueriesOnClusterTest {
                     .formatted(pieces, pieces)))
         .filteredOn(line -> line.contains(" join "))
         .hasSize(3)
-        .allMatch(line -> line.contains("by place"));
+        .allMatch(line -> line.contains("spatial join"));
   }
 
   @Test
@@ -132,6 +132,16 @@ class QueriesOnClusterTest {
   }
 
   @Test
+  void explainCountsTheTilesThatPruningLeaves() throws SQLException {
+    String sql =
+        "EXPLAIN SELECT id FROM spots WHERE ST_Intersects(geom, ST_MakeEnvelope(-9, -9, -8, -8))";
+    assertThat(analyst.run(sql)).anyMatch(line -> line.matches(" *Tiles: 0 of \\d+"));
+    String computed =
+        "EXPLAIN SELECT id FROM spots s JOIN zones z ON ST_Intersects(s.geom, ST_Buffer(z.geom, 1))";
+    assertThat(analyst.run(computed)).anyMatch(line -> line.endsWith("before dynamic pruning"));
+  }
+
+  @Test
   void explainShowsTheJoinOrderAndWhatMoves() throws SQLException {
     String sql =
         "SELECT z.name, count(*) FROM zones z JOIN spots s ON ST_Intersects(z.geom, s.geom)"
@@ -140,8 +150,9 @@ class QueriesOnClusterTest {
         .containsSubsequence(
             "At the gateway",
             "Gather from the workers",
-            "Inner join by place: st_intersects(",
-            "Moves: ",
+            "Inner spatial join on st_intersects(",
+            "Strategy: colocated",
+            "Moves: nothing",
             "Rows: 1",
             "Exchanged: ")
         .contains("spots (100000 rows)", "Filter: spots.id > 5");

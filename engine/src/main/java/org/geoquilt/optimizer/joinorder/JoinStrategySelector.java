@@ -1,0 +1,91 @@
+package org.geoquilt.optimizer.joinorder;
+
+import org.geoquilt.optimizer.rule.SpatialCondition;
+import org.geoquilt.plan.Filter;
+import org.geoquilt.plan.JoinEdge;
+import org.geoquilt.plan.JoinKind;
+import org.geoquilt.plan.JoinSide;
+import org.geoquilt.plan.JoinStrategy;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.Scan;
+import org.geoquilt.plan.SpatialJoin;
+import org.geoquilt.plan.SpatialPredicate.Reach;
+
+/**
+ * Chooses each spatial join's {@link JoinStrategy}, in three steps as a {@link JoinTree} grows:
+ * whether to broadcast the side; if not, whether the probes are colocated with it; and, once the
+ * tree is whole, which one join is done at reference points. A join on other conditions is placed
+ * by {@code ExchangePlanner}.
+ */
+final class JoinStrategySelector {
+  /** A side with more rows is broadcast only if it cannot be searched where it lies. */
+  private static final double MOST_ROWS_BY_CHOICE = 5_000;
+
+  /** Or, up to this many, if searching it would be little better than comparing all pairs. */
+  private static final double MOST_ROWS_OF_NEED = 200_000;
+
+  private static final double STRAYS_BORNE = 10;
+
+  private JoinStrategySelector() {}
+
+  /**
+   * For a side that could be searched where it lies. A search by distance sends probes away, so a
+   * small side had better come to them.
+   */
+  static boolean prefersBroadcast(
+      BaseRelation probes, SpatialCondition condition, BaseRelation side) {
+    double broadcast = NetworkCost.ofBroadcast(side.rows());
+    boolean strays = NetworkCost.strayPairs(probes, condition, side) > STRAYS_BORNE * broadcast;
+    return condition.reach() != Reach.INTERSECTION
+        && side.rows() <= (strays ? MOST_ROWS_OF_NEED : MOST_ROWS_BY_CHOICE)
+        && broadcast < NetworkCost.ofSearch(probes, condition, side);
+  }
+
+  /** For an edge that is followed from the input, a plan that has grown from the relation. */
+  static JoinStrategy choose(BaseRelation probes, Plan input, JoinEdge edge) {
+    if (edge.side() instanceof JoinSide.BroadcastSide) {
+      return JoinStrategy.BROADCAST;
+    }
+    return probes.isPoints()
+            && staysAtHome(input)
+            && edge.probesWith(0)
+            && edge.findsIndexedMatchesAtPoints()
+        ? JoinStrategy.COLOCATED
+        : JoinStrategy.REMOTE_PROBE;
+  }
+
+  private static boolean staysAtHome(Plan rows) {
+    return rows instanceof Scan
+        || ((rows instanceof SpatialJoin || rows instanceof Filter)
+            && staysAtHome(rows.inputs().getFirst()));
+  }
+
+  /**
+   * For the root: makes its last join of stored shapes with stored shapes one that each tile does
+   * for the pairs that it owns. However many pairs that join has, none then crosses the network.
+   */
+  static Plan withReferencePoints(BaseRelation root, Plan plan) {
+    if (root.geometry() == null || root.isPoints()) {
+      return plan;
+    } else if (plan instanceof SpatialJoin(Plan input, JoinEdge edge)) {
+      return canBeOwned(edge) && isPipeline(input)
+          ? new SpatialJoin(input, edge.withStrategy(JoinStrategy.REFERENCE_POINT))
+          : new SpatialJoin(withReferencePoints(root, input), edge);
+    }
+    return plan instanceof Filter
+        ? plan.mapInputs(input -> withReferencePoints(root, input))
+        : plan;
+  }
+
+  private static boolean canBeOwned(JoinEdge edge) {
+    return edge.kind() == JoinKind.INNER
+        && edge.predicate().reach() == Reach.INTERSECTION
+        && edge.probesWith(0)
+        && edge.side() instanceof JoinSide.IndexedSide partner
+        && partner.geometry().shapes() > 0;
+  }
+
+  private static boolean isPipeline(Plan plan) {
+    return plan instanceof Scan || (plan instanceof SpatialJoin join && isPipeline(join.input()));
+  }
+}
