@@ -10,12 +10,14 @@ import org.geoquilt.node.TestCluster;
 import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Shapes in degrees and in metres lie far apart, so no search brings them together. */
+@Tag("slow")
 class MixedSridsTest {
   private static final String WINDOW = "ST_MakeEnvelope(5000, 5000, 5001, 5001, 3857)";
 

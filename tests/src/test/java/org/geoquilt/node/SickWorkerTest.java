@@ -11,6 +11,7 @@ import org.geoquilt.storage.disk.FaultyDisk;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -18,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * Through a real client, on workers whose disks hang, fail or lie. A query that waits never ends.
  */
+@Tag("slow")
 class SickWorkerTest {
   private static final String FULL = "No space left on device";
   private static final String SICK =

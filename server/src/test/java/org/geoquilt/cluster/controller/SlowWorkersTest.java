@@ -32,11 +32,13 @@ import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
 import org.geoquilt.tiling.sampling.Sample;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** What holds up a move in a large cluster, where some worker is always slow. Disks are maps. */
 @Timeout(180)
+@Tag("slow")
 class SlowWorkersTest {
   private static final List<String> OLD = List.of("a", "b", "c");
 

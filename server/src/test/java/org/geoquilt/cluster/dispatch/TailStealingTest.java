@@ -21,10 +21,12 @@ import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Enough workers that two of them are the last few. Each one's tiles fall on several others. */
+@Tag("slow")
 class TailStealingTest {
   private static final int WORKERS = 36;
   private static final List<Cell> CELLS = quarters(quarters(ScriptedWorkers.CELLS));

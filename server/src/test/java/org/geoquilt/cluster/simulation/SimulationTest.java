@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** {@code -Dsimulation.first} and {@code -Dsimulation.seeds} choose other seeds, or more. */
@@ -12,6 +13,7 @@ class SimulationTest {
   private static final long SEEDS = Long.getLong("simulation.seeds", 2000);
 
   @Test
+  @Tag("slow")
   void thePromisesHoldOnEverySeed() throws InterruptedException, ExecutionException {
     Map<String, Long> totals = Seeds.run(FIRST, SEEDS);
     System.out.println(SEEDS + " seeds: " + totals);

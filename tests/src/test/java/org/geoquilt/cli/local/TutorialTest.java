@@ -11,10 +11,12 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.geoquilt.node.FreePorts;
 import org.geoquilt.peers.Programs;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the tutorial's commands in a shell, and compares what they print; "..." is any text. */
+@Tag("slow")
 class TutorialTest {
   private static final Pattern STEP =
       Pattern.compile("(?m)^\\$ (?<command>.*\n(?:> .*\n)*)(?<output>(?:(?!\\$ |```).*\n)*)");

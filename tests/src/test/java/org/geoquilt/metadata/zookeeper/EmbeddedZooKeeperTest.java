@@ -16,10 +16,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.geoquilt.node.FreePorts;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A ZooKeeper server that cannot keep its copy must say so, whichever of its threads finds out. */
+@Tag("slow")
 class EmbeddedZooKeeperTest {
   private final Ensemble ensemble =
       new Ensemble(
