@@ -59,7 +59,6 @@ public final class GeometryProcessing {
         .returns(
             GEOMETRY,
             KEEP_Z.on(GeometryProcessing::noPoint, row -> row.shape(0).getInteriorPoint()));
-    unary(library, "st_convexhull", HullFunctions::convexHull);
     library
         .define("st_boundary", GEOMETRY)
         .returns(GEOMETRY, AS_FIRST.on(row -> Boundaries.of(row.shape(0))));

@@ -44,6 +44,9 @@ public final class HullFunctions {
 
   public static void defineIn(FunctionRegistry library) {
     library
+        .define("st_convexhull", GEOMETRY)
+        .returns(GEOMETRY, KEEP_Z.on(empty -> empty, row -> convexHull(row.shape(0))));
+    library
         .define("st_orientedenvelope", GEOMETRY)
         .returns(GEOMETRY, FLAT.on(row -> orientedEnvelope(row.shape(0))));
     library
@@ -89,7 +92,7 @@ public final class HullFunctions {
   }
 
   /** That of just two places runs from the first of them. */
-  static Geometry convexHull(Geometry shape) {
+  private static Geometry convexHull(Geometry shape) {
     return inOrderOf(shape, shape.convexHull());
   }
 

@@ -21,6 +21,7 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.expression.function.Arguments;
 import org.geoquilt.expression.function.FunctionRegistry;
 import org.geoquilt.expression.function.spatial.algorithm.LineAssembly;
+import org.geoquilt.expression.function.spatial.algorithm.LinearReferencing;
 import org.geoquilt.expression.function.spatial.algorithm.Overlays;
 import org.geoquilt.expression.function.spatial.algorithm.PreparedPair;
 import org.geoquilt.expression.function.spatial.algorithm.ShapeBuilders;
@@ -226,9 +227,7 @@ public final class LineworkFunctions {
     for (Coordinate place : points.getCoordinates()) {
       Checkpoint.pass();
       pieces =
-          pieces.stream()
-              .flatMap(piece -> LinearReferencingFunctions.split(piece, place).stream())
-              .toList();
+          pieces.stream().flatMap(piece -> LinearReferencing.split(piece, place).stream()).toList();
     }
     return pieces;
   }
