@@ -157,7 +157,7 @@ final class ShiftChoice {
         target.conversion);
   }
 
-  /** The box around an area's outline in a system's coordinates; empty if none of it is there. */
+  /** The box around an area's boundary in a system's coordinates; empty if none of it is there. */
   private static Box boxIn(ReferenceSystem system, AreaOfUse area) {
     if (area.equals(AreaOfUse.WORLD)) {
       return Box.EVERYWHERE;
@@ -168,10 +168,10 @@ final class ShiftChoice {
     for (int i = 0; i <= STEPS_ALONG_AN_EDGE; i++) {
       double x = area.west() + i * area.width() / STEPS_ALONG_AN_EDGE;
       double y = area.south() + i * (area.north() - area.south()) / STEPS_ALONG_AN_EDGE;
-      double[][] outline = {
+      double[][] boundary = {
         {x, area.south(), 0}, {x, area.north(), 0}, {area.west(), y, 0}, {area.east(), y, 0}
       };
-      for (double[] point : outline) {
+      for (double[] point : boundary) {
         set(point, Math.toRadians(point[0]), Math.toRadians(point[1]));
         conversion.forward(point);
         if (!failed(point)) {

@@ -11,8 +11,8 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.ir.Expr;
 
 /**
- * The places where a {@code char(n)} is more than text without its padding: the other side of a
- * comparison loses its trailing spaces too, and a pattern sees the padding.
+ * Blank-padded strings: the places where a {@code char(n)} is more than text without its padding:
+ * the other side of a comparison loses its trailing spaces too, and a pattern sees the padding.
  */
 final class BlankPadding {
   private static final Set<String> COMPARING =

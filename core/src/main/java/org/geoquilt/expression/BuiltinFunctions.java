@@ -45,41 +45,41 @@ public final class BuiltinFunctions {
   private BuiltinFunctions() {}
 
   private static FunctionRegistry defineAll() {
-    FunctionRegistry library = new FunctionRegistry();
-    ComparisonOperators.defineIn(library);
-    RaiseError.defineIn(library);
-    RecordFields.defineIn(library);
+    FunctionRegistry registry = new FunctionRegistry();
+    ComparisonOperators.defineIn(registry);
+    RaiseError.defineIn(registry);
+    RecordFields.defineIn(registry);
 
-    ArithmeticOperators.defineIn(library);
-    MathFunctions.defineIn(library);
-    NumericFunctions.defineIn(library);
+    ArithmeticOperators.defineIn(registry);
+    MathFunctions.defineIn(registry);
+    NumericFunctions.defineIn(registry);
 
-    TextFunctions.defineIn(library);
-    FormatFunctions.defineIn(library);
-    ByteFunctions.defineIn(library);
-    PatternFunctions.defineIn(library);
+    TextFunctions.defineIn(registry);
+    FormatFunctions.defineIn(registry);
+    ByteFunctions.defineIn(registry);
+    PatternFunctions.defineIn(registry);
 
-    TimeFunctions.defineIn(library);
-    ArrayFunctions.defineIn(library);
-    JsonConstructors.defineIn(library);
-    JsonOperators.defineIn(library);
+    TimeFunctions.defineIn(registry);
+    ArrayFunctions.defineIn(registry);
+    JsonConstructors.defineIn(registry);
+    JsonOperators.defineIn(registry);
 
-    DumpFunctions.defineIn(library);
-    GridFunctions.defineIn(library);
-    HullFunctions.defineIn(library);
-    LineworkFunctions.defineIn(library);
-    ClusteringFunctions.defineIn(library);
-    GeometryConstructors.defineIn(library);
-    GeometryEditors.defineIn(library);
-    GeometryFormats.defineIn(library);
-    GeometryAccessors.defineIn(library);
-    SpatialPredicates.defineIn(library);
-    GeometryMeasures.defineIn(library);
-    GeometryProcessing.defineIn(library);
-    BufferFunctions.defineIn(library);
-    LinearReferencingFunctions.defineIn(library);
-    SimplificationFunctions.defineIn(library);
-    TransformFunctions.defineIn(library);
-    return library;
+    DumpFunctions.defineIn(registry);
+    GridFunctions.defineIn(registry);
+    HullFunctions.defineIn(registry);
+    LineworkFunctions.defineIn(registry);
+    ClusteringFunctions.defineIn(registry);
+    GeometryConstructors.defineIn(registry);
+    GeometryEditors.defineIn(registry);
+    GeometryFormats.defineIn(registry);
+    GeometryAccessors.defineIn(registry);
+    SpatialPredicates.defineIn(registry);
+    GeometryMeasures.defineIn(registry);
+    GeometryProcessing.defineIn(registry);
+    BufferFunctions.defineIn(registry);
+    LinearReferencingFunctions.defineIn(registry);
+    SimplificationFunctions.defineIn(registry);
+    TransformFunctions.defineIn(registry);
+    return registry;
   }
 }

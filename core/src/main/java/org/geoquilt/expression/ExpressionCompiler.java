@@ -28,7 +28,10 @@ import org.geoquilt.expression.function.BoxedCall;
 import org.geoquilt.expression.function.Casts;
 import org.geoquilt.expression.ir.Expr;
 
-/** Turns an expression into a tree of evaluators. */
+/**
+ * Compilation to a vectorised interpreter: turns an expression into a tree of evaluators. A costly
+ * subtree over one column is evaluated once for each entry of that column's dictionary.
+ */
 public final class ExpressionCompiler {
   private static final Set<String> QUICK =
       Set.of(

@@ -29,7 +29,10 @@ import org.geoquilt.expression.function.OverloadResolver;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.runtime.Checkpoint;
 
-/** Builds typed expressions by PostgreSQL's rules, and folds those that are constant. */
+/**
+ * Type resolution and constant folding: builds typed calls and casts by PostgreSQL's rules. It
+ * defines no function; {@link BuiltinFunctions} says where those are.
+ */
 public final class Functions {
   /** The functions that give a result whatever their arguments' values are. */
   private static final Set<String> TOTAL =

@@ -17,7 +17,10 @@ import org.geoquilt.expression.function.Casts;
 import org.geoquilt.expression.function.OverloadResolver;
 import org.geoquilt.expression.ir.Expr;
 
-/** The typing of constructs that are no ordinary functions: they are lazy, or take any type. */
+/**
+ * Special forms: the typing of constructs that are no ordinary functions: they are lazy, or take
+ * any type.
+ */
 final class SpecialForms {
   private static final Expr FALSE = new Expr.Constant(0L, BOOLEAN);
   private static final Map<String, Function<List<Expr>, Expr>> FORMS =

@@ -5,8 +5,9 @@ import java.util.List;
 import org.locationtech.jts.geom.CoordinateSequence;
 
 /**
- * Great-circle arcs under a binary tree of boxes in space. Neighbours along a line are neighbours
- * on Earth, so the tree just halves the list. A lone point is an arc from itself to itself.
+ * A bounding-volume hierarchy: great-circle arcs under a binary tree of boxes in space. Neighbours
+ * along a line are neighbours on Earth, so the tree just halves the list. A lone point is an arc
+ * from itself to itself.
  */
 final class ArcTree {
   /** The nearest two places that a search has found so far, and when it may stop. */

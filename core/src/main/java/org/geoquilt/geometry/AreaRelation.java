@@ -1,8 +1,9 @@
 package org.geoquilt.geometry;
 
 /**
- * How a small shape lies to an area, where their outlines leave no doubt. That settles every named
- * predicate, for which RelateNG would first index all the area's edges.
+ * A fast path for DE-9IM predicates: how a small shape lies to an area, where their edges leave no
+ * doubt. That settles every named predicate, for which RelateNG would first index all the area's
+ * edges.
  */
 public enum AreaRelation {
   /** All of it is in the area's interior. */
@@ -20,24 +21,24 @@ public enum AreaRelation {
   /**
    * For valid shapes.
    *
-   * @param small with one outline
-   * @param area with at least all its outlines that meet the small one's box
+   * @param small with one fragment
+   * @param area with at least all its fragments that meet the small one's box
    */
   public static AreaRelation of(PreparedShape small, PreparedShape area) {
-    PreparedFragment outline = small.outlines().getFirst();
-    Box around = outline.box.union(area.bounds());
+    PreparedFragment fragment = small.fragments().getFirst();
+    Box around = fragment.box.union(area.bounds());
     if (!(around.magnitude() < GREATEST_COORDINATE)
         || new EdgeDistance(0, around).ofShapes(small, area) != EdgeDistance.Verdict.FARTHER) {
       return UNKNOWN;
-    } else if (area.any(outline.box, outline::crosses)) {
+    } else if (area.any(fragment.box, fragment::crosses)) {
       return ASTRIDE;
     }
     // No edges meet, so each chain of either is wholly inside or outside the other.
     int inside = 0;
     int vertex = 0;
-    for (int end : outline.chainEnds()) {
-      double x = outline.xy[2 * vertex];
-      double y = outline.xy[2 * vertex + 1];
+    for (int end : fragment.chainEnds()) {
+      double x = fragment.xy[2 * vertex];
+      double y = fragment.xy[2 * vertex + 1];
       inside +=
           area.any(new Box(x, y, x, y), near -> near.box.contains(x, y) && near.isInside(x, y))
               ? 1
@@ -47,7 +48,7 @@ public enum AreaRelation {
     if (inside == 0) {
       return UNKNOWN;
     }
-    return inside < outline.chainEnds().length || area.any(outline.box, outline::holdsVertexOf)
+    return inside < fragment.chainEnds().length || area.any(fragment.box, fragment::holdsVertexOf)
         ? ASTRIDE
         : INSIDE;
   }

@@ -1,8 +1,9 @@
 package org.geoquilt.geometry;
 
 /**
- * Tests whether the edges of shapes come within a planar distance, in plain floating point. It
- * leaves the few cases that rounding could decide to its caller. Interiors are not looked at.
+ * A floating-point filter: tests whether the edges of shapes come within a planar distance, in
+ * plain floating point. It leaves the few cases that rounding could decide to its caller. Interiors
+ * are not looked at.
  */
 public final class EdgeDistance {
   /** What the test found. */
@@ -38,7 +39,7 @@ public final class EdgeDistance {
   public Verdict ofPoint(PreparedShape shape, double x, double y) {
     least = Double.POSITIVE_INFINITY;
     Box window = new Box(x, y, x, y).widen(surelyFar, surelyFar);
-    shape.any(window, outline -> outline.anyEdge(window, edge -> note(outline.xy, edge, x, y)));
+    shape.any(window, fragment -> fragment.anyEdge(window, edge -> note(fragment.xy, edge, x, y)));
     return verdict();
   }
 
@@ -54,14 +55,14 @@ public final class EdgeDistance {
     Box window = EdgePredicates.box(xy, edge).widen(surelyFar, surelyFar);
     return shape.any(
         window,
-        outline ->
-            outline.anyEdge(
+        fragment ->
+            fragment.anyEdge(
                 window,
                 other ->
-                    note(outline.xy, other, xy[edge], xy[edge + 1])
-                        || note(outline.xy, other, xy[edge + 2], xy[edge + 3])
-                        || note(xy, edge, outline.xy[other], outline.xy[other + 1])
-                        || note(xy, edge, outline.xy[other + 2], outline.xy[other + 3])));
+                    note(fragment.xy, other, xy[edge], xy[edge + 1])
+                        || note(fragment.xy, other, xy[edge + 2], xy[edge + 3])
+                        || note(xy, edge, fragment.xy[other], fragment.xy[other + 1])
+                        || note(xy, edge, fragment.xy[other + 2], fragment.xy[other + 3])));
   }
 
   /** Takes in the distance from an edge to a point, and says whether that settles it. */

@@ -5,8 +5,9 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Cuts a giant into {@link Fragment}s on a quadtree of its own, which is fine where its edges are
- * dense. No vertex is ever made, so the fragments decide every predicate as the whole does.
+ * Quadtree decomposition, as in S2's shape index: cuts a giant into {@link Fragment}s on a quadtree
+ * of its own, which is fine where its edges are dense. No vertex is ever made, so the fragments
+ * decide every predicate as the whole does.
  *
  * <p>Laws: the cells are disjoint, and every point of the giant lies in one of them.
  */

@@ -60,7 +60,7 @@ public final class GeodesicShape {
   }
 
   private final Geodesic earth;
-  private final List<ArcTree> outlines = new ArrayList<>();
+  private final List<ArcTree> trees = new ArrayList<>();
   private final List<Region> regions = new ArrayList<>();
 
   /** One place of each connected part. */
@@ -73,14 +73,14 @@ public final class GeodesicShape {
       List<CoordinateSequence> own = Geodesy.paths(part);
       samples.add(UnitVector.of(own.getFirst().getX(0), own.getFirst().getY(0)));
       if (part instanceof Polygon) {
-        outlines.add(new ArcTree(own));
-        regions.add(Region.of(outlines.getLast()));
+        trees.add(new ArcTree(own));
+        regions.add(Region.of(trees.getLast()));
       } else {
         paths.addAll(own);
       }
     }
     if (!paths.isEmpty()) {
-      outlines.add(new ArcTree(paths));
+      trees.add(new ArcTree(paths));
     }
   }
 
@@ -91,8 +91,8 @@ public final class GeodesicShape {
       return metres >= 0;
     }
     Nearest nearest = searchWithin(metres);
-    for (ArcTree outline : outlines) {
-      outline.search(place, nearest);
+    for (ArcTree tree : trees) {
+      tree.search(place, nearest);
     }
     return isWithin(nearest, metres);
   }
@@ -126,9 +126,9 @@ public final class GeodesicShape {
         || samples.stream().anyMatch(other::contains)) {
       nearest.offer(samples.getFirst(), samples.getFirst());
     }
-    for (ArcTree outline : outlines) {
-      for (ArcTree theirs : other.outlines) {
-        outline.search(theirs, nearest);
+    for (ArcTree tree : trees) {
+      for (ArcTree theirs : other.trees) {
+        tree.search(theirs, nearest);
       }
     }
     return nearest;

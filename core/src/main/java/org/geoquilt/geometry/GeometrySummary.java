@@ -6,7 +6,7 @@ import java.util.TreeSet;
 import org.locationtech.jts.geom.Geometry;
 
 /**
- * What a planner needs to know about the geometries of many rows.
+ * Column statistics: what a planner needs to know about the geometries of many rows.
  *
  * @param shapes how many are {@link SpatialForm#ORDINARY} or {@link SpatialForm#GIANT}
  * @param area the sum of their areas

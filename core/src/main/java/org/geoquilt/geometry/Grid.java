@@ -1,7 +1,8 @@
 package org.geoquilt.geometry;
 
 /**
- * Maps every finite coordinate to a <em>key</em>: its position along a Hilbert curve.
+ * A space-filling curve: maps every finite coordinate to a <em>key</em>: its position along a
+ * Hilbert curve.
  *
  * <p>Each axis is cut into 2^27 half-open steps whose edges are exact doubles. Half of the steps
  * divide [-256, 256) evenly, about 0.8 m each in degrees. The others grow with the exponent, like

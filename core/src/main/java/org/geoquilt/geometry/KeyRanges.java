@@ -8,7 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * A set of keys, and so a region of space, whatever the tiling.
+ * A range set: a set of keys, and so a region of space, whatever the tiling.
  *
  * @param bounds strictly increasing: the first key of a range, the key after it, and so on
  */

@@ -4,7 +4,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.Predicate;
 
 /**
- * A batch of points, roughly in curve order, and the test of all of them against one shape.
+ * Point-in-polygon in bulk, by divide and conquer: a batch of points, roughly in curve order, and
+ * the test of all of them against one shape.
  *
  * <p>The test walks down runs of points and narrows the shape's edges to those near each run. A run
  * that no edge is near lies wholly inside or outside, and none of its points is looked at.
@@ -32,7 +33,7 @@ public final class PointTree {
   // The walk in progress. Each level of it keeps its edges further up the stack.
   private int[] stack = new int[256];
   private final IntArrayList candidates = new IntArrayList();
-  private PreparedFragment outline;
+  private PreparedFragment fragment;
   private Where where;
   private IntArrayList found;
 
@@ -106,20 +107,20 @@ public final class PointTree {
     shape.any(
         tree.bounds(),
         next -> {
-          outline = next;
-          int edges = outline.edges.length;
+          fragment = next;
+          int edges = fragment.edges.length;
           int depth = edges * (tree.rootLevel() + 2);
           stack = stack.length < depth ? new int[depth] : stack;
-          System.arraycopy(outline.edges, 0, stack, 0, edges);
+          System.arraycopy(fragment.edges, 0, stack, 0, edges);
           walk(
               tree.rootLevel(),
               0,
               1,
               0,
               edges,
-              outline.cornerX,
-              outline.cornerY,
-              outline.cornerInside);
+              fragment.cornerX,
+              fragment.cornerY,
+              fragment.cornerInside);
           return false;
         });
   }
@@ -141,7 +142,7 @@ public final class PointTree {
       double cornerY,
       boolean inside) {
     float[] boxes = tree.level(level);
-    Box box = outline.box;
+    Box box = fragment.box;
     for (int node = firstNode; node < endNode; node++) {
       float minX = boxes[4 * node];
       float minY = boxes[4 * node + 1];
@@ -155,7 +156,7 @@ public final class PointTree {
       if (level <= PLAIN_LEVEL
           && to - from <= FEW_EDGES
           && cornerX == Double.NEGATIVE_INFINITY
-          && outline.isArea) {
+          && fragment.isArea) {
         testPlainly(first(level, node), end(level, node), from, to, cornerY, inside);
       } else if (enclosed || to - from > FEW_EDGES || to == from) {
         narrow(level, node, from, to, cornerX, cornerY, inside);
@@ -168,7 +169,7 @@ public final class PointTree {
   /** Tests some points against all the edges of an area, with few branches on the data. */
   private void testPlainly(int first, int end, int from, int to, double cornerY, boolean inside) {
     candidates.clear();
-    addIn(outline.box, first, end, candidates);
+    addIn(fragment.box, first, end, candidates);
     int count = found.size();
     found.size(count + candidates.size());
     int[] added = found.elements();
@@ -176,7 +177,7 @@ public final class PointTree {
     for (int i = 0; i < candidates.size(); i++) {
       int point = candidates.getInt(i);
       int crossings =
-          EdgePredicates.roughCrossings(outline.xy, stack, from, to, x[point], y[point]);
+          EdgePredicates.roughCrossings(fragment.xy, stack, from, to, x[point], y[point]);
       added[count] = point;
       if (crossings >= 0) {
         count += crossings & wantsInside;
@@ -193,11 +194,11 @@ public final class PointTree {
     float[] boxes = tree.level(level);
     Box window =
         new Box(boxes[4 * node], boxes[4 * node + 1], boxes[4 * node + 2], boxes[4 * node + 3])
-            .intersection(outline.box);
+            .intersection(fragment.box);
     if (window.isEmpty()) {
       return;
     }
-    double[] xy = outline.xy;
+    double[] xy = fragment.xy;
     boolean inside = cornerInside;
     int end = to;
     for (int i = from; i < to; i++) {
@@ -208,7 +209,7 @@ public final class PointTree {
     }
     if (end > to) {
       descend(level, node, to, end, window.minX(), window.minY(), inside);
-    } else if (inside && outline.isArea && where != Where.BOUNDARY) {
+    } else if (inside && fragment.isArea && where != Where.BOUNDARY) {
       addIn(window, first(level, node), end(level, node), found);
     }
   }
@@ -222,7 +223,7 @@ public final class PointTree {
       return;
     }
     for (int point = first(0, node); point < end(0, node); point++) {
-      if (outline.box.contains(x[point], y[point])
+      if (fragment.box.contains(x[point], y[point])
           && isWanted(x[point], y[point], from, to, cornerX, cornerY, inside)) {
         found.add(point);
       }
@@ -237,7 +238,7 @@ public final class PointTree {
       double cornerX,
       double cornerY,
       boolean cornerInside) {
-    double[] xy = outline.xy;
+    double[] xy = fragment.xy;
 
     boolean inside = cornerInside;
     for (int i = from; i < to; i++) {
@@ -246,7 +247,7 @@ public final class PointTree {
       }
       inside ^= EdgePredicates.separates(xy, stack[i], cornerX, cornerY, pointX, pointY);
     }
-    return inside && outline.isArea && where != Where.BOUNDARY;
+    return inside && fragment.isArea && where != Where.BOUNDARY;
   }
 
   @SuppressWarnings("ShortCircuitBoolean") // No branch on the data.

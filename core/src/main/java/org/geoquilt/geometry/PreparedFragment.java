@@ -8,7 +8,7 @@ import java.util.function.IntPredicate;
  */
 public final class PreparedFragment {
   /** Consecutive edges under one box. */
-  private static final int STRETCH = 16;
+  private static final int BLOCK_EDGES = 16;
 
   final double[] xy;
   final int[] edges;
@@ -17,13 +17,13 @@ public final class PreparedFragment {
   final double cornerX;
   final double cornerY;
 
-  /** The points for which this outline can say where they lie, less some that lie outside. */
+  /** The points for which this fragment can say where they lie, less some that lie outside. */
   final Box box;
 
   private final Fragment fragment;
 
   /** Made on first use. Threads may race to do so, with equal results. */
-  private volatile Box[] stretches;
+  private volatile Box[] blocks;
 
   /**
    * Prepares a fragment.
@@ -85,12 +85,12 @@ public final class PreparedFragment {
   /** For the nudged point; so a point of the boundary may go either way. */
   boolean isInside(double x, double y) {
     boolean inside = cornerInside;
-    Box[] boxes = stretches();
-    for (int stretch = 0; stretch < boxes.length; stretch++) {
-      Box bounds = boxes[stretch];
+    Box[] boxes = blocks();
+    for (int block = 0; block < boxes.length; block++) {
+      Box bounds = boxes[block];
       if ((bounds.minY() <= y && y <= bounds.maxY() && bounds.minX() <= x)
           || (bounds.minX() <= cornerX && cornerX <= bounds.maxX())) {
-        for (int i = stretch * STRETCH; i < stretchEnd(stretch); i++) {
+        for (int i = block * BLOCK_EDGES; i < blockEnd(block); i++) {
           inside ^= EdgePredicates.separates(xy, edges[i], cornerX, cornerY, x, y);
         }
       }
@@ -100,10 +100,10 @@ public final class PreparedFragment {
 
   /** Whether any edge whose box meets the window passes the test. */
   boolean anyEdge(Box window, IntPredicate test) {
-    Box[] boxes = stretches();
-    for (int stretch = 0; stretch < boxes.length; stretch++) {
-      if (boxes[stretch].intersects(window)) {
-        for (int i = stretch * STRETCH; i < stretchEnd(stretch); i++) {
+    Box[] boxes = blocks();
+    for (int block = 0; block < boxes.length; block++) {
+      if (boxes[block].intersects(window)) {
+        for (int i = block * BLOCK_EDGES; i < blockEnd(block); i++) {
           if (EdgePredicates.near(xy, edges[i], window) && test.test(edges[i])) {
             return true;
           }
@@ -114,13 +114,13 @@ public final class PreparedFragment {
   }
 
   boolean crosses(PreparedFragment other) {
-    Box[] mine = stretches();
-    Box[] theirs = other.stretches();
-    for (int stretch = 0; stretch < mine.length; stretch++) {
-      if (mine[stretch].intersects(other.box)) {
-        for (int otherStretch = 0; otherStretch < theirs.length; otherStretch++) {
-          if (mine[stretch].intersects(theirs[otherStretch])
-              && crosses(stretch, other, otherStretch, theirs[otherStretch])) {
+    Box[] mine = blocks();
+    Box[] theirs = other.blocks();
+    for (int block = 0; block < mine.length; block++) {
+      if (mine[block].intersects(other.box)) {
+        for (int otherBlock = 0; otherBlock < theirs.length; otherBlock++) {
+          if (mine[block].intersects(theirs[otherBlock])
+              && crosses(block, other, otherBlock, theirs[otherBlock])) {
             return true;
           }
         }
@@ -129,11 +129,11 @@ public final class PreparedFragment {
     return false;
   }
 
-  private boolean crosses(int stretch, PreparedFragment other, int otherStretch, Box otherBounds) {
-    for (int i = stretch * STRETCH; i < stretchEnd(stretch); i++) {
+  private boolean crosses(int block, PreparedFragment other, int otherBlock, Box otherBounds) {
+    for (int i = block * BLOCK_EDGES; i < blockEnd(block); i++) {
       if (EdgePredicates.near(xy, edges[i], otherBounds)) {
         Box edgeBox = EdgePredicates.box(xy, edges[i]);
-        for (int j = otherStretch * STRETCH; j < other.stretchEnd(otherStretch); j++) {
+        for (int j = otherBlock * BLOCK_EDGES; j < other.blockEnd(otherBlock); j++) {
           if (EdgePredicates.near(other.xy, other.edges[j], edgeBox)
               && EdgePredicates.meet(xy, edges[i], other.xy, other.edges[j])) {
             return true;
@@ -144,18 +144,18 @@ public final class PreparedFragment {
     return false;
   }
 
-  private int stretchEnd(int stretch) {
-    return Math.min(edges.length, (stretch + 1) * STRETCH);
+  private int blockEnd(int block) {
+    return Math.min(edges.length, (block + 1) * BLOCK_EDGES);
   }
 
-  private Box[] stretches() {
-    Box[] boxes = stretches;
+  private Box[] blocks() {
+    Box[] boxes = blocks;
     if (boxes == null) {
-      boxes = new Box[Math.ceilDiv(edges.length, STRETCH)];
-      for (int stretch = 0; stretch < boxes.length; stretch++) {
-        boxes[stretch] = bounds(edges[stretch * STRETCH], edges[stretchEnd(stretch) - 1] + 2);
+      boxes = new Box[Math.ceilDiv(edges.length, BLOCK_EDGES)];
+      for (int block = 0; block < boxes.length; block++) {
+        boxes[block] = bounds(edges[block * BLOCK_EDGES], edges[blockEnd(block) - 1] + 2);
       }
-      stretches = boxes;
+      blocks = boxes;
     }
     return boxes;
   }

@@ -5,24 +5,25 @@ import java.util.function.Predicate;
 import org.locationtech.jts.geom.Geometry;
 
 /**
- * A geometry made ready for tests: one {@link PreparedFragment} if it is ordinary, or those of a
- * giant's that are at hand. Immutable.
+ * A prepared geometry, made ready for tests: one {@link PreparedFragment} if it is ordinary, or
+ * those of a giant's that are at hand. Immutable.
  *
- * <p>Law: with all their outlines, two shapes meet exactly when RelateNG says that they intersect.
+ * <p>Law: with all their fragments, two shapes meet exactly when RelateNG says that they intersect.
  */
 public final class PreparedShape {
-  private final List<PreparedFragment> outlines;
+  private final List<PreparedFragment> fragments;
 
-  /** Null when there is only one outline. */
+  /** Null when there is only one fragment. */
   private final PackedRTree tree;
 
-  /** Of outlines whose cells are disjoint, in key order. */
-  public PreparedShape(List<PreparedFragment> outlines) {
-    this.outlines = outlines;
+  /** Of fragments whose cells are disjoint, in key order. */
+  public PreparedShape(List<PreparedFragment> fragments) {
+    this.fragments = fragments;
     tree =
-        outlines.size() == 1
+        fragments.size() == 1
             ? null
-            : PackedRTree.over(outlines.stream().map(outline -> outline.box).toArray(Box[]::new));
+            : PackedRTree.over(
+                fragments.stream().map(fragment -> fragment.box).toArray(Box[]::new));
   }
 
   /** Of the whole geometry; null for a collection, which only RelateNG can test. */
@@ -37,46 +38,46 @@ public final class PreparedShape {
         Box.of(geometry));
   }
 
-  public static PreparedShape of(List<Fragment> fragments, Box box) {
+  public static PreparedShape of(List<Fragment> stored, Box box) {
     return new PreparedShape(
-        fragments.size() == 1
-            ? List.of(new PreparedFragment(fragments.getFirst(), box))
-            : fragments.stream().map(fragment -> new PreparedFragment(fragment, box)).toList());
+        stored.size() == 1
+            ? List.of(new PreparedFragment(stored.getFirst(), box))
+            : stored.stream().map(fragment -> new PreparedFragment(fragment, box)).toList());
   }
 
-  public List<PreparedFragment> outlines() {
-    return outlines;
+  public List<PreparedFragment> fragments() {
+    return fragments;
   }
 
   public boolean isArea() {
-    return !outlines.isEmpty() && outlines.getFirst().isArea;
+    return !fragments.isEmpty() && fragments.getFirst().isArea;
   }
 
-  /** The boxes of its outlines. */
+  /** The boxes of its fragments. */
   public PackedRTree boxes() {
     return tree == null ? PackedRTree.over(new Box[] {bounds()}) : tree;
   }
 
   Box bounds() {
-    return tree == null ? outlines.getFirst().box : tree.bounds();
+    return tree == null ? fragments.getFirst().box : tree.bounds();
   }
 
   /** Whether the shape may have a point in the box. */
   public boolean mayTouch(Box box) {
-    return any(box, outline -> true);
+    return any(box, fragment -> true);
   }
 
   /** True only if all of the box is in the shape's interior. */
   public boolean encloses(Box box) {
-    return any(box, outline -> outline.encloses(box));
+    return any(box, fragment -> fragment.encloses(box));
   }
 
-  /** Whether some of their outlines witness a shared point. */
+  /** Whether some of their fragments witness a shared point. */
   public boolean meets(PreparedShape other) {
-    if (outlines.size() > other.outlines.size()) {
+    if (fragments.size() > other.fragments.size()) {
       return other.meets(this);
     }
-    for (PreparedFragment mine : outlines) {
+    for (PreparedFragment mine : fragments) {
       if (other.any(mine.box, mine::meets)) {
         return true;
       }
@@ -86,8 +87,8 @@ public final class PreparedShape {
 
   boolean any(Box box, Predicate<PreparedFragment> test) {
     if (tree == null) {
-      return outlines.getFirst().box.intersects(box) && test.test(outlines.getFirst());
+      return fragments.getFirst().box.intersects(box) && test.test(fragments.getFirst());
     }
-    return tree.any(box, leaf -> test.test(outlines.get(leaf)));
+    return tree.any(box, leaf -> test.test(fragments.get(leaf)));
   }
 }

@@ -3,8 +3,9 @@ package org.geoquilt.runtime;
 import java.util.function.Supplier;
 
 /**
- * Lets a query give way, or stop, in the middle of planning or of an expression. Evaluators and the
- * libraries under them know nothing of the query, so the checkpoint goes with the thread.
+ * Cooperative scheduling and cancellation: lets a query give way, or stop, in the middle of
+ * planning or of an expression. Evaluators and the libraries under them know nothing of the query,
+ * so the checkpoint goes with the thread.
  */
 public final class Checkpoint {
   private static final ScopedValue<Runnable> CURRENT = ScopedValue.newInstance();

@@ -6,10 +6,11 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 
 /**
- * Guards the heap against values in the making, which no budget has counted yet: a function's
- * results, or the graph of an overlay. It goes by what is really free. The more a computation has
- * taken, the more it must leave, so the greediest fails first, with SQLSTATE 53200, and the node's
- * own threads never run short. An instance follows one computation, on one thread.
+ * A circuit breaker on real memory: guards the heap against values in the making, which no budget
+ * has counted yet: a function's results, or the graph of an overlay. It goes by what is really
+ * free. The more a computation has taken, the more it must leave, so the greediest fails first,
+ * with SQLSTATE 53200, and the node's own threads never run short. An instance follows one
+ * computation, on one thread.
  */
 public final class HeapGuard implements AutoCloseable {
   private static final long HEAP = Runtime.getRuntime().maxMemory();

@@ -13,7 +13,10 @@ import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.tiling.sampling.Sample;
 
-/** The one tiling that all tables share: tiles in key order that cover every key exactly once. */
+/**
+ * Range partitioning along the Hilbert curve: the one tiling that all tables share: tiles in key
+ * order that cover every key exactly once.
+ */
 public record Layout(List<Tile> tiles) {
   /** The layout of a new cluster, until the controller has workers to place it on. */
   public static final Layout UNPLACED = new Layout(List.of(new Tile(Cell.ROOT, 0, List.of())));

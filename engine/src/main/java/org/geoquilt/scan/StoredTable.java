@@ -78,7 +78,7 @@ public final class StoredTable {
       int there = SegmentIndex.find(sibling, segment.homeKey(row), segment.rowId(row));
       if (there >= 0) {
         for (PreparedFragment outline :
-            SegmentIndex.of(sibling).shape(sibling, there, box).outlines()) {
+            SegmentIndex.of(sibling).shape(sibling, there, box).fragments()) {
           outlines.put(outline.cell().firstKey(), outline);
         }
       }

@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 
 /**
- * The binary form of primitive arrays.
+ * The binary form of primitive arrays, with frame-of-reference encoding for integers.
  *
  * <pre>
  * integers := length, least value, width (0, 1, 2, 4 or 8), length * (value - least in width bytes)

@@ -14,7 +14,7 @@ import org.geoquilt.runtime.HeapGuard;
 import org.locationtech.jts.geom.Geometry;
 
 /** One message being written. {@link ByteSource} reads it back. */
-public final class ByteSink {
+final class ByteSink {
   private static final int MAX_BYTES = 1 << 30;
   private static final int MAX_VARIABLE_LONG_BYTES = 10;
 

@@ -12,7 +12,7 @@ import org.geoquilt.runtime.HeapGuard;
 import org.locationtech.jts.geom.Geometry;
 
 /** One message being read, as {@link ByteSink} wrote it. */
-public final class ByteSource {
+final class ByteSource {
   /** What a text or a small shape takes on the heap, besides its bytes. */
   private static final long OBJECT_BYTES = 100;
 

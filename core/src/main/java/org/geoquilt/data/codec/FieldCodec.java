@@ -69,7 +69,7 @@ record FieldCodec(BiConsumer<Object, ByteSink> writer, Function<ByteSource, Obje
         source -> source.readBoolean() ? read(source) : null);
   }
 
-  /** The coder of a type that is written as another. */
+  /** The codec of a type that is written as another. */
   FieldCodec via(Function<Object, Object> toWritten, Function<Object, Object> fromWritten) {
     return new FieldCodec(
         (value, sink) -> write(toWritten.apply(value), sink), reader.andThen(fromWritten));

@@ -4,8 +4,8 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 
 /**
- * Turns a tree of records into bytes and back: plans and messages. Nothing that outlives a process
- * may be written so, since the bytes depend on Java names.
+ * Serialisation by reflection: turns a tree of records into bytes and back: plans and messages.
+ * Nothing that outlives a process may be written so, since the bytes depend on Java names.
  *
  * <p>A component may be a record, a sealed interface of records, an enum, a {@code List}, {@code
  * Set}, {@code Map}, {@code Optional} or array of those, a {@code Vector} (and so a {@code Batch}),
@@ -26,14 +26,14 @@ public final class RecordCodec<T> {
       };
 
   private final Class<T> type;
-  private final FieldCodec coder;
+  private final FieldCodec codec;
   private final int fingerprint;
 
   private RecordCodec(Class<T> type) {
-    RecordShape schema = new RecordShape(type);
+    RecordShape shape = new RecordShape(type);
     this.type = type;
-    coder = schema.coder();
-    fingerprint = schema.fingerprint();
+    codec = shape.codec();
+    fingerprint = shape.fingerprint();
   }
 
   /** The codec of a class, made once. Throws if any type within it has no binary form. */
@@ -50,7 +50,7 @@ public final class RecordCodec<T> {
   public byte[] encode(T value) {
     ByteSink sink = new ByteSink();
     sink.reserve(Integer.BYTES).putInt(fingerprint);
-    coder.write(value, sink);
+    codec.write(value, sink);
     return sink.toBytes();
   }
 
@@ -65,7 +65,7 @@ public final class RecordCodec<T> {
           null);
     }
     try {
-      T value = type.cast(coder.read(source));
+      T value = type.cast(codec.read(source));
       if (!source.isFinished()) {
         throw new IllegalArgumentException("bytes are left over");
       }

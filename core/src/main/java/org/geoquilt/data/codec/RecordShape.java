@@ -25,7 +25,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.zip.CRC32C;
 
 /**
- * Derives the coder of a class from its declaration, and a fingerprint of all that the bytes depend
+ * Derives the codec of a class from its declaration, and a fingerprint of all that the bytes depend
  * on. Enum constants are written by name, so adding one changes no fingerprint.
  */
 final class RecordShape {
@@ -40,7 +40,7 @@ final class RecordShape {
     root = ofClass(type);
   }
 
-  FieldCodec coder() {
+  FieldCodec codec() {
     return root;
   }
 
@@ -61,11 +61,11 @@ final class RecordShape {
 
   private FieldCodec ofClass(Class<?> type) {
     description.append(' ').append(type.getSimpleName());
-    FieldCodec coder = FieldCodec.LEAVES.getOrDefault(type, known.get(type));
-    if (coder != null) {
-      return coder;
+    FieldCodec codec = FieldCodec.LEAVES.getOrDefault(type, known.get(type));
+    if (codec != null) {
+      return codec;
     }
-    // A type may contain itself, so its users get a coder that is completed afterwards.
+    // A type may contain itself, so its users get a codec that is completed afterwards.
     AtomicReference<FieldCodec> derived = new AtomicReference<>();
     known.put(
         type,
@@ -107,7 +107,7 @@ final class RecordShape {
         Arrays.stream(type.getPermittedSubclasses())
             .sorted(Comparator.comparing(Class::getName))
             .toList();
-    List<FieldCodec> coders = kinds.stream().map(this::ofClass).toList();
+    List<FieldCodec> codecs = kinds.stream().map(this::ofClass).toList();
     return new FieldCodec(
         (value, sink) -> {
           int kind = 0;
@@ -115,30 +115,30 @@ final class RecordShape {
             kind++;
           }
           sink.writeUnsigned(kind);
-          coders.get(kind).write(value, sink);
+          codecs.get(kind).write(value, sink);
         },
-        source -> coders.get(source.readIndex()).read(source));
+        source -> codecs.get(source.readIndex()).read(source));
   }
 
   private FieldCodec ofRecord(Class<?> type) {
     RecordComponent[] components = type.getRecordComponents();
-    FieldCodec[] coders = new FieldCodec[components.length];
-    for (int i = 0; i < coders.length; i++) {
+    FieldCodec[] codecs = new FieldCodec[components.length];
+    for (int i = 0; i < codecs.length; i++) {
       description.append(' ').append(components[i].getName()).append(':');
       description.append(components[i].getType().isPrimitive() ? "" : "?");
-      coders[i] = ofDeclared(components[i].getGenericType());
+      codecs[i] = ofDeclared(components[i].getGenericType());
     }
     MethodHandle[] getters = new MethodHandle[components.length];
     MethodHandle constructor = findHandles(type, getters);
     return new FieldCodec(
         (value, sink) -> {
-          for (int i = 0; i < coders.length; i++) {
-            coders[i].write(invoke(getters[i], value), sink);
+          for (int i = 0; i < codecs.length; i++) {
+            codecs[i].write(invoke(getters[i], value), sink);
           }
         },
         source -> {
-          Object[] arguments = new Object[coders.length];
-          Arrays.setAll(arguments, i -> coders[i].read(source));
+          Object[] arguments = new Object[codecs.length];
+          Arrays.setAll(arguments, i -> codecs[i].read(source));
           return invoke(constructor, arguments);
         });
   }

@@ -24,7 +24,7 @@ public final class ValueCodec {
 
   private ValueCodec() {}
 
-  public static void write(Object value, ByteSink sink) {
+  static void write(Object value, ByteSink sink) {
     switch (value) {
       case null -> sink.writeUnsigned(NULL);
       case Long number -> tagged(LONG, sink).writeSigned(number);
@@ -57,7 +57,7 @@ public final class ValueCodec {
     return sink;
   }
 
-  public static Object read(ByteSource source) {
+  static Object read(ByteSource source) {
     int tag = source.readIndex();
     return switch (tag) {
       case NULL -> null;

@@ -8,9 +8,9 @@ import org.locationtech.jts.geom.impl.CoordinateArraySequence;
 import org.locationtech.jts.geom.impl.PackedCoordinateSequence;
 
 /**
- * Interleaved ordinates, with zero made canonical where JTS reads them. To JTS, a {@link
- * Coordinate} at -0 equals one at 0 but has another hash, so every map of nodes would take them for
- * two places.
+ * A packed coordinate sequence: interleaved ordinates, with zero made canonical where JTS reads
+ * them. To JTS, a {@link Coordinate} at -0 equals one at 0 but has another hash, so every map of
+ * nodes would take them for two places.
  *
  * <p>Law: no {@code Coordinate} of a shape from {@link Geometries#factory} has an X or a Y of -0.
  * The ordinates themselves keep their bits, so what is stored and printed is what was given.

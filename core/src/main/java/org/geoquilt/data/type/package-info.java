@@ -1,6 +1,5 @@
 /**
- * Values and how they travel: SQL types, columns in batches, and errors with their SQLSTATE.
- *
- * <p>A vector is never changed once it has been handed on, so any number of batches may share it.
+ * SQL's types, and the Java values that hold them. Nothing here reads or prints a value; {@code
+ * data.format} does.
  */
 package org.geoquilt.data.type;

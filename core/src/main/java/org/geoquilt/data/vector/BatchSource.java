@@ -5,7 +5,10 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 
-/** Rows that are pulled a batch at a time, by one thread: an operator, a result, a load's input. */
+/**
+ * The iterator model, in batches: rows that are pulled a batch at a time, by one thread: an
+ * operator, a result, a load's input.
+ */
 public interface BatchSource extends AutoCloseable {
   /** The next batch, which may be empty, or null after the last. */
   Batch next();

@@ -1,9 +1,10 @@
 package org.geoquilt.data.vector;
 
 /**
- * Rows that point into another vector; id -1 is NULL. Stored text and a join's partner columns come
- * this way. Successive batches often share the very same dictionary, so work done once per entry
- * can be kept for as long as its identity stays the same. Entries may repeat or go unused.
+ * Dictionary encoding: rows that point into another vector; id -1 is NULL. Stored text and the
+ * columns of a join's indexed side come this way. Successive batches often share the very same
+ * dictionary, so work done once per entry can be kept for as long as its identity stays the same.
+ * Entries may repeat or go unused.
  */
 public record DictionaryVector(Vector dictionary, int[] ids) implements Vector {
   @Override

@@ -1,9 +1,9 @@
 package org.geoquilt.data.vector;
 
 /**
- * Stored values that are not read until somebody looks at them. Taking rows reads nothing, so only
- * the rows that survive every filter and join are ever decoded. For one thread at a time, and valid
- * only while the task that made it runs.
+ * Late materialisation: stored values that are not read until somebody looks at them. Taking rows
+ * reads nothing, so only the rows that survive every filter and join are ever decoded. For one
+ * thread at a time, and valid only while the task that made it runs.
  */
 public abstract non-sealed class LazyVector implements Vector {
   private Vector loaded;

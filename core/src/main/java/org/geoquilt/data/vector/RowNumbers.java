@@ -2,7 +2,7 @@ package org.geoquilt.data.vector;
 
 import java.util.Arrays;
 
-/** Arrays of row numbers, in which -1 stands for a row of NULLs. */
+/** Selection vectors: arrays of row numbers, in which -1 stands for a row of NULLs. */
 public final class RowNumbers {
   private RowNumbers() {}
 

@@ -6,13 +6,14 @@ import org.geoquilt.data.vector.Batch;
 import org.geoquilt.expression.ir.Expr;
 
 /**
- * How many rows a costly step gets through in about two milliseconds, learnt as it goes. A whole
- * batch of buffered polygons may not fit in memory, but little can be allocated in so short a time.
+ * Adaptive batch sizing: how many rows a costly step gets through in about two milliseconds, learnt
+ * as it goes. A whole batch of buffered polygons may not fit in memory, but little can be allocated
+ * in so short a time.
  */
 public final class AdaptiveBatchSize {
   private static final long STEP_NANOS = 2_000_000;
 
-  private int stride = 4;
+  private int size = 4;
 
   /** Whether an expression makes an object for each row, or reads the shapes of each. */
   public static boolean isNeededFor(Expr expression) {
@@ -24,12 +25,11 @@ public final class AdaptiveBatchSize {
 
   /** Applies the step to that many rows, or to all that are left if they are fewer. */
   public <T> T take(int left, IntFunction<T> step) {
-    int rows = Math.min(stride, left);
+    int rows = Math.min(size, left);
     long start = System.nanoTime();
     T result = step.apply(rows);
     long elapsed = System.nanoTime() - start + 1;
-    stride =
-        Math.clamp(rows * STEP_NANOS / elapsed, 1, Math.min(4 * stride, 2 * Batch.TARGET_ROWS));
+    size = Math.clamp(rows * STEP_NANOS / elapsed, 1, Math.min(4 * size, 2 * Batch.TARGET_ROWS));
     return result;
   }
 }

@@ -7,7 +7,10 @@ import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
 
-/** AND and OR in three-valued logic. A term sees only the rows that are still undecided. */
+/**
+ * Short-circuit AND and OR in three-valued logic. A term sees only the rows that are still
+ * undecided.
+ */
 public final class Connective extends Evaluator {
   /** The value of one term that decides the whole: 0 for AND, 1 for OR. */
   private final long decisive;

@@ -12,10 +12,10 @@ import org.geoquilt.data.vector.ObjectVector;
 import org.geoquilt.data.vector.Vector;
 
 /**
- * An expression of one column that, when the column comes as a dictionary or as numbers that lie
- * close together, is evaluated once per entry. An entry is evaluated when a row first uses it, so
- * unused entries cost nothing and raise no error. Results are kept for as long as batches bring the
- * same dictionary.
+ * Dictionary-aware evaluation: an expression of one column that, when the column comes as a
+ * dictionary or as numbers that lie close together, is evaluated once per entry. An entry is
+ * evaluated when a row first uses it, so unused entries cost nothing and raise no error. Results
+ * are kept for as long as batches bring the same dictionary.
  */
 public final class DictionaryEvaluator extends Evaluator {
   /** Results may be large objects, so only this many are kept. */

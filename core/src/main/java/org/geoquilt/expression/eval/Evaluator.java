@@ -6,8 +6,9 @@ import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.Vector;
 
 /**
- * A compiled expression: a tree of loops over batches. Compiling generates no code and is cheap. An
- * evaluator keeps things from one batch to the next, so it is for one thread at a time.
+ * A vectorised interpreter's compiled expression: a tree of loops over batches. Compiling generates
+ * no code and is cheap. An evaluator keeps things from one batch to the next, so it is for one
+ * thread at a time.
  *
  * <p>Where a method takes {@code rows}, they are ascending rows of the batch; null means all.
  */

@@ -11,7 +11,7 @@ import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.expression.ir.Expr;
 
-/** {@code x IN (constants)}, by one look-up. */
+/** {@code x IN (constants)}, by one look-up in a set. */
 public final class InList extends Evaluator {
   private final Evaluator operand;
   private final Type type;

@@ -6,10 +6,10 @@ import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
 
-/** A costly condition, which selects a {@link AdaptiveBatchSize} of rows at a time. */
+/** A costly condition, evaluated in steps whose length an {@link AdaptiveBatchSize} sets. */
 public final class PacedCondition extends Evaluator {
   private final Evaluator condition;
-  private final AdaptiveBatchSize stride = new AdaptiveBatchSize();
+  private final AdaptiveBatchSize batchSize = new AdaptiveBatchSize();
 
   public PacedCondition(Evaluator condition) {
     this.condition = condition;
@@ -26,7 +26,7 @@ public final class PacedCondition extends Evaluator {
     IntArrayList selected = new IntArrayList();
     for (int done = 0; done < count; ) {
       int from = done;
-      done += stride.take(count - from, size -> select(batch, rows, from, size, selected));
+      done += batchSize.take(count - from, size -> select(batch, rows, from, size, selected));
     }
     return selected.toIntArray();
   }

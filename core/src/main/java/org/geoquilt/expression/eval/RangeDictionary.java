@@ -6,8 +6,9 @@ import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.Vector;
 
 /**
- * Presents numbers that lie close together, such as dates or codes, as a dictionary of all the
- * numbers between them. The dictionary stays the same for as long as they stay inside it.
+ * Frame-of-reference encoding: presents numbers that lie close together, such as dates or codes, as
+ * a dictionary of all the numbers between them. The dictionary stays the same for as long as they
+ * stay inside it.
  */
 final class RangeDictionary {
   private static final int MOST_ENTRIES = 1 << 15;

@@ -15,7 +15,10 @@ import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.runtime.Checkpoint;
 import org.geoquilt.runtime.HeapGuard;
 
-/** Calls a function on the boxed arguments of one row at a time. */
+/**
+ * Row-at-a-time evaluation: calls a function on the boxed arguments of each row, and turns Java's
+ * exceptions into SQL's errors.
+ */
 public final class BoxedCall extends Evaluator {
   /** A function's work for one row. */
   public interface Body {

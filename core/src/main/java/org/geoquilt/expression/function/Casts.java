@@ -48,7 +48,7 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.geometry.Box;
 import org.locationtech.jts.geom.Geometry;
 
-/** Which types convert to which, when, and how. */
+/** The casts, as in {@code pg_cast}: which types convert to which, when, and how. */
 public final class Casts {
   /** Where a conversion may happen. Each allows all that those before it do. */
   public enum Context {

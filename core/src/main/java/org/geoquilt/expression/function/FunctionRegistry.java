@@ -15,7 +15,10 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.expression.ir.Expr;
 
-/** The functions and operators, by name and parameter types. Unchanged once it is built. */
+/**
+ * The function registry, as in {@code pg_proc}: functions and operators, by name and parameter
+ * types. Unchanged once it is built.
+ */
 public final class FunctionRegistry {
 
   private final Map<String, Map<List<Type>, Overload>> overloads = new HashMap<>();
@@ -52,7 +55,7 @@ public final class FunctionRegistry {
   }
 
   /** Each name with each of its signatures, but for the variadic functions. */
-  public void forEach(BiConsumer<String, Overload> action) {
+  void forEach(BiConsumer<String, Overload> action) {
     overloads.forEach((name, all) -> all.values().forEach(each -> action.accept(name, each)));
   }
 

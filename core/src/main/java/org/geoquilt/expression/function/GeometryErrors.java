@@ -10,11 +10,11 @@ import org.locationtech.jts.geom.Geometry;
  * Error translation for JTS: what it throws becomes an error that names the cause in the client's
  * terms. Its algorithms assume valid shapes and do not check, so that is looked at only afterwards.
  */
-public final class GeometryErrors {
+final class GeometryErrors {
   private GeometryErrors() {}
 
   /** Whether this is a failure of an algorithm, and not the end of the query. */
-  public static boolean isFromLibrary(Throwable failure) {
+  static boolean isFromLibrary(Throwable failure) {
     return failure.getClass().getPackageName().startsWith("org.locationtech.jts")
         || failure instanceof IllegalArgumentException
         || failure instanceof IllegalStateException
@@ -25,7 +25,7 @@ public final class GeometryErrors {
         || failure instanceof StackOverflowError;
   }
 
-  public static SqlException explain(String function, List<Geometry> shapes, Throwable failure) {
+  static SqlException explain(String function, List<Geometry> shapes, Throwable failure) {
     String name = function.replace(FunctionRegistry.allOf(""), "");
     for (Geometry shape : shapes) {
       if (!shape.isValid()) {

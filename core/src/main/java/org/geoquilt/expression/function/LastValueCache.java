@@ -2,7 +2,10 @@ package org.geoquilt.expression.function;
 
 import java.util.function.Function;
 
-/** Keeps what was derived from the latest key, since successive rows often share an argument. */
+/**
+ * A cache of one entry: keeps what was derived from the latest key, since successive rows often
+ * share an argument.
+ */
 public final class LastValueCache<K, V> {
   private final Function<K, V> derive;
   private K key;

@@ -35,7 +35,8 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 
 /**
- * PostgreSQL's choice among overloads and of a common type, from "Type Conversion" in its manual.
+ * Overload resolution: PostgreSQL's choice among overloads and of a common type, from "Type
+ * Conversion" in its manual.
  */
 public final class OverloadResolver {
   private enum Category {
@@ -54,7 +55,7 @@ public final class OverloadResolver {
 
   private OverloadResolver() {}
 
-  public static List<Type> choose(String name, List<Type> given, Collection<List<Type>> overloads) {
+  static List<Type> choose(String name, List<Type> given, Collection<List<Type>> overloads) {
     if (overloads.contains(given)) {
       return given;
     }

@@ -12,8 +12,8 @@ public final class RaiseError {
 
   private RaiseError() {}
 
-  public static void defineIn(FunctionRegistry library) {
-    library
+  public static void defineIn(FunctionRegistry registry) {
+    registry
         .define(NAME, Type.TEXT)
         .returns(
             Type.BOOLEAN,

@@ -52,13 +52,13 @@ public enum RecordFields {
     return "." + field;
   }
 
-  public static void defineIn(FunctionRegistry library) {
+  public static void defineIn(FunctionRegistry registry) {
     Stream.of(values())
         .flatMap(type -> type.fields.stream())
         .distinct()
         .forEach(
             field ->
-                library
+                registry
                     .define(accessor(field), Type.RECORD)
                     .returns(
                         typeOf(field), row -> RowValue.field(row.get(0), field, typeOf(field))));

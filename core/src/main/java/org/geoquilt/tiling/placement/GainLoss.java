@@ -9,9 +9,9 @@ import java.util.stream.Stream;
 import org.geoquilt.geometry.Box;
 
 /**
- * Each tile's <em>reader</em>, which is its preferred replica, while they are being chosen. A
- * worker is a subtree of an R*-tree and a tile an entry. Taken out of its worker, a tile scores
- * each candidate by
+ * Gain/loss reinsertion: each tile's <em>reader</em>, which is its preferred replica, while they
+ * are being chosen. A worker is a subtree of an R*-tree and a tile an entry. Taken out of its
+ * worker, a tile scores each candidate by
  *
  * <pre>
  *   colocated work gained   its ties to tiles there, over the mean ties of a tile
@@ -30,16 +30,16 @@ final class GainLoss {
   private static final int PASSES = 8;
 
   private final TileGraph graph;
-  private final CurrentReplicas holdings;
+  private final CurrentReplicas currentReplicas;
   private final int[] readers;
   private final List<IntSet> tilesByWorker;
   private final double[] loads;
   private final Box[] boxes;
   private final double meanLoad;
 
-  GainLoss(TileGraph graph, CurrentReplicas holdings, int[] readers, int workers) {
+  GainLoss(TileGraph graph, CurrentReplicas currentReplicas, int[] readers, int workers) {
     this.graph = graph;
-    this.holdings = holdings;
+    this.currentReplicas = currentReplicas;
     this.readers = readers.clone();
     tilesByWorker = Stream.<IntSet>generate(IntAVLTreeSet::new).limit(workers).toList();
     loads = new double[workers];
@@ -57,7 +57,7 @@ final class GainLoss {
     for (int pass = 0; pass < PASSES && moved; pass++) {
       moved = false;
       for (int tile = 0; tile < readers.length; tile++) {
-        moved |= !graph.dealt.contains(tile) && reinsert(tile);
+        moved |= !graph.striped.contains(tile) && reinsert(tile);
       }
     }
   }
@@ -98,7 +98,7 @@ final class GainLoss {
     return shared.get(worker)
         - LOAD_PRICE * loadAdded
         - overlapAndSpreadAdded(tile, worker, reads ? boxWithout(tile) : boxes[worker])
-        - MOVE_PRICE * holdings.moveCost(tile, worker);
+        - MOVE_PRICE * currentReplicas.moveCost(tile, worker);
   }
 
   private double overlapAndSpreadAdded(int tile, int worker, Box before) {

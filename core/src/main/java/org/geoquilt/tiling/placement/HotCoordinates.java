@@ -10,10 +10,10 @@ import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
 
 /**
- * Thins out the slices of a hot coordinate among the tiles around it. Its rows all have the same
- * partners, perhaps none and perhaps many, so their weight is a poor guess at their work, and no
- * worker should have much of it. Each slice gets an <em>anchor</em>, an ordinary tile, and is
- * placed as if it lay there.
+ * Skew handling: thins out the slices of a hot coordinate among the tiles around it. Its rows all
+ * have the same matches, perhaps none and perhaps many, so their weight is a poor guess at their
+ * work, and no worker should have much of it. Each slice gets an <em>anchor</em>, an ordinary tile,
+ * and is placed as if it lay there.
  */
 final class HotCoordinates {
   /** A coordinate is hot above this part of a worker's share. */

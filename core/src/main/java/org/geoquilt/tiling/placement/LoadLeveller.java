@@ -9,9 +9,10 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Restores balance with few moves, where reinsertion alone would stall. A worker with no tiles gets
- * half of the busiest one's, by an R* split. Then excess load flows downhill, from neighbour to
- * neighbour, towards the nearest worker with room; each step moves the tiles that score best there.
+ * Load balancing by diffusion: restores balance with few moves, where reinsertion alone would
+ * stall. A worker with no tiles gets half of the busiest one's, by an R* split. Then excess load
+ * flows downhill, from neighbour to neighbour, towards the nearest worker with room; each step
+ * moves the tiles that score best there.
  */
 final class LoadLeveller {
   /** A little under {@link GainLoss#MOST_LOAD}, which leaves reinsertion some room. */
@@ -107,7 +108,7 @@ final class LoadLeveller {
   private boolean shed(int worker, int[] distances) {
     List<Offer> offers = new ArrayList<>();
     for (int tile : placement.tilesOf(worker).toIntArray()) {
-      if (graph.dealt.contains(tile)) {
+      if (graph.striped.contains(tile)) {
         continue;
       }
       graph

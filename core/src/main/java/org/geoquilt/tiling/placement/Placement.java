@@ -14,7 +14,8 @@ import org.geoquilt.tiling.Tile;
 import org.geoquilt.tiling.sampling.Sample;
 
 /**
- * Decides the layout that some workers should have for some rows.
+ * Tile placement, by partitioning and local search: decides the layout that some workers should
+ * have for some rows.
  *
  * <p>{@link TileSplitter} makes the tiles. Their readers are then chosen twice: afresh, by {@link
  * RStarSplit}, and by amending the present ones. {@link GainLoss} reinsertion improves both, and
@@ -30,12 +31,12 @@ public final class Placement {
   private static final double IMBALANCE_PRICE = 20;
 
   private final TileGraph graph;
-  private final CurrentReplicas holdings;
+  private final CurrentReplicas currentReplicas;
   private final int workers;
 
-  private Placement(TileGraph graph, CurrentReplicas holdings, int workers) {
+  private Placement(TileGraph graph, CurrentReplicas currentReplicas, int workers) {
     this.graph = graph;
-    this.holdings = holdings;
+    this.currentReplicas = currentReplicas;
     this.workers = workers;
   }
 
@@ -53,10 +54,12 @@ public final class Placement {
     Sample all = Sample.merge(List.of(stored, incoming));
     Layout cut = TileSplitter.cut(current, all, names.size(), minTiles);
     TileGraph graph = new TileGraph(cut, all, names.size());
-    CurrentReplicas holdings = new CurrentReplicas(cut, names, stored);
-    int[] readers = new Placement(graph, holdings, names.size()).readers(stored.weight() > 0);
+    CurrentReplicas currentReplicas = new CurrentReplicas(cut, names, stored);
+    int[] readers =
+        new Placement(graph, currentReplicas, names.size()).readers(stored.weight() > 0);
     List<IntList> replicas =
-        ReplicaPlacer.place(graph, holdings, readers, names.stream().map(hosts::get).toList());
+        ReplicaPlacer.place(
+            graph, currentReplicas, readers, names.stream().map(hosts::get).toList());
     List<Tile> tiles = new ArrayList<>();
     for (Tile tile : cut.tiles()) {
       List<String> named = replicas.get(tiles.size()).intStream().mapToObj(names::get).toList();
@@ -72,7 +75,8 @@ public final class Placement {
     if (anyStored) {
       int[] present = new int[afresh.length];
       Arrays.setAll(
-          present, tile -> holdings.holders(tile).intStream().findFirst().orElse(afresh[tile]));
+          present,
+          tile -> currentReplicas.holders(tile).intStream().findFirst().orElse(afresh[tile]));
       GainLoss amended = improved(present);
       best = cost(amended) <= cost(best) ? amended : best;
     }
@@ -80,7 +84,8 @@ public final class Placement {
   }
 
   private GainLoss improved(int[] readers) {
-    GainLoss placement = new GainLoss(graph, holdings, graph.dealt.evened(readers), workers);
+    GainLoss placement =
+        new GainLoss(graph, currentReplicas, graph.striped.evened(readers), workers);
     LoadLeveller.level(graph, placement);
     placement.reinsert();
     return placement;
@@ -90,7 +95,7 @@ public final class Placement {
     int[] readers = placement.readers();
     double moved =
         IntStream.range(0, readers.length)
-            .mapToDouble(tile -> holdings.moveCost(tile, readers[tile]))
+            .mapToDouble(tile -> currentReplicas.moveCost(tile, readers[tile]))
             .average()
             .orElseThrow();
     double busiest = IntStream.range(0, workers).mapToDouble(placement::load).max().orElseThrow();
@@ -106,7 +111,9 @@ public final class Placement {
     for (int group = 0; group < groups.size(); group++) {
       Int2DoubleOpenHashMap held = new Int2DoubleOpenHashMap();
       for (int tile : groups.get(group)) {
-        holdings.holders(tile).forEach((int holder) -> held.addTo(holder, holdings.copyCost(tile)));
+        currentReplicas
+            .holders(tile)
+            .forEach((int holder) -> held.addTo(holder, currentReplicas.copyCost(tile)));
       }
       for (int holder : held.keySet().toIntArray()) {
         matches.add(new Match(group, holder, held.get(holder)));

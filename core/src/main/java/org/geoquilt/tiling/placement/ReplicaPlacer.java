@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * Chooses each tile's second and third replicas, once its reader is known.
+ * Replica placement: chooses each tile's second and third replicas, once its reader is known.
  *
  * <p>Constraints: replicas are on different workers, and on as many hosts as there are, up to
  * three.
@@ -45,7 +45,7 @@ final class ReplicaPlacer {
   private static final int NOBODY = -1;
 
   private final TileGraph graph;
-  private final CurrentReplicas holdings;
+  private final CurrentReplicas currentReplicas;
   private final int[] readers;
   private final List<String> hosts;
   private final int copies;
@@ -55,9 +55,9 @@ final class ReplicaPlacer {
   private final double share;
 
   private ReplicaPlacer(
-      TileGraph graph, CurrentReplicas holdings, int[] readers, List<String> hosts) {
+      TileGraph graph, CurrentReplicas currentReplicas, int[] readers, List<String> hosts) {
     this.graph = graph;
-    this.holdings = holdings;
+    this.currentReplicas = currentReplicas;
     this.readers = readers;
     this.hosts = hosts;
     copies = Math.min(Placement.REPLICAS, hosts.size());
@@ -76,29 +76,29 @@ final class ReplicaPlacer {
    * @param hosts of each worker
    */
   static List<IntList> place(
-      TileGraph graph, CurrentReplicas holdings, int[] readers, List<String> hosts) {
-    ReplicaPlacer backups = new ReplicaPlacer(graph, holdings, readers, hosts);
+      TileGraph graph, CurrentReplicas currentReplicas, int[] readers, List<String> hosts) {
+    ReplicaPlacer placer = new ReplicaPlacer(graph, currentReplicas, readers, hosts);
     List<Int2DoubleMap> shared =
         IntStream.range(0, readers.length).mapToObj(tile -> graph.shared(tile, readers)).toList();
-    backups.keepHolders(shared);
-    backups.joinHalos(shared);
+    placer.keepHolders(shared);
+    placer.joinHalos(shared);
     for (int depth = 1; depth < HALO_DEPTH; depth++) {
-      backups.widenHalos();
+      placer.widenHalos();
     }
-    for (int rank = 1; rank < backups.copies; rank++) {
-      backups.scatter(rank, shared, MOST_STORED);
+    for (int rank = 1; rank < placer.copies; rank++) {
+      placer.scatter(rank, shared, MOST_STORED);
     }
-    if (Arrays.stream(backups.stored).anyMatch(weight -> weight < backups.ofMean(LEAST_STORED))) {
-      backups.scatter(backups.copies - 1, shared, 1);
+    if (Arrays.stream(placer.stored).anyMatch(weight -> weight < placer.ofMean(LEAST_STORED))) {
+      placer.scatter(placer.copies - 1, shared, 1);
     }
-    return backups.replicas;
+    return placer.replicas;
   }
 
   private void keepHolders(List<Int2DoubleMap> shared) {
     double meanWeight = graph.totalWeight() / graph.size();
     for (int tile = 0; tile < readers.length; tile++) {
-      if (holdings.copyCost(tile) * meanWeight >= WORTH_KEEPING * graph.weight(tile)) {
-        for (int holder : byGain(holdings.holders(tile).toIntArray(), shared.get(tile))) {
+      if (currentReplicas.copyCost(tile) * meanWeight >= WORTH_KEEPING * graph.weight(tile)) {
+        for (int holder : byGain(currentReplicas.holders(tile).toIntArray(), shared.get(tile))) {
           addIfAllowed(tile, holder);
         }
       }
@@ -120,7 +120,8 @@ final class ReplicaPlacer {
   private void displaceIfWorthIt(int tile, int worker, Int2DoubleMap gains) {
     for (int rank = replicas.get(tile).size() - 1; rank > 0; rank--) {
       double gain = gains.get(worker) - gains.get(replicas.get(tile).getInt(rank));
-      if (gain > MOVE_PRICE * holdings.moveCost(tile, worker) && allowed(tile, rank, worker)) {
+      if (gain > MOVE_PRICE * currentReplicas.moveCost(tile, worker)
+          && allowed(tile, rank, worker)) {
         replace(tile, rank, worker);
         return;
       }

@@ -5,8 +5,8 @@ import org.geoquilt.geometry.Cell;
 import org.geoquilt.tiling.Layout;
 
 /**
- * The slices of the coordinates that are so hot that every worker reads an equal part of them,
- * whatever else it reads. Then it does not matter how many partners such a coordinate has.
+ * Striping: the slices of the coordinates that are so hot that every worker reads an equal part of
+ * them, whatever else it reads. Then it does not matter how many matches such a coordinate has.
  */
 final class StripedSlices {
   /** Of all the weight. */

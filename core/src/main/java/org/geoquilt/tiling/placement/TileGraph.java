@@ -18,8 +18,9 @@ import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.sampling.Sample;
 
 /**
- * Tiles as placement sees them: each with a weight and a box, next to others, and <em>tied</em> to
- * others by shapes. Tiles are named by their position in the layout; boxes are in the grid's steps.
+ * A weighted affinity graph, of tiles as placement sees them: each with a weight and a box, next to
+ * others, and <em>tied</em> to others by shapes. Tiles are named by their position in the layout;
+ * boxes are in the grid's steps.
  */
 final class TileGraph {
   /** A shape on more tiles than this fits on no worker, so it ties nothing. */
@@ -38,7 +39,7 @@ final class TileGraph {
   private record Tie(int[] tiles, double weight) {}
 
   /** The tiles that gain and loss may not move. */
-  final StripedSlices dealt;
+  final StripedSlices striped;
 
   private final Layout layout;
   private final int[] anchors;
@@ -51,7 +52,7 @@ final class TileGraph {
   TileGraph(Layout layout, Sample sample, int workers) {
     this.layout = layout;
     anchors = HotCoordinates.anchors(layout, workers);
-    dealt = new StripedSlices(layout, workers);
+    striped = new StripedSlices(layout, workers);
     int size = layout.tiles().size();
     double nominal = Math.max(1, layout.weight()) * NOMINAL_WEIGHT / size;
     weights = layout.tiles().stream().mapToDouble(tile -> tile.weight() + nominal).toArray();

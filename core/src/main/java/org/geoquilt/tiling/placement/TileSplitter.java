@@ -14,8 +14,8 @@ import org.geoquilt.tiling.Tile;
 import org.geoquilt.tiling.sampling.Sample;
 
 /**
- * Cuts the keys into tiles by weight. It starts from the root each time, so the same function
- * splits what has grown and merges what has shrunk. Neither rewrites any row.
+ * Recursive splitting: cuts the keys into tiles by weight. It starts from the root each time, so
+ * the same function splits what has grown and merges what has shrunk. Neither rewrites any row.
  */
 final class TileSplitter {
   /** A tile splits above this fraction of a worker's share. */

@@ -10,7 +10,10 @@ import java.util.stream.IntStream;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.tiling.Tile;
 
-/** The keys of one query, in stretches that each have their own candidates, being dealt out. */
+/**
+ * Greedy assignment of one query's keys to workers, in ranges that each have their own candidate
+ * replicas.
+ */
 final class KeyAssignment {
   /** Work, in points, that costs about as much as starting one more task. */
   static final double TASK_WEIGHT = 100_000;
@@ -23,7 +26,7 @@ final class KeyAssignment {
 
   private static final int NOBODY = -1;
 
-  private record Stretch(long firstKey, long endKey, double weight, int[] candidates) {
+  private record Range(long firstKey, long endKey, double weight, int[] candidates) {
     boolean allows(int worker) {
       for (int candidate : candidates) {
         if (candidate == worker) {
@@ -36,7 +39,7 @@ final class KeyAssignment {
 
   private final List<String> workers;
   private final double[] speeds;
-  private final List<Stretch> stretches = new ArrayList<>();
+  private final List<Range> ranges = new ArrayList<>();
   private final List<Tile> stranded = new ArrayList<>();
   private double total;
 
@@ -51,7 +54,7 @@ final class KeyAssignment {
     if (candidates.length > 0) {
       double keys = (double) (tile.cell().endKey() - tile.cell().firstKey());
       double weight = tile.weight() * ((endKey - firstKey) / keys);
-      stretches.add(new Stretch(firstKey, endKey, weight, candidates));
+      ranges.add(new Range(firstKey, endKey, weight, candidates));
       total += weight;
     } else if (stranded.isEmpty() || !stranded.getLast().equals(tile)) {
       stranded.add(tile);
@@ -65,7 +68,7 @@ final class KeyAssignment {
       if (bounds[readers[position]] == null) {
         bounds[readers[position]] = new LongArrayList();
       }
-      append(bounds[readers[position]], stretches.get(position));
+      append(bounds[readers[position]], ranges.get(position));
     }
     Map<String, KeyRanges> shares = new LinkedHashMap<>();
     for (int worker = 0; worker < bounds.length; worker++) {
@@ -76,30 +79,30 @@ final class KeyAssignment {
     return new ReplicaSelector.Division(Collections.unmodifiableMap(shares), List.copyOf(stranded));
   }
 
-  private static void append(LongArrayList bounds, Stretch stretch) {
-    if (!bounds.isEmpty() && bounds.topLong() == stretch.firstKey) {
+  private static void append(LongArrayList bounds, Range range) {
+    if (!bounds.isEmpty() && bounds.topLong() == range.firstKey) {
       bounds.popLong();
     } else {
-      bounds.add(stretch.firstKey);
+      bounds.add(range.firstKey);
     }
-    bounds.add(stretch.endKey);
+    bounds.add(range.endKey);
   }
 
   /** The candidate that can read most of what is left takes all of that, until nothing is left. */
   private int[] fewestReaders() {
     double[] reach = new double[workers.size()];
-    stretches.forEach(stretch -> addReach(stretch, 1, reach));
-    int[] readers = new int[stretches.size()];
+    ranges.forEach(range -> addReach(range, 1, reach));
+    int[] readers = new int[ranges.size()];
     int[] left = IntStream.range(0, readers.length).toArray();
     int leftCount = left.length;
     while (leftCount > 0) {
       int reader = farthestReaching(reach);
       int kept = 0;
       for (int i = 0; i < leftCount; i++) {
-        Stretch stretch = stretches.get(left[i]);
-        if (stretch.allows(reader)) {
+        Range range = ranges.get(left[i]);
+        if (range.allows(reader)) {
           readers[left[i]] = reader;
-          addReach(stretch, -1, reach);
+          addReach(range, -1, reach);
         } else {
           left[kept++] = left[i];
         }
@@ -110,11 +113,11 @@ final class KeyAssignment {
   }
 
   /** In whole numbers, so that it returns to exactly 0. Being preferred only breaks ties. */
-  private void addReach(Stretch stretch, int sign, double[] reach) {
-    for (int candidate : stretch.candidates) {
-      reach[candidate] += sign * (stretches.size() + 1.0);
+  private void addReach(Range range, int sign, double[] reach) {
+    for (int candidate : range.candidates) {
+      reach[candidate] += sign * (ranges.size() + 1.0);
     }
-    reach[stretch.candidates[0]] += sign;
+    reach[range.candidates[0]] += sign;
   }
 
   private int farthestReaching(double[] reach) {
@@ -125,13 +128,13 @@ final class KeyAssignment {
     return best;
   }
 
-  /** Starts from the preferred replicas; then the overloaded pass runs of stretches to others. */
+  /** Starts from the preferred replicas; then the overloaded pass runs of ranges to others. */
   private int[] balancedReaders() {
-    int[] readers = new int[stretches.size()];
+    int[] readers = new int[ranges.size()];
     double[] loads = new double[workers.size()];
     for (int position = 0; position < readers.length; position++) {
-      readers[position] = stretches.get(position).candidates[0];
-      loads[readers[position]] += load(stretches.get(position), readers[position]);
+      readers[position] = ranges.get(position).candidates[0];
+      loads[readers[position]] += load(ranges.get(position), readers[position]);
     }
     double limit = Math.max(TASK_WEIGHT, TOLERANCE * total / candidatesSpeed());
     int pass = 0;
@@ -141,15 +144,15 @@ final class KeyAssignment {
     return readers;
   }
 
-  private double load(Stretch stretch, int worker) {
-    return stretch.weight / speeds[worker];
+  private double load(Range range, int worker) {
+    return range.weight / speeds[worker];
   }
 
   private double candidatesSpeed() {
     boolean[] seen = new boolean[workers.size()];
     double speed = 0;
-    for (Stretch stretch : stretches) {
-      for (int candidate : stretch.candidates) {
+    for (Range range : ranges) {
+      for (int candidate : range.candidates) {
         speed += seen[candidate] ? 0 : speeds[candidate];
         seen[candidate] = true;
       }
@@ -161,18 +164,17 @@ final class KeyAssignment {
     boolean moved = false;
     int lastTaker = NOBODY;
     for (int position = 0; position < readers.length; position++) {
-      Stretch stretch = stretches.get(position);
+      Range range = ranges.get(position);
       int reader = readers[position];
       if (loads[reader] <= limit) {
         continue;
       }
       boolean continues =
-          stretch.allows(lastTaker) && loads[lastTaker] + load(stretch, lastTaker) <= limit;
-      int taker = continues ? lastTaker : leastLoaded(stretch.candidates, loads);
-      if (loads[taker] + load(stretch, taker) < loads[reader]
-          && (continues || stretch.weight > 0)) {
-        loads[reader] -= load(stretch, reader);
-        loads[taker] += load(stretch, taker);
+          range.allows(lastTaker) && loads[lastTaker] + load(range, lastTaker) <= limit;
+      int taker = continues ? lastTaker : leastLoaded(range.candidates, loads);
+      if (loads[taker] + load(range, taker) < loads[reader] && (continues || range.weight > 0)) {
+        loads[reader] -= load(range, reader);
+        loads[taker] += load(range, taker);
         readers[position] = taker;
         lastTaker = taker;
         moved = true;

@@ -12,9 +12,9 @@ import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
 
 /**
- * Decides which replica reads which keys. The goals, in order: only a usable replica that has not
- * called the keys missing; few tasks for little work; equal work otherwise; compact patches; and
- * the same worker every time, so that its memory is warm.
+ * Replica selection: decides which replica reads which keys. The goals, in order: only a usable
+ * replica that has not called the keys missing; few tasks for little work; equal work otherwise;
+ * compact patches; and the same worker every time, so that its memory is warm.
  *
  * <p>An instance holds what depends only on a layout. That takes as long to make as a thousand
  * small divisions, and which workers are usable changes from one call to the next.
@@ -129,7 +129,7 @@ public final class ReplicaSelector {
             usable.contains(workers.get(worker))
                 ? terms.speeds.getOrDefault(workers.get(worker), 1.0)
                 : 0);
-    KeyAssignment stretches = new KeyAssignment(workers, speedOf);
+    KeyAssignment assignment = new KeyAssignment(workers, speedOf);
     int cut = 0;
     for (int range = 0; range < ranges.size(); range++) {
       long key = ranges.firstKey(range);
@@ -141,12 +141,12 @@ public final class ReplicaSelector {
         }
         long end = Math.min(ranges.endKey(range), tile.cell().endKey());
         end = cut < cuts.length ? Math.min(end, cuts[cut]) : end;
-        stretches.add(tile, key, end, allowed(moving(replicas[position], speedOf), key, excluded));
+        assignment.add(tile, key, end, allowed(moving(replicas[position], speedOf), key, excluded));
         position += end == tile.cell().endKey() ? 1 : 0;
         key = end;
       }
     }
-    return stretches.divide(terms.compactWeight);
+    return assignment.divide(terms.compactWeight);
   }
 
   private static int[] moving(int[] candidates, double[] speedOf) {

@@ -48,7 +48,8 @@ public final class Sampler {
             yield 0;
           }
           case ORDINARY -> addWeight(row.homeKey(), count * (SHAPE_WEIGHT + vertices));
-          case GIANT -> row.fragments().stream().mapToDouble(piece -> add(piece, count)).sum();
+          case GIANT ->
+              row.fragments().stream().mapToDouble(fragment -> add(fragment, count)).sum();
         };
     if (shapeWeight > 0 && shapes.wants(shapeWeight)) {
       shapes.keep(row.box(), shapeWeight);

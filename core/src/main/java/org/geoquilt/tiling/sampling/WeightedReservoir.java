@@ -6,9 +6,10 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /**
- * A bounded random choice from a stream of weighted items. An item lighter than the threshold is
- * kept with probability weight / threshold and then counts as the threshold, so the weight of any
- * subset is estimated without bias. The threshold rises whenever the reservoir is full.
+ * Threshold sampling into a reservoir: a bounded random choice from a stream of weighted items. An
+ * item lighter than the threshold is kept with probability weight / threshold and then counts as
+ * the threshold, so the weight of any subset is estimated without bias. The threshold rises
+ * whenever the reservoir is full.
  */
 final class WeightedReservoir<T> {
   private static final double THRESHOLD_GROWTH = 1.5;

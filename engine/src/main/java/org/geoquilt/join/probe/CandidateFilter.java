@@ -83,7 +83,7 @@ final class CandidateFilter {
   private PairList listByStance(
       GeometryIndex smalls, int small, GeometryIndex giants, int giant, boolean giantProbes) {
     PreparedShape shape = smalls.shape(small);
-    if (!smalls.isStored() || shape.outlines().size() != 1 || !giants.shape(giant).isArea()) {
+    if (!smalls.isStored() || shape.fragments().size() != 1 || !giants.shape(giant).isArea()) {
       return doubtful;
     }
     AreaRelation relation = AreaRelation.of(shape, giants.shapeAround(giant, smalls.reach(small)));

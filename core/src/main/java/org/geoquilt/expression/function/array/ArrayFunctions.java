@@ -25,59 +25,59 @@ public final class ArrayFunctions {
 
   private ArrayFunctions() {}
 
-  public static void defineIn(FunctionRegistry library) {
-    library
+  public static void defineIn(FunctionRegistry registry) {
+    registry
         .defineSet("generate_series", INTEGER, INTEGER)
         .optional(INTEGER)
         .returns(INTEGER_ARRAY, ArrayFunctions::series);
     for (Type type : Type.values()) {
       if (type.element() != null) {
-        define(library, type, type.element());
-        defineEditing(library, type, type.element());
+        define(registry, type, type.element());
+        defineEditing(registry, type, type.element());
       }
     }
   }
 
-  private static void define(FunctionRegistry library, Type type, Type element) {
-    library.define("cardinality", type).returns(INTEGER, row -> row.array(0).size());
-    library
+  private static void define(FunctionRegistry registry, Type type, Type element) {
+    registry.define("cardinality", type).returns(INTEGER, row -> row.array(0).size());
+    registry
         .define("array_length array_upper", type, INTEGER)
         .returns(INTEGER, row -> hasDimension(row) ? row.array(0).size() : null);
-    library
+    registry
         .define("array_lower", type, INTEGER)
         .returns(INTEGER, row -> hasDimension(row) ? 1 : null);
-    library
+    registry
         .define("subscript", type, INTEGER)
         .returns(element, row -> at(row.array(0), row.integer(1)));
-    library
+    registry
         .define("array_position", type, element)
         .returnsGivenNulls(
             INTEGER,
             row -> row.get(0) == null ? null : position(element, row.array(0), row.get(1)));
-    library
+    registry
         .define("in_array", element, type)
         .returnsGivenNulls(BOOLEAN, row -> contains(element, row.array(1), row.get(0)));
-    library
+    registry
         .define("array_to_string", type, TEXT)
         .optional(TEXT)
         .returnsGivenNulls(
             TEXT, row -> row.get(0) == null || row.get(1) == null ? null : join(element, row));
-    library
+    registry
         .define("|| array_cat", type, type)
         .returnsGivenNulls(type, row -> concatenate(row.array(0), row.array(1)));
-    library
+    registry
         .define("|| array_append", type, element)
         .returnsGivenNulls(
             type, row -> concatenate(row.array(0), Collections.singletonList(row.get(1))));
   }
 
-  private static void defineEditing(FunctionRegistry library, Type type, Type element) {
-    library
+  private static void defineEditing(FunctionRegistry registry, Type type, Type element) {
+    registry
         .define("|| array_prepend", element, type)
         .returnsGivenNulls(
             type, row -> concatenate(Collections.singletonList(row.get(0)), row.array(1)));
-    library.define("slice", type, INTEGER, INTEGER).returns(type, ArrayFunctions::slice);
-    library
+    registry.define("slice", type, INTEGER, INTEGER).returns(type, ArrayFunctions::slice);
+    registry
         .define("array_remove", type, element)
         .returnsGivenNulls(
             type,
@@ -87,13 +87,13 @@ public final class ArrayFunctions {
                     : row.array(0).stream()
                         .filter(each -> !notDistinct(element, each, row.get(1)))
                         .toList());
-    library
+    registry
         .define("&&", type, type)
         .returns(BOOLEAN, row -> row.array(1).stream().anyMatch(isIn(element, row.array(0))));
-    library
+    registry
         .define("@>", type, type)
         .returns(BOOLEAN, row -> row.array(1).stream().allMatch(isIn(element, row.array(0))));
-    library
+    registry
         .define("<@", type, type)
         .returns(BOOLEAN, row -> row.array(0).stream().allMatch(isIn(element, row.array(1))));
   }

@@ -58,17 +58,17 @@ public final class ComparisonOperators extends Evaluator {
     this.right = right;
   }
 
-  public static void defineIn(FunctionRegistry library) {
-    library.define("is_single_row", BIGINT).returns(BOOLEAN, a -> requireSingleRow(a.integer(0)));
+  public static void defineIn(FunctionRegistry registry) {
+    registry.define("is_single_row", BIGINT).returns(BOOLEAN, a -> requireSingleRow(a.integer(0)));
     String symbols = String.join(" ", OPERATORS.keySet());
     for (Type left : Type.values()) {
       for (Type right : Type.values()) {
         if (comparable(left, right)) {
-          library.define(symbols, left, right).compiles(BOOLEAN, ComparisonOperators::compile);
+          registry.define(symbols, left, right).compiles(BOOLEAN, ComparisonOperators::compile);
         }
       }
     }
-    library
+    registry
         .define("not", BOOLEAN)
         .compiles(BOOLEAN, (_, operands) -> new RangeCheck(operands.getFirst(), 0, 0));
   }

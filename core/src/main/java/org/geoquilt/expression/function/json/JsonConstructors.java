@@ -28,42 +28,42 @@ import org.locationtech.jts.geom.Geometry;
 public final class JsonConstructors {
   private JsonConstructors() {}
 
-  public static void defineIn(FunctionRegistry library) {
-    define(library, "json_build_object", JsonConstructors::object);
+  public static void defineIn(FunctionRegistry registry) {
+    define(registry, "json_build_object", JsonConstructors::object);
     define(
-        library,
+        registry,
         "json_build_array",
         row ->
             IntStream.range(0, row.size())
                 .mapToObj(i -> json(row.types().get(i), row.get(i)))
                 .collect(Collectors.joining(", ", "[", "]")));
     define(
-        library,
+        registry,
         "to_json",
         row -> row.get(0) == null ? null : json(row.types().getFirst(), row.get(0)));
-    library.define("row_to_json", Type.RECORD).returns(JSON, row -> json(Type.RECORD, row.get(0)));
-    library
+    registry.define("row_to_json", Type.RECORD).returns(JSON, row -> json(Type.RECORD, row.get(0)));
+    registry
         .define("st_asgeojson", Type.RECORD)
         .optional(TEXT, INTEGER)
         .returns(TEXT, JsonConstructors::feature);
     for (Type type : Type.values()) {
       if (type.element() != null) {
-        library.define("array_to_json", type).returns(JSON, row -> json(type, row.get(0)));
+        registry.define("array_to_json", type).returns(JSON, row -> json(type, row.get(0)));
       }
     }
     // The aggregates, which the grammar turns into functions of what array_agg collects.
     define(
-        library,
+        registry,
         "json_agg",
         row -> row.get(0) == null ? null : list(row.types().getFirst().element(), row.array(0)));
-    define(library, "json_object_agg", row -> row.get(0) == null ? null : pairs(row.array(0)));
+    define(registry, "json_object_agg", row -> row.get(0) == null ? null : pairs(row.array(0)));
   }
 
   /** The function, and its twin for jsonb. */
   private static void define(
-      FunctionRegistry library, String name, Function<Arguments, String> body) {
-    library.defineVariadic(name, JSON, body::apply);
-    library.defineVariadic(
+      FunctionRegistry registry, String name, Function<Arguments, String> body) {
+    registry.defineVariadic(name, JSON, body::apply);
+    registry.defineVariadic(
         name.replace("json", "jsonb"),
         JSONB,
         row -> Optional.ofNullable(body.apply(row)).map(Json::normalised).orElse(null));

@@ -23,36 +23,36 @@ import org.geoquilt.expression.function.RecordFields;
 public final class JsonOperators {
   private JsonOperators() {}
 
-  public static void defineIn(FunctionRegistry library) {
+  public static void defineIn(FunctionRegistry registry) {
     for (Type type : List.of(JSON, JSONB)) {
       String prefix = type.sqlName();
-      step(library, "->", type, TEXT, row -> member(row.text(0), row.text(1)));
+      step(registry, "->", type, TEXT, row -> member(row.text(0), row.text(1)));
       step(
-          library,
+          registry,
           "->",
           type,
           INTEGER,
           row -> element(type == JSONB ? scalarInArray(row.text(0)) : row.text(0), row.integer(1)));
-      step(library, "#>", type, TEXT_ARRAY, row -> follow(row.text(0).strip(), row.array(1)));
-      library.define(prefix + "_typeof", type).returns(TEXT, row -> Json.kind(row.text(0)));
-      library
+      step(registry, "#>", type, TEXT_ARRAY, row -> follow(row.text(0).strip(), row.array(1)));
+      registry.define(prefix + "_typeof", type).returns(TEXT, row -> Json.kind(row.text(0)));
+      registry
           .define(prefix + "_array_length", type)
           .returns(INTEGER, row -> members(row, "array").size());
-      library
+      registry
           .defineSet(prefix + "_array_elements", type)
           .returns(
               type.array(), row -> members(row, "array").stream().map(Json.Member::value).toList());
-      library
+      registry
           .defineSet(prefix + "_array_elements_text", type)
           .returns(
               TEXT_ARRAY,
               row ->
                   members(row, "array").stream().map(each -> Json.asText(each.value())).toList());
-      library
+      registry
           .defineSet(prefix + "_object_keys", type)
           .returns(
               TEXT_ARRAY, row -> members(row, "object").stream().map(Json.Member::key).toList());
-      library
+      registry
           .defineSet(prefix + "_each_text", type)
           .returns(
               Type.RECORD_ARRAY,
@@ -61,33 +61,35 @@ public final class JsonOperators {
                       .map(each -> RecordFields.PAIR.of(each.key(), Json.asText(each.value())))
                       .toList());
     }
-    library
+    registry
         .define("?", JSONB, TEXT)
         .returns(
             BOOLEAN,
             row ->
                 Json.members(row.text(0)).stream().anyMatch(each -> isNamed(each, row.text(1)))
                     || row.text(0).equals(Json.quote(row.text(1))));
-    library.define("@>", JSONB, JSONB).returns(BOOLEAN, row -> contains(row.text(0), row.text(1)));
-    library.define("<@", JSONB, JSONB).returns(BOOLEAN, row -> contains(row.text(1), row.text(0)));
-    library
+    registry.define("@>", JSONB, JSONB).returns(BOOLEAN, row -> contains(row.text(0), row.text(1)));
+    registry.define("<@", JSONB, JSONB).returns(BOOLEAN, row -> contains(row.text(1), row.text(0)));
+    registry
         .define("-", JSONB, TEXT)
         .returns(JSONB, row -> without(row.text(0), List.of(row.text(1))));
-    library
+    registry
         .define("-", JSONB, TEXT_ARRAY)
         .returns(JSONB, row -> without(row.text(0), row.array(1)));
-    library.define("||", JSONB, JSONB).returns(JSONB, row -> concatenate(row.text(0), row.text(1)));
+    registry
+        .define("||", JSONB, JSONB)
+        .returns(JSONB, row -> concatenate(row.text(0), row.text(1)));
   }
 
   /** The operator, and its twin that gives text. */
   private static void step(
-      FunctionRegistry library,
+      FunctionRegistry registry,
       String symbol,
       Type type,
       Type key,
       Function<Arguments, String> body) {
-    library.define(symbol, type, key).returns(type, body::apply);
-    library
+    registry.define(symbol, type, key).returns(type, body::apply);
+    registry
         .define(symbol + ">", type, key)
         .returns(TEXT, row -> Optional.ofNullable(body.apply(row)).map(Json::asText).orElse(null));
   }

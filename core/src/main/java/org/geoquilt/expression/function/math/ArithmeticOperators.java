@@ -35,20 +35,20 @@ public final class ArithmeticOperators extends Evaluator {
     this.right = operands.getLast();
   }
 
-  public static void defineIn(FunctionRegistry library) {
+  public static void defineIn(FunctionRegistry registry) {
     for (Type left : INTEGERS) {
       for (Type right : INTEGERS) {
         Type wider = INTEGERS.indexOf(left) < INTEGERS.indexOf(right) ? right : left;
-        library.define("+ - * / % mod", left, right).compiles(wider, ArithmeticOperators::new);
+        registry.define("+ - * / % mod", left, right).compiles(wider, ArithmeticOperators::new);
       }
     }
-    library.define("+ - * /", REAL, REAL).compiles(REAL, ArithmeticOperators::new);
-    library.define("+ - * /", REAL, DOUBLE).compiles(DOUBLE, ArithmeticOperators::new);
-    library.define("+ - * /", DOUBLE, REAL).compiles(DOUBLE, ArithmeticOperators::new);
-    library.define("+ - * /", DOUBLE, DOUBLE).compiles(DOUBLE, ArithmeticOperators::new);
-    library.define("+ -", DATE, INTEGER).compiles(DATE, ArithmeticOperators::new);
-    library.define("+", INTEGER, DATE).compiles(DATE, ArithmeticOperators::new);
-    library.define("-", DATE, DATE).compiles(INTEGER, ArithmeticOperators::new);
+    registry.define("+ - * /", REAL, REAL).compiles(REAL, ArithmeticOperators::new);
+    registry.define("+ - * /", REAL, DOUBLE).compiles(DOUBLE, ArithmeticOperators::new);
+    registry.define("+ - * /", DOUBLE, REAL).compiles(DOUBLE, ArithmeticOperators::new);
+    registry.define("+ - * /", DOUBLE, DOUBLE).compiles(DOUBLE, ArithmeticOperators::new);
+    registry.define("+ -", DATE, INTEGER).compiles(DATE, ArithmeticOperators::new);
+    registry.define("+", INTEGER, DATE).compiles(DATE, ArithmeticOperators::new);
+    registry.define("-", DATE, DATE).compiles(INTEGER, ArithmeticOperators::new);
   }
 
   @Override

@@ -27,63 +27,63 @@ public final class MathFunctions {
 
   private MathFunctions() {}
 
-  public static void defineIn(FunctionRegistry library) {
+  public static void defineIn(FunctionRegistry registry) {
     for (Type type : List.of(SMALLINT, INTEGER, BIGINT)) {
-      defineOnIntegers(library, type);
+      defineOnIntegers(registry, type);
     }
     for (Type type : List.of(REAL, DOUBLE)) {
-      library.define("+", type).returns(type, row -> row.get(0));
-      library.define("-", type).returns(type, row -> -row.real(0));
-      library.define("abs @", type).returns(type, row -> Math.abs(row.real(0)));
+      registry.define("+", type).returns(type, row -> row.get(0));
+      registry.define("-", type).returns(type, row -> -row.real(0));
+      registry.define("abs @", type).returns(type, row -> Math.abs(row.real(0)));
     }
-    unary(library, "round", Math::rint);
-    unary(library, "floor", Math::floor);
-    unary(library, "ceil ceiling", Math::ceil);
-    unary(library, "trunc", x -> x < 0 ? Math.ceil(x) : Math.floor(x));
-    unary(library, "sign", x -> x > 0 ? 1 : x < 0 ? -1 : 0);
-    unary(library, "sqrt |/", x -> Math.sqrt(radicand(x)));
-    unary(library, "cbrt ||/", StrictMath::cbrt);
+    unary(registry, "round", Math::rint);
+    unary(registry, "floor", Math::floor);
+    unary(registry, "ceil ceiling", Math::ceil);
+    unary(registry, "trunc", x -> x < 0 ? Math.ceil(x) : Math.floor(x));
+    unary(registry, "sign", x -> x > 0 ? 1 : x < 0 ? -1 : 0);
+    unary(registry, "sqrt |/", x -> Math.sqrt(radicand(x)));
+    unary(registry, "cbrt ||/", StrictMath::cbrt);
     unary(
-        library,
+        registry,
         "exp",
         x -> Numerics.checked(StrictMath.exp(x), Double.isInfinite(x), Double.isInfinite(x)));
-    unary(library, "ln", x -> StrictMath.log(logarithmand(x)));
-    unary(library, "log log10", x -> StrictMath.log10(logarithmand(x)));
-    defineTrigonometry(library);
-    library
+    unary(registry, "ln", x -> StrictMath.log(logarithmand(x)));
+    unary(registry, "log log10", x -> StrictMath.log10(logarithmand(x)));
+    defineTrigonometry(registry);
+    registry
         .define("power pow ^", DOUBLE, DOUBLE)
         .returns(DOUBLE, row -> power(row.real(0), row.real(1)));
-    library
+    registry
         .define("width_bucket", DOUBLE, DOUBLE, DOUBLE, INTEGER)
         .returns(INTEGER, MathFunctions::widthBucket);
-    library.define("gen_random_uuid").returnsAnew(Type.UUID, _ -> UUID.randomUUID().toString());
-    library.defineVariadic(
+    registry.define("gen_random_uuid").returnsAnew(Type.UUID, _ -> UUID.randomUUID().toString());
+    registry.defineVariadic(
         "num_nulls", INTEGER, row -> Stream.of(row.values()).filter(Objects::isNull).count());
-    library.defineVariadic(
+    registry.defineVariadic(
         "num_nonnulls", INTEGER, row -> Stream.of(row.values()).filter(Objects::nonNull).count());
-    library.define("random").returnsAnew(DOUBLE, _ -> ThreadLocalRandom.current().nextDouble());
+    registry.define("random").returnsAnew(DOUBLE, _ -> ThreadLocalRandom.current().nextDouble());
   }
 
-  private static void defineOnIntegers(FunctionRegistry library, Type type) {
+  private static void defineOnIntegers(FunctionRegistry registry, Type type) {
     int shiftMask = (type == BIGINT ? Long.SIZE : Integer.SIZE) - 1;
-    library.define("+", type).returns(type, row -> row.get(0));
-    library
+    registry.define("+", type).returns(type, row -> row.get(0));
+    registry
         .define("-", type)
         .returns(type, row -> Numerics.checked(type, Math.negateExact(row.integer(0))));
-    library
+    registry
         .define("abs @", type)
         .returns(type, row -> Numerics.checked(type, Math.absExact(row.integer(0))));
-    library.define("~", type).returns(type, row -> ~row.integer(0));
-    library.define("&", type, type).returns(type, row -> row.integer(0) & row.integer(1));
-    library.define("|", type, type).returns(type, row -> row.integer(0) | row.integer(1));
-    library.define("#", type, type).returns(type, row -> row.integer(0) ^ row.integer(1));
-    library
+    registry.define("~", type).returns(type, row -> ~row.integer(0));
+    registry.define("&", type, type).returns(type, row -> row.integer(0) & row.integer(1));
+    registry.define("|", type, type).returns(type, row -> row.integer(0) | row.integer(1));
+    registry.define("#", type, type).returns(type, row -> row.integer(0) ^ row.integer(1));
+    registry
         .define(">>", type, INTEGER)
         .returns(type, row -> row.integer(0) >> (row.integer(1) & shiftMask));
-    library
+    registry
         .define("<<", type, INTEGER)
         .returns(type, row -> wrap(type, row.integer(0) << (row.integer(1) & shiftMask)));
-    library
+    registry
         .define("gcd", type, type)
         .returns(
             type,
@@ -93,30 +93,30 @@ public final class MathFunctions {
                     LongMath.gcd(Math.absExact(row.integer(0)), Math.absExact(row.integer(1)))));
   }
 
-  private static void defineTrigonometry(FunctionRegistry library) {
-    library.define("pi").returns(DOUBLE, _ -> Math.PI);
-    unary(library, "radians", x -> x * RADIANS_PER_DEGREE);
+  private static void defineTrigonometry(FunctionRegistry registry) {
+    registry.define("pi").returns(DOUBLE, _ -> Math.PI);
+    unary(registry, "radians", x -> x * RADIANS_PER_DEGREE);
     unary(
-        library,
+        registry,
         "degrees",
         x -> Numerics.checked(x / RADIANS_PER_DEGREE, Double.isInfinite(x), x == 0));
-    unary(library, "sin", x -> StrictMath.sin(within(x, Double.MAX_VALUE)));
-    unary(library, "cos", x -> StrictMath.cos(within(x, Double.MAX_VALUE)));
-    unary(library, "tan", x -> StrictMath.tan(within(x, Double.MAX_VALUE)));
-    unary(library, "cot", x -> 1 / StrictMath.tan(within(x, Double.MAX_VALUE)));
-    unary(library, "asin", x -> StrictMath.asin(within(x, 1)));
-    unary(library, "acos", x -> StrictMath.acos(within(x, 1)));
-    unary(library, "atan", StrictMath::atan);
-    unary(library, "sinh", StrictMath::sinh);
-    unary(library, "cosh", StrictMath::cosh);
-    unary(library, "tanh", StrictMath::tanh);
-    library
+    unary(registry, "sin", x -> StrictMath.sin(within(x, Double.MAX_VALUE)));
+    unary(registry, "cos", x -> StrictMath.cos(within(x, Double.MAX_VALUE)));
+    unary(registry, "tan", x -> StrictMath.tan(within(x, Double.MAX_VALUE)));
+    unary(registry, "cot", x -> 1 / StrictMath.tan(within(x, Double.MAX_VALUE)));
+    unary(registry, "asin", x -> StrictMath.asin(within(x, 1)));
+    unary(registry, "acos", x -> StrictMath.acos(within(x, 1)));
+    unary(registry, "atan", StrictMath::atan);
+    unary(registry, "sinh", StrictMath::sinh);
+    unary(registry, "cosh", StrictMath::cosh);
+    unary(registry, "tanh", StrictMath::tanh);
+    registry
         .define("atan2", DOUBLE, DOUBLE)
         .returns(DOUBLE, row -> StrictMath.atan2(row.real(0), row.real(1)));
   }
 
-  private static void unary(FunctionRegistry library, String names, DoubleUnaryOperator function) {
-    library
+  private static void unary(FunctionRegistry registry, String names, DoubleUnaryOperator function) {
+    registry
         .define(names, DOUBLE)
         .compiles(DOUBLE, (_, arguments) -> new DoubleFunctionCall(arguments.getFirst(), function));
   }

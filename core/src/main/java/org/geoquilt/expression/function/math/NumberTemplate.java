@@ -11,41 +11,41 @@ import org.geoquilt.expression.function.Casts;
 
 /** The templates of {@code to_char} for numbers: digits, group separators and a decimal point. */
 public final class NumberTemplate {
-  private static final Pattern PICTURE =
+  private static final Pattern TEMPLATE =
       Pattern.compile(
           "(?i)(?<fill>FM)?(?<whole>[90][90,G]*)(?:[.D](?<fraction>[90]+))?(?<suffix>%?)");
 
   private NumberTemplate() {}
 
-  public static String print(Type type, Number value, String picture) {
-    Matcher parts = PICTURE.matcher(picture);
+  public static String print(Type type, Number value, String template) {
+    Matcher parts = TEMPLATE.matcher(template);
     if (!parts.matches()) {
-      throw SqlException.unsupported("the number template \"" + picture + "\"");
+      throw SqlException.unsupported("the number template \"" + template + "\"");
     }
     boolean compact = parts.group("fill") != null;
-    String wholePicture = parts.group("whole").replaceAll("[Gg]", ",");
-    String fractionPicture = Objects.requireNonNullElse(parts.group("fraction"), "");
-    String point = fractionPicture.isEmpty() ? "" : ".";
-    BigDecimal rounded = round(type, value, fractionPicture.length());
-    int requiredDecimals = fractionPicture.lastIndexOf('0') + 1;
-    fractionPicture = fractionPicture.substring(0, rounded.scale());
+    String wholeTemplate = parts.group("whole").replaceAll("[Gg]", ",");
+    String fractionTemplate = Objects.requireNonNullElse(parts.group("fraction"), "");
+    String point = fractionTemplate.isEmpty() ? "" : ".";
+    BigDecimal rounded = round(type, value, fractionTemplate.length());
+    int requiredDecimals = fractionTemplate.lastIndexOf('0') + 1;
+    fractionTemplate = fractionTemplate.substring(0, rounded.scale());
     String[] digits = (rounded.abs().toPlainString() + ".").split("\\.", -1);
     boolean negative =
         value instanceof Double binary ? binary.compareTo(0.0) < 0 : rounded.signum() < 0;
     String sign = negative ? "-" : "";
     String number;
-    if (digits[0].length() > wholePicture.replace(",", "").length()) {
-      number = (wholePicture + point + fractionPicture).replaceAll("[90]", "#");
+    if (digits[0].length() > wholeTemplate.replace(",", "").length()) {
+      number = (wholeTemplate + point + fractionTemplate).replaceAll("[90]", "#");
     } else {
       String fraction = compact ? withoutOptionalZeros(digits[1], requiredDecimals) : digits[1];
       boolean bareFraction = digits[0].equals("0") && !fraction.isEmpty();
       number =
-          whole(bareFraction ? "" : digits[0], wholePicture)
+          whole(bareFraction ? "" : digits[0], wholeTemplate)
               + (digits[1].isEmpty() ? "" : point)
               + fraction;
     }
     int wholeWidth = sign.length() + (number + ".").indexOf('.');
-    return " ".repeat(compact ? 0 : 1 + wholePicture.length() - wholeWidth)
+    return " ".repeat(compact ? 0 : 1 + wholeTemplate.length() - wholeWidth)
         + sign
         + number
         + parts.group("suffix");
@@ -72,13 +72,13 @@ public final class NumberTemplate {
     return fraction.substring(0, end);
   }
 
-  /** Fills the picture from the right, until the digits and its leftmost 0 are both used up. */
-  private static String whole(String digits, String picture) {
-    int padFrom = picture.contains("0") ? picture.indexOf('0') : picture.length();
+  /** Fills the template from the right, until the digits and its leftmost 0 are both used up. */
+  private static String whole(String digits, String template) {
+    int padFrom = template.contains("0") ? template.indexOf('0') : template.length();
     StringBuilder reversed = new StringBuilder();
     int remaining = digits.length();
-    for (int at = picture.length() - 1; remaining > 0 || at >= padFrom; at--) {
-      if (picture.charAt(at) == ',') {
+    for (int at = template.length() - 1; remaining > 0 || at >= padFrom; at--) {
+      if (template.charAt(at) == ',') {
         reversed.append(',');
       } else {
         reversed.append(remaining > 0 ? digits.charAt(--remaining) : '0');

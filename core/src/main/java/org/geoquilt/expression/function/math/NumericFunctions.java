@@ -26,53 +26,53 @@ public final class NumericFunctions {
 
   private NumericFunctions() {}
 
-  public static void defineIn(FunctionRegistry library) {
-    binary(library, "+", BigDecimal::add);
-    binary(library, "-", BigDecimal::subtract);
-    binary(library, "*", NumericFunctions::product);
-    binary(library, "/", Numerics::divide);
-    binary(library, "div", NumericFunctions::quotient);
-    binary(library, "% mod", (a, b) -> a.subtract(quotient(a, b).multiply(b)));
-    binary(library, "power pow ^", NumericFunctions::power);
-    binary(library, "log", NumericFunctions::logarithm);
-    unary(library, "+", x -> x);
-    unary(library, "-", BigDecimal::negate);
-    unary(library, "abs @", BigDecimal::abs);
-    unary(library, "sign", x -> BigDecimal.valueOf(x.signum()));
-    unary(library, "floor", x -> x.setScale(0, RoundingMode.FLOOR));
-    unary(library, "ceil ceiling", x -> x.setScale(0, RoundingMode.CEILING));
-    unary(library, "trim_scale", BigDecimal::stripTrailingZeros);
-    unary(library, "sqrt", NumericFunctions::squareRoot);
-    unary(library, "log log10", x -> logarithm(BigDecimal.TEN, x));
-    unary(library, "ln", x -> rounded(logarithmWeight(x), x.scale(), digits -> ln(x, digits)));
+  public static void defineIn(FunctionRegistry registry) {
+    binary(registry, "+", BigDecimal::add);
+    binary(registry, "-", BigDecimal::subtract);
+    binary(registry, "*", NumericFunctions::product);
+    binary(registry, "/", Numerics::divide);
+    binary(registry, "div", NumericFunctions::quotient);
+    binary(registry, "% mod", (a, b) -> a.subtract(quotient(a, b).multiply(b)));
+    binary(registry, "power pow ^", NumericFunctions::power);
+    binary(registry, "log", NumericFunctions::logarithm);
+    unary(registry, "+", x -> x);
+    unary(registry, "-", BigDecimal::negate);
+    unary(registry, "abs @", BigDecimal::abs);
+    unary(registry, "sign", x -> BigDecimal.valueOf(x.signum()));
+    unary(registry, "floor", x -> x.setScale(0, RoundingMode.FLOOR));
+    unary(registry, "ceil ceiling", x -> x.setScale(0, RoundingMode.CEILING));
+    unary(registry, "trim_scale", BigDecimal::stripTrailingZeros);
+    unary(registry, "sqrt", NumericFunctions::squareRoot);
+    unary(registry, "log log10", x -> logarithm(BigDecimal.TEN, x));
+    unary(registry, "ln", x -> rounded(logarithmWeight(x), x.scale(), digits -> ln(x, digits)));
     unary(
-        library,
+        registry,
         "exp",
         x -> rounded(exponentWeight(x.doubleValue()), x.scale(), digits -> exp(x, digits)));
-    rounding(library, "round", RoundingMode.HALF_UP);
-    rounding(library, "trunc", RoundingMode.DOWN);
-    library
+    rounding(registry, "round", RoundingMode.HALF_UP);
+    rounding(registry, "trunc", RoundingMode.DOWN);
+    registry
         .define("width_bucket", NUMERIC, NUMERIC, NUMERIC, INTEGER)
         .returns(INTEGER, NumericFunctions::widthBucket);
-    library.define("scale", NUMERIC).returns(INTEGER, row -> row.numeric(0).scale());
+    registry.define("scale", NUMERIC).returns(INTEGER, row -> row.numeric(0).scale());
   }
 
   private static void unary(
-      FunctionRegistry library, String names, UnaryOperator<BigDecimal> function) {
-    library
+      FunctionRegistry registry, String names, UnaryOperator<BigDecimal> function) {
+    registry
         .define(names, NUMERIC)
         .returns(NUMERIC, row -> Numerics.checked(function.apply(row.numeric(0))));
   }
 
   private static void binary(
-      FunctionRegistry library, String names, BinaryOperator<BigDecimal> function) {
-    library
+      FunctionRegistry registry, String names, BinaryOperator<BigDecimal> function) {
+    registry
         .define(names, NUMERIC, NUMERIC)
         .returns(NUMERIC, row -> Numerics.checked(function.apply(row.numeric(0), row.numeric(1))));
   }
 
-  private static void rounding(FunctionRegistry library, String name, RoundingMode mode) {
-    library
+  private static void rounding(FunctionRegistry registry, String name, RoundingMode mode) {
+    registry
         .define(name, NUMERIC)
         .optional(INTEGER)
         .returns(

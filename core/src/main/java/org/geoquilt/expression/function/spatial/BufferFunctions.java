@@ -57,18 +57,18 @@ public final class BufferFunctions {
 
   private BufferFunctions() {}
 
-  public static void defineIn(FunctionRegistry library) {
-    library
+  public static void defineIn(FunctionRegistry registry) {
+    registry
         .define("st_buffer", GEOMETRY, DOUBLE)
         .optional(TEXT)
         .returns(GEOMETRY, row -> buffer(row.shape(0), row));
-    library
+    registry
         .define("st_buffer", GEOMETRY, DOUBLE, INTEGER)
         .returns(GEOMETRY, row -> buffer(row.shape(0), row));
     Supplier<BoxedCall.Body> inMetres =
         () -> ShapeTransformer.inMetres(1, (shapes, row) -> buffer(shapes.getFirst(), row));
-    library.define("st_buffer", GEOGRAPHY, DOUBLE).optional(TEXT).remembers(GEOGRAPHY, inMetres);
-    library.define("st_buffer", GEOGRAPHY, DOUBLE, INTEGER).remembers(GEOGRAPHY, inMetres);
+    registry.define("st_buffer", GEOGRAPHY, DOUBLE).optional(TEXT).remembers(GEOGRAPHY, inMetres);
+    registry.define("st_buffer", GEOGRAPHY, DOUBLE, INTEGER).remembers(GEOGRAPHY, inMetres);
   }
 
   /** At a distance of zero the vertices are the shape's own, and keep their Z. */

@@ -22,11 +22,11 @@ import org.locationtech.jts.geom.Geometry;
 public final class ClusteringFunctions {
   private ClusteringFunctions() {}
 
-  public static void defineIn(FunctionRegistry library) {
-    library
+  public static void defineIn(FunctionRegistry registry) {
+    registry
         .define("st_clusterwithin", GEOMETRY_ARRAY, DOUBLE)
         .returns(GEOMETRY_ARRAY, row -> collections(row.shapes(), row.real(1)));
-    library
+    registry
         .define("st_clusterintersecting", GEOMETRY_ARRAY)
         .returns(
             GEOMETRY_ARRAY,

@@ -34,28 +34,28 @@ public final class DumpFunctions {
   private static final int MAX_SUBDIVISIONS = 50;
 
   /** A part, and its position at each level, from 1. */
-  private record Piece(List<Long> path, Geometry shape) {
-    Piece child(int index, Geometry part) {
-      return new Piece(Stream.concat(path.stream(), Stream.of(index + 1L)).toList(), part);
+  private record Dumped(List<Long> path, Geometry shape) {
+    Dumped child(int index, Geometry part) {
+      return new Dumped(Stream.concat(path.stream(), Stream.of(index + 1L)).toList(), part);
     }
   }
 
   private DumpFunctions() {}
 
-  public static void defineIn(FunctionRegistry library) {
-    dump(library, "st_dump", DumpFunctions::parts);
-    dump(library, "st_dumprings", DumpFunctions::rings);
-    dump(library, "st_dumppoints", whole -> paths(whole).flatMap(path -> runs(path, 1)));
-    dump(library, "st_dumpsegments", whole -> paths(whole).flatMap(path -> runs(path, 2)));
-    library
+  public static void defineIn(FunctionRegistry registry) {
+    dump(registry, "st_dump", DumpFunctions::parts);
+    dump(registry, "st_dumprings", DumpFunctions::rings);
+    dump(registry, "st_dumppoints", whole -> paths(whole).flatMap(path -> runs(path, 1)));
+    dump(registry, "st_dumpsegments", whole -> paths(whole).flatMap(path -> runs(path, 2)));
+    registry
         .defineSet("st_subdivide", GEOMETRY)
         .optional(INTEGER)
         .returns(GEOMETRY_ARRAY, DumpFunctions::subdivide);
   }
 
   private static void dump(
-      FunctionRegistry library, String name, Function<Piece, Stream<Piece>> pieces) {
-    library
+      FunctionRegistry registry, String name, Function<Dumped, Stream<Dumped>> pieces) {
+    registry
         .defineSet(name, GEOMETRY)
         .returns(
             Type.RECORD_ARRAY,
@@ -63,7 +63,7 @@ public final class DumpFunctions {
                 row.shape(0).isEmpty()
                     ? List.of()
                     : pieces
-                        .apply(new Piece(List.of(), row.shape(0)))
+                        .apply(new Dumped(List.of(), row.shape(0)))
                         .map(
                             piece ->
                                 RecordFields.DUMP.of(
@@ -77,7 +77,7 @@ public final class DumpFunctions {
         part.isEmpty() ? Dimensions.of(whole).force(part) : part, whole.getSRID());
   }
 
-  private static Stream<Piece> parts(Piece whole) {
+  private static Stream<Dumped> parts(Dumped whole) {
     return whole.shape instanceof GeometryCollection all
         ? IntStream.range(0, all.getNumGeometries())
             .boxed()
@@ -86,7 +86,7 @@ public final class DumpFunctions {
   }
 
   /** The shell is ring 0. */
-  private static Stream<Piece> rings(Piece whole) {
+  private static Stream<Dumped> rings(Dumped whole) {
     if (!(whole.shape instanceof Polygon polygon)) {
       throw Arguments.invalid("Input is not a polygon");
     }
@@ -96,7 +96,7 @@ public final class DumpFunctions {
   }
 
   /** Points, lines and rings. */
-  private static Stream<Piece> paths(Piece whole) {
+  private static Stream<Dumped> paths(Dumped whole) {
     return parts(whole)
         .flatMap(
             part ->
@@ -113,7 +113,7 @@ public final class DumpFunctions {
   }
 
   /** Each run of one or two vertices. */
-  private static Stream<Piece> runs(Piece path, int length) {
+  private static Stream<Dumped> runs(Dumped path, int length) {
     List<Coordinate> all = Geometries.verticesAsGiven(path.shape);
     Dimensions dimensions = Dimensions.of(path.shape);
     GeometryFactory factory = path.shape.getFactory();

@@ -41,10 +41,10 @@ import org.locationtech.jts.geom.Polygon;
 public final class GeometryAccessors {
   private GeometryAccessors() {}
 
-  public static void defineIn(FunctionRegistry library) {
+  public static void defineIn(FunctionRegistry registry) {
     for (Type type : List.of(GEOMETRY, GEOGRAPHY)) {
-      library.define("st_srid", type).returns(INTEGER, row -> row.shape(0).getSRID());
-      library
+      registry.define("st_srid", type).returns(INTEGER, row -> row.shape(0).getSRID());
+      registry
           .define("geometrytype", type)
           .returns(
               TEXT,
@@ -52,28 +52,28 @@ public final class GeometryAccessors {
                   GeometryType.of(row.shape(0)).name()
                       + (Dimensions.of(row.shape(0)) == Dimensions.XYM ? "M" : ""));
     }
-    define(library, "st_geometrytype", TEXT, shape -> "ST_" + GeometryType.of(shape).title());
-    define(library, "st_dimension", INTEGER, shape -> Math.max(0, shape.getDimension()));
-    define(library, "st_ndims st_coorddim", SMALLINT, shape -> Dimensions.of(shape).count());
+    define(registry, "st_geometrytype", TEXT, shape -> "ST_" + GeometryType.of(shape).title());
+    define(registry, "st_dimension", INTEGER, shape -> Math.max(0, shape.getDimension()));
+    define(registry, "st_ndims st_coorddim", SMALLINT, shape -> Dimensions.of(shape).count());
     define(
-        library,
+        registry,
         "st_zmflag",
         SMALLINT,
         shape -> (Dimensions.of(shape).hasZ() ? 2 : 0) + (Dimensions.of(shape).hasM() ? 1 : 0));
-    define(library, "st_isempty", BOOLEAN, Geometry::isEmpty);
-    define(library, "st_iscollection", BOOLEAN, GeometryCollection.class::isInstance);
-    define(library, "st_issimple", BOOLEAN, GeometryAccessors::isSimple);
-    define(library, "st_isvalid", BOOLEAN, Geometry::isValid);
-    define(library, "st_isvalidreason", TEXT, Validity::describe);
-    define(library, "st_isclosed", BOOLEAN, Boundaries::isClosed);
+    define(registry, "st_isempty", BOOLEAN, Geometry::isEmpty);
+    define(registry, "st_iscollection", BOOLEAN, GeometryCollection.class::isInstance);
+    define(registry, "st_issimple", BOOLEAN, GeometryAccessors::isSimple);
+    define(registry, "st_isvalid", BOOLEAN, Geometry::isValid);
+    define(registry, "st_isvalidreason", TEXT, Validity::describe);
+    define(registry, "st_isclosed", BOOLEAN, Boundaries::isClosed);
     define(
-        library,
+        registry,
         "st_isring",
         BOOLEAN,
         shape -> !shape.isEmpty() && ShapeChecks.line(shape).isClosed() && isSimple(shape));
-    define(library, "st_npoints", INTEGER, Geometry::getNumPoints);
+    define(registry, "st_npoints", INTEGER, Geometry::getNumPoints);
     define(
-        library,
+        registry,
         "st_nrings",
         INTEGER,
         shape ->
@@ -81,16 +81,16 @@ public final class GeometryAccessors {
                 .mapToInt(
                     part -> part instanceof Polygon polygon ? 1 + polygon.getNumInteriorRing() : 0)
                 .sum());
-    defineOrdinates(library);
-    defineParts(library);
+    defineOrdinates(registry);
+    defineParts(registry);
   }
 
-  private static void defineOrdinates(FunctionRegistry library) {
-    library.define("st_x", GEOMETRY).compiles(DOUBLE, planarOrdinate(0));
-    library.define("st_y", GEOMETRY).compiles(DOUBLE, planarOrdinate(1));
-    define(library, "st_z", DOUBLE, shape -> ordinate(shape, Dimensions.of(shape).hasZ(), 2));
+  private static void defineOrdinates(FunctionRegistry registry) {
+    registry.define("st_x", GEOMETRY).compiles(DOUBLE, planarOrdinate(0));
+    registry.define("st_y", GEOMETRY).compiles(DOUBLE, planarOrdinate(1));
+    define(registry, "st_z", DOUBLE, shape -> ordinate(shape, Dimensions.of(shape).hasZ(), 2));
     define(
-        library,
+        registry,
         "st_m",
         DOUBLE,
         shape -> ordinate(shape, Dimensions.of(shape).hasM(), Dimensions.of(shape).count() - 1));
@@ -100,44 +100,44 @@ public final class GeometryAccessors {
     sides.forEach(
         (name, side) -> {
           define(
-              library,
+              registry,
               name,
               DOUBLE,
               shape -> shape.isEmpty() ? null : side.applyAsDouble(Box.of(shape)));
-          library.define(name, BOX2D).returns(DOUBLE, row -> side.applyAsDouble((Box) row.get(0)));
+          registry.define(name, BOX2D).returns(DOUBLE, row -> side.applyAsDouble((Box) row.get(0)));
         });
   }
 
-  private static void defineParts(FunctionRegistry library) {
+  private static void defineParts(FunctionRegistry registry) {
     define(
-        library,
+        registry,
         "st_numgeometries",
         INTEGER,
         shape -> shape.isEmpty() ? 0 : shape.getNumGeometries());
     define(
-        library,
+        registry,
         "st_numpoints",
         INTEGER,
         shape -> shape instanceof LineString ? shape.getNumPoints() : null);
     define(
-        library,
+        registry,
         "st_numinteriorrings st_numinteriorring",
         INTEGER,
         shape -> shape instanceof Polygon polygon ? polygon.getNumInteriorRing() : null);
-    define(library, "st_startpoint", GEOMETRY, GeometryAccessors::firstVertex);
-    define(library, "st_endpoint", GEOMETRY, shape -> vertex(shape, -1));
+    define(registry, "st_startpoint", GEOMETRY, GeometryAccessors::firstVertex);
+    define(registry, "st_endpoint", GEOMETRY, shape -> vertex(shape, -1));
     define(
-        library,
+        registry,
         "st_exteriorring",
         GEOMETRY,
         shape -> shape instanceof Polygon polygon ? asLine(polygon.getExteriorRing()) : null);
-    library
+    registry
         .define("st_pointn", GEOMETRY, INTEGER)
         .returns(GEOMETRY, row -> vertex(row.shape(0), row.integer(1)));
-    library
+    registry
         .define("st_geometryn", GEOMETRY, INTEGER)
         .returns(GEOMETRY, AS_FIRST.on(row -> part(row.shape(0), row.integer(1))));
-    library
+    registry
         .define("st_interiorringn", GEOMETRY, INTEGER)
         .returns(GEOMETRY, row -> hole(row.shape(0), row.integer(1)));
   }
@@ -153,9 +153,9 @@ public final class GeometryAccessors {
   }
 
   private static void define(
-      FunctionRegistry library, String names, Type result, Function<Geometry, Object> function) {
+      FunctionRegistry registry, String names, Type result, Function<Geometry, Object> function) {
     BoxedCall.Body body = row -> function.apply(row.shape(0));
-    library.define(names, GEOMETRY).returns(result, result == GEOMETRY ? AS_FIRST.on(body) : body);
+    registry.define(names, GEOMETRY).returns(result, result == GEOMETRY ? AS_FIRST.on(body) : body);
   }
 
   private static Double ordinate(Geometry shape, boolean present, int position) {

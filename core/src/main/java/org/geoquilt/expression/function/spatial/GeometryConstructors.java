@@ -39,43 +39,43 @@ public final class GeometryConstructors {
 
   private GeometryConstructors() {}
 
-  public static void defineIn(FunctionRegistry library) {
-    defineFromNumbers(library);
-    defineFromShapes(library);
+  public static void defineIn(FunctionRegistry registry) {
+    defineFromNumbers(registry);
+    defineFromShapes(registry);
 
     for (Type type : List.of(GEOMETRY, GEOGRAPHY)) {
-      library
+      registry
           .define("st_setsrid", type, INTEGER)
           .returns(
               type,
               row ->
                   Casts.convert(Geometries.withSrid(row.shape(0), row.integer(1)), GEOMETRY, type));
-      library.define("geometry", type).returns(GEOMETRY, row -> row.get(0));
-      library
+      registry.define("geometry", type).returns(GEOMETRY, row -> row.get(0));
+      registry
           .define("geography", type)
           .returns(GEOGRAPHY, row -> Geometries.toGeography(row.shape(0)));
     }
   }
 
-  private static void defineFromNumbers(FunctionRegistry library) {
-    library
+  private static void defineFromNumbers(FunctionRegistry registry) {
+    registry
         .define("st_point", DOUBLE, DOUBLE)
         .optional(INTEGER)
         .returns(
             GEOMETRY, row -> Geometries.point(row.real(0), row.real(1), (int) row.integer(2, 0)));
-    library
+    registry
         .define("st_makepoint", DOUBLE, DOUBLE)
         .optional(DOUBLE, DOUBLE)
         .returns(GEOMETRY, row -> point(row, Dimensions.of(row.size() > 2, row.size() > 3)));
-    library
+    registry
         .define("st_pointz", DOUBLE, DOUBLE, DOUBLE)
         .optional(INTEGER)
         .returns(GEOMETRY, row -> point(row, Dimensions.XYZ));
-    library
+    registry
         .define("st_makepointm st_pointm", DOUBLE, DOUBLE, DOUBLE)
         .optional(INTEGER)
         .returns(GEOMETRY, row -> point(row, Dimensions.XYM));
-    library
+    registry
         .define("st_makeenvelope", DOUBLE, DOUBLE, DOUBLE, DOUBLE)
         .optional(INTEGER)
         .returns(
@@ -84,13 +84,13 @@ public final class GeometryConstructors {
                 Geometries.rectangle(
                     new Box(row.real(0), row.real(1), row.real(2), row.real(3)),
                     row.integer(4, 0)));
-    library
+    registry
         .define("st_tileenvelope", INTEGER, INTEGER, INTEGER)
         .returns(GEOMETRY, row -> mapTile(row.integer(0), row.integer(1), row.integer(2)));
   }
 
-  private static void defineFromShapes(FunctionRegistry library) {
-    library
+  private static void defineFromShapes(FunctionRegistry registry) {
+    registry
         .define("st_collect", GEOMETRY, GEOMETRY)
         .returnsGivenNulls(
             GEOMETRY,
@@ -100,11 +100,11 @@ public final class GeometryConstructors {
                     : row.get(1) == null
                         ? row.get(0)
                         : collect(List.of(row.shape(0), row.shape(1))));
-    library
+    registry
         .define("st_collect", GEOMETRY_ARRAY)
         .returns(GEOMETRY, row -> collect(ShapeChecks.shapes(row.array(0))));
-    library.define("st_points", GEOMETRY).returns(GEOMETRY, row -> points(row.shape(0)));
-    library
+    registry.define("st_points", GEOMETRY).returns(GEOMETRY, row -> points(row.shape(0)));
+    registry
         .define("st_makeline", GEOMETRY, GEOMETRY)
         .returns(
             GEOMETRY,
@@ -114,27 +114,27 @@ public final class GeometryConstructors {
                         Stream.of(row.shape(0), row.shape(1))
                             .map(GeometryConstructors::pointOrLine)
                             .toList())));
-    library
+    registry
         .define("st_makeline", GEOMETRY_ARRAY)
         .returns(GEOMETRY, row -> line(ShapeChecks.shapes(row.array(0))));
-    library
+    registry
         .define("st_makepolygon", GEOMETRY)
         .optional(GEOMETRY_ARRAY)
         .returns(GEOMETRY, GeometryConstructors::polygon);
-    library
+    registry
         .define("st_multi", GEOMETRY)
         .returns(GEOMETRY, row -> ShapeBuilders.multi(row.shape(0)));
-    library
+    registry
         .define("st_collectionextract", GEOMETRY)
         .optional(INTEGER)
         .returns(GEOMETRY, AS_FIRST.on(GeometryConstructors::collectionExtract));
-    library
+    registry
         .define("st_envelope", GEOMETRY)
         .returns(GEOMETRY, row -> row.shape(0).isEmpty() ? row.get(0) : envelope(row.shape(0)));
-    library
+    registry
         .define("box2d", GEOMETRY)
         .returns(BOX2D, row -> Casts.convert(row.get(0), GEOMETRY, BOX2D));
-    library
+    registry
         .define("st_makebox2d", GEOMETRY, GEOMETRY)
         .returns(
             BOX2D,
@@ -143,11 +143,11 @@ public final class GeometryConstructors {
               return Box.of(ShapeChecks.fullPoint(row.shape(0)))
                   .union(Box.of(ShapeChecks.fullPoint(row.shape(1))));
             });
-    library
+    registry
         .define("st_expand", BOX2D, DOUBLE)
         .optional(DOUBLE)
         .returns(BOX2D, row -> expand((Box) row.get(0), row));
-    library
+    registry
         .define("st_expand", GEOMETRY, DOUBLE)
         .optional(DOUBLE)
         .returns(GEOMETRY, row -> row.shape(0).isEmpty() ? row.get(0) : expand(row.shape(0), row));

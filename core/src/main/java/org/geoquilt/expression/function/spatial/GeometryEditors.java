@@ -35,54 +35,54 @@ public final class GeometryEditors {
 
   private GeometryEditors() {}
 
-  public static void defineIn(FunctionRegistry library) {
-    library
+  public static void defineIn(FunctionRegistry registry) {
+    registry
         .define("st_force2d st_force_2d", GEOMETRY)
         .returns(GEOMETRY, row -> withDimensions(row.shape(0), Dimensions.XY));
-    library
+    registry
         .define("st_force3d st_force3dz", GEOMETRY)
         .returns(GEOMETRY, row -> withDimensions(row.shape(0), Dimensions.XYZ));
-    define(library, "st_reverse", GeometryEditors::reverse);
-    library
+    define(registry, "st_reverse", GeometryEditors::reverse);
+    registry
         .define("st_normalize", GEOMETRY)
         .returns(GEOMETRY, KEEP_Z.on(row -> normalize(row.shape(0))));
-    define(library, "st_forcerhr st_forcepolygoncw", shape -> clockwise(shape));
-    define(library, "st_forcepolygonccw", shape -> reverse(clockwise(shape)));
-    library
+    define(registry, "st_forcerhr st_forcepolygoncw", shape -> clockwise(shape));
+    define(registry, "st_forcepolygonccw", shape -> reverse(clockwise(shape)));
+    registry
         .define("st_ispolygoncw", GEOMETRY)
         .returns(BOOLEAN, row -> row.shape(0).equalsExact(clockwise(row.shape(0))));
-    library
+    registry
         .define("st_ispolygonccw", GEOMETRY)
         .returns(
             BOOLEAN, row -> reverse(row.shape(0)).equalsExact(clockwise(reverse(row.shape(0)))));
     define(
-        library,
+        registry,
         "st_forcecollection",
         shape ->
             GeometryType.GEOMETRYCOLLECTION.collect(shape.getFactory(), Geometries.parts(shape)));
     define(
-        library,
+        registry,
         "st_flipcoordinates",
         shape -> Geometries.move(shape, shape.getSRID(), at -> Doubles.reverse(at, 0, 2)));
     define(
-        library,
+        registry,
         "st_shiftlongitude",
         shape ->
             Geometries.move(
                 shape, shape.getSRID(), at -> at[0] += at[0] < 0 ? 360 : at[0] > 180 ? -360 : 0));
-    library
+    registry
         .define("st_translate", GEOMETRY, DOUBLE, DOUBLE)
         .returns(GEOMETRY, row -> affine(row.shape(0), 1, 0, 0, 1, row.real(1), row.real(2)));
-    library
+    registry
         .define("st_scale", GEOMETRY, DOUBLE, DOUBLE)
         .returns(GEOMETRY, row -> affine(row.shape(0), row.real(1), 0, 0, row.real(2), 0, 0));
-    library
+    registry
         .define("st_rotate", GEOMETRY, DOUBLE)
         .returns(GEOMETRY, row -> rotate(row.shape(0), row.real(1)));
-    library
+    registry
         .define("st_rotate", GEOMETRY, DOUBLE, DOUBLE, DOUBLE)
         .returns(GEOMETRY, row -> rotate(row, new Coordinate(row.real(2), row.real(3))));
-    library
+    registry
         .define("st_rotate", GEOMETRY, DOUBLE, GEOMETRY)
         .returns(
             GEOMETRY,
@@ -90,23 +90,23 @@ public final class GeometryEditors {
                 ShapeChecks.point(row.shape(2)).isEmpty()
                     ? null
                     : rotate(row, row.shape(2).getCoordinate()));
-    library
+    registry
         .define("st_segmentize", GEOGRAPHY, DOUBLE)
         .returns(GEOGRAPHY, row -> Segmentize.of(row.shape(0), row.real(1), true));
-    library
+    registry
         .define("st_affine", GEOMETRY, DOUBLE, DOUBLE, DOUBLE, DOUBLE, DOUBLE, DOUBLE)
         .returns(
             GEOMETRY,
             row ->
                 affine(row.shape(0), IntStream.rangeClosed(1, 6).mapToDouble(row::real).toArray()));
-    library
+    registry
         .define("st_segmentize", GEOMETRY, DOUBLE)
         .returns(GEOMETRY, row -> Segmentize.of(row.shape(0), row.real(1), false));
   }
 
   private static void define(
-      FunctionRegistry library, String names, UnaryOperator<Geometry> function) {
-    library
+      FunctionRegistry registry, String names, UnaryOperator<Geometry> function) {
+    registry
         .define(names, GEOMETRY)
         .returns(GEOMETRY, AS_FIRST.on(row -> function.apply(row.shape(0))));
   }
@@ -145,11 +145,14 @@ public final class GeometryEditors {
       return Comparators.lexicographical((Geometry a, Geometry b) -> descending(b, a))
           .compare(Geometries.parts(other), Geometries.parts(one));
     }
-    int bySize = GeometryType.of(one) == GeometryType.of(other) ? outline(other) - outline(one) : 0;
+    int bySize =
+        GeometryType.of(one) == GeometryType.of(other)
+            ? exteriorVertexCount(other) - exteriorVertexCount(one)
+            : 0;
     return bySize != 0 ? bySize : other.compareTo(one);
   }
 
-  private static int outline(Geometry shape) {
+  private static int exteriorVertexCount(Geometry shape) {
     return (shape instanceof Polygon polygon ? polygon.getExteriorRing() : shape).getNumPoints();
   }
 

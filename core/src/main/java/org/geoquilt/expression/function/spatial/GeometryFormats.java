@@ -34,26 +34,26 @@ public final class GeometryFormats {
 
   private GeometryFormats() {}
 
-  public static void defineIn(FunctionRegistry library) {
-    defineInput(library);
+  public static void defineIn(FunctionRegistry registry) {
+    defineInput(registry);
     for (Type type : List.of(GEOMETRY, GEOGRAPHY)) {
-      library
+      registry
           .define("st_astext", type)
           .optional(INTEGER)
           .returns(
               TEXT, row -> WktWriter.iso(row.shape(0), decimals(row, WktWriter.DEFAULT_DECIMALS)));
-      library
+      registry
           .define("st_asewkt", type)
           .optional(INTEGER)
           .returns(
               TEXT,
               row -> WktWriter.extended(row.shape(0), decimals(row, WktWriter.DEFAULT_DECIMALS)));
-      library
+      registry
           .define("st_asbinary", type)
           .optional(TEXT)
           .returns(BYTEA, row -> Ewkb.writeIso(row.shape(0), order(row)));
       int options = type == GEOMETRY ? GeoJsonWriter.SHORT_CRS_UNLESS_WGS_84 : 0;
-      library
+      registry
           .define("st_asgeojson", type)
           .optional(INTEGER, INTEGER)
           .returns(
@@ -64,16 +64,16 @@ public final class GeometryFormats {
                       decimals(row, GeoJsonWriter.DEFAULT_DECIMALS),
                       (int) row.integer(2, options),
                       CrsTables::authority));
-      library
+      registry
           .define("st_geohash", type)
           .optional(INTEGER)
           .returns(TEXT, row -> geohash(row.shape(0), row.integer(1, 0)));
     }
-    library
+    registry
         .define("st_asewkb", GEOMETRY)
         .optional(TEXT)
         .returns(BYTEA, row -> Ewkb.write(row.shape(0), order(row)));
-    library
+    registry
         .define("st_ashexewkb", GEOMETRY)
         .optional(TEXT)
         .returns(
@@ -81,35 +81,35 @@ public final class GeometryFormats {
             row -> HexFormat.of().withUpperCase().formatHex(Ewkb.write(row.shape(0), order(row))));
   }
 
-  private static void defineInput(FunctionRegistry library) {
-    library
+  private static void defineInput(FunctionRegistry registry) {
+    registry
         .define("st_geomfromtext st_geometryfromtext st_geomfromewkt st_wkttosql", TEXT)
         .optional(INTEGER)
         .returns(GEOMETRY, GeometryFormats::read);
-    library
+    registry
         .define("st_geomfromwkb st_geomfromewkb", BYTEA)
         .optional(INTEGER)
         .returns(GEOMETRY, GeometryFormats::read);
-    library
+    registry
         .define("st_geogfromtext st_geographyfromtext", TEXT)
         .returns(GEOGRAPHY, row -> Geometries.toGeography(read(row)));
-    library
+    registry
         .define("st_geogfromwkb", BYTEA)
         .returns(GEOGRAPHY, row -> Geometries.toGeography(read(row)));
-    library
+    registry
         .define("st_asgeojson", TEXT)
         .returns(
             TEXT,
             row ->
                 GeoJsonWriter.write(
                     read(row), GeoJsonWriter.DEFAULT_DECIMALS, 0, CrsTables::authority));
-    library
+    registry
         .define("st_geomfromgeojson", TEXT)
         .returns(GEOMETRY, row -> GeoJsonParser.parse(row.text(0)));
-    library
+    registry
         .define("st_geomfromgeojson", JSONB)
         .returns(GEOMETRY, row -> GeoJsonParser.parse(row.text(0)));
-    library
+    registry
         .define("st_geomfromgeojson", JSON)
         .returns(GEOMETRY, row -> GeoJsonParser.parse(row.text(0)));
     Map.of(
@@ -130,11 +130,11 @@ public final class GeometryFormats {
         .forEach(
             (words, kind) -> {
               BoxedCall.Body body = row -> ifOfKind(read(row), kind);
-              library
+              registry
                   .define(words.replaceAll("\\w+", "st_$0fromtext"), TEXT)
                   .optional(INTEGER)
                   .returns(GEOMETRY, body);
-              library
+              registry
                   .define(words.replaceAll("\\w+", "st_$0fromwkb"), BYTEA)
                   .optional(INTEGER)
                   .returns(GEOMETRY, body);

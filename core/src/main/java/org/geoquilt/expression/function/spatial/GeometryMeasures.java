@@ -36,18 +36,18 @@ public final class GeometryMeasures {
 
   private GeometryMeasures() {}
 
-  public static void defineIn(FunctionRegistry library) {
-    library.define("st_area st_area2d", GEOMETRY).returns(DOUBLE, row -> row.shape(0).getArea());
-    library
+  public static void defineIn(FunctionRegistry registry) {
+    registry.define("st_area st_area2d", GEOMETRY).returns(DOUBLE, row -> row.shape(0).getArea());
+    registry
         .define("st_length st_length2d", GEOMETRY)
         .returns(DOUBLE, row -> ShapeBuilders.extract(row.shape(0), 1).getLength());
-    library
+    registry
         .define("st_perimeter st_perimeter2d", GEOMETRY)
         .returns(DOUBLE, row -> ShapeBuilders.extract(row.shape(0), 2).getLength());
-    library
+    registry
         .define("st_distance <->", GEOMETRY, GEOMETRY)
         .remembers(DOUBLE, PreparedPair.bodies((pair, _) -> pair.distance()));
-    library
+    registry
         .define("<#>", GEOMETRY, GEOMETRY)
         .returns(
             DOUBLE,
@@ -57,51 +57,54 @@ public final class GeometryMeasures {
                     : boxDistance(
                         Box.of(row.shape(0)).inSinglePrecision(),
                         Box.of(row.shape(1)).inSinglePrecision()));
-    library
+    registry
         .define("st_lengthspheroid", GEOMETRY, TEXT)
         .returns(DOUBLE, row -> Geodesy.length(row.shape(0), spheroid(row.text(1))));
-    library
+    registry
         .define("st_azimuth", GEOMETRY, GEOMETRY)
         .remembers(DOUBLE, PreparedPair.bodies((_, row) -> azimuth(row, false)));
-    library
+    registry
         .define("st_hausdorffdistance", GEOMETRY, GEOMETRY)
         .remembers(DOUBLE, PreparedPair.bodies((_, row) -> hausdorff(row.shape(0), row.shape(1))));
-    library
+    registry
         .define("st_distancesphere", GEOMETRY, GEOMETRY)
         .remembers(DOUBLE, PreparedPair.bodies((pair, _) -> rounded(pair.metres(false))));
-    library
+    registry
         .define("st_distancespheroid", GEOMETRY, GEOMETRY)
         .remembers(DOUBLE, PreparedPair.bodies((pair, _) -> pair.metres(true)));
-    library
+    registry
         .define("st_distancespheroid", GEOMETRY, GEOMETRY, TEXT)
         .remembers(
             DOUBLE,
             PreparedPair.bodies((pair, row) -> pair.metres(isWgs84(spheroid(row.text(2))))));
-    defineOnGeography(library);
+    defineOnGeography(registry);
   }
 
-  private static void defineOnGeography(FunctionRegistry library) {
-    library
+  private static void defineOnGeography(FunctionRegistry registry) {
+    registry
         .define("st_area", GEOGRAPHY)
         .optional(BOOLEAN)
         .returns(DOUBLE, row -> Geodesy.area(row.shape(0), PreparedPair.earth(row.truth(1, true))));
-    library.define("st_length", GEOGRAPHY).optional(BOOLEAN).returns(DOUBLE, row -> metres(row, 1));
-    library
+    registry
+        .define("st_length", GEOGRAPHY)
+        .optional(BOOLEAN)
+        .returns(DOUBLE, row -> metres(row, 1));
+    registry
         .define("st_perimeter", GEOGRAPHY)
         .optional(BOOLEAN)
         .returns(DOUBLE, row -> metres(row, 2));
-    library
+    registry
         .define("st_distance", GEOGRAPHY, GEOGRAPHY)
         .optional(BOOLEAN)
         .remembers(
             DOUBLE, PreparedPair.bodies((pair, row) -> rounded(pair.metres(row.truth(2, true)))));
-    library
+    registry
         .define("<->", GEOGRAPHY, GEOGRAPHY)
         .remembers(DOUBLE, PreparedPair.bodies((pair, _) -> pair.metres(false)));
-    library
+    registry
         .define("st_azimuth", GEOGRAPHY, GEOGRAPHY)
         .remembers(DOUBLE, PreparedPair.bodies((_, row) -> azimuth(row, true)));
-    library
+    registry
         .define("st_project", GEOGRAPHY, DOUBLE, DOUBLE)
         .returns(GEOGRAPHY, GeometryMeasures::project);
   }

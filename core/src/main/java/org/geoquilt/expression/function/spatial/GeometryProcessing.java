@@ -50,44 +50,44 @@ import org.locationtech.jts.precision.GeometryPrecisionReducer;
 public final class GeometryProcessing {
   private GeometryProcessing() {}
 
-  public static void defineIn(FunctionRegistry library) {
-    library
+  public static void defineIn(FunctionRegistry registry) {
+    registry
         .define("st_centroid", GEOMETRY)
         .returns(GEOMETRY, FLAT.on(GeometryProcessing::noPoint, row -> row.shape(0).getCentroid()));
-    library
+    registry
         .define("st_pointonsurface", GEOMETRY)
         .returns(
             GEOMETRY,
             KEEP_Z.on(GeometryProcessing::noPoint, row -> row.shape(0).getInteriorPoint()));
-    library
+    registry
         .define("st_boundary", GEOMETRY)
         .returns(GEOMETRY, AS_FIRST.on(row -> Boundaries.of(row.shape(0))));
-    library
+    registry
         .define("st_makevalid", GEOMETRY)
         .returns(GEOMETRY, KEEP_Z.on(row -> MakeValid.of(row.shape(0))));
-    unary(library, "st_unaryunion", shape -> Overlays.sortedUnion(List.of(shape), shape));
-    unary(library, "st_linemerge", LineAssembly::mergeLines);
-    library
+    unary(registry, "st_unaryunion", shape -> Overlays.sortedUnion(List.of(shape), shape));
+    unary(registry, "st_linemerge", LineAssembly::mergeLines);
+    registry
         .define("st_reduceprecision", GEOMETRY, DOUBLE)
         .returns(
             GEOMETRY, KEEP_Z.on(empty -> empty, row -> reducePrecision(row.shape(0), row.real(1))));
-    library
+    registry
         .define("st_centroid", GEOGRAPHY)
         .optional(BOOLEAN)
         .returns(GEOGRAPHY, GeometryProcessing::geodesicCentroid);
-    library
+    registry
         .define("st_clipbybox2d", GEOMETRY, BOX2D)
         .returns(GEOMETRY, row -> clip(row.shape(0), (Box) row.get(1)));
-    library
+    registry
         .define("st_isvaliddetail", GEOMETRY)
         .returns(Type.RECORD, row -> validity(row.shape(0)));
-    defineOverlays(library);
+    defineOverlays(registry);
   }
 
-  private static void defineOverlays(FunctionRegistry library) {
-    binary(library, "st_intersection", Overlays::intersection);
-    binary(library, "st_difference", Overlays::difference);
-    library
+  private static void defineOverlays(FunctionRegistry registry) {
+    binary(registry, "st_intersection", Overlays::intersection);
+    binary(registry, "st_difference", Overlays::difference);
+    registry
         .define("st_union", GEOMETRY_ARRAY)
         .returns(
             GEOMETRY,
@@ -96,20 +96,20 @@ public final class GeometryProcessing {
                     ? row.array(0).getFirst()
                     : KEEP_Z.apply(row, GeometryProcessing::unionOf));
     // The aggregate dissolves even a single shape.
-    library
+    registry
         .define("union_of_rows", GEOMETRY_ARRAY)
         .returns(GEOMETRY, KEEP_Z.on(GeometryProcessing::unionOf));
-    binary(library, "st_union", (a, b) -> merge(a, b, OverlayNG.UNION));
-    binary(library, "st_symdifference", (a, b) -> merge(a, b, OverlayNG.SYMDIFFERENCE));
+    binary(registry, "st_union", (a, b) -> merge(a, b, OverlayNG.UNION));
+    binary(registry, "st_symdifference", (a, b) -> merge(a, b, OverlayNG.SYMDIFFERENCE));
     binary(
-        library,
+        registry,
         "st_closestpoint",
         (a, b) ->
             a.isEmpty() || b.isEmpty()
                 ? null
                 : a.getFactory().createPoint(flat(DistanceOp.nearestPoints(a, b)[0])));
     binary(
-        library,
+        registry,
         "st_shortestline",
         (a, b) ->
             a.isEmpty() || b.isEmpty()
@@ -119,7 +119,7 @@ public final class GeometryProcessing {
                         Geometries.vertices(
                             List.of(DistanceOp.nearestPoints(a, b)), Dimensions.XY)));
 
-    library
+    registry
         .define("st_intersection", GEOGRAPHY, GEOGRAPHY)
         .remembers(
             GEOGRAPHY,
@@ -132,15 +132,15 @@ public final class GeometryProcessing {
 
   /** An empty shape is its own result. */
   private static void unary(
-      FunctionRegistry library, String name, UnaryOperator<Geometry> function) {
-    library
+      FunctionRegistry registry, String name, UnaryOperator<Geometry> function) {
+    registry
         .define(name, GEOMETRY)
         .returns(GEOMETRY, KEEP_Z.on(empty -> empty, row -> function.apply(row.shape(0))));
   }
 
   private static void binary(
-      FunctionRegistry library, String name, BinaryOperator<Geometry> function) {
-    library
+      FunctionRegistry registry, String name, BinaryOperator<Geometry> function) {
+    registry
         .define(name, GEOMETRY, GEOMETRY)
         .remembers(
             GEOMETRY,

@@ -33,11 +33,11 @@ public final class GridFunctions {
 
   private GridFunctions() {}
 
-  public static void defineIn(FunctionRegistry library) {
-    library
+  public static void defineIn(FunctionRegistry registry) {
+    registry
         .defineSet("st_squaregrid", DOUBLE, GEOMETRY)
         .returns(Type.RECORD_ARRAY, row -> cells(row, false));
-    library
+    registry
         .defineSet("st_hexagongrid", DOUBLE, GEOMETRY)
         .returns(Type.RECORD_ARRAY, row -> cells(row, true));
   }

@@ -42,17 +42,17 @@ public final class HullFunctions {
 
   private HullFunctions() {}
 
-  public static void defineIn(FunctionRegistry library) {
-    library
+  public static void defineIn(FunctionRegistry registry) {
+    registry
         .define("st_convexhull", GEOMETRY)
         .returns(GEOMETRY, KEEP_Z.on(empty -> empty, row -> convexHull(row.shape(0))));
-    library
+    registry
         .define("st_orientedenvelope", GEOMETRY)
         .returns(GEOMETRY, FLAT.on(row -> orientedEnvelope(row.shape(0))));
-    library
+    registry
         .define("st_minimumboundingcircle", GEOMETRY)
         .returns(GEOMETRY, FLAT.on(row -> circle(row.shape(0))));
-    library
+    registry
         .define("st_minimumboundingradius", GEOMETRY)
         .returns(
             Type.RECORD,
@@ -61,28 +61,28 @@ public final class HullFunctions {
               return RecordFields.BOUNDING_CIRCLE.of(
                   row.shape(0).getFactory().createPoint(circle.getCentre()), circle.getRadius());
             });
-    library
+    registry
         .define("st_concavehull", GEOMETRY, DOUBLE)
         .optional(BOOLEAN)
         .returns(GEOMETRY, KEEP_Z.on(HullFunctions::concaveHull));
-    library
+    registry
         .define("st_voronoipolygons", GEOMETRY)
         .optional(DOUBLE, GEOMETRY)
         .returns(GEOMETRY, FLAT.on(HullFunctions::voronoi));
-    library
+    registry
         .define("st_delaunaytriangles", GEOMETRY)
         .optional(DOUBLE)
         .returns(GEOMETRY, KEEP_Z.on(HullFunctions::delaunay));
-    library
+    registry
         .define("st_maxdistance", GEOMETRY, GEOMETRY)
         .remembers(
             DOUBLE,
             PreparedPair.bodies(
                 (_, row) -> longestLine(row).map(Geometry::getLength).orElse(null)));
-    library
+    registry
         .define("st_longestline", GEOMETRY, GEOMETRY)
         .remembers(GEOMETRY, PreparedPair.bodies((_, row) -> longestLine(row).orElse(null)));
-    library
+    registry
         .define("st_dfullywithin", GEOMETRY, GEOMETRY, DOUBLE)
         .remembers(
             BOOLEAN,

@@ -14,13 +14,13 @@ import org.geoquilt.expression.function.spatial.algorithm.ShapeChecks;
 public final class LinearReferencingFunctions {
   private LinearReferencingFunctions() {}
 
-  public static void defineIn(FunctionRegistry library) {
-    library
+  public static void defineIn(FunctionRegistry registry) {
+    registry
         .define("st_lineinterpolatepoint", GEOMETRY, DOUBLE)
         .returns(
             GEOMETRY,
             AS_FIRST.on(row -> new LinearReferencing(row.shape(0)).points(fraction(row, 1), 1)));
-    library
+    registry
         .define("st_lineinterpolatepoints", GEOMETRY, DOUBLE)
         .returns(
             GEOMETRY,
@@ -30,12 +30,12 @@ public final class LinearReferencingFunctions {
                   return new LinearReferencing(row.shape(0))
                       .points(step, step == 0 ? 1 : (long) (1 / step));
                 }));
-    library
+    registry
         .define("st_linesubstring", GEOMETRY, DOUBLE, DOUBLE)
         .returns(
             GEOMETRY,
             row -> LinearReferencing.substring(row.shape(0), fraction(row, 1), fraction(row, 2)));
-    library
+    registry
         .define("st_linelocatepoint", GEOMETRY, GEOMETRY)
         .remembers(
             DOUBLE,

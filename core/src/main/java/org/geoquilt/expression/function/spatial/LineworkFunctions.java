@@ -48,13 +48,13 @@ import org.locationtech.jts.operation.overlayng.OverlayNG;
 public final class LineworkFunctions {
   private LineworkFunctions() {}
 
-  public static void defineIn(FunctionRegistry library) {
-    library.define("st_node", GEOMETRY).returns(GEOMETRY, KEEP_Z.on(row -> node(row.shape(0))));
-    library
+  public static void defineIn(FunctionRegistry registry) {
+    registry.define("st_node", GEOMETRY).returns(GEOMETRY, KEEP_Z.on(row -> node(row.shape(0))));
+    registry
         .define("st_polygonize", GEOMETRY_ARRAY)
         .returns(
             GEOMETRY, KEEP_Z.on(row -> LineAssembly.polygonize(ShapeChecks.shapes(row.array(0)))));
-    library
+    registry
         .define("st_buildarea", GEOMETRY)
         .returns(
             GEOMETRY,
@@ -62,7 +62,7 @@ public final class LineworkFunctions {
                 row.shape(0).isEmpty()
                     ? noArea(row.shape(0))
                     : KEEP_Z.apply(row, plain -> buildArea(plain.shape(0))));
-    library
+    registry
         .define("st_split", GEOMETRY, GEOMETRY)
         .remembers(
             GEOMETRY,
@@ -70,7 +70,7 @@ public final class LineworkFunctions {
                 (_, row) ->
                     (row.shape(1) instanceof Puntal ? AS_FIRST : zOfFirst(row))
                         .apply(row, LineworkFunctions::split)));
-    library
+    registry
         .define("st_snap", GEOMETRY, GEOMETRY, DOUBLE)
         .remembers(
             GEOMETRY,
@@ -81,25 +81,25 @@ public final class LineworkFunctions {
                             row.shape(0),
                             row.shape(1),
                             (shape, reference) -> Snapping.snap(shape, reference, row.real(2)))));
-    library
+    registry
         .define("st_offsetcurve", GEOMETRY, DOUBLE)
         .returns(GEOMETRY, FLAT.on(row -> offset(row.shape(0), row.real(1))));
-    library
+    registry
         .define("st_linefrommultipoint", GEOMETRY)
         .returns(GEOMETRY, row -> lineThrough(row.shape(0)));
-    library
+    registry
         .define("st_addpoint", GEOMETRY, GEOMETRY)
         .optional(INTEGER)
         .returns(
             GEOMETRY,
             row ->
                 edited(row, row.integer(2, -1), 1, (all, at) -> all.add(at, vertex(row.shape(1)))));
-    library
+    registry
         .define("st_setpoint", GEOMETRY, INTEGER, GEOMETRY)
         .returns(
             GEOMETRY,
             row -> edited(row, row.integer(1), 0, (all, at) -> all.set(at, vertex(row.shape(2)))));
-    library
+    registry
         .define("st_removepoint", GEOMETRY, INTEGER)
         .returns(GEOMETRY, LineworkFunctions::removePoint);
   }

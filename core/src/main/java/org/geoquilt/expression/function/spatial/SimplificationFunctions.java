@@ -30,8 +30,8 @@ public final class SimplificationFunctions {
 
   private SimplificationFunctions() {}
 
-  public static void defineIn(FunctionRegistry library) {
-    library
+  public static void defineIn(FunctionRegistry registry) {
+    registry
         .define("st_simplify", GEOMETRY, DOUBLE)
         .optional(BOOLEAN)
         .returns(
@@ -43,23 +43,23 @@ public final class SimplificationFunctions {
                         row.shape(0),
                         row.truth(2, false),
                         (path, fewest) -> simplify(path, row.real(1), fewest))));
-    library
+    registry
         .define("st_simplifypreservetopology", GEOMETRY, DOUBLE)
         .returns(
             GEOMETRY,
             KEEP_Z.on(
                 empty -> empty,
                 row -> simplifyTogether(ShapeBuilders.compact(row.shape(0)), row.real(1))));
-    library
+    registry
         .define("st_removerepeatedpoints", GEOMETRY)
         .returns(GEOMETRY, row -> ifThinner(row.shape(0), Thinning.withoutRepeats(row.shape(0))));
-    library
+    registry
         .define("st_snaptogrid", GEOMETRY, DOUBLE)
         .optional(DOUBLE)
         .returns(
             GEOMETRY,
             row -> snap(row.shape(0), new double[2], row.real(1), row.real(2, row.real(1))));
-    library
+    registry
         .define("st_snaptogrid", GEOMETRY, DOUBLE, DOUBLE, DOUBLE, DOUBLE)
         .returns(
             GEOMETRY,

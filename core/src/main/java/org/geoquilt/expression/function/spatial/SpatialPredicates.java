@@ -33,69 +33,69 @@ import org.locationtech.jts.operation.relateng.TopologyPredicate;
 public final class SpatialPredicates {
   private SpatialPredicates() {}
 
-  public static void defineIn(FunctionRegistry library) {
-    library
+  public static void defineIn(FunctionRegistry registry) {
+    registry
         .define("st_intersects", GEOMETRY, GEOMETRY)
         .remembers(BOOLEAN, PreparedPair.bodies((pair, _) -> pair.intersects()));
-    library
+    registry
         .define("st_disjoint", GEOMETRY, GEOMETRY)
         .remembers(BOOLEAN, PreparedPair.bodies((pair, _) -> !pair.intersects()));
-    topological(library, "st_contains", RelatePredicate::contains, RelatePredicate::within);
-    topological(library, "st_within", RelatePredicate::within, RelatePredicate::contains);
-    topological(library, "st_covers", RelatePredicate::covers, RelatePredicate::coveredBy);
-    topological(library, "st_coveredby", RelatePredicate::coveredBy, RelatePredicate::covers);
-    topological(library, "st_touches", RelatePredicate::touches, RelatePredicate::touches);
-    topological(library, "st_overlaps", RelatePredicate::overlaps, RelatePredicate::overlaps);
-    topological(library, "st_crosses", RelatePredicate::crosses, RelatePredicate::crosses);
+    topological(registry, "st_contains", RelatePredicate::contains, RelatePredicate::within);
+    topological(registry, "st_within", RelatePredicate::within, RelatePredicate::contains);
+    topological(registry, "st_covers", RelatePredicate::covers, RelatePredicate::coveredBy);
+    topological(registry, "st_coveredby", RelatePredicate::coveredBy, RelatePredicate::covers);
+    topological(registry, "st_touches", RelatePredicate::touches, RelatePredicate::touches);
+    topological(registry, "st_overlaps", RelatePredicate::overlaps, RelatePredicate::overlaps);
+    topological(registry, "st_crosses", RelatePredicate::crosses, RelatePredicate::crosses);
     topological(
-        library,
+        registry,
         "st_containsproperly",
         () -> RelatePredicate.matches("T**FF*FF*"),
         () -> RelatePredicate.matches("TFF*FF***"));
-    library
+    registry
         .define("st_equals", GEOMETRY, GEOMETRY)
         .remembers(BOOLEAN, PreparedPair.bodies(SpatialPredicates::areEqual));
-    library
+    registry
         .define("st_orderingequals", GEOMETRY, GEOMETRY)
         .returns(BOOLEAN, row -> ValueOrder.equal(GEOMETRY, row.get(0), row.get(1)));
-    library
+    registry
         .define("st_relate", GEOMETRY, GEOMETRY)
         .remembers(TEXT, PreparedPair.bodies((pair, _) -> pair.matrix().toString()));
-    library
+    registry
         .define("st_relate", GEOMETRY, GEOMETRY, TEXT)
         .remembers(
             BOOLEAN,
             PreparedPair.bodies(
                 (pair, row) -> pair.matrix().matches(nine(row.text(2).toUpperCase(Locale.ROOT)))));
-    library
+    registry
         .define("st_relatematch", TEXT, TEXT)
         .returns(BOOLEAN, row -> IntersectionMatrix.matches(nine(row.text(0)), nine(row.text(1))));
-    library
+    registry
         .define("st_dwithin", GEOMETRY, GEOMETRY, DOUBLE)
         .remembers(BOOLEAN, PreparedPair.bodies(SpatialPredicates::isWithin));
-    ofBoxes(library, "&&", Box::intersects);
-    ofBoxes(library, "~", Box::contains);
-    ofBoxes(library, "@", (a, b) -> b.contains(a));
-    ofBoxes(library, "<<", (a, b) -> a.maxX() < b.minX());
-    ofBoxes(library, ">>", (a, b) -> a.minX() > b.maxX());
-    ofBoxes(library, "<<|", (a, b) -> a.maxY() < b.minY());
-    ofBoxes(library, "|>>", (a, b) -> a.minY() > b.maxY());
-    library
+    ofBoxes(registry, "&&", Box::intersects);
+    ofBoxes(registry, "~", Box::contains);
+    ofBoxes(registry, "@", (a, b) -> b.contains(a));
+    ofBoxes(registry, "<<", (a, b) -> a.maxX() < b.minX());
+    ofBoxes(registry, ">>", (a, b) -> a.minX() > b.maxX());
+    ofBoxes(registry, "<<|", (a, b) -> a.maxY() < b.minY());
+    ofBoxes(registry, "|>>", (a, b) -> a.minY() > b.maxY());
+    registry
         .define("~=", GEOMETRY, GEOMETRY)
         .returns(BOOLEAN, row -> Arrays.equals(boxKey(row.shape(0)), boxKey(row.shape(1))));
-    defineOnGeography(library);
-    defineForPlanner(library);
+    defineOnGeography(registry);
+    defineForPlanner(registry);
   }
 
-  private static void defineForPlanner(FunctionRegistry library) {
-    library.define("box_key", GEOMETRY).returns(BYTEA, row -> boxKey(row.shape(0)));
+  private static void defineForPlanner(FunctionRegistry registry) {
+    registry.define("box_key", GEOMETRY).returns(BYTEA, row -> boxKey(row.shape(0)));
     for (Type type : List.of(GEOMETRY, GEOGRAPHY)) {
-      library
+      registry
           .define("srid_unless_empty", type)
           .returns(
               INTEGER, row -> row.shape(0).isEmpty() ? null : Long.valueOf(row.shape(0).getSRID()));
     }
-    library
+    registry
         .define("fail_on_mixed_srids", INTEGER, INTEGER)
         .returns(
             BOOLEAN,
@@ -107,40 +107,40 @@ public final class SpatialPredicates {
             });
   }
 
-  private static void defineOnGeography(FunctionRegistry library) {
-    library
+  private static void defineOnGeography(FunctionRegistry registry) {
+    registry
         .define("geocentric_reach", GEOGRAPHY)
         .returns(DOUBLE, row -> new GeocentricBox(row.shape(0)).reach());
-    library
+    registry
         .define("&&", GEOGRAPHY, GEOGRAPHY)
         .returns(
             BOOLEAN,
             row -> new GeocentricBox(row.shape(0)).intersects(new GeocentricBox(row.shape(1))));
-    library
+    registry
         .define("st_dwithin", GEOGRAPHY, GEOGRAPHY, DOUBLE)
         .optional(BOOLEAN)
         .remembers(
             BOOLEAN,
             PreparedPair.bodies(
                 (pair, row) -> pair.isWithinMetres(row.real(2), row.truth(3, true))));
-    library
+    registry
         .define("st_intersects", GEOGRAPHY, GEOGRAPHY)
         .remembers(BOOLEAN, PreparedPair.bodies((pair, _) -> pair.isWithinMetres(0, true)));
-    library
+    registry
         .define("st_covers", GEOGRAPHY, GEOGRAPHY)
         .remembers(BOOLEAN, PreparedPair.bodies((pair, row) -> coversPoint(pair, row.shape(1))));
-    library
+    registry
         .define("st_coveredby", GEOGRAPHY, GEOGRAPHY)
         .remembers(BOOLEAN, PreparedPair.bodies((pair, row) -> coversPoint(pair, row.shape(0))));
   }
 
   private static void topological(
-      FunctionRegistry library,
+      FunctionRegistry registry,
       String name,
       Supplier<TopologyPredicate> predicate,
       Supplier<TopologyPredicate> converse) {
 
-    library
+    registry
         .define(name, GEOMETRY, GEOMETRY)
         .remembers(
             BOOLEAN,
@@ -148,8 +148,9 @@ public final class SpatialPredicates {
                 (pair, row) -> !eitherEmpty(row) && pair.relate(predicate, converse)));
   }
 
-  private static void ofBoxes(FunctionRegistry library, String symbol, BiPredicate<Box, Box> test) {
-    library
+  private static void ofBoxes(
+      FunctionRegistry registry, String symbol, BiPredicate<Box, Box> test) {
+    registry
         .define(symbol, GEOMETRY, GEOMETRY)
         .returns(
             BOOLEAN,

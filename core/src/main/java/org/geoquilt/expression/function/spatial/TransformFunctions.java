@@ -13,12 +13,12 @@ import org.geoquilt.expression.function.spatial.algorithm.ShapeTransformer;
 public final class TransformFunctions {
   private TransformFunctions() {}
 
-  public static void defineIn(FunctionRegistry library) {
+  public static void defineIn(FunctionRegistry registry) {
     for (Type target : List.of(INTEGER, TEXT)) {
-      library
+      registry
           .define("st_transform", GEOMETRY, target)
           .remembers(GEOMETRY, () -> new ShapeTransformer()::transform);
-      library
+      registry
           .define("st_transform", GEOMETRY, TEXT, target)
           .remembers(GEOMETRY, () -> new ShapeTransformer()::transform);
     }

@@ -21,30 +21,30 @@ public final class ByteFunctions {
   private ByteFunctions() {}
 
   @SuppressWarnings("deprecation") // MD5 is what the SQL function is defined to compute.
-  public static void defineIn(FunctionRegistry library) {
-    library
+  public static void defineIn(FunctionRegistry registry) {
+    registry
         .define("octet_length", TEXT)
         .returns(INTEGER, row -> row.text(0).getBytes(UTF_8).length);
-    library.define("octet_length length", BYTEA).returns(INTEGER, row -> row.bytes(0).length);
-    library
+    registry.define("octet_length length", BYTEA).returns(INTEGER, row -> row.bytes(0).length);
+    registry
         .define("md5", TEXT)
         .returns(TEXT, row -> Hashing.md5().hashString(row.text(0), UTF_8).toString());
-    library
+    registry
         .define("md5", BYTEA)
         .returns(TEXT, row -> Hashing.md5().hashBytes(row.bytes(0)).toString());
-    library
+    registry
         .define("sha256", BYTEA)
         .returns(BYTEA, row -> Hashing.sha256().hashBytes(row.bytes(0)).asBytes());
-    library
+    registry
         .define("||", BYTEA, BYTEA)
         .returns(BYTEA, row -> Bytes.concat(row.bytes(0), row.bytes(1)));
-    library
+    registry
         .define("encode", BYTEA, TEXT)
         .returns(
             TEXT,
             row ->
                 isHex(row.text(1)) ? HexFormat.of().formatHex(row.bytes(0)) : base64(row.bytes(0)));
-    library
+    registry
         .define("decode", TEXT, TEXT)
         .returns(
             BYTEA,

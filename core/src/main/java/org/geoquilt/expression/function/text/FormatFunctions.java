@@ -17,10 +17,10 @@ public final class FormatFunctions {
 
   private FormatFunctions() {}
 
-  public static void defineIn(FunctionRegistry library) {
-    library.defineVariadic("format", TEXT, row -> row.get(0) == null ? null : format(row));
-    library.define("quote_literal", TEXT).returns(TEXT, row -> quoteLiteral(row.text(0)));
-    library.define("quote_ident", TEXT).returns(TEXT, row -> Quoting.nameIfNeeded(row.text(0)));
+  public static void defineIn(FunctionRegistry registry) {
+    registry.defineVariadic("format", TEXT, row -> row.get(0) == null ? null : format(row));
+    registry.define("quote_literal", TEXT).returns(TEXT, row -> quoteLiteral(row.text(0)));
+    registry.define("quote_ident", TEXT).returns(TEXT, row -> Quoting.nameIfNeeded(row.text(0)));
   }
 
   private static String format(Arguments row) {

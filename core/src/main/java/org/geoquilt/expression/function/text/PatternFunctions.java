@@ -28,58 +28,58 @@ public final class PatternFunctions {
 
   private PatternFunctions() {}
 
-  public static void defineIn(FunctionRegistry library) {
+  public static void defineIn(FunctionRegistry registry) {
     for (String negation : List.of("", "!")) {
       boolean wanted = negation.isEmpty();
-      test(library, negation + "~~", wanted, PatternFunctions::like);
+      test(registry, negation + "~~", wanted, PatternFunctions::like);
       test(
-          library,
+          registry,
           negation + "~~*",
           wanted,
           pattern -> ignoringCase(like(TextFunctions.lower(pattern))));
-      test(library, negation + "~", wanted, pattern -> finder(regex(pattern, "")));
-      test(library, negation + "~*", wanted, pattern -> finder(regex(pattern, "i")));
+      test(registry, negation + "~", wanted, pattern -> finder(regex(pattern, "")));
+      test(registry, negation + "~*", wanted, pattern -> finder(regex(pattern, "i")));
     }
-    library
+    registry
         .define("like_escape", TEXT, TEXT)
         .returns(TEXT, row -> withBackslash(row.text(0), row.text(1)));
-    library
+    registry
         .define("substring", TEXT, TEXT)
         .remembers(
             TEXT, () -> matching(2, (_, match) -> match.find() ? groups(match).getFirst() : null));
-    library
+    registry
         .define("regexp_like", TEXT, TEXT)
         .optional(TEXT)
         .remembers(BOOLEAN, () -> matching(2, (_, match) -> match.occurs()));
-    library
+    registry
         .define("regexp_match", TEXT, TEXT)
         .optional(TEXT)
         .remembers(
             TEXT_ARRAY, () -> matching(2, (_, match) -> match.find() ? groups(match) : null));
-    library
+    registry
         .define("regexp_count", TEXT, TEXT)
         .remembers(INTEGER, () -> matching(2, (_, match) -> count(match)));
-    library
+    registry
         .define("regexp_split_to_array", TEXT, TEXT)
         .optional(TEXT)
         .remembers(TEXT_ARRAY, () -> matching(2, PatternFunctions::split));
-    library
+    registry
         .defineSet("regexp_split_to_table", TEXT, TEXT)
         .optional(TEXT)
         .remembers(TEXT_ARRAY, () -> matching(2, PatternFunctions::split));
-    library.define("similar_to_escape", TEXT).returns(TEXT, row -> similarToRegex(row.text(0)));
-    library
+    registry.define("similar_to_escape", TEXT).returns(TEXT, row -> similarToRegex(row.text(0)));
+    registry
         .define("regexp_replace", TEXT, TEXT, TEXT)
         .optional(TEXT)
         .remembers(TEXT, () -> matching(REPLACE_FLAGS, PatternFunctions::replace));
   }
 
   private static void test(
-      FunctionRegistry library,
+      FunctionRegistry registry,
       String symbol,
       boolean wanted,
       Function<String, Predicate<String>> compile) {
-    library
+    registry
         .define(symbol, TEXT, TEXT)
         .remembers(
             BOOLEAN,

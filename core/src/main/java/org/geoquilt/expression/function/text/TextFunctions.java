@@ -31,73 +31,73 @@ public final class TextFunctions {
 
   private TextFunctions() {}
 
-  public static void defineIn(FunctionRegistry library) {
-    defineConcatenation(library);
-    defineSlices(library);
-    library
+  public static void defineIn(FunctionRegistry registry) {
+    defineConcatenation(registry);
+    defineSlices(registry);
+    registry
         .define("unsupported", TEXT)
         .returns(
             TEXT,
             row -> {
               throw SqlException.unsupported(row.text(0));
             });
-    library
+    registry
         .define("length char_length character_length", TEXT)
         .returns(INTEGER, row -> length(row.text(0)));
-    library
+    registry
         .define("upper", TEXT)
         .returns(TEXT, row -> ofCodePoints(row.text(0).codePoints().map(Character::toUpperCase)));
-    library.define("lower", TEXT).returns(TEXT, row -> lower(row.text(0)));
-    library.define("initcap", TEXT).returns(TEXT, row -> initialCapitals(row.text(0)));
-    library
+    registry.define("lower", TEXT).returns(TEXT, row -> lower(row.text(0)));
+    registry.define("initcap", TEXT).returns(TEXT, row -> initialCapitals(row.text(0)));
+    registry
         .define("reverse", TEXT)
         .returns(TEXT, row -> new StringBuilder(row.text(0)).reverse().toString());
-    library
+    registry
         .define("ascii", TEXT)
         .returns(INTEGER, row -> row.text(0).codePoints().findFirst().orElse(0));
-    library.define("chr", INTEGER).returns(TEXT, row -> character(row.integer(0)));
-    library
+    registry.define("chr", INTEGER).returns(TEXT, row -> character(row.integer(0)));
+    registry
         .define("strpos", TEXT, TEXT)
         .returns(INTEGER, row -> position(row.text(0), row.text(1)));
-    library
+    registry
         .define("starts_with ^@", TEXT, TEXT)
         .returns(BOOLEAN, row -> row.text(0).startsWith(row.text(1)));
-    library
+    registry
         .define("replace", TEXT, TEXT, TEXT)
         .returns(TEXT, row -> replace(row.text(0), row.text(1), row.text(2)));
-    library.define("translate", TEXT, TEXT, TEXT).returns(TEXT, TextFunctions::translate);
-    library
+    registry.define("translate", TEXT, TEXT, TEXT).returns(TEXT, TextFunctions::translate);
+    registry
         .define("repeat", TEXT, INTEGER)
         .returns(TEXT, row -> repeat(row.text(0), row.integer(1)));
-    library
+    registry
         .define("to_hex", INTEGER)
         .returns(TEXT, row -> Integer.toHexString((int) row.integer(0)));
-    library.define("to_hex", BIGINT).returns(TEXT, row -> Long.toHexString(row.integer(0)));
+    registry.define("to_hex", BIGINT).returns(TEXT, row -> Long.toHexString(row.integer(0)));
   }
 
-  private static void defineConcatenation(FunctionRegistry library) {
-    library.define("||", TEXT, TEXT).returns(TEXT, row -> row.text(0) + row.text(1));
+  private static void defineConcatenation(FunctionRegistry registry) {
+    registry.define("||", TEXT, TEXT).returns(TEXT, row -> row.text(0) + row.text(1));
     for (Type type : Type.values()) {
       if (!type.isString() && type != UNKNOWN && type.element() == null) {
-        library
+        registry
             .define("||", TEXT, type)
             .returns(TEXT, row -> row.text(0) + Casts.convert(row.get(1), type, TEXT));
-        library
+        registry
             .define("||", type, TEXT)
             .returns(TEXT, row -> Casts.convert(row.get(0), type, TEXT) + row.text(1));
       }
     }
-    library.defineVariadic("concat", TEXT, row -> join("", row, 0));
-    library.defineVariadic(
+    registry.defineVariadic("concat", TEXT, row -> join("", row, 0));
+    registry.defineVariadic(
         "concat_ws", TEXT, row -> row.get(0) == null ? null : join(row.printed(0), row, 1));
   }
 
-  private static void defineSlices(FunctionRegistry library) {
-    library
+  private static void defineSlices(FunctionRegistry registry) {
+    registry
         .define("substring substr", TEXT, INTEGER)
         .optional(INTEGER)
         .returns(TEXT, TextFunctions::substring);
-    library
+    registry
         .define("left", TEXT, INTEGER)
         .returns(
             TEXT,
@@ -106,7 +106,7 @@ public final class TextFunctions {
                     row.text(0),
                     0,
                     row.integer(1) + (row.integer(1) < 0 ? length(row.text(0)) : 0)));
-    library
+    registry
         .define("right", TEXT, INTEGER)
         .returns(
             TEXT,
@@ -115,19 +115,19 @@ public final class TextFunctions {
                     row.text(0),
                     (row.integer(1) < 0 ? 0 : length(row.text(0))) - row.integer(1),
                     Long.MAX_VALUE));
-    library.define("btrim trim", TEXT).optional(TEXT).returns(TEXT, row -> trim(row, true, true));
-    library.define("ltrim", TEXT).optional(TEXT).returns(TEXT, row -> trim(row, true, false));
-    library.define("rtrim", TEXT).optional(TEXT).returns(TEXT, row -> trim(row, false, true));
-    library
+    registry.define("btrim trim", TEXT).optional(TEXT).returns(TEXT, row -> trim(row, true, true));
+    registry.define("ltrim", TEXT).optional(TEXT).returns(TEXT, row -> trim(row, true, false));
+    registry.define("rtrim", TEXT).optional(TEXT).returns(TEXT, row -> trim(row, false, true));
+    registry
         .define("lpad", TEXT, INTEGER)
         .optional(TEXT)
         .returns(TEXT, row -> padding(row) + slice(row.text(0), 0, row.integer(1)));
-    library
+    registry
         .define("rpad", TEXT, INTEGER)
         .optional(TEXT)
         .returns(TEXT, row -> slice(row.text(0), 0, row.integer(1)) + padding(row));
-    library.define("split_part", TEXT, TEXT, INTEGER).returns(TEXT, TextFunctions::splitPart);
-    library
+    registry.define("split_part", TEXT, TEXT, INTEGER).returns(TEXT, TextFunctions::splitPart);
+    registry
         .define("string_to_array", TEXT, TEXT)
         .optional(TEXT)
         .returnsGivenNulls(TEXT_ARRAY, TextFunctions::toArray);

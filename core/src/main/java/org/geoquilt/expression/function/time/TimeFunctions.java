@@ -32,57 +32,57 @@ import org.geoquilt.expression.function.math.NumberTemplate;
 public final class TimeFunctions {
   private TimeFunctions() {}
 
-  public static void defineIn(FunctionRegistry library) {
+  public static void defineIn(FunctionRegistry registry) {
     for (Type type : List.of(TIMESTAMP, TIMESTAMPTZ)) {
-      library
+      registry
           .define("+", type, INTERVAL)
           .returns(type, row -> add(row.integer(0), row.interval(1)));
-      library
+      registry
           .define("+", INTERVAL, type)
           .returns(type, row -> add(row.integer(1), row.interval(0)));
-      library
+      registry
           .define("-", type, INTERVAL)
           .returns(type, row -> add(row.integer(0), row.interval(1).negated()));
-      library
+      registry
           .define("-", type, type)
           .returns(INTERVAL, row -> ofMicros(Math.subtractExact(row.integer(0), row.integer(1))));
-      library
+      registry
           .define("age", type, type)
           .returns(INTERVAL, row -> age(row.integer(0), row.integer(1)));
-      library
+      registry
           .define("date_trunc", TEXT, type)
           .returns(type, row -> TimeFields.truncate(row.text(0), row.integer(1)));
-      library.define("date_bin", INTERVAL, type, type).returns(type, TimeFunctions::bin);
-      library.define("date", type).returns(DATE, row -> Casts.convert(row.get(0), type, DATE));
-      library
+      registry.define("date_bin", INTERVAL, type, type).returns(type, TimeFunctions::bin);
+      registry.define("date", type).returns(DATE, row -> Casts.convert(row.get(0), type, DATE));
+      registry
           .define("to_char", type, TEXT)
           .returns(
               TEXT, row -> TimeTemplate.print(row.integer(0), row.text(1), type == TIMESTAMPTZ));
     }
     for (Type type : List.of(DATE, TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL)) {
-      library
+      registry
           .define("extract", TEXT, type)
           .returns(NUMERIC, row -> TimeFields.extract(row.text(0), type, row.get(1)));
-      library.define("date_part", TEXT, type).returns(DOUBLE, TimeFunctions::datePart);
+      registry.define("date_part", TEXT, type).returns(DOUBLE, TimeFunctions::datePart);
     }
-    library.define("date", DATE).returns(DATE, row -> row.get(0));
-    library
+    registry.define("date", DATE).returns(DATE, row -> row.get(0));
+    registry
         .define("+", DATE, INTERVAL)
         .returns(TIMESTAMP, row -> add(Times.timestamp(row.integer(0), 0), row.interval(1)));
-    library
+    registry
         .define("+", INTERVAL, DATE)
         .returns(TIMESTAMP, row -> add(Times.timestamp(row.integer(1), 0), row.interval(0)));
-    library
+    registry
         .define("-", DATE, INTERVAL)
         .returns(
             TIMESTAMP, row -> add(Times.timestamp(row.integer(0), 0), row.interval(1).negated()));
-    library
+    registry
         .define("timezone", TEXT, TIMESTAMP)
         .returns(TIMESTAMPTZ, row -> Times.instant(row.integer(1), Times.zone(row.text(0))));
-    library
+    registry
         .define("timezone", TEXT, TIMESTAMPTZ)
         .returns(TIMESTAMP, row -> wallClock(row.integer(1), Times.zone(row.text(0))));
-    library
+    registry
         .define("date_trunc", TEXT, TIMESTAMPTZ, TEXT)
         .returns(
             TIMESTAMPTZ,
@@ -91,34 +91,34 @@ public final class TimeFunctions {
               return Times.instant(
                   TimeFields.truncate(row.text(0), wallClock(row.integer(1), zone)), zone);
             });
-    defineTimeOfDay(library);
-    defineIntervals(library);
-    defineConstructors(library);
+    defineTimeOfDay(registry);
+    defineIntervals(registry);
+    defineConstructors(registry);
   }
 
-  private static void defineTimeOfDay(FunctionRegistry library) {
-    library
+  private static void defineTimeOfDay(FunctionRegistry registry) {
+    registry
         .define("+", DATE, TIME)
         .returns(TIMESTAMP, row -> Times.timestamp(row.integer(0), row.integer(1)));
-    library
+    registry
         .define("+", TIME, DATE)
         .returns(TIMESTAMP, row -> Times.timestamp(row.integer(1), row.integer(0)));
-    library
+    registry
         .define("+", TIME, INTERVAL)
         .returns(TIME, row -> later(row.integer(0), row.interval(1)));
-    library
+    registry
         .define("+", INTERVAL, TIME)
         .returns(TIME, row -> later(row.integer(1), row.interval(0)));
-    library
+    registry
         .define("-", TIME, INTERVAL)
         .returns(TIME, row -> later(row.integer(0), row.interval(1).negated()));
-    library
+    registry
         .define("-", TIME, TIME)
         .returns(INTERVAL, row -> new Interval(0, 0, row.integer(0) - row.integer(1)));
   }
 
-  private static void defineIntervals(FunctionRegistry library) {
-    library
+  private static void defineIntervals(FunctionRegistry registry) {
+    registry
         .define("justify_hours", INTERVAL)
         .returns(
             INTERVAL,
@@ -131,43 +131,43 @@ public final class TimeFunctions {
                               Math.multiplyExact(span.days(), Times.MICROS_PER_DAY),
                               span.micros())));
             });
-    library
+    registry
         .define("+", INTERVAL, INTERVAL)
         .returns(INTERVAL, row -> row.interval(0).plus(row.interval(1)));
-    library
+    registry
         .define("-", INTERVAL, INTERVAL)
         .returns(INTERVAL, row -> row.interval(0).plus(row.interval(1).negated()));
-    library.define("-", INTERVAL).returns(INTERVAL, row -> row.interval(0).negated());
-    library
+    registry.define("-", INTERVAL).returns(INTERVAL, row -> row.interval(0).negated());
+    registry
         .define("*", INTERVAL, DOUBLE)
         .returns(INTERVAL, row -> row.interval(0).times(row.real(1)));
-    library
+    registry
         .define("*", DOUBLE, INTERVAL)
         .returns(INTERVAL, row -> row.interval(1).times(row.real(0)));
-    library
+    registry
         .define("/", INTERVAL, DOUBLE)
         .returns(INTERVAL, row -> row.interval(0).dividedBy(row.real(1)));
   }
 
-  private static void defineConstructors(FunctionRegistry library) {
-    library.define("make_date", INTEGER, INTEGER, INTEGER).returns(DATE, TimeFunctions::makeDate);
-    library
+  private static void defineConstructors(FunctionRegistry registry) {
+    registry.define("make_date", INTEGER, INTEGER, INTEGER).returns(DATE, TimeFunctions::makeDate);
+    registry
         .define("make_timestamp", INTEGER, INTEGER, INTEGER, INTEGER, INTEGER, DOUBLE)
         .returns(TIMESTAMP, TimeFunctions::makeTimestamp);
-    library
+    registry
         .define("make_timestamptz", INTEGER, INTEGER, INTEGER, INTEGER, INTEGER, DOUBLE)
         .returns(TIMESTAMPTZ, TimeFunctions::makeTimestamp);
-    library
+    registry
         .define("make_interval")
         .optional(INTEGER, INTEGER, INTEGER, INTEGER, INTEGER, INTEGER, DOUBLE)
         .returns(INTERVAL, TimeFunctions::makeInterval);
-    library
+    registry
         .define("to_timestamp", DOUBLE)
         .returns(TIMESTAMPTZ, row -> Times.timestamp(0, micros(row.real(0))));
-    library
+    registry
         .define("to_timestamp", TEXT, TEXT)
         .returns(TIMESTAMPTZ, row -> TimeTemplateParser.parse(row.text(0), row.text(1)));
-    library
+    registry
         .define("to_date", TEXT, TEXT)
         .returns(
             DATE,
@@ -175,7 +175,7 @@ public final class TimeFunctions {
                 Math.floorDiv(
                     TimeTemplateParser.parse(row.text(0), row.text(1)), Times.MICROS_PER_DAY));
     for (Type type : List.of(INTEGER, BIGINT, NUMERIC, REAL, DOUBLE)) {
-      library
+      registry
           .define("to_char", type, TEXT)
           .returns(TEXT, row -> NumberTemplate.print(type, (Number) row.get(0), row.text(1)));
     }

@@ -48,9 +48,9 @@ final class TimeTemplate {
 
   private TimeTemplate() {}
 
-  static List<Token> tokens(String picture) {
+  static List<Token> tokens(String template) {
     List<Token> tokens = new ArrayList<>();
-    for (Matcher token = TOKEN.matcher(picture); token.find(); ) {
+    for (Matcher token = TOKEN.matcher(template); token.find(); ) {
       String prefix = token.group("prefix");
       if (token.group("key") != null) {
         if ("TM".equalsIgnoreCase(prefix)) {
@@ -68,10 +68,10 @@ final class TimeTemplate {
     return tokens;
   }
 
-  static String print(long timestamp, String picture, boolean zoned) {
+  static String print(long timestamp, String template, boolean zoned) {
     LocalDateTime time = Times.calendar(timestamp);
     StringBuilder out = new StringBuilder();
-    for (Token token : tokens(picture)) {
+    for (Token token : tokens(template)) {
       switch (token) {
         case Verbatim verbatim -> out.appendCodePoint(verbatim.character());
         case Keyword field -> {
@@ -83,7 +83,7 @@ final class TimeTemplate {
         }
       }
     }
-    return picture.isEmpty() ? null : out.toString();
+    return template.isEmpty() ? null : out.toString();
   }
 
   /** Null if the keyword stands for a number. */

@@ -7,8 +7,8 @@ import org.locationtech.jts.noding.IntersectionAdder;
 import org.locationtech.jts.noding.SegmentString;
 
 /**
- * Finds where edges cross, as JTS does, but can be stopped, and claims the memory that a graph of
- * those crossings will take. Two combs of 5,000 teeth cross 25 million times.
+ * Noding: finds where edges cross, as JTS does, but can be stopped, and claims the memory that a
+ * graph of those crossings will take. Two combs of 5,000 teeth cross 25 million times.
  */
 public final class InterruptibleNoder extends IntersectionAdder {
   /** A node, two edges with their halves and labels, and their place in the result. */

@@ -18,7 +18,10 @@ import org.locationtech.jts.operation.union.UnaryUnionOp;
 import org.locationtech.jts.operation.union.UnionStrategy;
 import org.locationtech.jts.util.AssertionFailedException;
 
-/** The results of {@link OverlayNGRobust}, under the watch of {@link InterruptibleNoder}. */
+/**
+ * Intersection, union and difference by overlay: the results of {@link OverlayNGRobust}, under the
+ * watch of {@link InterruptibleNoder}.
+ */
 public final class Overlays {
   /** The copies that noding makes, and a share of a monotone chain. */
   private static final long BYTES_PER_VERTEX = 100;

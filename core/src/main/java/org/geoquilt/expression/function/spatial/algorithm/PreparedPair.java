@@ -29,8 +29,9 @@ import org.locationtech.jts.operation.relateng.RelatePredicate;
 import org.locationtech.jts.operation.relateng.TopologyPredicate;
 
 /**
- * The two shapes that a function was last called with. An argument that stays the same object from
- * row to row, as a constant or a join's partner does, is indexed once.
+ * A cache of prepared geometries, as in PostGIS: the two shapes that a function was last called
+ * with. An argument that stays the same object from row to row, as a constant or a join's indexed
+ * side does, is indexed once.
  */
 public final class PreparedPair {
   /** Pairs of edges up to which comparing them all is cheaper than building an index. */

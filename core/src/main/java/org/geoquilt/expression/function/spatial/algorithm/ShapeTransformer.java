@@ -13,8 +13,8 @@ import org.geoquilt.geometry.GeocentricBox;
 import org.locationtech.jts.geom.Geometry;
 
 /**
- * Moves shapes between reference systems. One instance keeps its latest transformation, for one
- * thread.
+ * Reprojection: moves shapes between reference systems. One instance keeps its latest
+ * transformation, for one thread.
  */
 public final class ShapeTransformer {
   private static final String LON_LAT = "+proj=longlat +datum=WGS84";
