@@ -223,7 +223,7 @@ final class ProbeDispatcher {
         found,
         pairs ->
             new CandidatePairs(
-                RowNumbers.take(positions, pairs.left()), pairs.partners(), pairs.right()));
+                RowNumbers.take(positions, pairs.left()), pairs.rightRows(), pairs.right()));
   }
 
   private static Iterator<CandidatePairs> repeat(CandidatePairs pairs, FactorizedRows repeats) {
@@ -232,7 +232,7 @@ final class ProbeDispatcher {
         some ->
             new CandidatePairs(
                 some.members(),
-                pairs.partners(),
+                pairs.rightRows(),
                 RowNumbers.take(pairs.right(), some.positions())));
   }
 }

@@ -23,7 +23,10 @@ import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Generate;
 
-/** Runs {@link Generate}. A series of any length is made one batch at a time. */
+/**
+ * Unnest and generate_series: runs {@link Generate}. A series of any length is made one batch at a
+ * time.
+ */
 public final class GenerateOperator implements BatchSource {
   private final Generate plan;
   private final BatchSource input;

@@ -7,20 +7,21 @@ import org.geoquilt.expression.eval.AdaptiveBatchSize;
 import org.geoquilt.operator.memory.OperatorContext;
 
 /**
- * Applies a costly step to a {@link AdaptiveBatchSize} of rows at a time, and hands each result on.
+ * Adaptive batching: applies a costly step to an {@link AdaptiveBatchSize} of rows at a time, and
+ * hands each result on.
  */
 public final class PacedOperator implements BatchSource {
   private final BatchSource input;
   private final UnaryOperator<Batch> step;
-  private final OperatorContext workspace;
+  private final OperatorContext context;
   private final AdaptiveBatchSize stride = new AdaptiveBatchSize();
   private Batch batch;
   private int position;
 
-  public PacedOperator(BatchSource input, UnaryOperator<Batch> step, OperatorContext workspace) {
+  public PacedOperator(BatchSource input, UnaryOperator<Batch> step, OperatorContext context) {
     this.input = input;
     this.step = step;
-    this.workspace = workspace;
+    this.context = context;
   }
 
   @Override
@@ -32,7 +33,7 @@ public final class PacedOperator implements BatchSource {
         return null;
       }
     }
-    workspace.checkpoint();
+    context.checkpoint();
     return stride.take(batch.size() - position, this::apply);
   }
 

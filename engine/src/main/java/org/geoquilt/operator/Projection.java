@@ -9,7 +9,10 @@ import org.geoquilt.data.vector.Vector;
 import org.geoquilt.expression.ExpressionCompiler;
 import org.geoquilt.expression.ir.Expr;
 
-/** Evaluates several expressions over a batch. A plain column is passed on as it is. */
+/**
+ * A vectorised projection: evaluates several expressions over a batch. A plain column is passed on
+ * as it is.
+ */
 public final class Projection implements UnaryOperator<Batch> {
   private final List<Function<Batch, Vector>> columns;
 

@@ -1,5 +1,5 @@
 /**
- * Relational operators on batches, and the splitting of a plan between the gateway and the workers.
+ * Vectorised relational operators, each of which pulls batches from its inputs.
  *
  * <p>Opening an operator does no work; the first {@code next()} does. An operator closes its inputs
  * when it is closed, and accounts for all that it keeps. Apart from the order of rows, and of ties

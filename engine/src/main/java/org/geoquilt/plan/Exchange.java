@@ -7,22 +7,25 @@ import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.KeyRanges;
 
 /**
- * Rows that change workers by the hash of their keys. Each task of the source keeps its rows on its
- * own disk, as an <em>outbox</em> of partitions, and the tasks that need them pull them.
+ * A hash exchange: rows that change workers by the hash of their keys. Each task of the source
+ * keeps its rows on its own disk, as a <em>shuffle file</em> of partitions, and the tasks that need
+ * them pull them.
  *
- * <p>An outbox is only a memo: reading one is a task like any other, which finds the outbox for its
- * ranges or else computes it. So a lost outbox costs time, and since every task counts through
- * exactly one complete attempt, no row is read twice or missed. The source must give the same rows
- * each time.
+ * <p>A shuffle file is only a memo: reading one is a task like any other, which finds the shuffle
+ * file for its ranges or else computes it. So a lost shuffle file costs time, and since every task
+ * counts through exactly one complete attempt, no row is read twice or missed. The source must give
+ * the same rows each time.
  *
  * @param id unique among the exchanges of all queries
  * @param keys over the source's columns
  */
 public record Exchange(String id, Plan source, List<Expr> keys) {
-  /** Enough that a part of a very large grouping fits in memory; each costs a call per outbox. */
+  /**
+   * Enough that a part of a very large grouping fits in memory; each costs a call per shuffle file.
+   */
   public static final int PARTITIONS = 64;
 
-  /** Where the outbox for some ranges was made. */
+  /** Where the shuffle file for some ranges was made. */
   public record OutputLocation(String worker, KeyRanges ranges) {}
 
   /** The plan nodes of an exchange, which the gateway makes while a query runs. */
@@ -37,7 +40,9 @@ public record Exchange(String id, Plan source, List<Expr> keys) {
     return new Exchange(id, rewrite.apply(source), keys);
   }
 
-  /** Makes the outbox for the task's ranges. Its one row is an encoded {@link OutputLocation}. */
+  /**
+   * Makes the shuffle file for the task's ranges. Its one row is an encoded {@link OutputLocation}.
+   */
   public record Write(Exchange exchange) implements Step {
     @Override
     public List<Type> types() {
@@ -55,7 +60,7 @@ public record Exchange(String id, Plan source, List<Expr> keys) {
     }
   }
 
-  /** One partition of the outbox for the task's ranges. */
+  /** One partition of the shuffle file for the task's ranges. */
   public record Read(Exchange exchange, int partition) implements Step {
     @Override
     public List<Type> types() {
@@ -73,7 +78,7 @@ public record Exchange(String id, Plan source, List<Expr> keys) {
     }
   }
 
-  /** One partition of every outbox. It is a leaf: the source runs in other tasks. */
+  /** One partition of every shuffle file. It is a leaf: the source runs in other tasks. */
   public record Pull(Exchange exchange, List<OutputLocation> locations, int partition)
       implements Step {
     @Override

@@ -30,7 +30,7 @@ public record JoinEdge(
     return kind.outputsRight() ? side.types() : List.of();
   }
 
-  /** Whether a row with no partner is dropped. */
+  /** Whether a row with no match is dropped. */
   public boolean needsMatch() {
     return kind == JoinKind.INNER || kind == JoinKind.SEMI;
   }
@@ -40,14 +40,14 @@ public record JoinEdge(
     return probe.geometry() instanceof Expr.Input(int index, _) && index == column;
   }
 
-  /** Whether the partner is stored, and all that a point can find of it is at the point's key. */
+  /** Whether the side is indexed, and all that a point can find of it is at the point's key. */
   public boolean findsIndexedMatchesAtPoints() {
-    return side instanceof JoinSide.IndexedSide stored
+    return side instanceof JoinSide.IndexedSide indexed
         && predicate.reach() == SpatialPredicate.Reach.INTERSECTION
-        && !stored.geometry().hasPoints();
+        && !indexed.geometry().hasPoints();
   }
 
-  /** This link, after its input's columns and the partner's have moved. */
+  /** This edge, after its input's columns and the side's have moved. */
   public JoinEdge renumber(IntUnaryOperator position) {
     Expr distance = probe.distance() == null ? null : probe.distance().renumber(position);
     JoinOperand moved = new JoinOperand(probe.geometry().renumber(position), distance);

@@ -6,9 +6,9 @@ public enum JoinKind {
   LEFT,
   RIGHT,
   FULL,
-  /** Each left row that has a partner, once, with its own columns only. */
+  /** Each left row that has a match, once, with its own columns only. */
   SEMI,
-  /** Each left row that has no partner, with its own columns only. */
+  /** Each left row that has no match, with its own columns only. */
   ANTI;
 
   public boolean outputsRight() {

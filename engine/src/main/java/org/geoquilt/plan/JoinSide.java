@@ -10,30 +10,30 @@ import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.KeyRanges;
 
-/** The side of a {@link JoinEdge} that is searched. */
+/** The side of a {@link JoinEdge} that is searched: indexed where it is stored, or broadcast. */
 public sealed interface JoinSide {
-  /** The columns that the partner hands to the link. */
+  /** The columns that the side hands to the edge. */
   List<Expr> outputs();
 
   default List<Type> types() {
     return outputs().stream().map(Expr::type).toList();
   }
 
-  /** All of the partner's output, as a plan that searches nothing. */
+  /** All of the side's output, as a plan that searches nothing. */
   Plan asPlan();
 
-  /** This partner, then those of its own links, at any depth. */
+  /** This side, then those of its own edges, at any depth. */
   Stream<JoinSide> withNested();
 
-  /** This partner with every computed relation in it rewritten. */
+  /** This side with every broadcast relation in it rewritten. */
   JoinSide mapBroadcastSides(UnaryOperator<Plan> rewrite);
 
   /**
-   * A table, searched by its tiled column where it lies. Its own links are followed once for each
+   * A table, searched by its tiled column where it lies. Its own edges are followed once for each
    * of its rows, however many probes find that row: the join stays factorised.
    *
    * @param scan whose first column is the tiled one
-   * @param filter reads, as the outputs do, the scan's columns and those that the links add
+   * @param filter reads, as the outputs do, the scan's columns and those that the edges add
    */
   record IndexedSide(
       Scan scan,
@@ -73,10 +73,10 @@ public sealed interface JoinSide {
   }
 
   /**
-   * What some rows of a stored partner give after its links and its filter, found beforehand.
+   * What some rows of an indexed side give after its edges and its filter, found beforehand.
    *
    * @param homes the rows are all that have these home keys
-   * @param rows a row's id and the columns that the links add, as often as it has output
+   * @param rows a row's id and the columns that the edges add, as often as it has output
    */
   record MaterializedSubjoin(KeyRanges homes, Batch rows) {
     public static final MaterializedSubjoin NONE =

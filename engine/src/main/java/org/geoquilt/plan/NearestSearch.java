@@ -7,11 +7,11 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.ir.Expr;
 
 /**
- * How a {@link NearestJoin} runs: each input row follows a link with a growing radius until enough
- * partners lie within it. It is row-wise, like a {@link SpatialJoin}.
+ * How a {@link NearestJoin} runs: each input row follows an edge with a growing radius until enough
+ * matches lie within it. It is row-wise, like a {@link SpatialJoin}.
  *
- * <p>The link, the condition and the keys read the input's columns, then two more (the row's
- * position in its batch, and the radius), then the partner's.
+ * <p>The edge, the condition and the keys read the input's columns, then two more (the row's
+ * position in its batch, and the radius), then the side's.
  *
  * @param kind INNER or LEFT
  * @param edge INNER, on the condition and on the distance being within the radius

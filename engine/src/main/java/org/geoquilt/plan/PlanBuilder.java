@@ -9,7 +9,7 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.Functions;
 import org.geoquilt.expression.ir.Expr;
 
-/** Builds plan nodes, leaving out those that would do nothing. */
+/** Builds plan nodes and their lists of columns, leaving out the nodes that would do nothing. */
 public final class PlanBuilder {
   private PlanBuilder() {}
 

@@ -6,9 +6,9 @@ import java.util.stream.Stream;
 import org.geoquilt.data.type.Type;
 
 /**
- * A scan of points in which one row may stand for several that have the same partners by every
- * {@link SpatialJoin} that follows it directly. Each row is followed by the totals of those that it
- * stands for. Nothing above may read the scan's own columns, except to probe.
+ * Pre-aggregation: a scan of points in which one row may stand for several that have the same
+ * matches by every {@link SpatialJoin} that follows it directly. Each row is followed by the totals
+ * of those that it stands for. Nothing above may read the scan's own columns, except to probe.
  *
  * @param geometry the scan's tiled column
  */
@@ -48,7 +48,7 @@ public record PreAggregate(Scan scan, int geometry, List<Total> totals) implemen
     return List.of(scan);
   }
 
-  /** A fold is one step with its scan. */
+  /** Pre-aggregation is one step with its scan. */
   @Override
   public Plan mapInputs(UnaryOperator<Plan> rewrite) {
     return this;

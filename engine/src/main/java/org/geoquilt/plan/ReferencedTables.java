@@ -3,7 +3,7 @@ package org.geoquilt.plan;
 import java.util.HashSet;
 import java.util.Set;
 
-/** Finds the stored tables that a plan reads, also those inside its links. */
+/** Finds the stored tables that a plan reads, also those inside its edges. */
 public final class ReferencedTables {
   private ReferencedTables() {}
 
@@ -33,9 +33,9 @@ public final class ReferencedTables {
   }
 
   private static void collect(JoinEdge edge, Set<Long> tables) {
-    for (JoinSide partner : edge.side().withNested().toList()) {
-      if (partner instanceof JoinSide.IndexedSide stored) {
-        tables.add(stored.scan().table());
+    for (JoinSide side : edge.side().withNested().toList()) {
+      if (side instanceof JoinSide.IndexedSide indexed) {
+        tables.add(indexed.scan().table());
       }
     }
   }

@@ -7,10 +7,10 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 
 /**
- * What one worker asks another: the partners, in the task's ranges, of shapes that reach beyond
- * what it holds itself. Each output row is the probe's position; the partner's row id, if another
- * task may report the same pair, else NULL; a number that tells the tasks apart; then the partner's
- * columns.
+ * A remote probe, which is what one worker asks another: the matches, in the task's ranges, of
+ * shapes that reach beyond what it holds itself. Each output row is the probe's position; the
+ * side's row id, if another task may report the same pair, else NULL; a number that tells the tasks
+ * apart; then the side's columns.
  *
  * @param table that of the probes, which are then given as home key and row id, since whoever holds
  *     those ranges has the shapes too; or {@link #INLINE}, and they are geometry and distance

@@ -5,8 +5,9 @@ import java.util.function.UnaryOperator;
 import org.geoquilt.data.type.Type;
 
 /**
- * Brings rows with equal keys together: all at the gateway if they prove to be few, or else on the
- * workers, by hash. The steps above it, up to the next {@link Gather}, run where the rows are.
+ * An adaptive repartitioning: brings rows with equal keys together: all at the gateway if they
+ * prove to be few, or else on the workers, by hash. The steps above it, up to the next {@link
+ * Gather}, run where the rows are.
  */
 public record Shuffle(Plan input, List<Integer> keys) implements DistributedPlan {
   @Override

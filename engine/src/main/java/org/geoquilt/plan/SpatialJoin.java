@@ -6,8 +6,8 @@ import java.util.stream.Stream;
 import org.geoquilt.data.type.Type;
 
 /**
- * Follows a link from each input row, wherever that row is. The first of {@link #inputs} streams
- * through; the others are the computed partners, which every task needs whole.
+ * Follows an edge from each input row, wherever that row is. The first of {@link #inputs} streams
+ * through; the others are the broadcast sides, which every task needs whole.
  */
 public record SpatialJoin(Plan input, JoinEdge edge) implements Plan {
   @Override
@@ -17,15 +17,15 @@ public record SpatialJoin(Plan input, JoinEdge edge) implements Plan {
 
   @Override
   public List<Plan> inputs() {
-    Stream<Plan> computed =
+    Stream<Plan> broadcast =
         edge.side()
             .withNested()
             .flatMap(
-                partner ->
-                    partner instanceof JoinSide.BroadcastSide relation
+                side ->
+                    side instanceof JoinSide.BroadcastSide relation
                         ? Stream.of(relation.rows())
                         : Stream.empty());
-    return Stream.concat(Stream.of(input), computed).toList();
+    return Stream.concat(Stream.of(input), broadcast).toList();
   }
 
   @Override

@@ -16,7 +16,7 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.AwkwardShapes;
 import org.geoquilt.optimizer.Optimizer;
-import org.geoquilt.optimizer.distribution.Quilt;
+import org.geoquilt.optimizer.distribution.ScatteredCluster;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.AggregateCall;
 import org.geoquilt.plan.AggregateSignature;
@@ -56,7 +56,7 @@ class PreAggregationTest {
             new RandomTable(3, random, random.nextInt(4) == 0 ? shapes::shape : areas, 5));
     Snapshot snapshot =
         new Snapshot(1, tables.stream().map(RandomTable::record).toList(), Layout.UNPLACED);
-    Quilt quilt = new Quilt(random, snapshot, tables);
+    ScatteredCluster quilt = new ScatteredCluster(random, snapshot, tables);
     Plan joined = joins(random, tables);
     List<Integer> keys = joined.types().size() > 3 && seed % 4 > 0 ? List.of(3 + N) : List.of();
     List<AggregateCall> calls = calls(joined);
@@ -84,7 +84,7 @@ class PreAggregationTest {
     RandomTable points = new RandomTable(1, random, shapes::point, 9000);
     RandomTable areas = new RandomTable(2, random, () -> area(shapes), 9);
     Snapshot snapshot = new Snapshot(1, List.of(points.record(), areas.record()), Layout.UNPLACED);
-    Quilt quilt = new Quilt(random, snapshot, List.of(points, areas));
+    ScatteredCluster quilt = new ScatteredCluster(random, snapshot, List.of(points, areas));
     Expr meets =
         call(
             PREDICATES.get(random.nextInt(PREDICATES.size())),

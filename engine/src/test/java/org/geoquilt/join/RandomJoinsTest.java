@@ -25,7 +25,7 @@ import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.AwkwardShapes;
 import org.geoquilt.geometry.Disguise;
 import org.geoquilt.optimizer.Optimizer;
-import org.geoquilt.optimizer.distribution.Quilt;
+import org.geoquilt.optimizer.distribution.ScatteredCluster;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinKind;
@@ -93,13 +93,13 @@ class RandomJoinsTest {
     void run() {
       Snapshot snapshot =
           new Snapshot(1, tables.stream().map(RandomTable::record).toList(), Layout.UNPLACED);
-      Quilt quilt = new Quilt(random, snapshot, tables);
+      ScatteredCluster quilt = new ScatteredCluster(random, snapshot, tables);
       for (int query = 0; query < 8; query++) {
         compare(quilt, snapshot);
       }
     }
 
-    private void compare(Quilt quilt, Snapshot snapshot) {
+    private void compare(ScatteredCluster quilt, Snapshot snapshot) {
       Known known = relation(random.nextInt(1, 6));
       int[] shown =
           IntStream.range(0, known.plan.types().size())
@@ -125,7 +125,7 @@ class RandomJoinsTest {
     }
 
     /** With room for few of a branch's lists. What cannot do without memory may fail. */
-    private static void compareStarved(Quilt quilt, Plan plan, List<String> expected) {
+    private static void compareStarved(ScatteredCluster quilt, Plan plan, List<String> expected) {
       quilt.taskBytes = 500L * (expected.size() % 4);
       try {
         assertThat(print(quilt.run(plan))).as("starved").isEqualTo(expected);

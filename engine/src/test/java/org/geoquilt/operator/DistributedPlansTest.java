@@ -130,9 +130,8 @@ class DistributedPlansTest {
       }
       Plan joined = cluster.store(Collections.nCopies(3, Type.INTEGER), rows);
       for (int column = 0; column < 2; column++) {
-        Scan partners = table(cluster, 40);
-        joined =
-            new Join(JoinKind.INNER, joined, partners, across("=", joined, column, partners, ID));
+        Scan others = table(cluster, 40);
+        joined = new Join(JoinKind.INNER, joined, others, across("=", joined, column, others, ID));
       }
       List<AggregateCall> calls =
           List.of(

@@ -30,7 +30,7 @@ import org.geoquilt.storage.TableSegments;
 /**
  * Workers in one thread, between which plans and rows travel encoded. A row's home key is its
  * number. Ranges are divided anew for every delegation; with faults, tasks also miss the worker
- * that they asked for, and workers lose their outboxes.
+ * that they asked for, and workers lose their shuffle files.
  */
 final class SimulatedCluster implements AutoCloseable {
   private static final RecordCodec<Plan> PLANS = RecordCodec.of(Plan.class);
@@ -38,7 +38,7 @@ final class SimulatedCluster implements AutoCloseable {
   private static final int WORKERS = 3;
 
   private final List<Batch> tables = new ArrayList<>();
-  private final Map<String, ShuffleFiles> outboxes = new HashMap<>();
+  private final Map<String, ShuffleFiles> outputs = new HashMap<>();
   private final List<MemoryBudget> budgets = new ArrayList<>();
   private final Random random = new Random(1);
   private final Path directory;
@@ -81,7 +81,7 @@ final class SimulatedCluster implements AutoCloseable {
 
   @Override
   public void close() {
-    outboxes.values().forEach(ShuffleFiles::close);
+    outputs.values().forEach(ShuffleFiles::close);
     assertThat(budgets).allMatch(budget -> budget.reserved() == 0, "has given all memory back");
   }
 
@@ -133,7 +133,7 @@ final class SimulatedCluster implements AutoCloseable {
     @Override
     public BatchSource delegate(KeyRanges wanted, Plan plan, String worker) {
       if (faulty && random.nextInt(50) == 0) {
-        Optional.ofNullable(outboxes.remove(worker)).ifPresent(ShuffleFiles::close);
+        Optional.ofNullable(outputs.remove(worker)).ifPresent(ShuffleFiles::close);
       }
       return faulty && random.nextInt(50) == 0 ? delegate(wanted, plan) : run(wanted, plan, worker);
     }
@@ -178,7 +178,7 @@ final class SimulatedCluster implements AutoCloseable {
 
     @Override
     public ShuffleFiles shuffleFiles() {
-      return outboxes.computeIfAbsent(node, _ -> new ShuffleFiles());
+      return outputs.computeIfAbsent(node, _ -> new ShuffleFiles());
     }
 
     @Override

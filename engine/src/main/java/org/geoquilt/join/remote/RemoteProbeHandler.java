@@ -127,7 +127,7 @@ public final class RemoteProbeHandler implements BatchSource {
             new LongVector(position),
             new LongVector(witnessed, owned),
             Vector.constant(Type.BIGINT, ranges.firstKey(0), size));
-    return new Batch(size, columns).beside(pairs.partners().take(pairs.right()));
+    return new Batch(size, columns).beside(pairs.rightRows().take(pairs.right()));
   }
 
   @Override

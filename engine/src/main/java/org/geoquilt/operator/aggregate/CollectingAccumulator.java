@@ -20,8 +20,8 @@ import org.geoquilt.plan.AggregateCall;
 import org.geoquilt.plan.SortKey;
 
 /**
- * An aggregate that needs all its rows at once, and in order. A group's state is those rows: the
- * arguments, then the columns to order by.
+ * A holistic aggregate: one that needs all its rows at once, and in order. A group's state is those
+ * rows: the arguments, then the columns to order by.
  */
 final class CollectingAccumulator implements Accumulator {
   private final AggregateCall call;

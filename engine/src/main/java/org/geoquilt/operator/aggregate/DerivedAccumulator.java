@@ -5,7 +5,10 @@ import java.util.function.IntFunction;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Vector;
 
-/** An aggregate that is computed from others over the same rows, as a mean is from a sum. */
+/**
+ * An algebraic aggregate: one that is computed from others over the same rows, as a mean is from a
+ * sum.
+ */
 final class DerivedAccumulator implements Accumulator {
   private final Type type;
   private final IntFunction<Object> resultOfGroup;

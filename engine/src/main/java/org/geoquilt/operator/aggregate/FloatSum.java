@@ -10,7 +10,8 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 
 /**
- * The sum of floating-point numbers, or of products of two, kept exactly and rounded once.
+ * Exact summation: the sum of floating-point numbers, or of products of two, kept exactly and
+ * rounded once.
  *
  * <p>A group's sum is {@code high + low + carry}. The rounding error of each addition to {@code
  * high} is itself a double (Knuth's two-sum) and goes to {@code low}; an error there is carried,

@@ -9,8 +9,9 @@ import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
 
 /**
- * A batch as runs of rows that share a group. Points lie in curve order, so neighbours mostly have
- * the same partners: then a key is looked up once for each run, and a count is one addition.
+ * Run-length encoding of groups: a batch as runs of rows that share a group. Points lie in curve
+ * order, so neighbours mostly have the same matches: then a key is looked up once for each run, and
+ * a count is one addition.
  */
 public final class GroupRuns {
   /** Finding a run costs about as much as grouping this many rows one by one. */

@@ -8,7 +8,10 @@ import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.operator.key.RowCoder;
 
-/** The groups seen so far, in memory, with each call's running value. */
+/**
+ * The hash table of an aggregation: the groups seen so far, in memory, with each call's running
+ * value.
+ */
 final class GroupTable {
   private final GroupingSpec grouping;
   private final RowCoder keys;

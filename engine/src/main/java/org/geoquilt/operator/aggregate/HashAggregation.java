@@ -13,15 +13,16 @@ import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.FinalAggregate;
 
 /**
- * Turns rows, or state rows, into results. When its table outgrows the budget it writes the states
- * to disk by the hash of their keys, and later merges one partition at a time in the same way.
+ * A spilling hash aggregation: turns rows, or state rows, into results. When its table outgrows the
+ * budget it writes the states to disk by the hash of their keys, and later merges one partition at
+ * a time in the same way.
  */
 public final class HashAggregation extends ConcatenatedSource {
   private final GroupingSpec grouping;
   private final BiConsumer<GroupTable, Batch> adder;
   private final boolean unordered;
   private final BatchSource input;
-  private final OperatorContext workspace;
+  private final OperatorContext context;
   private final MemoryReservation memory;
   private final HashSpill spill;
   private boolean drained;
@@ -31,27 +32,27 @@ public final class HashAggregation extends ConcatenatedSource {
       BiConsumer<GroupTable, Batch> adder,
       boolean unordered,
       BatchSource input,
-      OperatorContext workspace,
+      OperatorContext context,
       int level) {
     this.grouping = grouping;
     this.adder = adder;
     this.unordered = unordered;
     this.input = input;
-    this.workspace = workspace;
-    this.memory = workspace.memory().reserve("an aggregation");
-    this.spill = new HashSpill(grouping.keyTypes(), level, workspace.memory());
+    this.context = context;
+    this.memory = context.memory().reserve("an aggregation");
+    this.spill = new HashSpill(grouping.keyTypes(), level, context.memory());
   }
 
-  public static BatchSource of(Aggregate plan, BatchSource rows, OperatorContext workspace) {
+  public static BatchSource of(Aggregate plan, BatchSource rows, OperatorContext context) {
     GroupingSpec grouping = GroupingSpec.of(plan.input(), plan.keys(), plan.calls());
     return new HashAggregation(
-        grouping, (table, batch) -> table.addRows(batch, plan.keys()), false, rows, workspace, 0);
+        grouping, (table, batch) -> table.addRows(batch, plan.keys()), false, rows, context, 0);
   }
 
-  public static BatchSource of(FinalAggregate plan, BatchSource states, OperatorContext workspace) {
+  public static BatchSource of(FinalAggregate plan, BatchSource states, OperatorContext context) {
     List<Type> keyTypes = plan.types().subList(0, plan.keyCount());
     GroupingSpec grouping = new GroupingSpec(plan.rowTypes(), keyTypes, plan.calls());
-    return new HashAggregation(grouping, GroupTable::addStates, true, states, workspace, 0);
+    return new HashAggregation(grouping, GroupTable::addStates, true, states, context, 0);
   }
 
   @Override
@@ -68,19 +69,19 @@ public final class HashAggregation extends ConcatenatedSource {
     return states == null
         ? null
         : new HashAggregation(
-            grouping, GroupTable::addStates, unordered, states, workspace, spill.level() + 1);
+            grouping, GroupTable::addStates, unordered, states, context, spill.level() + 1);
   }
 
   private GroupTable consume() {
-    GroupTable table = new GroupTable(grouping, unordered, workspace::checkpoint);
+    GroupTable table = new GroupTable(grouping, unordered, context::checkpoint);
     for (Batch batch = input.next(); batch != null; batch = input.next()) {
-      workspace.checkpoint();
+      context.checkpoint();
       adder.accept(table, batch);
       if (table.size() == 1 || !spill.canDivide()) {
         memory.resize(table.peakBytes());
       } else if (!memory.tryResize(table.peakBytes())) {
         spill(table);
-        table = new GroupTable(grouping, unordered, workspace::checkpoint);
+        table = new GroupTable(grouping, unordered, context::checkpoint);
       }
     }
     input.close();
@@ -90,7 +91,7 @@ public final class HashAggregation extends ConcatenatedSource {
   private void spill(GroupTable table) {
     BatchSource states = table.states(HashSpill.BATCH_ROWS);
     for (Batch batch = states.next(); batch != null; batch = states.next()) {
-      workspace.checkpoint();
+      context.checkpoint();
       spill.write(batch, grouping.keysOfStates(batch));
     }
     memory.close();

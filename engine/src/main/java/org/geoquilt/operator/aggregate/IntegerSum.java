@@ -26,7 +26,7 @@ final class IntegerSum extends LongAccumulator {
 
   @Override
   public void add(int[] groups, List<Vector> arguments) {
-    fold(groups, ((LongVector) arguments.getFirst().flat()).values());
+    accumulate(groups, ((LongVector) arguments.getFirst().flat()).values());
   }
 
   @Override
@@ -46,11 +46,11 @@ final class IntegerSum extends LongAccumulator {
       }
       sums[run] = sum;
     }
-    fold(runs.groups(), sums);
+    accumulate(runs.groups(), sums);
   }
 
   @Override
-  void fold(int[] groups, long[] more) {
+  void accumulate(int[] groups, long[] more) {
     long[] sums = values;
     boolean[] unseen = empty;
     for (int row = 0; row < groups.length; row++) {

@@ -15,8 +15,8 @@ abstract class LongAccumulator implements Accumulator {
     this.identity = identity;
   }
 
-  /** Folds in values, none of which is NULL. */
-  abstract void fold(int[] groups, long[] more);
+  /** Takes in values, none of which is NULL. */
+  abstract void accumulate(int[] groups, long[] more);
 
   @Override
   public void grow(int capacity) {
@@ -36,9 +36,9 @@ abstract class LongAccumulator implements Accumulator {
     LongVector longs = (LongVector) states.flat();
     int[] present = AccumulatorInput.notNull(longs);
     if (present == null) {
-      fold(groups, longs.values());
+      accumulate(groups, longs.values());
     } else {
-      fold(RowNumbers.take(groups, present), longs.take(present).values());
+      accumulate(RowNumbers.take(groups, present), longs.take(present).values());
     }
   }
 

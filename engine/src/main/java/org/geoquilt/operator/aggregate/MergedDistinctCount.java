@@ -10,10 +10,10 @@ import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.Vector;
 
 /**
- * Counts each group's distinct integers, where the states of {@link DistinctAccumulator} meet.
- * Those have few repeats and may be millions, so a lookup for each would miss the cache and find
- * nothing. They are appended instead, and repeats are dropped only when a group's array is full, or
- * is read.
+ * Deferred deduplication: counts each group's distinct integers, where the states of {@link
+ * DistinctAccumulator} meet. Those have few repeats and may be millions, so a lookup for each would
+ * miss the cache and find nothing. They are appended instead, and repeats are dropped only when a
+ * group's array is full, or is read.
  */
 final class MergedDistinctCount implements Accumulator {
   /** A bitmap of so many bits for each value is no larger than a hash set, and much faster. */

@@ -29,9 +29,9 @@ final class MinMaxAccumulator extends LongAccumulator {
     if (flat instanceof DoubleVector doubles) {
       long[] ranks = new long[groups.length];
       Arrays.setAll(ranks, row -> flip(Double.doubleToLongBits(doubles.values()[row])));
-      fold(groups, ranks);
+      accumulate(groups, ranks);
     } else {
-      fold(groups, ((LongVector) flat).values());
+      accumulate(groups, ((LongVector) flat).values());
     }
   }
 
@@ -41,7 +41,7 @@ final class MinMaxAccumulator extends LongAccumulator {
   }
 
   @Override
-  void fold(int[] groups, long[] more) {
+  void accumulate(int[] groups, long[] more) {
     long[] best = values;
     for (int row = 0; row < groups.length; row++) {
       int group = groups[row];

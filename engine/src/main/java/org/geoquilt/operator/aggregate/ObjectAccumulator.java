@@ -17,7 +17,7 @@ final class ObjectAccumulator implements Accumulator {
   private long valueBytes;
 
   /**
-   * An empty fold.
+   * An accumulator without groups.
    *
    * @param lift the state of a single argument, which is not NULL; null to ignore it
    */
@@ -43,15 +43,15 @@ final class ObjectAccumulator implements Accumulator {
 
   @Override
   public void add(int[] groups, List<Vector> arguments) {
-    fold(groups, arguments.getFirst().flat(), lift);
+    accumulate(groups, arguments.getFirst().flat(), lift);
   }
 
   @Override
   public void merge(int[] groups, List<Vector> states) {
-    fold(groups, states.getFirst().flat(), UnaryOperator.identity());
+    accumulate(groups, states.getFirst().flat(), UnaryOperator.identity());
   }
 
-  private void fold(int[] groups, Vector more, UnaryOperator<Object> toState) {
+  private void accumulate(int[] groups, Vector more, UnaryOperator<Object> toState) {
     for (int row = 0; row < groups.length; row++) {
       Object state = more.isNull(row) ? null : toState.apply(more.get(row));
       if (state != null) {

@@ -8,7 +8,10 @@ import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.operator.memory.MemoryReservation;
 import org.geoquilt.plan.PartialAggregate;
 
-/** Turns rows into state rows. It never spills: when its table is full it hands the groups on. */
+/**
+ * Partial aggregation: turns rows into state rows. It never spills: when its table is full it hands
+ * the groups on.
+ */
 public final class PartialAggregation extends ConcatenatedSource {
   /** A larger table misses the cache on most rows, and what it would save is merged later. */
   private static final int MAX_GROUPS = 1 << 18;

@@ -179,18 +179,18 @@ public final class AdaptiveStageRunner extends ConcatenatedSource {
   /** Has the workers keep a plan's rows, and returns the leaf that pulls a partition of them. */
   private Plan exchange(Plan source, Pruning pruning, List<Expr> keys) {
     Exchange exchange = new Exchange(UUID.randomUUID().toString(), asTask(source), keys);
-    List<Exchange.OutputLocation> receipts = new ArrayList<>();
+    List<Exchange.OutputLocation> locations = new ArrayList<>();
     try (BatchSource rows = runTasks(new Exchange.Write(exchange), site(source), pruning)) {
       for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
         for (int row = 0; row < batch.size(); row++) {
-          receipts.add(ExchangeOperators.LOCATIONS.decode((byte[]) batch.column(0).get(row)));
+          locations.add(ExchangeOperators.LOCATIONS.decode((byte[]) batch.column(0).get(row)));
         }
       }
     }
     if (homes.isEmpty()) {
-      homes = PartitionAssignment.among(receipts);
+      homes = PartitionAssignment.among(locations);
     }
-    return new Exchange.Pull(exchange, receipts, 0);
+    return new Exchange.Pull(exchange, locations, 0);
   }
 
   private BatchSource run(Plan plan, Pruning pruning) {

@@ -22,7 +22,7 @@ import org.geoquilt.operator.memory.SpillFile;
 import org.geoquilt.plan.Exchange;
 import org.geoquilt.plan.Plan;
 
-/** Runs the steps of an {@link Exchange} in a task. */
+/** A pull-based hash shuffle: runs the steps of an {@link Exchange} in a task. */
 public record ExchangeOperators(TaskContext context, Function<Plan, BatchSource> opener) {
   static final RecordCodec<Exchange.OutputLocation> LOCATIONS =
       RecordCodec.of(Exchange.OutputLocation.class);
@@ -42,18 +42,18 @@ public record ExchangeOperators(TaskContext context, Function<Plan, BatchSource>
   }
 
   private BatchSource write(Exchange exchange) {
-    outbox(exchange).close();
-    Object[] receipt = {
+    output(exchange).close();
+    Object[] location = {
       LOCATIONS.encode(new Exchange.OutputLocation(context.node(), context.ranges()))
     };
-    return BatchSource.inSlices(new Batch(1, List.of(new ObjectVector(receipt))));
+    return BatchSource.inSlices(new Batch(1, List.of(new ObjectVector(location))));
   }
 
   private BatchSource read(Exchange.Read read) {
-    return outbox(read.exchange()).read(read.partition());
+    return output(read.exchange()).read(read.partition());
   }
 
-  private ShuffleFiles.Lease outbox(Exchange exchange) {
+  private ShuffleFiles.Lease output(Exchange exchange) {
     return context
         .shuffleFiles()
         .lease(exchange.id(), context.ranges(), context, file -> fill(exchange, file));
@@ -79,13 +79,15 @@ public record ExchangeOperators(TaskContext context, Function<Plan, BatchSource>
     }
   }
 
-  /** Each partition starts at another outbox, so that they do not all ask one worker at once. */
+  /**
+   * Each partition starts at another shuffle file, so that they do not all ask one worker at once.
+   */
   private BatchSource pull(Exchange.Pull pull) {
-    List<Exchange.OutputLocation> receipts = new ArrayList<>(pull.locations());
-    Collections.rotate(receipts, pull.partition());
+    List<Exchange.OutputLocation> locations = new ArrayList<>(pull.locations());
+    Collections.rotate(locations, pull.partition());
     Plan read = new Exchange.Read(pull.exchange(), pull.partition());
     return ConcatenatedSource.each(
-        receipts, receipt -> context.delegate(receipt.ranges(), read, receipt.worker()));
+        locations, location -> context.delegate(location.ranges(), read, location.worker()));
   }
 
   private BatchSource eachPartition(Exchange.EachPartition each) {

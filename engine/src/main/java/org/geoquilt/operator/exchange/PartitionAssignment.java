@@ -14,16 +14,16 @@ import org.geoquilt.plan.Exchange;
 import org.geoquilt.plan.Plan;
 
 /**
- * Where the partitions of a query's exchanges are worked on. They are dealt out in turn to the
- * workers that wrote outboxes, and so are known to be up. Each such worker lends them one of its
- * keys, by which the work moves to another replica if it fails.
+ * Round-robin assignment: where the partitions of a query's exchanges are worked on. They are dealt
+ * out in turn to the workers that wrote shuffle files, and so are known to be up. Each such worker
+ * lends them one of its keys, by which the work moves to another replica if it fails.
  */
 record PartitionAssignment(Map<String, Long> keyOfWorker) {
-  static PartitionAssignment among(List<Exchange.OutputLocation> receipts) {
+  static PartitionAssignment among(List<Exchange.OutputLocation> locations) {
     Map<String, Long> keys = new LinkedHashMap<>();
-    for (Exchange.OutputLocation receipt : receipts) {
+    for (Exchange.OutputLocation location : locations) {
       if (keys.size() < Exchange.PARTITIONS) {
-        keys.putIfAbsent(receipt.worker(), receipt.ranges().firstKey(0));
+        keys.putIfAbsent(location.worker(), location.ranges().firstKey(0));
       }
     }
     return new PartitionAssignment(keys);

@@ -39,7 +39,10 @@ import org.geoquilt.plan.Union;
 import org.geoquilt.plan.Values;
 import org.geoquilt.plan.Window;
 
-/** Turns a plan into running operators. */
+/**
+ * Local execution planning: turns a plan into a tree of operators that pull batches from each
+ * other.
+ */
 public final class OperatorFactory {
   /** Opens the nodes that later layers implement: scans, spatial joins and {@link Gather}. */
   @FunctionalInterface

@@ -5,9 +5,9 @@ import org.geoquilt.data.vector.RowNumbers;
 
 /**
  * Candidates of a join: row {@code left[i]} of a left batch with row {@code right[i]} of these
- * partners, in any order. The arrays are handed on, so nobody may change them afterwards.
+ * rows, in any order. The arrays are handed on, so nobody may change them afterwards.
  */
-public record CandidatePairs(int[] left, Batch partners, int[] right) {
+public record CandidatePairs(int[] left, Batch rightRows, int[] right) {
   public int size() {
     return left.length;
   }
@@ -16,7 +16,7 @@ public record CandidatePairs(int[] left, Batch partners, int[] right) {
     return positions.length == size()
         ? this
         : new CandidatePairs(
-            RowNumbers.take(left, positions), partners, RowNumbers.take(right, positions));
+            RowNumbers.take(left, positions), rightRows, RowNumbers.take(right, positions));
   }
 
   CandidatePairs slice(int from, int to) {

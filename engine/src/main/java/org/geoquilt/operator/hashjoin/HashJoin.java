@@ -17,15 +17,16 @@ import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinKind;
 
 /**
- * A join of any kind that keeps its right rows in memory and streams the left ones past them. If
- * they do not fit, both sides go to disk by the hash of their keys, and are joined part by part.
+ * A Grace hash join, of any kind: it keeps its right rows in memory and streams the left ones past
+ * them. If they do not fit, both sides go to disk by the hash of their keys, and are joined part by
+ * part.
  */
 public final class HashJoin extends ConcatenatedSource {
   private final Join plan;
   private final JoinKeys keys;
   private final BatchSource left;
   private final BatchSource right;
-  private final OperatorContext workspace;
+  private final OperatorContext context;
   private final MemoryReservation memory;
   private final HashSpill leftSpill;
   private final HashSpill rightSpill;
@@ -39,19 +40,19 @@ public final class HashJoin extends ConcatenatedSource {
   private boolean finished;
 
   public HashJoin(
-      Join plan, BatchSource left, BatchSource right, OperatorContext workspace, int level) {
+      Join plan, BatchSource left, BatchSource right, OperatorContext context, int level) {
     this.plan = plan;
     this.keys = JoinKeys.of(plan);
     this.left = left;
     this.right = right;
-    this.workspace = workspace;
-    this.memory = workspace.memory().reserve("a join");
-    this.leftSpill = new HashSpill(keys.types(), level, workspace.memory());
-    this.rightSpill = new HashSpill(keys.types(), level, workspace.memory());
+    this.context = context;
+    this.memory = context.memory().reserve("a join");
+    this.leftSpill = new HashSpill(keys.types(), level, context.memory());
+    this.rightSpill = new HashSpill(keys.types(), level, context.memory());
     this.leftKeys = new Projection(keys.left());
     this.pairJoin =
         new JoinOutput(
-            plan.kind(), plan.right().types(), keys.residual(), workspace::checkpoint, this::mark);
+            plan.kind(), plan.right().types(), keys.residual(), context::checkpoint, this::mark);
   }
 
   @Override
@@ -72,7 +73,7 @@ public final class HashJoin extends ConcatenatedSource {
     }
     boolean oneIsEnough = !plan.kind().outputsRight() && keys.residual().equals(Expr.TRUE);
     int mostEach = oneIsEnough ? 1 : Integer.MAX_VALUE;
-    return pairJoin.join(batch, table.candidates(leftKeys.apply(batch), mostEach, workspace));
+    return pairJoin.join(batch, table.candidates(leftKeys.apply(batch), mostEach, context));
   }
 
   /** Reads the right rows into the table, which gives true, or else to disk. */
@@ -80,7 +81,7 @@ public final class HashJoin extends ConcatenatedSource {
     BufferedRows held = new BufferedRows(plan.right().types());
     long bytesPerRow = JoinHashTable.BYTES_PER_KEY * Math.max(1L, 2L * keys.left().size() - 1);
     for (Batch batch = right.next(); batch != null; batch = right.next()) {
-      workspace.checkpoint();
+      context.checkpoint();
       held.add(batch);
       long needed = 2 * held.bytes() + bytesPerRow * held.rows();
       if (!rightSpill.canDivide()) {
@@ -100,7 +101,7 @@ public final class HashJoin extends ConcatenatedSource {
 
   private void spill(BatchSource rows, Projection keysOf, HashSpill spill) {
     for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
-      workspace.checkpoint();
+      context.checkpoint();
       spill.write(batch, keysOf.apply(batch));
     }
     rows.close();
@@ -109,7 +110,7 @@ public final class HashJoin extends ConcatenatedSource {
   private BatchSource joinPartition(int index) {
     int level = rightSpill.level() + 1;
     return new HashJoin(
-        plan, leftSpill.partition(index), rightSpill.partition(index), workspace, level);
+        plan, leftSpill.partition(index), rightSpill.partition(index), context, level);
   }
 
   private boolean keepsUnmatchedRight() {

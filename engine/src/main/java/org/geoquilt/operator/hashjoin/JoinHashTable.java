@@ -11,7 +11,10 @@ import org.geoquilt.operator.key.RowCoder;
 import org.geoquilt.operator.key.RowsByCode;
 import org.geoquilt.operator.memory.OperatorContext;
 
-/** A join's right rows, by key. With no keys, every row is a candidate for every left row. */
+/**
+ * The build side of a hash join: its right rows, by key. With no keys, every row is a candidate for
+ * every left row.
+ */
 final class JoinHashTable {
   /** What the coder and the index need for each row and each key, at worst. */
   static final int BYTES_PER_KEY = 56;
@@ -49,12 +52,12 @@ final class JoinHashTable {
   }
 
   /** The pairs with equal keys, a batch at a time; for each left row at most so many. */
-  Iterator<CandidatePairs> candidates(Batch leftKeys, int mostEach, OperatorContext workspace) {
+  Iterator<CandidatePairs> candidates(Batch leftKeys, int mostEach, OperatorContext context) {
     int[] codes = coder.encode(leftKeys);
     return new Iterator<>() {
       private int row;
 
-      // How many partners of that row have been listed.
+      // How many matches of that row have been listed.
       private int listed;
 
       @Override
@@ -64,7 +67,7 @@ final class JoinHashTable {
 
       @Override
       public CandidatePairs next() {
-        workspace.checkpoint();
+        context.checkpoint();
         IntArrayList left = new IntArrayList(codes.length);
         IntArrayList right = new IntArrayList(codes.length);
         for (; row < codes.length; row++, listed = 0) {

@@ -19,12 +19,12 @@ import org.geoquilt.plan.JoinKind;
 
 /**
  * The end of every join: from candidate pairs to rows. It tests the residual condition and keeps
- * what the kind of join keeps. Partner columns are dictionaries over the partner batch's own
- * vectors, so they are never copied, and never read unless somebody looks. For one thread.
+ * what the kind of join keeps. Right columns are dictionaries over the right batch's own vectors,
+ * so they are never copied, and never read unless somebody looks. For one thread.
  */
 public final class JoinOutput {
   private final JoinKind kind;
-  private final List<Type> partnerTypes;
+  private final List<Type> rightTypes;
   private final int[] residualColumns;
   private final Evaluator residual;
   private final Consumer<CandidatePairs> onMatch;
@@ -33,23 +33,23 @@ public final class JoinOutput {
   /**
    * Prepares a join of kind INNER, LEFT, SEMI or ANTI.
    *
-   * @param residual reads the left columns followed by the partner's; may be TRUE
+   * @param residual reads the left columns followed by the right ones; may be TRUE
    */
-  public JoinOutput(JoinKind kind, List<Type> partnerTypes, Expr residual, Runnable checkpoint) {
-    this(kind, partnerTypes, residual, checkpoint, _ -> {});
+  public JoinOutput(JoinKind kind, List<Type> rightTypes, Expr residual, Runnable checkpoint) {
+    this(kind, rightTypes, residual, checkpoint, _ -> {});
   }
 
-  /** For RIGHT and FULL, whose caller hears of the matches and adds the partners without any. */
+  /** For RIGHT and FULL, whose caller hears of the matches and adds the right rows without any. */
   JoinOutput(
       JoinKind kind,
-      List<Type> partnerTypes,
+      List<Type> rightTypes,
       Expr residual,
       Runnable checkpoint,
       Consumer<CandidatePairs> onMatch) {
     this.checkpoint = checkpoint;
 
     this.kind = kind;
-    this.partnerTypes = partnerTypes;
+    this.rightTypes = rightTypes;
     this.onMatch = onMatch;
     int[] columns = residual.inputs().stream().toArray();
     this.residualColumns = columns;
@@ -104,8 +104,8 @@ public final class JoinOutput {
       return new Batch(0, List.of());
     }
     List<Vector> columns = new ArrayList<>(take(left, pairs.left()).columns());
-    boolean inStep = RowNumbers.areAll(pairs.right(), pairs.partners().size());
-    for (Vector column : pairs.partners().columns()) {
+    boolean inStep = RowNumbers.areAll(pairs.right(), pairs.rightRows().size());
+    for (Vector column : pairs.rightRows().columns()) {
       columns.add(inStep ? column : new DictionaryVector(column, pairs.right()));
     }
     return new Batch(pairs.size(), columns);
@@ -119,7 +119,7 @@ public final class JoinOutput {
       columns.add(
           column < width
               ? left.column(column).take(pairs.left())
-              : new DictionaryVector(pairs.partners().column(column - width), pairs.right()));
+              : new DictionaryVector(pairs.rightRows().column(column - width), pairs.right()));
     }
     return new Batch(pairs.size(), columns);
   }
@@ -137,7 +137,7 @@ public final class JoinOutput {
       count += matched[row] == wanted ? 1 : 0;
     }
     Batch kept = take(left, Arrays.copyOf(rows, count));
-    return kind.outputsRight() ? kept.beside(nulls(partnerTypes, count)) : kept;
+    return kind.outputsRight() ? kept.beside(nulls(rightTypes, count)) : kept;
   }
 
   static Batch nulls(List<Type> types, int size) {

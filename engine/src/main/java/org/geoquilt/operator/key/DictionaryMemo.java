@@ -7,8 +7,9 @@ import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
 
 /**
- * Remembers the code of each entry of the latest dictionary, so that a row costs one array read.
- * Only entries that some row uses are looked at, which keeps a lazy dictionary mostly unread.
+ * Dictionary-aware hashing: remembers the code of each entry of the latest dictionary, so that a
+ * row costs one array read. Only entries that some row uses are looked at, which keeps a lazy
+ * dictionary mostly unread.
  */
 final class DictionaryMemo {
   /** A memo is made once the rows seen would pay for clearing it: one row for this many entries. */

@@ -12,7 +12,8 @@ import org.geoquilt.data.vector.Vector;
 import org.geoquilt.operator.memory.SpillFile;
 
 /**
- * Divides rows by the hash of their keys, alike on every node. Equal keys share a partition.
+ * Hash partitioning: divides rows by the hash of their keys, alike on every node. Equal keys share
+ * a partition.
  *
  * @param level partitionings of different levels are independent, so one can divide another's part
  */

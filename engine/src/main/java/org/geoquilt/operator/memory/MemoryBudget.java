@@ -5,7 +5,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.geoquilt.storage.disk.ScratchFile;
 import org.geoquilt.storage.disk.Volume;
 
-/** The bytes that a node, or one query on it, may reserve. Any thread may use it. */
+/**
+ * A hierarchical memory pool: the bytes that a node, or one query on it, may reserve. Any thread
+ * may use it.
+ */
 public final class MemoryBudget {
   /** The rest of a node's budget is for queries that need little. */
   private static final double SHARE_OF_LARGE_QUERIES = 0.9;

@@ -18,9 +18,9 @@ import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.plan.Exchange;
 
 /**
- * The outboxes on one node: for an {@link Exchange} and some ranges, the source's rows by
- * partition. An outbox can always be computed again, so it is dropped when it has lain unused for a
- * while.
+ * A materialised shuffle's files on one node: for an {@link Exchange} and some ranges, the source's
+ * rows by partition. A shuffle file can always be computed again, so it is dropped when it has lain
+ * unused for a while.
  */
 public final class ShuffleFiles implements AutoCloseable {
   private static final Duration UNREAD_LIFE = Duration.ofMinutes(5);
@@ -32,7 +32,7 @@ public final class ShuffleFiles implements AutoCloseable {
 
   private record Key(String exchange, KeyRanges ranges) {}
 
-  private static final class Outbox {
+  private static final class ShuffleFile {
     final ReentrantLock filling = new ReentrantLock();
     final BitSet partitionsRead = new BitSet();
 
@@ -48,17 +48,17 @@ public final class ShuffleFiles implements AutoCloseable {
     }
   }
 
-  /** Keeps a complete outbox from being dropped, until it is closed. */
+  /** Keeps a complete shuffle file from being dropped, until it is closed. */
   public final class Lease implements AutoCloseable {
-    private final Outbox outbox;
+    private final ShuffleFile output;
 
-    private Lease(Outbox outbox) {
-      this.outbox = outbox;
+    private Lease(ShuffleFile output) {
+      this.output = output;
     }
 
     /** One partition's rows. Closing them closes the lease. */
     public BatchSource read(int partition) {
-      Iterator<BatchSource> rows = List.of(outbox.file.read(partition)).iterator();
+      Iterator<BatchSource> rows = List.of(output.file.read(partition)).iterator();
       return new ConcatenatedSource() {
         @Override
         protected BatchSource nextPhase() {
@@ -68,7 +68,7 @@ public final class ShuffleFiles implements AutoCloseable {
         @Override
         protected void release() {
           synchronized (ShuffleFiles.this) {
-            outbox.partitionsRead.set(partition);
+            output.partitionsRead.set(partition);
           }
           Lease.this.close();
         }
@@ -78,27 +78,28 @@ public final class ShuffleFiles implements AutoCloseable {
     @Override
     public void close() {
       synchronized (ShuffleFiles.this) {
-        outbox.users--;
-        outbox.lastUsedNanos = System.nanoTime();
+        output.users--;
+        output.lastUsedNanos = System.nanoTime();
       }
     }
   }
 
-  private final Map<Key, Outbox> outboxes = new HashMap<>();
+  private final Map<Key, ShuffleFile> outputs = new HashMap<>();
   private boolean sweeping;
 
   /**
-   * The outbox, which this caller fills if nobody has. Other callers wait for that, cancellably.
+   * The shuffle file, which this caller fills if nobody has. Other callers wait for that,
+   * cancellably.
    */
   public Lease lease(
-      String exchange, KeyRanges ranges, OperatorContext workspace, Consumer<SpillFile> filler) {
-    Outbox outbox = enter(new Key(exchange, ranges));
-    Lease lease = new Lease(outbox);
+      String exchange, KeyRanges ranges, OperatorContext context, Consumer<SpillFile> filler) {
+    ShuffleFile output = enter(new Key(exchange, ranges));
+    Lease lease = new Lease(output);
     boolean complete = false;
     try {
-      while (outbox.file == null) {
-        workspace.checkpoint();
-        tryToFill(outbox, workspace, filler);
+      while (output.file == null) {
+        context.checkpoint();
+        tryToFill(output, context, filler);
       }
       complete = true;
       return lease;
@@ -110,64 +111,64 @@ public final class ShuffleFiles implements AutoCloseable {
   }
 
   private static void tryToFill(
-      Outbox outbox, OperatorContext workspace, Consumer<SpillFile> filler) {
+      ShuffleFile output, OperatorContext context, Consumer<SpillFile> filler) {
     // Whoever is filling it may need this very core.
-    if (!outbox.filling.tryLock()
-        && !workspace.idle(
+    if (!output.filling.tryLock()
+        && !context.idle(
             () ->
-                Uninterruptibles.tryLockUninterruptibly(outbox.filling, Duration.ofMillis(100)))) {
+                Uninterruptibles.tryLockUninterruptibly(output.filling, Duration.ofMillis(100)))) {
       return;
     }
-    SpillFile file = new SpillFile(workspace.memory());
+    SpillFile file = new SpillFile(context.memory());
     try {
-      if (outbox.file == null) {
+      if (output.file == null) {
         filler.accept(file);
-        outbox.file = file;
+        output.file = file;
       }
     } finally {
-      if (outbox.file == null) {
+      if (output.file == null) {
         file.close();
       }
-      outbox.filling.unlock();
+      output.filling.unlock();
     }
   }
 
-  private synchronized Outbox enter(Key key) {
-    Outbox outbox = outboxes.computeIfAbsent(key, _ -> new Outbox());
-    outbox.users++;
+  private synchronized ShuffleFile enter(Key key) {
+    ShuffleFile output = outputs.computeIfAbsent(key, _ -> new ShuffleFile());
+    output.users++;
     if (!sweeping) {
       sweepLater();
     }
-    return outbox;
+    return output;
   }
 
   private synchronized void sweepLater() {
-    sweeping = !outboxes.isEmpty();
+    sweeping = !outputs.isEmpty();
     if (sweeping) {
       CompletableFuture.delayedExecutor(SWEEP_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
           .execute(
               () -> {
-                drop(outbox -> outbox.hasExpired(System.nanoTime()));
+                drop(output -> output.hasExpired(System.nanoTime()));
                 sweepLater();
               });
     }
   }
 
-  private synchronized void drop(Predicate<Outbox> unwanted) {
-    for (Iterator<Outbox> all = outboxes.values().iterator(); all.hasNext(); ) {
-      Outbox outbox = all.next();
-      if (unwanted.test(outbox)) {
+  private synchronized void drop(Predicate<ShuffleFile> unwanted) {
+    for (Iterator<ShuffleFile> all = outputs.values().iterator(); all.hasNext(); ) {
+      ShuffleFile output = all.next();
+      if (unwanted.test(output)) {
         all.remove();
-        if (outbox.file != null) {
-          outbox.file.close();
+        if (output.file != null) {
+          output.file.close();
         }
       }
     }
   }
 
-  /** Drops every outbox that is not in use. */
+  /** Drops every shuffle file that is not in use. */
   @Override
   public void close() {
-    drop(outbox -> outbox.users == 0);
+    drop(output -> output.users == 0);
   }
 }

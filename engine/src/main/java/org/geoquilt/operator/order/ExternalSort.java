@@ -15,8 +15,9 @@ import org.geoquilt.operator.memory.SpillFile;
 import org.geoquilt.plan.Sort;
 
 /**
- * Sorts in memory, or in runs on disk that are then merged. Under a limit it keeps only the best
- * rows so far, and reads nothing but the keys of a row that cannot displace one.
+ * An external merge sort, and top-N: sorts in memory, or in runs on disk that are then merged.
+ * Under a limit it keeps only the best rows so far, and reads nothing but the keys of a row that
+ * cannot displace one.
  */
 public final class ExternalSort extends ConcatenatedSource {
   /** A merge holds one batch of every run. */
@@ -26,7 +27,7 @@ public final class ExternalSort extends ConcatenatedSource {
   private final RowComparator order;
   private final long limit;
   private final BatchSource input;
-  private final OperatorContext workspace;
+  private final OperatorContext context;
   private final MemoryReservation memory;
   private final SpillFile runs;
   private final BufferedRows held;
@@ -36,14 +37,14 @@ public final class ExternalSort extends ConcatenatedSource {
   /** A row that at least {@code limit} rows equal or precede, once there is one. */
   private Batch cutoff;
 
-  public ExternalSort(Sort plan, BatchSource input, OperatorContext workspace) {
+  public ExternalSort(Sort plan, BatchSource input, OperatorContext context) {
     this.types = plan.types();
     this.order = new RowComparator(plan.keys(), types);
     this.limit = plan.limit();
     this.input = input;
-    this.workspace = workspace;
-    this.memory = workspace.memory().reserve("a sort");
-    this.runs = new SpillFile(workspace.memory());
+    this.context = context;
+    this.memory = context.memory().reserve("a sort");
+    this.runs = new SpillFile(context.memory());
     this.held = new BufferedRows(types);
   }
 
@@ -54,7 +55,7 @@ public final class ExternalSort extends ConcatenatedSource {
     }
     drained = true;
     for (Batch batch = input.next(); batch != null; batch = input.next()) {
-      workspace.checkpoint();
+      context.checkpoint();
       hold(cutoff == null ? batch : batch.take(order.before(batch, cutoff, 0)));
     }
     input.close();
@@ -63,8 +64,7 @@ public final class ExternalSort extends ConcatenatedSource {
     }
     spill();
     List<BatchSource> sorted = IntStream.range(0, runCount).mapToObj(runs::read).toList();
-    return new LimitOperator(
-        new SortedRunMerger(sorted, types, order, memory, workspace), 0, limit);
+    return new LimitOperator(new SortedRunMerger(sorted, types, order, memory, context), 0, limit);
   }
 
   private void hold(Batch batch) {
@@ -81,7 +81,7 @@ public final class ExternalSort extends ConcatenatedSource {
 
   private BatchSource sortHeld(int batchRows) {
     Batch rows = held.drain();
-    int[] sorted = order.sort(rows, workspace::checkpoint);
+    int[] sorted = order.sort(rows, context::checkpoint);
     return BatchSource.inSlices(
         (int) Math.min(limit, sorted.length),
         batchRows,
@@ -90,10 +90,10 @@ public final class ExternalSort extends ConcatenatedSource {
 
   private void spill() {
     long rowBytes = held.bytes() / Math.max(1, held.rows()) + 1;
-    long batchBytes = workspace.memory().limit() / 1024;
+    long batchBytes = context.memory().limit() / 1024;
     BatchSource sorted = sortHeld(Math.clamp(batchBytes / rowBytes, 1, RUN_BATCH_ROWS));
     for (Batch batch = sorted.next(); batch != null; batch = sorted.next()) {
-      workspace.checkpoint();
+      context.checkpoint();
       runs.append(runCount, batch);
     }
     runCount++;

@@ -13,8 +13,8 @@ import org.geoquilt.operator.memory.MemoryReservation;
 import org.geoquilt.operator.memory.OperatorContext;
 
 /**
- * Merges sorted runs a block at a time. No unread row precedes the earliest of the current batches'
- * last rows, so everything up to that row can be sorted together and handed on.
+ * A k-way merge of sorted runs, a block at a time. No unread row precedes the earliest of the
+ * current batches' last rows, so everything up to that row can be sorted together and handed on.
  */
 final class SortedRunMerger extends ConcatenatedSource {
   /** A run, and the part of its current batch that is not yet merged. */
@@ -55,7 +55,7 @@ final class SortedRunMerger extends ConcatenatedSource {
   private final List<Type> types;
   private final RowComparator order;
   private final MemoryReservation memory;
-  private final OperatorContext workspace;
+  private final OperatorContext context;
 
   /** Merges runs whose batches are never empty. The caller closes the reservation. */
   SortedRunMerger(
@@ -63,17 +63,17 @@ final class SortedRunMerger extends ConcatenatedSource {
       List<Type> types,
       RowComparator order,
       MemoryReservation memory,
-      OperatorContext workspace) {
+      OperatorContext context) {
     sources.forEach(source -> runs.add(new Run(source)));
     this.types = types;
     this.order = order;
     this.memory = memory;
-    this.workspace = workspace;
+    this.context = context;
   }
 
   @Override
   protected BatchSource nextPhase() {
-    workspace.checkpoint();
+    context.checkpoint();
     runs.removeIf(run -> !run.advance());
     if (runs.isEmpty()) {
       return null;
@@ -86,6 +86,6 @@ final class SortedRunMerger extends ConcatenatedSource {
     BufferedRows ready = new BufferedRows(types);
     runs.forEach(run -> ready.add(run.takeThrough(bound)));
     Batch rows = ready.drain();
-    return BatchSource.inSlices(rows.take(order.sort(rows, workspace::checkpoint)));
+    return BatchSource.inSlices(rows.take(order.sort(rows, context::checkpoint)));
   }
 }

@@ -18,7 +18,7 @@ import org.geoquilt.plan.SortKey;
 import org.geoquilt.plan.Window;
 import org.geoquilt.runtime.HeapGuard;
 
-/** Window functions. The sort may spill, but each partition must then fit in memory. */
+/** Sort-based window functions. The sort may spill, but each partition must then fit in memory. */
 public final class WindowOperator extends ConcatenatedSource {
   /** For each row: one result while it is boxed, or its place among its peers. */
   private static final int BOXED_BYTES = 32;
@@ -28,7 +28,7 @@ public final class WindowOperator extends ConcatenatedSource {
   private final RowComparator partitionOrder;
   private final RowComparator peerOrder;
   private final BatchSource sorted;
-  private final OperatorContext workspace;
+  private final OperatorContext context;
   private final MemoryReservation memory;
 
   /** The rows so far of the last partition seen. */
@@ -36,15 +36,15 @@ public final class WindowOperator extends ConcatenatedSource {
 
   private Batch previous;
 
-  public WindowOperator(Window plan, BatchSource input, OperatorContext workspace) {
+  public WindowOperator(Window plan, BatchSource input, OperatorContext context) {
     this.plan = plan;
     this.types = plan.input().types();
     this.partitionOrder = new RowComparator(SortKey.ascending(plan.partition()), types);
     this.peerOrder = new RowComparator(plan.order(), types);
     this.sorted =
-        new ExternalSort(new Sort(plan.input(), plan.sortKeys(), Long.MAX_VALUE), input, workspace);
-    this.workspace = workspace;
-    this.memory = workspace.memory().reserve("a window function's partition");
+        new ExternalSort(new Sort(plan.input(), plan.sortKeys(), Long.MAX_VALUE), input, context);
+    this.context = context;
+    this.memory = context.memory().reserve("a window function's partition");
     this.open = new BufferedRows(types);
   }
 
@@ -87,10 +87,10 @@ public final class WindowOperator extends ConcatenatedSource {
             new WindowPartition(rows.slice(from, to), peerOrder, plan.order());
         for (int call = 0; call < results.length; call++) {
           IntFunction<Object> valueAt =
-              WindowFunctions.of(plan.calls().get(call), partition, types, workspace::checkpoint);
+              WindowFunctions.of(plan.calls().get(call), partition, types, context::checkpoint);
           for (int row = from; row < to; row++) {
             if (row % 256 == 0) {
-              workspace.checkpoint();
+              context.checkpoint();
             }
             results[call][row] = valueAt.apply(row - from);
             guard.took(HeapSize.ofValue(results[call][row]));

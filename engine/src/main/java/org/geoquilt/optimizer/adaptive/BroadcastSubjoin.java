@@ -44,7 +44,7 @@ public final class BroadcastSubjoin {
   /** In a table with so few rows for each worker, most shapes lie on several. */
   private static final int FEW_ROWS_A_WORKER = 8;
 
-  /** The lists are sent with every task. */
+  /** The rows are sent with every task. */
   private static final int MOST_ROWS = 1 << 15;
 
   private static final long MOST_BYTES = 1 << 20;
@@ -68,7 +68,7 @@ public final class BroadcastSubjoin {
     this.workers = workers;
   }
 
-  /** A plan for tasks, with the same rows. Its computed partners must be values by now. */
+  /** A plan for tasks, with the same rows. Its broadcast sides must be values by now. */
   public Plan addTo(Plan plan) {
     if (workers < LEAST_WORKERS) {
       return plan;
@@ -78,21 +78,21 @@ public final class BroadcastSubjoin {
         : plan.mapInputs(this::addTo);
   }
 
-  /** From the far end of a chain inwards, so that each list is made from those before it. */
+  /** From the far end of a chain inwards, so that each subjoin is made from those before it. */
   private JoinEdge addTo(JoinEdge edge) {
-    if (!(edge.side() instanceof JoinSide.IndexedSide stored) || stored.edges().isEmpty()) {
+    if (!(edge.side() instanceof JoinSide.IndexedSide indexed) || indexed.edges().isEmpty()) {
       return edge;
     }
     JoinSide.IndexedSide branch =
-        stored.withEdges(stored.edges().stream().map(this::addTo).toList());
-    KeyRanges homes = homesToList(branch);
-    Optional<Batch> rows = homes.isEmpty() ? Optional.empty() : collect(listing(branch), homes);
+        indexed.withEdges(indexed.edges().stream().map(this::addTo).toList());
+    KeyRanges homes = homesToMaterialize(branch);
+    Optional<Batch> rows = homes.isEmpty() ? Optional.empty() : collect(subjoin(branch), homes);
     return edge.withSide(
         rows.map(found -> branch.withMaterialized(new JoinSide.MaterializedSubjoin(homes, found)))
             .orElse(branch));
   }
 
-  private KeyRanges homesToList(JoinSide.IndexedSide branch) {
+  private KeyRanges homesToMaterialize(JoinSide.IndexedSide branch) {
     Table table = snapshot.table(branch.scan().table()).orElseThrow();
     boolean few =
         branch.geometry().shapes() > 0 && table.rows() <= (long) FEW_ROWS_A_WORKER * workers;
@@ -104,7 +104,7 @@ public final class BroadcastSubjoin {
   }
 
   /** The plan of {@link JoinSide.MaterializedSubjoin#rows}. */
-  private static Plan listing(JoinSide.IndexedSide branch) {
+  private static Plan subjoin(JoinSide.IndexedSide branch) {
     int width = branch.scan().columns().size();
     IntUnaryOperator afterId = column -> column < width ? column : column + 1;
     Scan scan = branch.scan();
@@ -125,9 +125,9 @@ public final class BroadcastSubjoin {
   }
 
   /** Empty if they are too many, or cannot be had: the query itself may never reach those rows. */
-  private Optional<Batch> collect(Plan listing, KeyRanges homes) {
-    BufferedRows held = new BufferedRows(listing.types());
-    try (BatchSource rows = context.delegate(homes, new Limit(listing, 0, MOST_ROWS))) {
+  private Optional<Batch> collect(Plan subjoin, KeyRanges homes) {
+    BufferedRows held = new BufferedRows(subjoin.types());
+    try (BatchSource rows = context.delegate(homes, new Limit(subjoin, 0, MOST_ROWS))) {
       return held.fill(rows, MOST_ROWS, MOST_BYTES) ? Optional.of(held.drain()) : Optional.empty();
     } catch (SqlException e) {
       context.checkpoint();

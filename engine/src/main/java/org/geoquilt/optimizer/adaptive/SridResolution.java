@@ -17,9 +17,9 @@ import org.geoquilt.plan.SpatialJoin;
 import org.geoquilt.plan.SpatialPredicate.Reach;
 
 /**
- * Measures which SRIDs an indexed side really has, once before a query runs. The catalog also lists
- * those of rows that are deleted or filtered out, for which {@code SridCheck} must not fail. A
- * table for which it lists one SRID is not read.
+ * Adaptive statistics: measures which SRIDs an indexed side really has, once before a query runs.
+ * The catalog also lists those of rows that are deleted or filtered out, for which {@code
+ * SridCheck} must not fail. A table for which it lists one SRID is not read.
  *
  * @param gateway distributes a plan and runs it
  */
@@ -34,16 +34,16 @@ public record SridResolution(Function<Plan, BatchSource> gateway) {
   }
 
   private JoinEdge applyTo(JoinEdge edge) {
-    if (!(edge.side() instanceof JoinSide.IndexedSide stored)) {
+    if (!(edge.side() instanceof JoinSide.IndexedSide indexed)) {
       return edge;
     }
     JoinSide.IndexedSide branch =
-        stored.withEdges(stored.edges().stream().map(this::applyTo).toList());
+        indexed.withEdges(indexed.edges().stream().map(this::applyTo).toList());
     boolean inDoubt =
-        stored.geometry().srids().size() > 1
+        indexed.geometry().srids().size() > 1
             && edge.predicate().reach() != Reach.BOXES
-            && Determinism.canMove(stored.scan().filter());
-    return edge.withSide(inDoubt ? branch.withSrids(sridsOf(stored.scan())) : branch);
+            && Determinism.canMove(indexed.scan().filter());
+    return edge.withSide(inDoubt ? branch.withSrids(sridsOf(indexed.scan())) : branch);
   }
 
   private Set<Integer> sridsOf(Scan scan) {

@@ -13,7 +13,10 @@ import org.geoquilt.plan.Sort;
 import org.geoquilt.plan.Union;
 import org.geoquilt.plan.Values;
 
-/** Rough sizes, from the tables' row counts and the textbook guesses for conditions. */
+/**
+ * Cardinality estimation: rough sizes, from the tables' row counts and the textbook guesses for
+ * conditions.
+ */
 public record CardinalityEstimator(Snapshot snapshot) {
   private static final double EQUALITY = 0.1;
   private static final double OTHER_CONDITION = 0.4;

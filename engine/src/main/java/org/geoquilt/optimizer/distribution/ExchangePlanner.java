@@ -33,9 +33,10 @@ import org.geoquilt.plan.Window;
 import org.geoquilt.runtime.Checkpoint;
 
 /**
- * Decides which steps of a plan run in tasks and which at the gateway. Whatever treats each row by
- * itself runs where the rows are. A step that needs them all is split: each task does its part, and
- * the parts are merged. A join streams its left side and has the other broadcast.
+ * Exchange placement, and the strategy of hash joins: decides which steps of a plan run in tasks
+ * and which at the gateway. Whatever treats each row by itself runs where the rows are. A step that
+ * needs them all is split: each task does its part, and the parts are merged. A join streams its
+ * left side and has the other broadcast.
  */
 public final class ExchangePlanner {
   /** A plan whose rows come from running it either in many tasks or once, at the gateway. */
@@ -171,7 +172,7 @@ public final class ExchangePlanner {
       Join swapped = join.swap(kind == JoinKind.RIGHT ? JoinKind.LEFT : kind);
       return join(swapped, /* left= */ right, /* right= */ left).then(join::unswap);
     }
-    // Only one that sees all the left rows can tell that a right row has no partner.
+    // Only one that sees all the left rows can tell that a right row has no match.
     if (!left.inTasks || kind == JoinKind.RIGHT || kind == JoinKind.FULL) {
       return new Placed(new Join(kind, left.gathered(), right.gathered(), join.condition()), false);
     }

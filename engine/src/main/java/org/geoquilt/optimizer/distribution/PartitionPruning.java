@@ -52,10 +52,10 @@ public final class PartitionPruning {
   }
 
   private static Pruning prune(Plan plan, Snapshot snapshot) {
-    List<JoinEdge> links = new ArrayList<>();
+    List<JoinEdge> edges = new ArrayList<>();
     Plan source = plan;
     while (source instanceof SpatialJoin(Plan input, JoinEdge edge)) {
-      links.add(edge);
+      edges.add(edge);
       source = input;
     }
     if (source instanceof Broadcast) {
@@ -70,7 +70,7 @@ public final class PartitionPruning {
 
     Pruning pruning = new Pruning(table.footprint(), false);
     int tiled = scan.columns().indexOf(Column.tiledAmong(table.columns()));
-    for (JoinEdge edge : links) {
+    for (JoinEdge edge : edges) {
       if (edge.needsMatch() && edge.probe().distance() == null && edge.probesWith(tiled)) {
         pruning = pruning.intersection(near(edge, table.geometry()));
       }
@@ -78,19 +78,19 @@ public final class PartitionPruning {
     return pruning;
   }
 
-  /** Every key at which a row that has a partner by this link can be present. */
+  /** Every key at which a row that has a match by this edge can be present. */
   private static Pruning near(JoinEdge edge, GeometrySummary probes) {
     Reach reach = edge.predicate().reach();
-    if (!(edge.side() instanceof JoinSide.BroadcastSide partner)
+    if (!(edge.side() instanceof JoinSide.BroadcastSide side)
         || !EnvelopeExpansion.isFaithful(reach, probes.extent())
         || (reach == Reach.GEODESIC && probes.shapes() > 0)) {
       return Pruning.ALL_KEYS;
     }
-    Plan rows = partner.rows() instanceof Broadcast broadcast ? broadcast.input() : partner.rows();
+    Plan rows = side.rows() instanceof Broadcast broadcast ? broadcast.input() : side.rows();
     if (!(rows instanceof Values values && values.rows().size() <= MOST_WINDOWS)) {
       return new Pruning(KeyRanges.ALL, !(rows instanceof Values));
     }
-    BatchIndex windows = BroadcastSideIndex.index(partner.operand(), reach, values.rows());
+    BatchIndex windows = BroadcastSideIndex.index(side.operand(), reach, values.rows());
     if (!new SridCheck(reach, windows.srids()).accepts(probes.srids())) {
       return Pruning.ALL_KEYS;
     }

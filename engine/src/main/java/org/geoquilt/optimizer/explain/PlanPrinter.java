@@ -55,7 +55,7 @@ public record PlanPrinter(Snapshot snapshot) {
 
   private ExplainNode step(Plan plan) {
     if (plan instanceof SpatialJoin join) {
-      return link(step(join.input()), join.edge());
+      return spatialJoin(step(join.input()), join.edge());
     } else if (plan instanceof NearestSearch search) {
       return nearest(search);
     }
@@ -131,9 +131,9 @@ public record PlanPrinter(Snapshot snapshot) {
     };
   }
 
-  private ExplainNode link(ExplainNode input, JoinEdge edge) {
-    ExplainNode partner = partner(edge.side());
-    List<String> both = concat(input.columns(), partner.columns());
+  private ExplainNode spatialJoin(ExplainNode input, JoinEdge edge) {
+    ExplainNode side = side(edge.side());
+    List<String> both = concat(input.columns(), side.columns());
     String distance =
         edge.probe().distance() == null
             ? "distance"
@@ -148,20 +148,20 @@ public record PlanPrinter(Snapshot snapshot) {
             + " spatial join on "
             + ExpressionPrinter.of(edge.predicate().test(), operands),
         concat(condition("Join filter", edge.residual(), both), describe(edge.strategy())),
-        List.of(input, partner),
+        List.of(input, side),
         edge.kind().outputsRight() ? both : input.columns());
   }
 
   private ExplainNode nearest(NearestSearch search) {
     ExplainNode input = step(search.input());
     List<String> probes = concat(input.columns(), List.of("position", "radius"));
-    ExplainNode link =
-        link(
+    ExplainNode joined =
+        spatialJoin(
             new ExplainNode(input.title(), input.details(), input.inputs(), probes), search.edge());
-    List<String> partner = link.columns().subList(probes.size(), link.columns().size());
+    List<String> side = joined.columns().subList(probes.size(), joined.columns().size());
     String title =
-        "%s, for the nearest %d as the radius grows".formatted(link.title(), search.count());
-    return new ExplainNode(title, link.details(), link.inputs(), concat(input.columns(), partner));
+        "%s, for the nearest %d as the radius grows".formatted(joined.title(), search.count());
+    return new ExplainNode(title, joined.details(), joined.inputs(), concat(input.columns(), side));
   }
 
   private static List<String> describe(JoinStrategy strategy) {
@@ -178,37 +178,38 @@ public record PlanPrinter(Snapshot snapshot) {
         "Moves: " + moves);
   }
 
-  private ExplainNode partner(JoinSide partner) {
+  private ExplainNode side(JoinSide side) {
     ExplainNode rows =
-        switch (partner) {
-          case JoinSide.BroadcastSide computed -> step(computed.rows());
-          case JoinSide.IndexedSide stored -> stored(stored);
+        switch (side) {
+          case JoinSide.BroadcastSide broadcast -> step(broadcast.rows());
+          case JoinSide.IndexedSide indexed -> indexedSide(indexed);
         };
-    List<String> outputs = ExpressionPrinter.of(partner.outputs(), rows.columns());
+    List<String> outputs = ExpressionPrinter.of(side.outputs(), rows.columns());
     return new ExplainNode(rows.title(), rows.details(), rows.inputs(), outputs);
   }
 
-  private ExplainNode stored(JoinSide.IndexedSide stored) {
-    ExplainNode scan = step(stored.scan());
+  private ExplainNode indexedSide(JoinSide.IndexedSide indexed) {
+    ExplainNode scan = step(indexed.scan());
     ExplainNode rows =
         new ExplainNode(
             scan.title().replaceFirst("Scan", "Index scan"),
             scan.details(),
             List.of(),
             scan.columns());
-    for (JoinEdge edge : stored.edges()) {
-      rows = link(rows, edge);
+    for (JoinEdge edge : indexed.edges()) {
+      rows = spatialJoin(rows, edge);
     }
-    List<String> filter = condition("Filter", stored.filter(), rows.columns());
+    List<String> filter = condition("Filter", indexed.filter(), rows.columns());
     return new ExplainNode(
         rows.title(), concat(rows.details(), filter), rows.inputs(), rows.columns());
   }
 
-  private String geometry(JoinSide partner) {
-    return switch (partner) {
-      case JoinSide.IndexedSide stored -> column(stored.scan(), stored.scan().columns().getFirst());
-      case JoinSide.BroadcastSide computed ->
-          ExpressionPrinter.of(computed.operand().geometry(), step(computed.rows()).columns());
+  private String geometry(JoinSide side) {
+    return switch (side) {
+      case JoinSide.IndexedSide indexed ->
+          column(indexed.scan(), indexed.scan().columns().getFirst());
+      case JoinSide.BroadcastSide broadcast ->
+          ExpressionPrinter.of(broadcast.operand().geometry(), step(broadcast.rows()).columns());
     };
   }
 

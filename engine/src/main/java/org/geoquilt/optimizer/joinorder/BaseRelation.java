@@ -36,7 +36,7 @@ record BaseRelation(
     return geometry != null && geometry.shapes() == 0;
   }
 
-  /** How many partners a typical place has here. */
+  /** How many matches a typical place has here. */
   double matchesPerProbe() {
     return geometry == null ? 1 : geometry.cover() * rows / Math.max(1, storedRows);
   }

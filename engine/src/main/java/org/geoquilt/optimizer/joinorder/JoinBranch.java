@@ -19,7 +19,7 @@ import org.geoquilt.plan.SpatialPredicate.Reach;
 
 /** A plan that grows from one relation, and the graph's id of each of its columns. */
 final class JoinBranch {
-  /** The greatest {@link #depth} at which a small table follows links of its own. */
+  /** The greatest {@link #depth} at which a small table follows edges of its own. */
   static final int DEEPEST = 1;
 
   private static final double SMALL_TABLE_ROWS = 5_000;
@@ -41,20 +41,20 @@ final class JoinBranch {
 
   /**
    * Each worker that answers for a branch asks its own neighbours, so tasks multiply with depth.
-   * For a small table they would be all of the cost, so it leaves its links to the branch before
+   * For a small table they would be all of the cost, so it leaves its edges to the branch before
    * it, which probes with the table's shapes.
    */
   boolean hasSubjoin() {
     return depth <= DEEPEST || anchor.storedRows() > SMALL_TABLE_ROWS;
   }
 
-  /** The depth of a stored partner. Points find the shapes that they touch without asking. */
-  int depthOf(SpatialCondition condition, BaseRelation partner) {
+  /** The depth of an indexed side. Points find the shapes that they touch without asking. */
+  int depthOf(SpatialCondition condition, BaseRelation side) {
     boolean local =
         condition.reach() == Reach.INTERSECTION
             && anchor.isPoints()
             && anchor.isTiledBy(condition.probe())
-            && !partner.isPoints();
+            && !side.isPoints();
     return local ? depth : depth + 1;
   }
 
@@ -69,15 +69,13 @@ final class JoinBranch {
     return bind(expression, new BitSet());
   }
 
-  /** The same, for a join with a partner that has these ids as its columns. */
-  Expr bind(Expr expression, BitSet partner) {
+  /** The same, for a join with a side that has these ids as its columns. */
+  Expr bind(Expr expression, BitSet side) {
     return expression == null
         ? null
         : expression.renumber(
             id ->
-                partner.get(id)
-                    ? layout.size() + partner.get(0, id).cardinality()
-                    : layout.indexOf(id));
+                side.get(id) ? layout.size() + side.get(0, id).cardinality() : layout.indexOf(id));
   }
 
   void filter(List<Expr> conditions) {
@@ -97,30 +95,30 @@ final class JoinBranch {
   /**
    * Continues with a join of this plan, which adds the columns of these ids unless it only tests.
    */
-  void extend(Plan join, JoinKind kind, BitSet partner) {
+  void extend(Plan join, JoinKind kind, BitSet side) {
     plan = join;
     if (kind.outputsRight()) {
-      partner.stream().forEach(layout::add);
+      side.stream().forEach(layout::add);
     }
   }
 
-  /** Continues with a link to a partner, whose outputs have the ids of the payload. */
+  /** Continues with an edge to a side, whose outputs have the ids of the payload. */
   void spatialJoin(
       JoinKind kind,
       SpatialCondition condition,
-      JoinSide partner,
+      JoinSide side,
       BitSet payload,
       List<Expr> residual) {
-    boolean partnerWidens =
-        partner instanceof JoinSide.BroadcastSide computed && computed.operand().distance() != null;
-    Expr distance = partnerWidens ? condition.distanceFrom(ids()) : condition.distance();
+    boolean sideWidens =
+        side instanceof JoinSide.BroadcastSide broadcast && broadcast.operand().distance() != null;
+    Expr distance = sideWidens ? condition.distanceFrom(ids()) : condition.distance();
     JoinOperand probe = new JoinOperand(bind(condition.probe()), bind(distance));
     JoinEdge edge =
         new JoinEdge(
             kind,
             probe,
             condition.predicate(),
-            partner,
+            side,
             bind(Expr.and(residual), payload),
             JoinStrategy.REMOTE_PROBE);
     JoinStrategy strategy = JoinStrategySelector.choose(anchor, plan, edge);
@@ -138,7 +136,7 @@ final class JoinBranch {
     return PlanBuilder.project(plan, outputs.stream().map(this::bind).toList());
   }
 
-  /** As a partner whose rows are computed first, and sent to the probes. */
+  /** As a broadcast side, whose rows are computed first and sent to the probes. */
   JoinSide.BroadcastSide asBroadcastSide(SpatialCondition condition, List<Expr> outputs) {
     List<Expr> sent = new ArrayList<>(outputs);
     JoinOperand operand = condition.appendOperand(ids(), sent);
@@ -147,23 +145,25 @@ final class JoinBranch {
         rows, operand, PlanBuilder.columns(rows.types().subList(0, outputs.size()), 0));
   }
 
-  /** As a partner, for a branch that is a stored table with only links and filters after it. */
+  /**
+   * As an indexed side, for a branch that is a stored table with only edges and filters after it.
+   */
   JoinSide.IndexedSide asIndexedSide(List<Expr> outputs) {
-    List<JoinEdge> links = new ArrayList<>();
+    List<JoinEdge> edges = new ArrayList<>();
     List<Expr> filters = new ArrayList<>();
     Plan below = plan;
     while (!(below instanceof Scan scan)) {
       if (below instanceof Filter filter) {
         filters.addFirst(filter.condition());
       } else {
-        links.addFirst(((SpatialJoin) below).edge());
+        edges.addFirst(((SpatialJoin) below).edge());
       }
       below = below.inputs().getFirst();
     }
     return new JoinSide.IndexedSide(
         scan,
         anchor.geometry(),
-        links,
+        edges,
         Expr.and(filters),
         outputs.stream().map(this::bind).toList(),
         JoinSide.MaterializedSubjoin.NONE);

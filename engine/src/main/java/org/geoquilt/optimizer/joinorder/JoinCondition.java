@@ -16,7 +16,7 @@ record JoinCondition(BitSet near, BitSet far) {
   static Stream<JoinCondition> among(List<Expr> conditions) {
     return conditions.stream()
         .flatMap(JoinCondition::of)
-        .filter(bridge -> !bridge.near.isEmpty() && !bridge.far.isEmpty());
+        .filter(join -> !join.near.isEmpty() && !join.far.isEmpty());
   }
 
   private static Stream<JoinCondition> of(Expr condition) {

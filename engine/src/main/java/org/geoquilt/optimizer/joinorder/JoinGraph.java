@@ -23,8 +23,8 @@ import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Scan;
 
 /**
- * Joins, filters and projections with their order forgotten. Every column has an <em>id</em>, and
- * all the expressions here read ids.
+ * A join graph: joins, filters and projections with their order forgotten. Every column has an
+ * <em>id</em>, and all the expressions here read ids.
  */
 final class JoinGraph {
   /**

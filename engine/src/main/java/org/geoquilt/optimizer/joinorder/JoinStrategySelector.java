@@ -81,8 +81,8 @@ final class JoinStrategySelector {
     return edge.kind() == JoinKind.INNER
         && edge.predicate().reach() == Reach.INTERSECTION
         && edge.probesWith(0)
-        && edge.side() instanceof JoinSide.IndexedSide partner
-        && partner.geometry().shapes() > 0;
+        && edge.side() instanceof JoinSide.IndexedSide side
+        && side.geometry().shapes() > 0;
   }
 
   private static boolean isPipeline(Plan plan) {

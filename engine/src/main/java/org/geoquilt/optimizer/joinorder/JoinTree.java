@@ -23,14 +23,14 @@ import org.geoquilt.plan.Values;
 import org.geoquilt.runtime.Checkpoint;
 
 /**
- * Grows a spanning tree of a {@link JoinGraph} from one root. Each partner first follows the links
- * that only it has, so chains are reduced from their far end; a condition that closes a cycle
- * becomes a residual. The cost is a guess at the rows that must leave their worker.
+ * Greedy join ordering: grows a spanning tree of a {@link JoinGraph} from one root. Each side first
+ * follows the edges that only it has, so chains are reduced from their far end; a condition that
+ * closes a cycle becomes a residual. The cost is a guess at the rows that must leave their worker.
  */
 final class JoinTree {
   record Planned(Plan plan, double cost) {}
 
-  /** One link that a branch could follow next; the fewer rows it leaves, the sooner. */
+  /** One edge that a branch could follow next; the fewer rows it leaves, the sooner. */
   private record Step(double rowsPerProbe, String name, Runnable take) {}
 
   private static final double ANTI_JOIN_KEEPS = 0.9;
@@ -59,7 +59,7 @@ final class JoinTree {
   }
 
   /**
-   * Starts a branch, and follows every link that it can.
+   * Starts a branch, and follows every edge that it can.
    *
    * @param outer the ids that the branches nearer the root have; their neighbours are left to them
    */
@@ -149,16 +149,16 @@ final class JoinTree {
     BitSet both = union(branch.ids(), far.ids());
     List<Expr> residual = unjoined.takeConditionsOver(both);
     BitSet payload = unjoined.stillRead(residual, far.ids());
-    JoinSide partner;
+    JoinSide side;
     if (relation.isIndexedFor(condition)
         && !JoinStrategySelector.prefersBroadcast(branch.anchor, condition, relation)) {
-      partner = far.asIndexedSide(graph.columns(payload));
+      side = far.asIndexedSide(graph.columns(payload));
       cost += NetworkCost.ofSearch(branch.anchor, condition, relation);
     } else {
-      partner = far.asBroadcastSide(condition, graph.columns(payload));
+      side = far.asBroadcastSide(condition, graph.columns(payload));
       cost += NetworkCost.ofBroadcast(relation.rows());
     }
-    branch.spatialJoin(JoinKind.INNER, condition, partner, payload, residual);
+    branch.spatialJoin(JoinKind.INNER, condition, side, payload, residual);
   }
 
   private void follow(JoinBranch branch, SpatialCondition condition, Attachment attachment) {
@@ -170,19 +170,19 @@ final class JoinTree {
     JoinOperand operand = condition.appendOperand(attachment.ids(), sent);
     sent.replaceAll(column -> column.renumber(id -> id - attachment.firstId()));
     Plan rows = PlanBuilder.project(attachment.plan(), sent);
-    JoinSide partner =
+    JoinSide side =
         condition.hasDistanceFrom(attachment.ids())
             ? null
             : indexedSide(rows, payload.cardinality(), branch, condition);
-    if (partner == null) {
+    if (side == null) {
       List<Expr> outputs = PlanBuilder.columns(rows.types().subList(0, payload.cardinality()), 0);
-      partner = new JoinSide.BroadcastSide(graph.reorder.apply(rows), operand, outputs);
+      side = new JoinSide.BroadcastSide(graph.reorder.apply(rows), operand, outputs);
       cost += NetworkCost.ofBroadcast(graph.estimates.rows(rows));
     }
-    branch.spatialJoin(attachment.kind(), condition, partner, payload, residual);
+    branch.spatialJoin(attachment.kind(), condition, side, payload, residual);
   }
 
-  /** The rows as a tree of links from the table that their geometry is stored by; else null. */
+  /** The rows as a tree of edges from the table that their geometry is stored by; else null. */
   private JoinSide indexedSide(
       Plan rows, int geometryColumn, JoinBranch branch, SpatialCondition condition) {
     JoinGraph inner = new JoinGraph(rows, graph.estimates, graph.reorder);
@@ -239,9 +239,9 @@ final class JoinTree {
     BitSet both = union(trunk.ids(), far.ids());
     List<Expr> on = unjoined.takeConditionsOver(both);
     Optional<SpatialCondition> spatial = between(on, trunk.ids(), far.ids()).findFirst();
-    boolean bridged =
-        JoinCondition.among(on).anyMatch(bridge -> bridge.leads(trunk.ids(), far.ids()));
-    cost += NetworkCost.ofBroadcast(far.anchor.rows()) * (bridged ? 1 : trunk.anchor.rows());
+    boolean connected =
+        JoinCondition.among(on).anyMatch(join -> join.leads(trunk.ids(), far.ids()));
+    cost += NetworkCost.ofBroadcast(far.anchor.rows()) * (connected ? 1 : trunk.anchor.rows());
     if (spatial.isPresent()) {
       List<Expr> residual =
           on.stream().filter(other -> !other.equals(spatial.get().condition())).toList();

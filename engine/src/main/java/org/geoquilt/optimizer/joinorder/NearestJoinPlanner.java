@@ -22,7 +22,8 @@ import org.geoquilt.plan.SpatialJoin;
 import org.geoquilt.plan.Values;
 
 /**
- * Plans a nearest-neighbour join as a distance join whose distance is a column yet to be filled.
+ * A k-nearest-neighbour join by an expanding radius: plans it as a distance join whose distance is
+ * a column yet to be filled.
  */
 final class NearestJoinPlanner {
   private NearestJoinPlanner() {}

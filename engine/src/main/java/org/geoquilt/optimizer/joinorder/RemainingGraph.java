@@ -47,12 +47,15 @@ final class RemainingGraph {
     return read;
   }
 
-  /** The far end of a bridge from these ids, largest first, or else the least harmful relation. */
+  /**
+   * The far end of a join condition from these ids, largest first, or else the least harmful
+   * relation.
+   */
   List<BaseRelation> nextWithoutEdge(BitSet here) {
     BitSet free = new BitSet();
     relations.forEach(relation -> free.or(relation.ids()));
     return JoinCondition.among(conditions)
-        .filter(bridge -> bridge.leads(here, free))
+        .filter(join -> join.leads(here, free))
         .map(this::farEnd)
         .min(
             Comparator.<List<BaseRelation>>comparingInt(List::size)
@@ -60,9 +63,9 @@ final class RemainingGraph {
         .orElseGet(() -> List.of(leastHarmful(here)));
   }
 
-  private List<BaseRelation> farEnd(JoinCondition bridge) {
+  private List<BaseRelation> farEnd(JoinCondition join) {
     return relations.stream()
-        .filter(each -> each.ids().intersects(bridge.far()))
+        .filter(each -> each.ids().intersects(join.far()))
         .sorted(Comparator.comparingDouble(each -> -each.rows()))
         .toList();
   }
@@ -73,7 +76,7 @@ final class RemainingGraph {
         Comparator.comparing(
                 (BaseRelation next) ->
                     JoinCondition.among(conditions)
-                        .noneMatch(bridge -> bridge.wantsTogether(here, next.ids())))
+                        .noneMatch(join -> join.wantsTogether(here, next.ids())))
             .thenComparing(next -> !isConnected(here, next))
             .thenComparingDouble(BaseRelation::rows));
   }

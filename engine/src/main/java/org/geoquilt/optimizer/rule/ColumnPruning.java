@@ -22,7 +22,10 @@ import org.geoquilt.plan.Union;
 import org.geoquilt.plan.Window;
 import org.geoquilt.plan.WindowCall;
 
-/** Drops the columns that nothing reads, so that they are never sent, sorted or kept. */
+/**
+ * Column pruning: drops the columns that nothing reads, so that they are never sent, sorted or
+ * kept.
+ */
 public final class ColumnPruning {
   private ColumnPruning() {}
 

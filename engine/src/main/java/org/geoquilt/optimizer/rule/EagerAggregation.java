@@ -32,14 +32,15 @@ import org.geoquilt.plan.SpatialJoin;
 import org.geoquilt.plan.Union;
 
 /**
- * Adds points up before they are joined, where a grouping cannot tell apart those that have the
- * same partners (after Yan and Larson, "Eager Aggregation and Lazy Aggregation", 1995). The joins
- * then see one row for each place in which there are points, instead of one for each point.
+ * Eager aggregation: adds points up before they are joined, where a grouping cannot tell apart
+ * those that have the same matches (after Yan and Larson, "Eager Aggregation and Lazy Aggregation",
+ * 1995). The joins then see one row for each place in which there are points, instead of one for
+ * each point.
  */
 public final class EagerAggregation {
   private final Scan scan;
   private final int geometry;
-  private final List<JoinEdge> links;
+  private final List<JoinEdge> edges;
   private final Expr condition;
 
   /** What the grouping reads, in terms of the joins' columns. */
@@ -52,7 +53,7 @@ public final class EagerAggregation {
   private record Carried(Total total, int column) {
     static final Carried ROWS = new Carried(Total.ROWS, -1);
 
-    /** For a row that was not folded, and so stands for itself. */
+    /** For a row that was not pre-aggregated, and so stands for itself. */
     Expr ofOne(List<Expr> row) {
       Expr one = new Expr.Constant(1L, Type.BIGINT);
       if (column < 0) {
@@ -70,10 +71,10 @@ public final class EagerAggregation {
   }
 
   private EagerAggregation(
-      Scan scan, int geometry, List<JoinEdge> links, Expr condition, List<Expr> columns) {
+      Scan scan, int geometry, List<JoinEdge> edges, Expr condition, List<Expr> columns) {
     this.scan = scan;
     this.geometry = geometry;
-    this.links = links;
+    this.edges = edges;
     this.condition = condition;
     this.columns = columns;
   }
@@ -85,7 +86,7 @@ public final class EagerAggregation {
     }
     List<Plan> branches = branches(grouping.input());
     return over(branches.getFirst(), estimates)
-        .flatMap(joins -> joins.fold(grouping, branches.subList(1, branches.size())))
+        .flatMap(joins -> joins.preAggregate(grouping, branches.subList(1, branches.size())))
         .orElse(below);
   }
 
@@ -97,7 +98,7 @@ public final class EagerAggregation {
         : List.of(rows);
   }
 
-  /** Nothing unless the plan is a projection of a filter of links from a table of points. */
+  /** Nothing unless the plan is a projection of a filter of edges from a table of points. */
   private static Optional<EagerAggregation> over(Plan rows, CardinalityEstimator estimates) {
     ProjectionChain read = ProjectionChain.of(rows);
     Plan plan = read.input();
@@ -106,23 +107,23 @@ public final class EagerAggregation {
       condition = filter.condition();
       plan = filter.input();
     }
-    List<JoinEdge> links = new ArrayList<>();
+    List<JoinEdge> edges = new ArrayList<>();
     while (plan instanceof SpatialJoin(Plan input, JoinEdge edge)) {
-      links.addFirst(edge);
+      edges.addFirst(edge);
       plan = input;
     }
-    if (links.isEmpty() || !(plan instanceof Scan scan)) {
+    if (edges.isEmpty() || !(plan instanceof Scan scan)) {
       return Optional.empty();
     }
     Table table = estimates.table(scan);
     int geometry = scan.columns().indexOf(Column.tiledAmong(table.columns()));
     return table.geometry().hasPoints() && table.geometry().shapes() == 0 && geometry >= 0
-        ? Optional.of(new EagerAggregation(scan, geometry, links, condition, read.columns()))
+        ? Optional.of(new EagerAggregation(scan, geometry, edges, condition, read.columns()))
         : Optional.empty();
   }
 
-  private Optional<Plan> fold(Aggregate grouping, List<Plan> otherBranches) {
-    if (!links.stream().allMatch(this::treatsPointsAlike)
+  private Optional<Plan> preAggregate(Aggregate grouping, List<Plan> otherBranches) {
+    if (!edges.stream().allMatch(this::treatsPointsAlike)
         || !ignoresPoints(condition)
         || !grouping.keys().stream().allMatch(this::ignoresPoints)) {
       return Optional.empty();
@@ -170,7 +171,7 @@ public final class EagerAggregation {
         && Determinism.canMove(expression);
   }
 
-  /** The calls that give the same result from folded rows; none if it cannot be had. */
+  /** The calls that give the same result from pre-aggregated rows; none if it cannot be had. */
   private List<AggregateCall> overTotals(AggregateCall call) {
     if (!call.order().isEmpty() || (call.filter() >= 0 && !ignoresPoints(call.filter()))) {
       return List.of();
@@ -228,7 +229,7 @@ public final class EagerAggregation {
   private boolean isNeverNull(int column) {
     return scan.columns().get(column) == Scan.ROW_ID
         || (column == geometry
-            && links.stream().anyMatch(edge -> edge.needsMatch() && edge.probesWith(geometry)));
+            && edges.stream().anyMatch(edge -> edge.needsMatch() && edge.probesWith(geometry)));
   }
 
   private static String combiner(Kind kind) {
@@ -250,10 +251,10 @@ public final class EagerAggregation {
     return new AggregateCall(function, arguments, false, filter, List.of(), result);
   }
 
-  private Plan withTotals(Plan unfolded) {
-    List<Expr> row = PlanBuilder.columns(unfolded);
+  private Plan withTotals(Plan single) {
+    List<Expr> row = PlanBuilder.columns(single);
     return new Project(
-        unfolded,
+        single,
         Stream.concat(row.stream(), totals.stream().map(total -> total.ofOne(row))).toList());
   }
 
@@ -264,7 +265,7 @@ public final class EagerAggregation {
         new PreAggregate(scan, geometry, totals.stream().map(Carried::total).toList());
     Plan joined =
         PlanBuilder.spatialJoins(
-            preAggregate, links.stream().map(edge -> edge.renumber(moved)).toList());
+            preAggregate, edges.stream().map(edge -> edge.renumber(moved)).toList());
     return new Project(
         PlanBuilder.filter(joined, List.of(condition.renumber(moved))),
         Stream.concat(

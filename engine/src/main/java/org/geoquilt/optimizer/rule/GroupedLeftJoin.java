@@ -11,7 +11,7 @@ import org.geoquilt.plan.Determinism;
 
 /**
  * Recognises a grouping of a left join that only needs each left row to be there, as in "the points
- * in each polygon, or zero". Padding a row that has partners too then changes nothing.
+ * in each polygon, or zero". Padding a row that has matches too then changes nothing.
  *
  * @param columns what the grouping reads, in terms of the join's columns
  * @param left the columns of the join's left side

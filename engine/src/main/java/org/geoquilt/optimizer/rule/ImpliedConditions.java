@@ -23,7 +23,9 @@ import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.Union;
 
-/** Gives a join whose condition cannot be searched by a weaker one that can. */
+/**
+ * Predicate inference: gives a join whose condition cannot be searched by a weaker one that can.
+ */
 public record ImpliedConditions(CardinalityEstimator estimates) {
   /** More than a sum of reals is rounded by. */
   private static final Expr ROUNDING = new Expr.Constant(1.0001, Type.DOUBLE);
@@ -124,7 +126,7 @@ public record ImpliedConditions(CardinalityEstimator estimates) {
       case "~", "@" -> onPlane("&&", arguments);
       case "~=" -> eitherIsNeverEmpty(join, arguments) ? onPlane("&&", arguments) : List.of();
       case "st_relate" ->
-          demandsContact(arguments) ? onPlane("st_intersects", arguments) : List.of();
+          demandsIntersection(arguments) ? onPlane("st_intersects", arguments) : List.of();
       default ->
           SpatialCondition.IMPLY_INTERSECTION.contains(function)
               ? onPlane("st_intersects", arguments)
@@ -195,7 +197,7 @@ public record ImpliedConditions(CardinalityEstimator estimates) {
   }
 
   /** Whether a DE-9IM pattern wants an interior or a boundary to meet another. */
-  private static boolean demandsContact(List<Expr> arguments) {
+  private static boolean demandsIntersection(List<Expr> arguments) {
     return arguments.getLast() instanceof Expr.Constant(String pattern, _)
         && pattern.length() == 9
         && IntStream.of(0, 1, 3, 4).anyMatch(cell -> "Tt012".indexOf(pattern.charAt(cell)) >= 0);

@@ -16,9 +16,10 @@ import org.geoquilt.plan.SpatialPredicate.Reach;
 import org.geoquilt.plan.Union;
 
 /**
- * Rewrites spatial outer joins into the kinds that a link has. An outer join is its inner join plus
- * its unmatched rows, and the two can be found in different places: the pairs where the many rows
- * are, and the unmatched rows at their homes, which need only one partner to be sure.
+ * Outer join decomposition: rewrites spatial outer joins into the kinds that an edge has. An outer
+ * join is its inner join plus its unmatched rows, and the two can be found in different places: the
+ * pairs where the many rows are, and the unmatched rows at their homes, which need only one match
+ * to be sure.
  */
 public record OuterJoinRewrite(CardinalityEstimator estimates) {
   /** With this many times more rows on the right, a left join's pairs are found there. */
@@ -70,7 +71,7 @@ public record OuterJoinRewrite(CardinalityEstimator estimates) {
             .ignoresSurplusPadding(grouping);
   }
 
-  /** For projections of a left join: its pairs, and every left row once more with no partner. */
+  /** For projections of a left join: its pairs, and every left row once more with no match. */
   private Plan paddingAll(Plan plan) {
     if (!(plan instanceof Join written)) {
       return plan.mapInputs(this::paddingAll);

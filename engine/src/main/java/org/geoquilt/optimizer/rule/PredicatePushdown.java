@@ -24,7 +24,7 @@ import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.Union;
 import org.geoquilt.plan.Window;
 
-/** Moves each condition as far towards the tables as it can go. */
+/** Predicate pushdown: moves each condition as far towards the tables as it can go. */
 public final class PredicatePushdown {
   private PredicatePushdown() {}
 

@@ -14,7 +14,7 @@ import org.geoquilt.plan.SpatialPredicate;
 import org.geoquilt.plan.SpatialPredicate.Reach;
 
 /**
- * A condition that a link can search by, read in one of its two directions.
+ * A condition that an edge can search by, read in one of its two directions.
  *
  * @param condition as it was written
  * @param distance null if it has none
@@ -47,17 +47,17 @@ public record SpatialCondition(
 
   /** Those of the conditions by which rows with some columns can probe rows with others. */
   public static Stream<SpatialCondition> between(
-      List<Expr> conditions, BitSet probes, BitSet partners) {
+      List<Expr> conditions, BitSet probes, BitSet side) {
     return conditions.stream()
         .flatMap(condition -> of(condition).stream())
-        .filter(spatial -> isOver(spatial.probe, probes) && isOver(spatial.side, partners))
+        .filter(spatial -> isOver(spatial.probe, probes) && isOver(spatial.side, side))
         .filter(
             spatial ->
                 spatial.distance == null
                     || PlanBuilder.readsOnly(spatial.distance, probes)
-                    || PlanBuilder.readsOnly(spatial.distance, partners)
+                    || PlanBuilder.readsOnly(spatial.distance, side)
                     || (spatial.distanceFrom(probes) != null
-                        && spatial.distanceFrom(partners) != null));
+                        && spatial.distanceFrom(side) != null));
   }
 
   private static boolean isOver(Expr expression, BitSet columns) {
@@ -172,14 +172,14 @@ public record SpatialCondition(
     return distance != null && distance.inputs().intersects(columns);
   }
 
-  /** Appends what a computed partner gives to the predicate to its columns, and refers to them. */
-  public JoinOperand appendOperand(BitSet partnerIds, List<Expr> columns) {
+  /** Appends what a broadcast side gives to the predicate to its columns, and refers to them. */
+  public JoinOperand appendOperand(BitSet sideIds, List<Expr> columns) {
     Expr geometry = new Expr.Input(columns.size(), side.type());
     columns.add(side);
-    if (!hasDistanceFrom(partnerIds)) {
+    if (!hasDistanceFrom(sideIds)) {
       return new JoinOperand(geometry, distance instanceof Expr.Constant ? distance : null);
     }
-    columns.add(distanceFrom(partnerIds));
+    columns.add(distanceFrom(sideIds));
     return new JoinOperand(geometry, new Expr.Input(columns.size() - 1, distance.type()));
   }
 

@@ -16,7 +16,7 @@ import org.geoquilt.geometry.PointTree.Where;
 import org.geoquilt.join.RandomTable;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.operator.memory.MemoryBudget;
-import org.geoquilt.optimizer.distribution.Quilt;
+import org.geoquilt.optimizer.distribution.ScatteredCluster;
 import org.geoquilt.scan.StoredColumn;
 import org.geoquilt.storage.Segment;
 import org.geoquilt.tiling.Layout;
@@ -89,7 +89,7 @@ class JoinIndexTest {
 
   private JoinIndex.Lookup index(IndexSpace space) {
     Snapshot nothing = new Snapshot(1, List.of(), Layout.UNPLACED);
-    TaskContext context = new Quilt(random, nothing, List.of()).gateway();
+    TaskContext context = new ScatteredCluster(random, nothing, List.of()).gateway();
     StoredColumn probes = new StoredColumn(null, points, points.tiledColumn(), new int[0]);
     return new JoinIndex(points, Where.ANYWHERE, space).use(probes, areas, context);
   }

@@ -33,9 +33,9 @@ import org.geoquilt.storage.write.TestSegments;
 
 /**
  * Workers in one thread, with tiles scattered over them at random: the worst placement, so that
- * nearly every shape lies on a border. Plans and rows pass between them as bytes.
+ * nearly every shape lies on several workers. Plans and rows pass between them as bytes.
  */
-public final class Quilt {
+public final class ScatteredCluster {
   private static final RecordCodec<Plan> PLANS = RecordCodec.of(Plan.class);
   private static final RecordCodec<Batch> BATCHES = RecordCodec.of(Batch.class);
 
@@ -49,7 +49,7 @@ public final class Quilt {
   /** The budget of each task on a worker from now on. */
   public long taskBytes = 1L << 30;
 
-  public Quilt(Random random, Snapshot snapshot, List<RandomTable> tables) {
+  public ScatteredCluster(Random random, Snapshot snapshot, List<RandomTable> tables) {
     this.random = random;
     this.snapshot = snapshot;
     long[] keys = tables.stream().flatMapToLong(RandomTable::homeKeys).toArray();
@@ -81,14 +81,14 @@ public final class Quilt {
     for (RandomTable table : tables) {
       views.put(
           table.id,
-          new TableSegments(held, pieces(table.parts, held), pieces(table.tombstones, held)));
+          new TableSegments(held, splits(table.parts, held), splits(table.tombstones, held)));
     }
     return new Worker(held, views);
   }
 
   /** As around moves: a part may be in several segments, which may cover more than is held. */
-  private List<Split> pieces(List<TestSegments> parts, KeyRanges held) {
-    List<Split> pieces = new ArrayList<>();
+  private List<Split> splits(List<TestSegments> parts, KeyRanges held) {
+    List<Split> splits = new ArrayList<>();
     for (TestSegments part : parts) {
       KeyRanges first =
           random.nextBoolean()
@@ -96,11 +96,11 @@ public final class Quilt {
               : KeyRanges.of(held.cells().stream().filter(_ -> random.nextBoolean()).toList());
       for (KeyRanges ranges : List.of(first, held.minus(first))) {
         if (!ranges.isEmpty()) {
-          pieces.add(new Split(part.covering(ranges.union(surplus())), ranges));
+          splits.add(new Split(part.covering(ranges.union(surplus())), ranges));
         }
       }
     }
-    return pieces;
+    return splits;
   }
 
   private KeyRanges surplus() {
@@ -162,7 +162,7 @@ public final class Quilt {
           : SpatialOperators.open(plan, context, opener);
     }
 
-    /** As if for clusters of different sizes, so that no rows are listed, or some, or all. */
+    /** As if for clusters of different sizes, so that no rows are materialised, or some, or all. */
     private BatchSource gather(Gather stage) {
       int size = List.of(1, 4, 1000).get(random.nextInt(3));
       KeyRanges wanted = PartitionPruning.atRunTime(stage, snapshot);
