@@ -26,11 +26,11 @@ public final class BroadcastSideIndex implements SideIndex {
   private static final int COPIES = 3;
 
   private final MemoryReservation memory;
-  private final BatchIndex layer;
+  private final BatchIndex geometries;
   private final Batch outputs;
 
   BroadcastSideIndex(
-      JoinSide.BroadcastSide partner, Reach reach, BatchSource source, MemoryReservation memory) {
+      JoinSide.BroadcastSide side, Reach reach, BatchSource source, MemoryReservation memory) {
     this.memory = memory;
     List<Batch> batches = new ArrayList<>();
     try (source) {
@@ -39,9 +39,9 @@ public final class BroadcastSideIndex implements SideIndex {
         batches.add(batch);
       }
     }
-    Batch rows = Batch.concat(partner.rows().types(), batches);
-    layer = index(partner.operand(), reach, rows);
-    outputs = new Projection(partner.outputs()).apply(rows);
+    Batch rows = Batch.concat(side.rows().types(), batches);
+    geometries = index(side.operand(), reach, rows);
+    outputs = new Projection(side.outputs()).apply(rows);
   }
 
   public static BatchIndex index(JoinOperand operand, Reach reach, Batch rows) {
@@ -55,12 +55,12 @@ public final class BroadcastSideIndex implements SideIndex {
   }
 
   @Override
-  public BatchIndex layer() {
-    return layer;
+  public BatchIndex geometries() {
+    return geometries;
   }
 
   @Override
-  public SegmentScan piece() {
+  public SegmentScan scan() {
     return null;
   }
 

@@ -27,7 +27,7 @@ public final class JoinContext {
     return tables.computeIfAbsent(id, _ -> new StoredTable(id, context));
   }
 
-  public List<SegmentScan> pieces(Scan scan) {
+  public List<SegmentScan> segmentScans(Scan scan) {
     return SegmentScan.all(scan, table(scan.table()), context);
   }
 }

@@ -29,7 +29,7 @@ final class JoinIndexes {
 
   /** Whether they decide it for those stored shapes that reach nothing but what is held here. */
   static boolean decideForShapes(JoinEdge edge, LookupSource side, Segment probes) {
-    return !probes.onlyPoints() && side.refinement().isContact() && applyTo(edge, side, probes);
+    return !probes.onlyPoints() && side.refinement().isIntersects() && applyTo(edge, side, probes);
   }
 
   private static boolean applyTo(JoinEdge edge, LookupSource side, Segment probes) {
@@ -46,7 +46,7 @@ final class JoinIndexes {
         probes.segment,
         segment ->
             side.indexes().stream()
-                .map(layer -> layer.piece().segment)
+                .map(index -> index.scan().segment)
                 .map(shapes -> JoinIndex.of(segment, shapes, where).use(probes, shapes, context))
                 .toList());
   }

@@ -10,10 +10,10 @@ import org.geoquilt.operator.hashjoin.CandidatePairs;
 import org.geoquilt.scan.SegmentScan;
 
 /** A piece of a stored partner that has no links of its own: each row stands for itself. */
-record LeafSide(FilteredSegmentIndex layer, Projection outputs) implements SideIndex {
+record LeafSide(FilteredSegmentIndex geometries, Projection outputs) implements SideIndex {
   @Override
-  public SegmentScan piece() {
-    return layer.piece;
+  public SegmentScan scan() {
+    return geometries.scan;
   }
 
   @Override
@@ -25,7 +25,7 @@ record LeafSide(FilteredSegmentIndex layer, Projection outputs) implements SideI
   public Iterator<CandidatePairs> expand(int[] left, int[] rows) {
     return List.of(
             new CandidatePairs(
-                left, outputs.apply(piece().batch(rows)), RowNumbers.range(0, rows.length)))
+                left, outputs.apply(scan().batch(rows)), RowNumbers.range(0, rows.length)))
         .iterator();
   }
 }

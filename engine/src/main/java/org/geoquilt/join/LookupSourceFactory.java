@@ -30,8 +30,8 @@ import org.geoquilt.scan.SegmentScan;
 public final class LookupSourceFactory {
   private final JoinEdge edge;
   private final JoinContext task;
-  private final List<SideIndex> layers = new ArrayList<>();
-  private final List<SpatialJoinOperator> links = new ArrayList<>();
+  private final List<SideIndex> indexes = new ArrayList<>();
+  private final List<SpatialJoinOperator> subjoin = new ArrayList<>();
 
   private LookupSourceFactory(JoinEdge edge, JoinContext task) {
     this.edge = edge;
@@ -46,21 +46,21 @@ public final class LookupSourceFactory {
   private LookupSource open() {
     Reach reach = edge.predicate().reach();
     return switch (edge.side()) {
-      case JoinSide.BroadcastSide computed -> {
-        BatchIndex layer = open(computed, reach);
-        yield source(layer.srids(), layer.extent(), KeyRanges.ALL);
+      case JoinSide.BroadcastSide broadcast -> {
+        BatchIndex geometries = open(broadcast, reach);
+        yield source(geometries.srids(), geometries.extent(), KeyRanges.ALL);
       }
-      case JoinSide.IndexedSide stored -> {
-        open(stored, reach);
-        KeyRanges held = task.table(stored.scan().table()).view.held();
-        yield source(stored.geometry().srids(), stored.geometry().extent(), held);
+      case JoinSide.IndexedSide indexed -> {
+        open(indexed, reach);
+        KeyRanges held = task.table(indexed.scan().table()).view.held();
+        yield source(indexed.geometry().srids(), indexed.geometry().extent(), held);
       }
     };
   }
 
   private LookupSource source(Set<Integer> srids, Box extent, KeyRanges held) {
     return new LookupSource(
-        layers,
+        indexes,
         new Refinement(edge.predicate()),
         !edge.kind().outputsRight() && edge.residual().equals(Expr.TRUE),
         new SridCheck(edge.predicate().reach(), srids),
@@ -69,33 +69,33 @@ public final class LookupSourceFactory {
         this::release);
   }
 
-  private BatchIndex open(JoinSide.BroadcastSide computed, Reach reach) {
+  private BatchIndex open(JoinSide.BroadcastSide broadcast, Reach reach) {
     MemoryReservation memory = reserve();
     try {
-      BroadcastSideIndex partner =
-          new BroadcastSideIndex(computed, reach, task.opener.apply(computed.rows()), memory);
-      layers.add(partner);
-      return partner.layer();
+      BroadcastSideIndex index =
+          new BroadcastSideIndex(broadcast, reach, task.opener.apply(broadcast.rows()), memory);
+      indexes.add(index);
+      return index.geometries();
     } catch (RuntimeException failure) {
       memory.close();
       throw failure;
     }
   }
 
-  private void open(JoinSide.IndexedSide stored, Reach reach) {
-    stored.edges().forEach(nested -> links.add(new SpatialJoinOperator(nested, task)));
-    Projection outputs = new Projection(stored.outputs());
-    MaterializedSubjoinIndex materialized = new MaterializedSubjoinIndex(stored.materialized());
-    for (SegmentScan piece : task.pieces(stored.scan())) {
-      FilteredSegmentIndex layer = new FilteredSegmentIndex(piece, reach);
-      layers.add(
-          links.isEmpty()
-              ? new LeafSide(layer, outputs)
+  private void open(JoinSide.IndexedSide indexed, Reach reach) {
+    indexed.edges().forEach(nested -> subjoin.add(new SpatialJoinOperator(nested, task)));
+    Projection outputs = new Projection(indexed.outputs());
+    MaterializedSubjoinIndex materialized = new MaterializedSubjoinIndex(indexed.materialized());
+    for (SegmentScan scan : task.segmentScans(indexed.scan())) {
+      FilteredSegmentIndex geometries = new FilteredSegmentIndex(scan, reach);
+      indexes.add(
+          subjoin.isEmpty()
+              ? new LeafSide(geometries, outputs)
               : new SubjoinSide(
-                  layer,
-                  new SubjoinRows(piece, materialized, rows -> follow(rows, stored.filter())),
+                  geometries,
+                  new SubjoinRows(scan, materialized, rows -> runSubjoin(rows, indexed.filter())),
                   outputs,
-                  stored.types(),
+                  indexed.types(),
                   reserve()));
     }
   }
@@ -104,10 +104,10 @@ public final class LookupSourceFactory {
     return task.context.memory().reserve("a spatial join");
   }
 
-  private BatchSource follow(BatchSource rows, Expr filter) {
+  private BatchSource runSubjoin(BatchSource rows, Expr filter) {
     BatchSource joined = rows;
-    for (SpatialJoinOperator link : links) {
-      joined = link.follow(joined);
+    for (SpatialJoinOperator join : subjoin) {
+      joined = join.probeWith(joined);
     }
     BatchSource unfiltered = joined;
     Evaluator condition = ExpressionCompiler.compile(filter);
@@ -120,7 +120,7 @@ public final class LookupSourceFactory {
   }
 
   private void release() {
-    links.forEach(SpatialJoinOperator::close);
-    layers.forEach(SideIndex::close);
+    subjoin.forEach(SpatialJoinOperator::close);
+    indexes.forEach(SideIndex::close);
   }
 }

@@ -26,7 +26,7 @@ public final class SpatialJoinOperator implements AutoCloseable {
   private final JoinIndexes joinIndexes;
   private final RemoteTasks remoteTasks;
   private final ProbeDispatcher dispatcher;
-  private final JoinOutput join;
+  private final JoinOutput joinOutput;
   private LookupSource side;
 
   public SpatialJoinOperator(JoinEdge plan, JoinContext task) {
@@ -36,7 +36,8 @@ public final class SpatialJoinOperator implements AutoCloseable {
     joinIndexes = new JoinIndexes(context);
     remoteTasks = new RemoteTasks(context);
     dispatcher = new ProbeDispatcher(plan, this::side, joinIndexes, remoteTasks, context);
-    join = new JoinOutput(plan.kind(), plan.side().types(), plan.residual(), context::checkpoint);
+    joinOutput =
+        new JoinOutput(plan.kind(), plan.side().types(), plan.residual(), context::checkpoint);
   }
 
   public LookupSource side() {
@@ -58,7 +59,7 @@ public final class SpatialJoinOperator implements AutoCloseable {
   }
 
   /** The joined rows. Closing them closes the input, but not this link. */
-  public BatchSource follow(BatchSource rows) {
+  public BatchSource probeWith(BatchSource rows) {
     BatchSource input = plan.side() instanceof JoinSide.IndexedSide ? coalesced(rows) : rows;
     return new BatchSource() {
       private BatchSource joined = BatchSource.of(List.of());
@@ -72,7 +73,7 @@ public final class SpatialJoinOperator implements AutoCloseable {
             return null;
           }
           if (batch.size() > 0) {
-            joined = join.join(batch, dispatcher.pairs(batch));
+            joined = joinOutput.join(batch, dispatcher.pairs(batch));
             output = joined.next();
           }
         }

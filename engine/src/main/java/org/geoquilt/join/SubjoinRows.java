@@ -10,10 +10,10 @@ import org.geoquilt.scan.SegmentScan;
 
 /** Follows a branch's links from rows of one piece, except where the plan has the result. */
 final class SubjoinRows {
-  private final SegmentScan piece;
+  private final SegmentScan scan;
   private final MaterializedSubjoinIndex materialized;
-  private final UnaryOperator<BatchSource> links;
-  private final BitSet listed = new BitSet();
+  private final UnaryOperator<BatchSource> subjoin;
+  private final BitSet isMaterialized = new BitSet();
 
   /**
    * Prepares a piece.
@@ -21,29 +21,30 @@ final class SubjoinRows {
    * @param links joins and filters the scan's batches, keeping their first column
    */
   SubjoinRows(
-      SegmentScan piece, MaterializedSubjoinIndex materialized, UnaryOperator<BatchSource> links) {
-    this.piece = piece;
+      SegmentScan scan, MaterializedSubjoinIndex materialized, UnaryOperator<BatchSource> subjoin) {
+    this.scan = scan;
     this.materialized = materialized;
-    this.links = links;
+    this.subjoin = subjoin;
     KeyRanges homes = materialized.homes;
     for (int range = 0; range < homes.size(); range++) {
-      listed.set(
-          piece.segment.firstRowFrom(homes.firstKey(range)),
-          piece.segment.firstRowFrom(homes.endKey(range)));
+      isMaterialized.set(
+          scan.segment.firstRowFrom(homes.firstKey(range)),
+          scan.segment.firstRowFrom(homes.endKey(range)));
     }
   }
 
   /** The scan's columns and those that the links add, for distinct rows. */
-  BatchSource follow(int[] rows) {
-    if (listed.isEmpty()) {
+  BatchSource join(int[] rows) {
+    if (isMaterialized.isEmpty()) {
       return search(rows);
     }
-    BatchSource known = materialized.join(piece, Arrays.stream(rows).filter(listed::get).toArray());
-    int[] others = Arrays.stream(rows).filter(row -> !listed.get(row)).toArray();
+    BatchSource known =
+        materialized.join(scan, Arrays.stream(rows).filter(isMaterialized::get).toArray());
+    int[] others = Arrays.stream(rows).filter(row -> !isMaterialized.get(row)).toArray();
     return others.length == 0 ? known : known.followedBy(search(others));
   }
 
   private BatchSource search(int[] rows) {
-    return links.apply(BatchSource.of(List.of(piece.batch(rows))));
+    return subjoin.apply(BatchSource.of(List.of(scan.batch(rows))));
   }
 }

@@ -38,18 +38,18 @@ final class SubjoinSide implements SideIndex {
   private static final int ROWS_A_ROUND = 1 << 16;
 
   /** The place of a row that has output, but for whose list there was no room. */
-  private static final long UNLISTED = -2;
+  private static final long UNCACHED = -2;
 
   /** The output of some rows, listed by their slots. */
-  private record Lists(FactorizedRows fanout, Batch outputs) {}
+  private record Lists(FactorizedRows factorized, Batch outputs) {}
 
-  private final FilteredSegmentIndex layer;
-  private final SubjoinRows links;
+  private final FilteredSegmentIndex geometries;
+  private final SubjoinRows subjoin;
   private final Projection outputs;
   private final List<Type> types;
   private final MemoryReservation memory;
 
-  private final List<Lists> kept = new ArrayList<>();
+  private final List<Lists> cached = new ArrayList<>();
 
   /** For each row that has output: the position of its lists in the high half, its slot below. */
   private final Int2LongMap places = new Int2LongOpenHashMap();
@@ -57,29 +57,29 @@ final class SubjoinSide implements SideIndex {
   /** The keys of the places, which are quicker to test here. */
   private final BitSet placed = new BitSet();
 
-  private boolean anyUnlisted;
+  private boolean anyUncached;
 
   SubjoinSide(
-      FilteredSegmentIndex layer,
-      SubjoinRows links,
+      FilteredSegmentIndex geometries,
+      SubjoinRows subjoin,
       Projection outputs,
       List<Type> types,
       MemoryReservation memory) {
-    this.layer = layer;
-    this.links = links;
+    this.geometries = geometries;
+    this.subjoin = subjoin;
     this.outputs = outputs;
     this.types = types;
     this.memory = memory;
   }
 
   @Override
-  public FilteredSegmentIndex layer() {
-    return layer;
+  public FilteredSegmentIndex geometries() {
+    return geometries;
   }
 
   @Override
-  public SegmentScan piece() {
-    return layer.piece;
+  public SegmentScan scan() {
+    return geometries.scan;
   }
 
   @Override
@@ -89,7 +89,7 @@ final class SubjoinSide implements SideIndex {
     }
     IntArrayList alive = new IntArrayList();
     for (int row : rows) {
-      if (layer.live.contains(row)) {
+      if (geometries.live.contains(row)) {
         alive.add(row);
       }
     }
@@ -100,7 +100,7 @@ final class SubjoinSide implements SideIndex {
     int[] unknown = unknownAmong(rows);
     if (unknown.length > 0) {
       Arrays.sort(unknown);
-      followLinks(DistinctRows.of(unknown).values());
+      runSubjoin(DistinctRows.of(unknown).values());
     }
   }
 
@@ -108,7 +108,7 @@ final class SubjoinSide implements SideIndex {
     IntArrayList unknown = new IntArrayList();
     for (int i = 0; i < rows.length; i++) {
       if ((i == 0 || rows[i] != rows[i - 1])
-          && layer.live.contains(rows[i])
+          && geometries.live.contains(rows[i])
           && !placed.get(rows[i])) {
         unknown.add(rows[i]);
       }
@@ -116,17 +116,17 @@ final class SubjoinSide implements SideIndex {
     return unknown.toIntArray();
   }
 
-  private void followLinks(int[] rows) {
-    try (BatchSource joined = links.follow(rows)) {
-      if (!keepLists(joined)) {
+  private void runSubjoin(int[] rows) {
+    try (BatchSource joined = subjoin.join(rows)) {
+      if (!cacheLists(joined)) {
         for (Batch batch = joined.next(); batch != null; batch = joined.next()) {
-          markUnlisted(origins(batch));
+          markUncached(origins(batch));
         }
       }
     }
     for (int row : rows) {
       if (!placed.get(row)) {
-        layer.live.remove(row);
+        geometries.live.remove(row);
       }
     }
   }
@@ -137,7 +137,7 @@ final class SubjoinSide implements SideIndex {
   }
 
   /** Reads to the end, which gives true, or until the lists turn out not to fit. */
-  private boolean keepLists(BatchSource joined) {
+  private boolean cacheLists(BatchSource joined) {
     long before = memory.bytes();
     IntArrayList origins = new IntArrayList();
     List<Batch> batches = new ArrayList<>();
@@ -146,24 +146,24 @@ final class SubjoinSide implements SideIndex {
       Batch output = Batch.concat(types, List.of(outputs.apply(batch)));
       if (!memory.tryResize(memory.bytes() + 2 * (HeapSize.of(output) + 8L * output.size()))) {
         memory.resize(before);
-        markUnlisted(origins.toIntArray());
+        markUncached(origins.toIntArray());
         return false;
       }
       batches.add(output);
     }
     DistinctRows slots = DistinctRows.of(origins.toIntArray());
     for (int slot = 0; slot < slots.values().length; slot++) {
-      place(slots.values()[slot], (long) kept.size() << Integer.SIZE | slot);
+      place(slots.values()[slot], (long) cached.size() << Integer.SIZE | slot);
     }
-    FactorizedRows fanout = new FactorizedRows(slots.positions(), slots.values().length);
-    kept.add(new Lists(fanout, Batch.concat(types, batches)));
+    FactorizedRows factorized = new FactorizedRows(slots.positions(), slots.values().length);
+    cached.add(new Lists(factorized, Batch.concat(types, batches)));
     return true;
   }
 
-  private void markUnlisted(int[] rows) {
+  private void markUncached(int[] rows) {
     for (int row : rows) {
-      place(row, UNLISTED);
-      anyUnlisted = true;
+      place(row, UNCACHED);
+      anyUncached = true;
     }
   }
 
@@ -174,10 +174,10 @@ final class SubjoinSide implements SideIndex {
 
   @Override
   public Iterator<CandidatePairs> expand(int[] left, int[] rows) {
-    int[] singles = kept.size() == 1 ? singleOutputs(rows) : null;
+    int[] singles = cached.size() == 1 ? singleOutputs(rows) : null;
     if (singles != null) {
       return Iterators.singletonIterator(
-          new CandidatePairs(left, kept.getFirst().outputs, singles));
+          new CandidatePairs(left, cached.getFirst().outputs, singles));
     }
     ensureKnown(rows);
     Int2ObjectMap<int[]> slotsByLists = new Int2ObjectArrayMap<>();
@@ -194,22 +194,22 @@ final class SubjoinSide implements SideIndex {
       }
     }
     List<Iterator<CandidatePairs>> expansions = new ArrayList<>();
-    slotsByLists.forEach((which, slots) -> expansions.add(expand(kept.get(which), left, slots)));
-    if (anyUnlisted) {
-      expansions.add(expandUnlisted(left, rows));
+    slotsByLists.forEach((which, slots) -> expansions.add(expand(cached.get(which), left, slots)));
+    if (anyUncached) {
+      expansions.add(expandUncached(left, rows));
     }
     return Iterators.concat(expansions.iterator());
   }
 
-  private Iterator<CandidatePairs> expandUnlisted(int[] left, int[] rows) {
-    int[] unlisted =
+  private Iterator<CandidatePairs> expandUncached(int[] left, int[] rows) {
+    int[] uncached =
         Arrays.stream(rows)
-            .filter(row -> places.get(row) == UNLISTED)
+            .filter(row -> places.get(row) == UNCACHED)
             .sorted()
             .distinct()
             .toArray();
-    FactorizedRows finders = new FactorizedRows(slotsAmong(unlisted, rows), unlisted.length);
-    BatchSource joined = links.follow(unlisted);
+    FactorizedRows finders = new FactorizedRows(slotsAmong(uncached, rows), uncached.length);
+    BatchSource joined = subjoin.join(uncached);
     return Iterators.concat(
         new AbstractIterator<Iterator<CandidatePairs>>() {
           @Override
@@ -220,7 +220,7 @@ final class SubjoinSide implements SideIndex {
             }
             Batch output = outputs.apply(batch);
             return Iterators.transform(
-                finders.expand(slotsAmong(unlisted, origins(batch))),
+                finders.expand(slotsAmong(uncached, origins(batch))),
                 some ->
                     new CandidatePairs(
                         RowNumbers.take(left, some.members()), output, some.positions()));
@@ -244,7 +244,7 @@ final class SubjoinSide implements SideIndex {
       if (rows[i] != last) {
         last = rows[i];
         long place = places.getOrDefault(last, -1);
-        single = place < 0 ? -1 : kept.getFirst().fanout.onlyMember((int) place);
+        single = place < 0 ? -1 : cached.getFirst().factorized.onlyMember((int) place);
         if (single < 0) {
           return null;
         }
@@ -263,7 +263,7 @@ final class SubjoinSide implements SideIndex {
   private static Iterator<CandidatePairs> expand(Lists lists, int[] left, int[] slots) {
 
     return Iterators.transform(
-        lists.fanout.expand(slots),
+        lists.factorized.expand(slots),
         expansion ->
             new CandidatePairs(
                 RowNumbers.take(left, expansion.positions()), lists.outputs, expansion.members()));
@@ -271,7 +271,7 @@ final class SubjoinSide implements SideIndex {
 
   @Override
   public void close() {
-    kept.clear();
+    cached.clear();
     places.clear();
     placed.clear();
     memory.close();

@@ -20,7 +20,7 @@ import org.locationtech.jts.geom.Geometry;
 final class NearestHeaps {
   private static final int ENTRY_BYTES = 128;
 
-  private record Entry(Object[] keys, Object[] partner) {}
+  private record Entry(Object[] keys, Object[] neighbour) {}
 
   private final long count;
   private final Comparator<Entry> order;
@@ -28,7 +28,7 @@ final class NearestHeaps {
   private final IdentityHashMap<Geometry, Integer> holders = new IdentityHashMap<>();
 
   /** The worst of each is at its head. */
-  private final List<PriorityQueue<Entry>> lists = new ArrayList<>();
+  private final List<PriorityQueue<Entry>> heaps = new ArrayList<>();
 
   NearestHeaps(NearestSearch plan, int rows, MemoryReservation memory) {
     this.memory = memory;
@@ -39,7 +39,7 @@ final class NearestHeaps {
             .reduce(Comparator::thenComparing)
             .orElseThrow();
     for (int row = 0; row < rows; row++) {
-      lists.add(new PriorityQueue<>(order.reversed()));
+      heaps.add(new PriorityQueue<>(order.reversed()));
     }
   }
 
@@ -52,17 +52,17 @@ final class NearestHeaps {
   }
 
   /** Offers each pair to the list of its row. */
-  void offer(long[] rows, Batch keys, List<Vector> partners) {
+  void offer(long[] rows, Batch keys, List<Vector> neighbours) {
     for (int pair = 0; pair < rows.length; pair++) {
-      PriorityQueue<Entry> list = lists.get((int) rows[pair]);
+      PriorityQueue<Entry> heap = heaps.get((int) rows[pair]);
       Object[] key = values(keys.columns(), pair);
-      if (list.size() < count || order.compare(new Entry(key, null), list.element()) < 0) {
-        Entry entry = new Entry(key, values(partners, pair));
-        list.add(entry);
+      if (heap.size() < count || order.compare(new Entry(key, null), heap.element()) < 0) {
+        Entry entry = new Entry(key, values(neighbours, pair));
+        heap.add(entry);
         account(entry, 1);
       }
-      if (list.size() > count) {
-        account(list.remove(), -1);
+      if (heap.size() > count) {
+        account(heap.remove(), -1);
       }
     }
   }
@@ -70,7 +70,7 @@ final class NearestHeaps {
   /** A shape is counted once, however many lists hold it. */
   private void account(Entry entry, int change) {
     long bytes = ENTRY_BYTES;
-    for (Object value : entry.partner) {
+    for (Object value : entry.neighbour) {
       boolean shared = value instanceof Geometry shape && otherHolders(shape, change) > 0;
       bytes += shared ? 0 : HeapSize.ofValue(value);
     }
@@ -93,17 +93,17 @@ final class NearestHeaps {
 
   /** Returns those of the rows whose lists are short, and empties those lists. */
   int[] clearUnlessFull(int[] rows) {
-    int[] wanting = Arrays.stream(rows).filter(row -> lists.get(row).size() < count).toArray();
+    int[] wanting = Arrays.stream(rows).filter(row -> heaps.get(row).size() < count).toArray();
     for (int row : wanting) {
-      lists.get(row).forEach(entry -> account(entry, -1));
-      lists.get(row).clear();
+      heaps.get(row).forEach(entry -> account(entry, -1));
+      heaps.get(row).clear();
     }
     return wanting;
   }
 
   /** How far a row's last partner is; infinite if it has none. */
   double lastDistance(int row) {
-    Entry last = lists.get(row).peek();
+    Entry last = heaps.get(row).peek();
     return last != null && last.keys[0] instanceof Double distance
         ? distance
         : Double.POSITIVE_INFINITY;
@@ -111,6 +111,6 @@ final class NearestHeaps {
 
   /** A row's partners, the nearest first. */
   List<Object[]> of(int row) {
-    return lists.get(row).stream().sorted(order).map(Entry::partner).toList();
+    return heaps.get(row).stream().sorted(order).map(Entry::neighbour).toList();
   }
 }

@@ -49,7 +49,7 @@ public final class NearestJoinOperator implements BatchSource {
   private final NearestSearch plan;
   private final JoinContext task;
   private final BatchSource input;
-  private final SpatialJoinOperator link;
+  private final SpatialJoinOperator radiusJoin;
   private final Projection keys;
   private final Evaluator distance;
   private final Evaluator condition;
@@ -61,7 +61,7 @@ public final class NearestJoinOperator implements BatchSource {
     this.plan = plan;
     this.task = task;
     input = task.opener.apply(plan.input());
-    link = new SpatialJoinOperator(plan.edge(), task);
+    radiusJoin = new SpatialJoinOperator(plan.edge(), task);
     keys = new Projection(plan.keys());
     distance = ExpressionCompiler.compile(plan.keys().getFirst());
     condition = ExpressionCompiler.compile(plan.condition());
@@ -97,7 +97,7 @@ public final class NearestJoinOperator implements BatchSource {
     Search(Batch batch) {
       this.batch = batch;
       best = new NearestHeaps(plan, batch.size(), memory);
-      Box extent = link.side().extent();
+      Box extent = radiusJoin.side().extent();
       double farthest = farthest(batch, extent);
       radii =
           new SearchRadii(batch.size(), Math.max(firstRadius(extent), farthest * 1e-9), farthest);
@@ -105,7 +105,7 @@ public final class NearestJoinOperator implements BatchSource {
 
     NearestHeaps run() {
       int[] all = RowNumbers.range(0, batch.size());
-      if (link.side().extent().isEmpty()) {
+      if (radiusJoin.side().extent().isEmpty()) {
         wanting.addElements(0, all);
       } else {
         searchFar(widen(all, NEAR_ROUNDS));
@@ -120,7 +120,7 @@ public final class NearestJoinOperator implements BatchSource {
     private int[] widen(int[] rows, int rounds) {
       int[] pending = rows;
       for (int round = 0; round < rounds && pending.length > 0; round++) {
-        try (BatchSource found = link.follow(BatchSource.of(List.of(probes(pending))))) {
+        try (BatchSource found = radiusJoin.probeWith(BatchSource.of(List.of(probes(pending))))) {
           for (Batch pairs = found.next(); pairs != null; pairs = found.next()) {
             offer(pairs, best);
           }
@@ -163,17 +163,19 @@ public final class NearestJoinOperator implements BatchSource {
       radii.learn(
           row,
           Math.min(best.lastDistance(pilot), best.lastDistance(otherPilot)),
-          Math.min(toPartnersOf(pilot, row), toPartnersOf(otherPilot, row)));
+          Math.min(toNeighboursOf(pilot, row), toNeighboursOf(otherPilot, row)));
     }
 
     /** How far a row is from the farthest of another's partners; infinite if that is unknown. */
-    private double toPartnersOf(int other, int row) {
-      List<Object[]> partners = best.of(other);
+    private double toNeighboursOf(int other, int row) {
+      List<Object[]> neighbours = best.of(other);
       Vector distances =
           distance.evaluate(
               beside(
-                  probes(new int[] {row}), 0, Batch.ofRows(plan.edge().side().types(), partners)));
-      return IntStream.range(0, partners.size())
+                  probes(new int[] {row}),
+                  0,
+                  Batch.ofRows(plan.edge().side().types(), neighbours)));
+      return IntStream.range(0, neighbours.size())
           .mapToDouble(
               at -> distances.get(at) instanceof Double known ? known : Double.POSITIVE_INFINITY)
           .max()
@@ -187,10 +189,10 @@ public final class NearestJoinOperator implements BatchSource {
   }
 
   /** One probe with each of the partners. */
-  private static Batch beside(Batch probes, int probe, Batch partners) {
-    int[] repeated = new int[partners.size()];
+  private static Batch beside(Batch probes, int probe, Batch neighbours) {
+    int[] repeated = new int[neighbours.size()];
     Arrays.fill(repeated, probe);
-    return probes.take(repeated).beside(partners);
+    return probes.take(repeated).beside(neighbours);
   }
 
   private boolean isGeodesic() {
@@ -223,22 +225,22 @@ public final class NearestJoinOperator implements BatchSource {
   }
 
   private void offer(Batch pairs, NearestHeaps best) {
-    List<Vector> partners =
+    List<Vector> neighbours =
         pairs.columns().subList(width + NearestSearch.ADDED_COLUMNS.size(), pairs.columns().size());
-    best.offer(((LongVector) pairs.column(width).flat()).values(), keys.apply(pairs), partners);
+    best.offer(((LongVector) pairs.column(width).flat()).values(), keys.apply(pairs), neighbours);
   }
 
   private void compareWithAll(Batch probes, NearestHeaps best) {
-    JoinSide partner = plan.edge().side();
-    Plan whole = partner.asPlan();
+    JoinSide side = plan.edge().side();
+    Plan whole = side.asPlan();
     try (BatchSource all =
-        partner instanceof JoinSide.IndexedSide
+        side instanceof JoinSide.IndexedSide
             ? task.context.delegate(KeyRanges.ALL, whole)
             : task.opener.apply(whole)) {
-      for (Batch partners = all.next(); partners != null; partners = all.next()) {
+      for (Batch neighbours = all.next(); neighbours != null; neighbours = all.next()) {
         for (int probe = 0; probe < probes.size(); probe++) {
           task.context.checkpoint();
-          Batch pairs = beside(probes, probe, partners);
+          Batch pairs = beside(probes, probe, neighbours);
           offer(pairs.take(condition.select(pairs)), best);
         }
       }
@@ -248,25 +250,25 @@ public final class NearestJoinOperator implements BatchSource {
   private Batch output(Batch batch, NearestHeaps best) {
     List<Type> types = plan.edge().side().types();
     List<Integer> rows = new ArrayList<>();
-    List<Object[]> partners = new ArrayList<>();
+    List<Object[]> neighbours = new ArrayList<>();
     for (int row = 0; row < batch.size(); row++) {
-      partners.addAll(best.of(row));
-      if (partners.size() == rows.size() && plan.kind() == JoinKind.LEFT) {
-        partners.add(new Object[types.size()]);
+      neighbours.addAll(best.of(row));
+      if (neighbours.size() == rows.size() && plan.kind() == JoinKind.LEFT) {
+        neighbours.add(new Object[types.size()]);
       }
-      while (rows.size() < partners.size()) {
+      while (rows.size() < neighbours.size()) {
         rows.add(row);
       }
     }
     return batch
         .take(rows.stream().mapToInt(row -> row).toArray())
-        .beside(Batch.ofRows(types, partners));
+        .beside(Batch.ofRows(types, neighbours));
   }
 
   @Override
   public void close() {
     memory.close();
-    link.close();
+    radiusJoin.close();
     input.close();
   }
 }

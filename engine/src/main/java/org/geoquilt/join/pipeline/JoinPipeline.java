@@ -41,14 +41,14 @@ final class JoinPipeline implements BatchSource {
 
   private final JoinContext task;
   private final Plan source;
-  private final List<SpatialJoinOperator> links = new ArrayList<>();
+  private final List<SpatialJoinOperator> joins = new ArrayList<>();
   private BatchSource rows;
 
   JoinPipeline(Plan plan, JoinContext task) {
     this.task = task;
     Plan below = plan;
     while (below instanceof SpatialJoin(Plan input, JoinEdge edge)) {
-      links.addFirst(new SpatialJoinOperator(edge, task));
+      joins.addFirst(new SpatialJoinOperator(edge, task));
       below = input;
     }
     source = below;
@@ -63,45 +63,47 @@ final class JoinPipeline implements BatchSource {
             case PreAggregate preAggregate -> read(preAggregate.scan());
             default -> task.opener.apply(source);
           };
-      for (SpatialJoinOperator link : links) {
-        rows = link.follow(rows);
+      for (SpatialJoinOperator join : joins) {
+        rows = join.probeWith(rows);
       }
     }
     return rows.next();
   }
 
   private BatchSource read(Scan scan) {
-    List<SegmentScan> pieces = task.pieces(scan);
-    boolean present = links.stream().anyMatch(link -> link.plan.atReferencePoint());
-    Iterator<Batch> batches = present ? presentRows(pieces) : homeRows(scan, pieces);
+    List<SegmentScan> splits = task.segmentScans(scan);
+    boolean present = joins.stream().anyMatch(join -> join.plan.atReferencePoint());
+    Iterator<Batch> batches = present ? presentRows(splits) : homeRows(scan, splits);
     return () -> batches.hasNext() ? batches.next() : null;
   }
 
-  private Iterator<Batch> homeRows(Scan scan, List<SegmentScan> pieces) {
+  private Iterator<Batch> homeRows(Scan scan, List<SegmentScan> splits) {
     KeyRanges ranges = task.context.ranges();
-    List<RuntimeFilter> covers = pieces.isEmpty() ? List.of() : covers(scan, pieces);
-    ScanProgress progress = new ScanProgress(pieces, ranges);
+    List<RuntimeFilter> runtimeFilters =
+        splits.isEmpty() ? List.of() : runtimeFilters(scan, splits);
+    ScanProgress progress = new ScanProgress(splits, ranges);
     task.context.watchScan(progress::fraction);
     return Iterators.concat(
         Iterators.transform(
-            pieces.iterator(),
-            piece -> batches(piece, progress.begin(piece.atHome(ranges, covers)))));
+            splits.iterator(),
+            split -> batches(split, progress.begin(split.atHome(ranges, runtimeFilters)))));
   }
 
-  private Iterator<Batch> batches(SegmentScan piece, RowRanges spans) {
+  private Iterator<Batch> batches(SegmentScan split, RowRanges rowRanges) {
     TaskContext context = task.context;
     return source instanceof PreAggregate preAggregate
         ? new PreAggregation(
-            preAggregate, piece, spans, pointIndexes(piece, preAggregate.geometry()), context)
-        : Iterators.transform(piece.passing(spans), rows -> piece.batch(rows, context.ranges()));
+            preAggregate, split, rowRanges, pointIndexes(split, preAggregate.geometry()), context)
+        : Iterators.transform(
+            split.passing(rowRanges), rows -> split.batch(rows, context.ranges()));
   }
 
   /** Of every edge that probes with this column; null if some edge has none for these points. */
-  private List<JoinIndex.Lookup> pointIndexes(SegmentScan piece, int geometry) {
+  private List<JoinIndex.Lookup> pointIndexes(SegmentScan split, int geometry) {
     List<JoinIndex.Lookup> all = new ArrayList<>();
-    for (SpatialJoinOperator link : links) {
-      if (link.plan.probesWith(geometry)) {
-        List<JoinIndex.Lookup> own = link.pointIndexes(piece.geometry(new int[0]));
+    for (SpatialJoinOperator join : joins) {
+      if (join.plan.probesWith(geometry)) {
+        List<JoinIndex.Lookup> own = join.pointIndexes(split.geometry(new int[0]));
         if (own == null) {
           return null;
         }
@@ -112,52 +114,52 @@ final class JoinPipeline implements BatchSource {
   }
 
   /** One for each link that drops rows and can tell beforehand which. */
-  private List<RuntimeFilter> covers(Scan scan, List<SegmentScan> pieces) {
-    int tiled = scan.columns().indexOf(pieces.getFirst().segment.tiledColumn());
-    boolean points = pieces.stream().allMatch(piece -> piece.segment.onlyPoints());
-    List<RuntimeFilter> covers = new ArrayList<>();
-    for (SpatialJoinOperator link : links) {
-      boolean computed = link.plan.side() instanceof JoinSide.BroadcastSide;
-      if (link.plan.needsMatch()
-          && link.plan.probesWith(tiled)
-          && pieces.stream().allMatch(piece -> link.isLocalForPoints(piece.segment))
-          && pieces.stream().allMatch(piece -> link.side().srids().accepts(piece.segment.srids()))
+  private List<RuntimeFilter> runtimeFilters(Scan scan, List<SegmentScan> splits) {
+    int tiled = scan.columns().indexOf(splits.getFirst().segment.tiledColumn());
+    boolean points = splits.stream().allMatch(split -> split.segment.onlyPoints());
+    List<RuntimeFilter> runtimeFilters = new ArrayList<>();
+    for (SpatialJoinOperator join : joins) {
+      boolean broadcast = join.plan.side() instanceof JoinSide.BroadcastSide;
+      if (join.plan.needsMatch()
+          && join.plan.probesWith(tiled)
+          && splits.stream().allMatch(split -> join.isLocalForPoints(split.segment))
+          && splits.stream().allMatch(split -> join.side().srids().accepts(split.segment.srids()))
           && (points
-              ? !isDense(link.plan.side())
-              : computed && link.plan.predicate().reach() != Reach.GEODESIC)) {
-        covers.add(new RuntimeFilter(link, points ? task.context.ranges() : KeyRanges.ALL));
+              ? !isDense(join.plan.side())
+              : broadcast && join.plan.predicate().reach() != Reach.GEODESIC)) {
+        runtimeFilters.add(new RuntimeFilter(join, points ? task.context.ranges() : KeyRanges.ALL));
       }
     }
-    return covers;
+    return runtimeFilters;
   }
 
-  private static boolean isDense(JoinSide partner) {
-    return partner instanceof JoinSide.IndexedSide stored
-        && stored.edges().isEmpty()
-        && stored.scan().filter().equals(Expr.TRUE)
-        && stored.geometry().cover() > DENSE;
+  private static boolean isDense(JoinSide side) {
+    return side instanceof JoinSide.IndexedSide indexed
+        && indexed.edges().isEmpty()
+        && indexed.scan().filter().equals(Expr.TRUE)
+        && indexed.geometry().cover() > DENSE;
   }
 
   /** Each ordinary shape that is present in the ranges, once, and the other rows at their home. */
-  private Iterator<Batch> presentRows(List<SegmentScan> pieces) {
+  private Iterator<Batch> presentRows(List<SegmentScan> splits) {
     Map<Long, KeyRanges> readByPart = new HashMap<>();
     Deque<Batch> batches = new ArrayDeque<>();
-    for (SegmentScan piece : pieces) {
-      KeyRanges mine = piece.ranges.intersection(task.context.ranges());
-      KeyRanges read = readByPart.getOrDefault(piece.segment.part(), KeyRanges.NONE);
-      readByPart.put(piece.segment.part(), read.union(mine));
-      FilteredSegmentIndex layer = new FilteredSegmentIndex(piece, Reach.INTERSECTION);
+    for (SegmentScan split : splits) {
+      KeyRanges mine = split.ranges.intersection(task.context.ranges());
+      KeyRanges read = readByPart.getOrDefault(split.segment.part(), KeyRanges.NONE);
+      readByPart.put(split.segment.part(), read.union(mine));
+      FilteredSegmentIndex geometries = new FilteredSegmentIndex(split, Reach.INTERSECTION);
       int[] rows =
-          Arrays.stream(layer.near(mine))
+          Arrays.stream(geometries.near(mine))
               .filter(
                   row ->
-                      layer.form(row) == SpatialForm.ORDINARY
-                          ? read.isEmpty() || !read.intersects(layer.reach(row))
-                          : mine.contains(piece.segment.homeKey(row)))
+                      geometries.form(row) == SpatialForm.ORDINARY
+                          ? read.isEmpty() || !read.intersects(geometries.reach(row))
+                          : mine.contains(split.segment.homeKey(row)))
               .toArray();
       for (int from = 0; from < rows.length; from += Batch.TARGET_ROWS) {
         batches.add(
-            piece.batch(
+            split.batch(
                 Arrays.copyOfRange(rows, from, Math.min(rows.length, from + Batch.TARGET_ROWS))));
       }
     }
@@ -168,7 +170,7 @@ final class JoinPipeline implements BatchSource {
 
   @Override
   public void close() {
-    links.forEach(SpatialJoinOperator::close);
+    joins.forEach(SpatialJoinOperator::close);
     if (rows != null) {
       rows.close();
     }

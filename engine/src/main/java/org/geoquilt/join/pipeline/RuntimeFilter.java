@@ -25,59 +25,59 @@ import org.geoquilt.scan.SegmentScan;
 public final class RuntimeFilter implements BlockFilter {
   private static final int BLOCKS_A_WORD = Long.SIZE / BlockSummary.GROUPS;
 
-  private final SpatialJoinOperator link;
+  private final SpatialJoinOperator join;
   private final KeyRanges ranges;
-  private final List<Near> layers;
+  private final List<NearRows> nearRows;
 
   /** For rows in these ranges. */
-  RuntimeFilter(SpatialJoinOperator link, KeyRanges ranges) {
-    this.link = link;
+  RuntimeFilter(SpatialJoinOperator join, KeyRanges ranges) {
+    this.join = join;
     this.ranges = ranges;
-    layers = link.side().indexes().stream().map(Near::new).toList();
-    if (link.plan.side() instanceof JoinSide.IndexedSide table && !table.edges().isEmpty()) {
+    nearRows = join.side().indexes().stream().map(NearRows::new).toList();
+    if (join.plan.side() instanceof JoinSide.IndexedSide table && !table.edges().isEmpty()) {
       // All at once, so that a branch asks each neighbour once and its dead rows are known.
-      layers.forEach(Near::rows);
+      nearRows.forEach(NearRows::rows);
     }
   }
 
   /** Clears most of the groups of a piece's rows that have no partner, and no other. */
   @Override
-  public void narrow(SegmentScan piece, BitSet groups) {
-    List<JoinIndex.Lookup> indexes = link.pointIndexes(piece.geometry(new int[0]));
-    BitSet missed = (BitSet) groups.clone();
-    for (int layer = 0; layer < layers.size(); layer++) {
-      Near near = layers.get(layer);
-      BitSet unindexed = (BitSet) missed.clone();
+  public void narrow(SegmentScan scan, BitSet groups) {
+    List<JoinIndex.Lookup> indexes = join.pointIndexes(scan.geometry(new int[0]));
+    BitSet unmatched = (BitSet) groups.clone();
+    for (int ordinal = 0; ordinal < nearRows.size(); ordinal++) {
+      NearRows near = nearRows.get(ordinal);
+      BitSet unindexed = (BitSet) unmatched.clone();
       if (indexes != null) {
-        IndexedGroups indexed = near.lookUp(indexes.get(layer).index(), missed);
+        IndexedGroups indexed = near.lookUp(indexes.get(ordinal).index(), unmatched);
         unindexed.andNot(indexed.all);
-        missed.andNot(indexed.matching);
+        unmatched.andNot(indexed.matching);
       }
-      missed.andNot(near.meeting(SegmentIndex.of(piece.segment).runs, unindexed));
+      unmatched.andNot(near.meeting(SegmentIndex.of(scan.segment).runs, unindexed));
     }
-    groups.andNot(missed);
+    groups.andNot(unmatched);
   }
 
   /** The groups that a join index knows, and those of them that have a match. */
   private record IndexedGroups(BitSet all, BitSet matching) {}
 
   /** The rows of one layer that are near the ranges and have output. */
-  private final class Near {
-    private final SideIndex partner;
+  private final class NearRows {
+    private final SideIndex side;
     private int[] rows;
     private List<PackedRTree> boxes;
 
-    Near(SideIndex partner) {
-      this.partner = partner;
+    NearRows(SideIndex side) {
+      this.side = side;
     }
 
     int[] rows() {
       if (rows == null) {
         rows =
-            partner.resolve(
-                partner.layer() instanceof FilteredSegmentIndex segment
-                    ? segment.near(ranges.intersection(segment.piece.ranges))
-                    : partner.layer().search(ranges::intersects));
+            side.resolve(
+                side.geometries() instanceof FilteredSegmentIndex segment
+                    ? segment.near(ranges.intersection(segment.scan.ranges))
+                    : side.geometries().search(ranges::intersects));
       }
       return rows;
     }
@@ -85,20 +85,20 @@ public final class RuntimeFilter implements BlockFilter {
     /** What the index knows of the blocks that have any of these groups. */
     IndexedGroups lookUp(JoinIndex index, BitSet groups) {
       BitSet indexed = new BitSet(groups.length());
-      long[] touched = new long[Math.ceilDiv(groups.length(), Long.SIZE)];
+      long[] matching = new long[Math.ceilDiv(groups.length(), Long.SIZE)];
       for (int group = groups.nextSetBit(0); group >= 0; ) {
         int block = group / BlockSummary.GROUPS;
         int end = (block + 1) * BlockSummary.GROUPS;
         BlockSummary known = index.touched(block);
         if (known != null) {
           long live =
-              Integer.toUnsignedLong(known.byLive(((FilteredSegmentIndex) partner.layer()).live));
-          touched[block / BLOCKS_A_WORD] |= live << (block % BLOCKS_A_WORD * BlockSummary.GROUPS);
+              Integer.toUnsignedLong(known.byLive(((FilteredSegmentIndex) side.geometries()).live));
+          matching[block / BLOCKS_A_WORD] |= live << (block % BLOCKS_A_WORD * BlockSummary.GROUPS);
           indexed.set(group, end);
         }
         group = groups.nextSetBit(end);
       }
-      return new IndexedGroups(indexed, BitSet.valueOf(touched));
+      return new IndexedGroups(indexed, BitSet.valueOf(matching));
     }
 
     /** Those of the groups whose boxes meet one of these rows' boxes. */
@@ -115,14 +115,14 @@ public final class RuntimeFilter implements BlockFilter {
     /** A giant has a tree of its own. */
     private List<PackedRTree> boxes() {
       if (boxes == null) {
-        GeometryIndex layer = partner.layer();
+        GeometryIndex index = side.geometries();
         List<Box> ordinary = new ArrayList<>();
         boxes = new ArrayList<>();
         for (int row : rows()) {
-          if (layer.form(row) == SpatialForm.GIANT) {
-            boxes.add(layer.shape(row).boxes());
+          if (index.form(row) == SpatialForm.GIANT) {
+            boxes.add(index.shape(row).boxes());
           } else {
-            ordinary.add(layer.reach(row));
+            ordinary.add(index.reach(row));
           }
         }
         boxes.add(PackedRTree.over(ordinary.toArray(Box[]::new)));

@@ -28,12 +28,9 @@ public final class SpatialOperators {
     return switch (plan) {
       case Scan _, SpatialJoin _ -> new JoinPipeline(plan, task);
       case NearestSearch search -> new NearestJoinOperator(search, task);
-      case RemoteProbe question ->
+      case RemoteProbe request ->
           new RemoteProbeHandler(
-              question,
-              () -> LookupSourceFactory.open(question.edge(), task),
-              task::table,
-              context);
+              request, () -> LookupSourceFactory.open(request.edge(), task), task::table, context);
       default -> throw new IllegalArgumentException("not a spatial operator: " + plan.getClass());
     };
   }

@@ -67,7 +67,7 @@ final class PreAggregateTotal {
     if (kind == Kind.MIN || kind == Kind.MAX) {
       keepExtremes(classOfRow, count);
     } else {
-      addUp(classOfRow, count, classes.stretchEnds().elements());
+      addUp(classOfRow, count, classes.runEnds().elements());
     }
     if (isNull != null) {
       addNulls(isNull, classOfRow, count, filled);
@@ -98,15 +98,15 @@ final class PreAggregateTotal {
   }
 
   /** By differences of a running sum, since a loop over each short stretch is mispredicted. */
-  private void addUp(int[] classOfRow, int count, int[] stretchEnds) {
+  private void addUp(int[] classOfRow, int count, int[] runEnds) {
     long sum = 0;
     for (int i = 0; i < count; i++) {
       sum += values[i];
       values[i] = sum;
     }
     long before = 0;
-    for (int i = 0, from = 0; from < count; from = stretchEnds[i++]) {
-      long after = values[stretchEnds[i] - 1];
+    for (int i = 0, from = 0; from < count; from = runEnds[i++]) {
+      long after = values[runEnds[i] - 1];
       byClass[classOfRow[from]] += after - before;
       before = after;
     }

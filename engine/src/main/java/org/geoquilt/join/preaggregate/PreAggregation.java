@@ -28,9 +28,9 @@ public final class PreAggregation extends AbstractIterator<Batch> {
   /** In classes this large, searching for the end of each stretch beats looking at every row. */
   private static final int LEAST_MEAN_CLASS = 64;
 
-  private final SegmentScan piece;
+  private final SegmentScan scan;
   private final TaskContext context;
-  private final RowRanges spans;
+  private final RowRanges rowRanges;
 
   /** Null if some link cannot use its indexes for this piece. */
   private final List<JoinIndex.Lookup> indexes;
@@ -51,7 +51,7 @@ public final class PreAggregation extends AbstractIterator<Batch> {
    * @param filled the classes that have rows
    * @param stretchEnds where each stretch of rows with one class ends
    */
-  record Classes(int[] sizes, int[] members, IntArrayList filled, IntArrayList stretchEnds) {}
+  record Classes(int[] sizes, int[] members, IntArrayList filled, IntArrayList runEnds) {}
 
   /**
    * For some rows of a segment.
@@ -60,46 +60,47 @@ public final class PreAggregation extends AbstractIterator<Batch> {
    */
   public PreAggregation(
       PreAggregate plan,
-      SegmentScan piece,
-      RowRanges spans,
+      SegmentScan scan,
+      RowRanges rowRanges,
       List<JoinIndex.Lookup> indexes,
       TaskContext context) {
-    this.piece = piece;
-    this.spans = spans;
+    this.scan = scan;
+    this.rowRanges = rowRanges;
     this.context = context;
-    int most = Math.min(BLOCK_ROWS, piece.segment.rows());
+    int most = Math.min(BLOCK_ROWS, scan.segment.rows());
     rows = new int[most];
     classOfRow = new int[most];
     classes = new Classes(new int[most], new int[most], new IntArrayList(), new IntArrayList());
     totals =
         plan.totals().stream()
-            .map(total -> new PreAggregateTotal(total, plan.scan(), piece.segment, most))
+            .map(total -> new PreAggregateTotal(total, plan.scan(), scan.segment, most))
             .toList();
     this.indexes = indexes;
   }
 
   @Override
   protected Batch computeNext() {
-    if (spans.isEmpty()) {
+    if (rowRanges.isEmpty()) {
       return endOfData();
     }
-    while (!spans.isEmpty() && representatives.size() < Batch.TARGET_ROWS) {
+    while (!rowRanges.isEmpty() && representatives.size() < Batch.TARGET_ROWS) {
       context.checkpoint();
-      foldBlock(spans.first() / BLOCK_ROWS);
+      aggregateBlock(rowRanges.first() / BLOCK_ROWS);
     }
-    int[] standing = representatives.toIntArray();
+    int[] representativeRows = representatives.toIntArray();
     representatives.clear();
     List<Vector> sums = totals.stream().map(PreAggregateTotal::drain).toList();
-    return piece.batch(standing, context.ranges()).beside(new Batch(standing.length, sums));
+    return scan.batch(representativeRows, context.ranges())
+        .beside(new Batch(representativeRows.length, sums));
   }
 
-  private void foldBlock(int block) {
+  private void aggregateBlock(int block) {
     int count = 0;
-    int blockEnd = (int) Math.min(piece.segment.rows(), (block + 1L) * BLOCK_ROWS);
-    while (!spans.isEmpty() && spans.first() < blockEnd) {
-      int to = Math.min(spans.firstEnd(), blockEnd);
-      count += piece.select(spans.first(), to, rows, count);
-      spans.dropBefore(to);
+    int blockEnd = (int) Math.min(scan.segment.rows(), (block + 1L) * BLOCK_ROWS);
+    while (!rowRanges.isEmpty() && rowRanges.first() < blockEnd) {
+      int to = Math.min(rowRanges.firstEnd(), blockEnd);
+      count += scan.select(rowRanges.first(), to, rows, count);
+      rowRanges.dropBefore(to);
     }
     if (count == 0) {
       return;
@@ -124,19 +125,19 @@ public final class PreAggregation extends AbstractIterator<Batch> {
     int classCount = 1;
     Arrays.fill(classOfRow, 0, count, 0);
     for (JoinIndex.Lookup index : indexes) {
-      JoinIndexBlock contacts = index.block(block, count);
-      if (contacts == null || (long) classCount * contacts.lists() > rows.length) {
+      JoinIndexBlock indexBlock = index.block(block, count);
+      if (indexBlock == null || (long) classCount * indexBlock.lists() > rows.length) {
         return 0;
       }
-      contacts.refine(rows, count, block * BLOCK_ROWS, classOfRow);
-      classCount *= contacts.lists();
+      indexBlock.refine(rows, count, block * BLOCK_ROWS, classOfRow);
+      classCount *= indexBlock.lists();
     }
     return classCount;
   }
 
   /** Lists where each stretch of rows with one class ends. */
-  private void findStretches(int count, int classCount) {
-    IntArrayList ends = classes.stretchEnds;
+  private void findRuns(int count, int classCount) {
+    IntArrayList ends = classes.runEnds;
     ends.clear();
     if (classCount * LEAST_MEAN_CLASS <= count) {
       for (int from = 0; from < count; from = ends.topInt()) {
@@ -160,8 +161,8 @@ public final class PreAggregation extends AbstractIterator<Batch> {
     int[] sizes = classes.sizes;
     int[] members = classes.members;
     Arrays.fill(sizes, 0, classCount, 0);
-    findStretches(count, classCount);
-    int[] ends = classes.stretchEnds.elements();
+    findRuns(count, classCount);
+    int[] ends = classes.runEnds.elements();
     for (int i = 0, from = 0; from < count; from = ends[i++]) {
       sizes[classOfRow[from]] += ends[i] - from;
       members[classOfRow[from]] = rows[from];

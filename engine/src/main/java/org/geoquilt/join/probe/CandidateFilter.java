@@ -29,86 +29,88 @@ final class CandidateFilter {
   /** Items between two checkpoints; each takes about a microsecond. */
   private static final int ITEMS_A_STEP = 512;
 
-  private final Refinement test;
+  private final Refinement refinement;
   private final Probes probes;
-  private final SideIndex partner;
-  private final PairList certain = new PairList();
-  private final PairList doubtful = new PairList();
+  private final SideIndex side;
+  private final PairList trueHits = new PairList();
+  private final PairList candidates = new PairList();
   private final IntArrayList found = new IntArrayList();
 
-  CandidateFilter(Refinement test, Probes probes, SideIndex partner) {
-    this.test = test;
+  CandidateFilter(Refinement refinement, Probes probes, SideIndex side) {
+    this.refinement = refinement;
     this.probes = probes;
-    this.partner = partner;
+    this.side = side;
   }
 
   /** Adds the pair if its shapes may satisfy the predicate; returns whether they surely do. */
-  boolean addShapes(GeometryIndex probeLayer, int probe, int row, PreparedShape rowShape) {
-    PreparedShape probeShape = rowShape == null ? null : probeLayer.shape(probe);
-    PairList list = doubtful;
-    if (probeShape != null && test.needsContact()) {
+  boolean addShapes(GeometryIndex probeIndex, int probe, int row, PreparedShape rowShape) {
+    PreparedShape probeShape = rowShape == null ? null : probeIndex.shape(probe);
+    PairList list = candidates;
+    if (probeShape != null && refinement.needsIntersection()) {
       list =
           !probeShape.meets(rowShape)
               ? null
-              : test.isContact() ? certain : listForMeeting(probeLayer, probe, row);
+              : refinement.isIntersects() ? trueHits : listForIntersecting(probeIndex, probe, row);
     } else if (probeShape != null) {
-      GeometryIndex layer = partner.layer();
-      double distance = probeLayer.distance(probe) + layer.distance(row);
+      GeometryIndex geometries = side.geometries();
+      double distance = probeIndex.distance(probe) + geometries.distance(row);
       EdgeDistance nearness =
-          new EdgeDistance(distance, probeLayer.reach(probe).union(layer.reach(row)));
+          new EdgeDistance(distance, probeIndex.reach(probe).union(geometries.reach(row)));
       if (nearness.isUsable()) {
         list =
-            probeShape.meets(rowShape) ? certain : listFor(nearness.ofShapes(probeShape, rowShape));
+            probeShape.meets(rowShape)
+                ? trueHits
+                : listFor(nearness.ofShapes(probeShape, rowShape));
       }
     }
     if (list != null) {
       list.add(probe, row);
     }
-    return certain.equals(list);
+    return trueHits.equals(list);
   }
 
   /**
    * For a predicate that asks more than contact. Outlines spare RelateNG most pairs with a giant.
    */
-  private PairList listForMeeting(GeometryIndex probeLayer, int probe, int row) {
-    boolean giantProbes = probeLayer.form(probe) == SpatialForm.GIANT;
-    if (giantProbes == (partner.layer().form(row) == SpatialForm.GIANT)) {
-      return doubtful;
+  private PairList listForIntersecting(GeometryIndex probeIndex, int probe, int row) {
+    boolean giantProbes = probeIndex.form(probe) == SpatialForm.GIANT;
+    if (giantProbes == (side.geometries().form(row) == SpatialForm.GIANT)) {
+      return candidates;
     }
     return giantProbes
-        ? listByStance(partner.layer(), row, probeLayer, probe, true)
-        : listByStance(probeLayer, probe, partner.layer(), row, false);
+        ? listByRelation(side.geometries(), row, probeIndex, probe, true)
+        : listByRelation(probeIndex, probe, side.geometries(), row, false);
   }
 
-  private PairList listByStance(
+  private PairList listByRelation(
       GeometryIndex smalls, int small, GeometryIndex giants, int giant, boolean giantProbes) {
     PreparedShape shape = smalls.shape(small);
     if (!smalls.isStored() || shape.fragments().size() != 1 || !giants.shape(giant).isArea()) {
-      return doubtful;
+      return candidates;
     }
     AreaRelation relation = AreaRelation.of(shape, giants.shapeAround(giant, smalls.reach(small)));
     return relation == AreaRelation.UNKNOWN
-        ? doubtful
-        : test.holds(relation, giantProbes, shape.isArea()) ? certain : null;
+        ? candidates
+        : refinement.holds(relation, giantProbes, shape.isArea()) ? trueHits : null;
   }
 
   /** Null for a pair that is ruled out. */
   private PairList listFor(EdgeDistance.Verdict verdict) {
     return switch (verdict) {
-      case NEARER -> certain;
+      case NEARER -> trueHits;
       case FARTHER -> null;
-      case TOO_CLOSE_TO_CALL -> doubtful;
+      case TOO_CLOSE_TO_CALL -> candidates;
     };
   }
 
   /** Adds the pairs of one shape with the points, which are the probes. */
   void addProbePoints(PointTree points, int row) {
-    findPoints(points, partner.layer(), row, true, (list, point) -> list.add(point, row));
+    findPoints(points, side.geometries(), row, true, (list, point) -> list.add(point, row));
   }
 
   /** Adds the pairs of one probe with the points, which are these rows of the partner. */
-  void addPartnerPoints(PointTree points, int[] rows, GeometryIndex probeLayer, int probe) {
-    findPoints(points, probeLayer, probe, false, (list, point) -> list.add(probe, rows[point]));
+  void addSidePoints(PointTree points, int[] rows, GeometryIndex probeIndex, int probe) {
+    findPoints(points, probeIndex, probe, false, (list, point) -> list.add(probe, rows[point]));
   }
 
   private void findPoints(
@@ -118,17 +120,17 @@ final class CandidateFilter {
       boolean pointsProbe,
       ObjIntConsumer<PairList> add) {
     found.clear();
-    PreparedShape shape = test.needsContact() ? shapes.shape(row) : null;
-    PairList list = doubtful;
+    PreparedShape shape = refinement.needsIntersection() ? shapes.shape(row) : null;
+    PairList list = candidates;
     if (shape != null) {
-      Where where = test.wherePointMustBeInArea(pointsProbe);
+      Where where = refinement.wherePointMustBeInArea(pointsProbe);
       boolean settles = where != null && (where == Where.ANYWHERE || shape.isArea());
       points.findIn(shape, settles ? where : Where.ANYWHERE, found);
-      list = settles ? certain : doubtful;
+      list = settles ? trueHits : candidates;
     } else {
       points.findIn(shapes.reach(row), box -> shapes.mayReach(row, box), found);
       EdgeDistance nearness = new EdgeDistance(shapes.distance(row), shapes.reach(row));
-      if (test.isPlanarDistance()
+      if (refinement.isPlanarDistance()
           && nearness.isUsable()
           && !found.isEmpty()
           && shapes.shape(row) != null) {
@@ -152,7 +154,7 @@ final class CandidateFilter {
       int point = found.getInt(i);
       PairList list =
           touches.get(point)
-              ? certain
+              ? trueHits
               : listFor(nearness.ofPoint(shape, points.x(point), points.y(point)));
       if (list != null) {
         add.accept(list, point);
@@ -172,7 +174,7 @@ final class CandidateFilter {
         }
         checkpoint.run();
         int end = Math.min(items.length, next + ITEMS_A_STEP);
-        while (next < end && certain.size() + doubtful.size() < Batch.TARGET_ROWS) {
+        while (next < end && trueHits.size() + candidates.size() < Batch.TARGET_ROWS) {
           add.accept(items[next++]);
         }
         return drain();
@@ -191,18 +193,18 @@ final class CandidateFilter {
   }
 
   private Matches drain() {
-    if (doubtful.size() > 0) {
-      Matches unsure = Matches.drain(doubtful, partner);
+    if (candidates.size() > 0) {
+      Matches unsure = Matches.drain(candidates, side);
       Vector distance =
-          sum(probes.distance.apply(unsure.probes()), partner.layer().distance(unsure.rows()));
+          sum(probes.distance.apply(unsure.probes()), side.geometries().distance(unsure.rows()));
       for (int pair :
-          test.select(
+          refinement.select(
               probes.geometry.apply(unsure.probes()),
-              partner.layer().geometry(unsure.rows()),
+              side.geometries().geometry(unsure.rows()),
               distance)) {
-        certain.add(unsure.probes()[pair], unsure.rows()[pair]);
+        trueHits.add(unsure.probes()[pair], unsure.rows()[pair]);
       }
     }
-    return Matches.drain(certain, partner);
+    return Matches.drain(trueHits, side);
   }
 }

@@ -12,7 +12,7 @@ import org.locationtech.jts.geom.Geometry;
  *
  * @param partners what is known of the other side, if its boxes are searched as they are stored
  */
-public record EnvelopeExpansion(Reach reach, GeometrySummary partners) {
+public record EnvelopeExpansion(Reach reach, GeometrySummary side) {
   /** Twice the relative error of a float, so that it covers the rounding of both boxes. */
   private static final double FLOAT_ERROR = 0x1p-21;
 
@@ -46,7 +46,7 @@ public record EnvelopeExpansion(Reach reach, GeometrySummary partners) {
     return switch (reach) {
       case INTERSECTION -> box;
       // A giant is not present in all of its box, but its home is in it.
-      case BOXES -> widen(box, partners.giants() > 0 ? partners.span() : 0, FLOAT_ERROR);
+      case BOXES -> widen(box, side.giants() > 0 ? side.span() : 0, FLOAT_ERROR);
       case PLANAR ->
           Double.isNaN(distance) ? Box.EVERYWHERE : widen(box, Math.max(0, distance), DOUBLE_ERROR);
       case GEODESIC -> onSpheroid(box, geometry, distance);
@@ -68,8 +68,8 @@ public record EnvelopeExpansion(Reach reach, GeometrySummary partners) {
   boolean mayReach(GeodesicShape shape, double metres, Box box) {
     double nearestEquator = Math.max(0, Math.max(box.minY(), -box.maxY()));
     double across = (box.maxX() - box.minX()) * Math.cos(Math.toRadians(nearestEquator));
-    double radius = Math.hypot(across, box.maxY() - box.minY()) / 2 + partners.bulge();
-    if (!(radius < 180) || Double.isNaN(metres) || !isFaithful(reach, partners.extent())) {
+    double radius = Math.hypot(across, box.maxY() - box.minY()) / 2 + side.bulge();
+    if (!(radius < 180) || Double.isNaN(metres) || !isFaithful(reach, side.extent())) {
       return true;
     }
     double limit = Math.max(0, metres) + Math.toRadians(radius) * Geodesy.SPHERE.EquatorialRadius();
@@ -85,10 +85,10 @@ public record EnvelopeExpansion(Reach reach, GeometrySummary partners) {
 
   /** A reach that wraps around the antimeridian becomes the whole band of its latitudes. */
   private Box onSpheroid(Box box, Geometry geometry, double metres) {
-    if (!isFaithful(reach, box.union(partners.extent())) || Double.isNaN(metres)) {
+    if (!isFaithful(reach, box.union(side.extent())) || Double.isNaN(metres)) {
       return Box.EVERYWHERE;
     }
-    double bulge = Geodesy.bulge(geometry) + partners.bulge();
+    double bulge = Geodesy.bulge(geometry) + side.bulge();
     return Geodesy.reach(box, bulge, Math.max(0, metres) * SPHERE_ERROR).stream()
         .reduce(box, Box::union);
   }

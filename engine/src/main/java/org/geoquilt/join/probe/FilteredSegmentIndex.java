@@ -15,7 +15,7 @@ import org.geoquilt.storage.Segment;
 
 /** The rows of one piece that pass a scan's filter, which is tested only where somebody looks. */
 public final class FilteredSegmentIndex implements GeometryIndex {
-  public final SegmentScan piece;
+  public final SegmentScan scan;
 
   /** A row that is removed from these is left out of all later searches. */
   public final LiveRows live;
@@ -24,12 +24,12 @@ public final class FilteredSegmentIndex implements GeometryIndex {
   private final SegmentIndex index;
   private final Reach reach;
 
-  public FilteredSegmentIndex(SegmentScan piece, Reach reach) {
-    this.piece = piece;
+  public FilteredSegmentIndex(SegmentScan scan, Reach reach) {
+    this.scan = scan;
     this.reach = reach;
-    segment = piece.segment;
+    segment = scan.segment;
     index = SegmentIndex.of(segment);
-    live = new LiveRows(piece);
+    live = new LiveRows(scan);
   }
 
   @Override
@@ -94,17 +94,17 @@ public final class FilteredSegmentIndex implements GeometryIndex {
 
   @Override
   public PreparedShape shape(int row) {
-    return piece.table.shape(segment, row, reach(row));
+    return scan.table.shape(segment, row, reach(row));
   }
 
   @Override
   public PreparedShape shapeAround(int row, Box box) {
-    return piece.table.shapeAround(segment, row, box);
+    return scan.table.shapeAround(segment, row, box);
   }
 
   @Override
   public Vector geometry(int[] rows) {
-    return piece.geometry(rows);
+    return scan.geometry(rows);
   }
 
   @Override

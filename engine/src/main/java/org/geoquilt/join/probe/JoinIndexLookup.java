@@ -27,13 +27,13 @@ import org.geoquilt.storage.Segment;
  */
 public final class JoinIndexLookup {
   /** Probes [from, to) are in the block that starts at this row. */
-  private record Run(int from, int to, int firstRow, JoinIndexBlock[] byLayer) {}
+  private record Run(int from, int to, int firstRow, JoinIndexBlock[] bySide) {}
 
   private final PairList scratch;
   private final StoredColumn probes;
-  private final List<SideIndex> partners;
+  private final List<SideIndex> sides;
   private final List<Run> runs = new ArrayList<>();
-  private final IntArrayList left = new IntArrayList();
+  private final IntArrayList unindexed = new IntArrayList();
   private final Set<Witnessed> witnessed = new HashSet<>();
 
   /**
@@ -42,13 +42,13 @@ public final class JoinIndexLookup {
    * @param scratch an empty list, which is empty again between any two calls
    */
   public JoinIndexLookup(
-      List<SideIndex> partners,
+      List<SideIndex> sides,
       StoredColumn probes,
       List<JoinIndex.Lookup> indexes,
       PairList scratch) {
     this.scratch = scratch;
     this.probes = probes;
-    this.partners = partners;
+    this.sides = sides;
 
     int shift = indexes.isEmpty() ? 0 : indexes.getFirst().index().blockShift;
     int[] rows = probes.rows;
@@ -58,39 +58,39 @@ public final class JoinIndexLookup {
       while (to < rows.length && rows[to] >> shift == block) {
         to++;
       }
-      JoinIndexBlock[] contacts = block < 0 ? null : lookUp(indexes, block, to - from);
-      if (contacts == null) {
-        left.addElements(left.size(), RowNumbers.range(from, to));
+      JoinIndexBlock[] blocks = block < 0 ? null : lookUp(indexes, block, to - from);
+      if (blocks == null) {
+        unindexed.addElements(unindexed.size(), RowNumbers.range(from, to));
       } else {
-        runs.add(new Run(from, to, block << shift, contacts));
+        runs.add(new Run(from, to, block << shift, blocks));
       }
     }
   }
 
   private static JoinIndexBlock[] lookUp(List<JoinIndex.Lookup> indexes, int block, int wanted) {
-    JoinIndexBlock[] contacts = new JoinIndexBlock[indexes.size()];
+    JoinIndexBlock[] blocks = new JoinIndexBlock[indexes.size()];
     boolean complete = true;
-    for (int layer = 0; layer < contacts.length; layer++) {
+    for (int ordinal = 0; ordinal < blocks.length; ordinal++) {
 
-      contacts[layer] = indexes.get(layer).block(block, wanted);
-      complete &= contacts[layer] != null;
+      blocks[ordinal] = indexes.get(ordinal).block(block, wanted);
+      complete &= blocks[ordinal] != null;
     }
-    return complete ? contacts : null;
+    return complete ? blocks : null;
   }
 
   /** The positions of the probes that are not indexed, and so must be tested. */
   public int[] unindexed() {
-    return left.toIntArray();
+    return unindexed.toIntArray();
   }
 
   public Iterator<Matches> find() {
     return Iterators.concat(
-        Iterators.transform(IntStream.range(0, partners.size()).iterator(), this::find));
+        Iterators.transform(IntStream.range(0, sides.size()).iterator(), this::find));
   }
 
-  private Iterator<Matches> find(int layer) {
+  private Iterator<Matches> find(int ordinal) {
     Iterator<Run> remaining =
-        runs.stream().filter(run -> !run.byLayer[layer].isEmpty()).toList().iterator();
+        runs.stream().filter(run -> !run.bySide[ordinal].isEmpty()).toList().iterator();
     return new Iterator<>() {
       @Override
       public boolean hasNext() {
@@ -102,38 +102,38 @@ public final class JoinIndexLookup {
         PairList pairs = scratch;
         while (remaining.hasNext() && pairs.size() < 2 * Batch.TARGET_ROWS) {
           Run run = remaining.next();
-          run.byLayer[layer].addPairs(
+          run.bySide[ordinal].addPairs(
               probes.rows,
               run.from,
               run.to,
               run.firstRow,
-              ((FilteredSegmentIndex) partners.get(layer).layer()).live,
+              ((FilteredSegmentIndex) sides.get(ordinal).geometries()).live,
               pairs);
         }
-        return finish(pairs, partners.get(layer));
+        return finish(pairs, sides.get(ordinal));
       }
     };
   }
 
-  private Matches finish(PairList pairs, SideIndex partner) {
-    FilteredSegmentIndex layer = (FilteredSegmentIndex) partner.layer();
+  private Matches finish(PairList pairs, SideIndex side) {
+    FilteredSegmentIndex geometries = (FilteredSegmentIndex) side.geometries();
 
-    Matches found = Matches.drain(pairs, partner);
-    if (layer.piece.isAllOfItsPart) {
+    Matches found = Matches.drain(pairs, side);
+    if (geometries.scan.isAllOfItsPart) {
       return found;
     }
     return probes.segment.onlyPoints()
         ? PointSearch.keepOwn(probes, found)
-        : found.keep(pair -> isOwn(layer, found.probes()[pair], found.rows()[pair]));
+        : found.keep(pair -> isOwn(geometries, found.probes()[pair], found.rows()[pair]));
   }
 
   /** A shape may be in several segments here, and only one of them reports each pair. */
-  private boolean isOwn(FilteredSegmentIndex layer, int probe, int row) {
-    if (layer.form(row) == SpatialForm.GIANT) {
-      return witnessed.add(new Witnessed(probe, layer.piece.segment.rowId(row)));
+  private boolean isOwn(FilteredSegmentIndex geometries, int probe, int row) {
+    if (geometries.form(row) == SpatialForm.GIANT) {
+      return witnessed.add(new Witnessed(probe, geometries.scan.segment.rowId(row)));
     }
     Box box = SegmentIndex.box(probes.segment, probes.rows[probe]);
-    return layer.piece.ranges.contains(ShapeSearch.referenceKey(box, layer.reach(row)));
+    return geometries.scan.ranges.contains(ShapeSearch.referenceKey(box, geometries.reach(row)));
   }
 
   /** The positions of the ordinary shapes whose boxes lie wholly in the region. */

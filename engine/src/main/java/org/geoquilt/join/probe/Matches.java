@@ -9,17 +9,17 @@ import org.geoquilt.join.index.PairList;
 import org.geoquilt.operator.hashjoin.CandidatePairs;
 
 /** Pairs that satisfy a link's predicate: {@code probes[i]} with the partner's {@code rows[i]}. */
-public record Matches(SideIndex partner, int[] probes, int[] rows) {
+public record Matches(SideIndex side, int[] probes, int[] rows) {
   /** Takes the pairs out of a list, which starts again with none. */
-  static Matches drain(PairList pairs, SideIndex partner) {
+  static Matches drain(PairList pairs, SideIndex side) {
     int size = pairs.size;
     pairs.size = 0;
-    return new Matches(partner, Arrays.copyOf(pairs.probes, size), Arrays.copyOf(pairs.rows, size));
+    return new Matches(side, Arrays.copyOf(pairs.probes, size), Arrays.copyOf(pairs.rows, size));
   }
 
   /** Each probe with the output rows that its partners stand for. */
   public Iterator<CandidatePairs> expand() {
-    return partner.expand(probes, rows);
+    return side.expand(probes, rows);
   }
 
   Matches keep(IntPredicate pair) {
@@ -27,7 +27,6 @@ public record Matches(SideIndex partner, int[] probes, int[] rows) {
   }
 
   Matches take(int[] positions) {
-    return new Matches(
-        partner, RowNumbers.take(probes, positions), RowNumbers.take(rows, positions));
+    return new Matches(side, RowNumbers.take(probes, positions), RowNumbers.take(rows, positions));
   }
 }

@@ -18,13 +18,13 @@ import org.geoquilt.scan.StoredColumn;
  * the point's key, so this asks nobody, and no point moves.
  */
 public final class PointSearch {
-  private final LookupSource side;
+  private final LookupSource source;
   private final Runnable checkpoint;
   private final StoredColumn probes;
   private final Supplier<PointTree> tree;
 
-  public PointSearch(LookupSource side, StoredColumn probes, Runnable checkpoint) {
-    this.side = side;
+  public PointSearch(LookupSource source, StoredColumn probes, Runnable checkpoint) {
+    this.source = source;
     this.checkpoint = checkpoint;
     this.probes = probes;
     tree = Suppliers.memoize(probes::points);
@@ -37,13 +37,13 @@ public final class PointSearch {
   }
 
   public Iterator<Matches> find() {
-    return Iterators.concat(Iterators.transform(side.indexes().iterator(), this::find));
+    return Iterators.concat(Iterators.transform(source.indexes().iterator(), this::find));
   }
 
   /** The pairs with a window that has all the points in its interior; otherwise null. */
-  private Matches withEnclosingWindow(SideIndex partner) {
-    Where where = side.refinement().wherePointMustBeInArea(true);
-    if (!(partner.layer() instanceof BatchIndex windows && windows.size() == 1)
+  private Matches withEnclosingWindow(SideIndex side) {
+    Where where = source.refinement().wherePointMustBeInArea(true);
+    if (!(side.geometries() instanceof BatchIndex windows && windows.size() == 1)
         || where == null
         || where == Where.BOUNDARY) {
       return null;
@@ -52,23 +52,23 @@ public final class PointSearch {
     PreparedShape window =
         bounds == null || !windows.reach(0).contains(bounds) ? null : windows.shape(0);
     return window != null && window.encloses(bounds)
-        ? new Matches(partner, RowNumbers.range(0, probes.size()), new int[probes.size()])
+        ? new Matches(side, RowNumbers.range(0, probes.size()), new int[probes.size()])
         : null;
   }
 
-  private Iterator<Matches> find(SideIndex partner) {
-    Matches all = withEnclosingWindow(partner);
+  private Iterator<Matches> find(SideIndex side) {
+    Matches all = withEnclosingWindow(side);
     if (all != null) {
       return Iterators.singletonIterator(all);
     }
     PointTree points = tree.get();
-    int[] rows = partner.resolve(partner.layer().search(points::mayTouch));
-    CandidateFilter candidates =
+    int[] rows = side.resolve(side.geometries().search(points::mayTouch));
+    CandidateFilter filter =
         new CandidateFilter(
-            side.refinement(), new CandidateFilter.Probes(probes::take, _ -> null), partner);
+            source.refinement(), new CandidateFilter.Probes(probes::take, _ -> null), side);
     Iterator<Matches> found =
-        candidates.collect(rows, row -> candidates.addProbePoints(points, row), checkpoint);
-    return partner.piece() == null || partner.piece().isAllOfItsPart
+        filter.collect(rows, row -> filter.addProbePoints(points, row), checkpoint);
+    return side.scan() == null || side.scan().isAllOfItsPart
         ? found
         : Iterators.transform(found, some -> keepOwn(probes, some));
   }
@@ -77,7 +77,7 @@ public final class PointSearch {
    * A shape may be in several segments here; the one that speaks for the point's key reports it.
    */
   static Matches keepOwn(StoredColumn points, Matches found) {
-    KeyRanges ranges = found.partner().piece().ranges;
+    KeyRanges ranges = found.side().scan().ranges;
     if (ranges.contains(points.span())) {
       return found;
     } else if (!ranges.intersects(points.span())) {

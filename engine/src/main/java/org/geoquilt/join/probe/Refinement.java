@@ -32,7 +32,7 @@ public final class Refinement {
     probeFirst = predicate.test().arguments().getFirst().inputs().get(SpatialPredicate.PROBE);
   }
 
-  public boolean needsContact() {
+  public boolean needsIntersection() {
     return predicate.reach() == Reach.INTERSECTION;
   }
 
@@ -41,8 +41,8 @@ public final class Refinement {
   }
 
   /** Whether contact is all that the predicate asks. */
-  public boolean isContact() {
-    return needsContact() && function.equals("st_intersects");
+  public boolean isIntersects() {
+    return needsIntersection() && function.equals("st_intersects");
   }
 
   /**
@@ -51,9 +51,9 @@ public final class Refinement {
   public Where wherePointMustBeInArea(boolean pointIsProbe) {
     boolean shapeFirst = probeFirst != pointIsProbe;
     boolean holdsPoint = (shapeFirst ? FIRST_HOLDS_SECOND : SECOND_HOLDS_FIRST).contains(function);
-    if (!needsContact()) {
+    if (!needsIntersection()) {
       return null;
-    } else if (isContact() || (holdsPoint && function.startsWith("st_cover"))) {
+    } else if (isIntersects() || (holdsPoint && function.startsWith("st_cover"))) {
       return Where.ANYWHERE;
     }
     return holdsPoint ? Where.INTERIOR : function.equals("st_touches") ? Where.BOUNDARY : null;
@@ -69,9 +69,9 @@ public final class Refinement {
   }
 
   /** The positions of the pairs for which the predicate holds. The distance may be null. */
-  int[] select(Vector probes, Vector partners, Vector distance) {
+  int[] select(Vector probes, Vector sideRows, Vector distance) {
     evaluator = evaluator == null ? ExpressionCompiler.compile(predicate.test()) : evaluator;
-    List<Vector> columns = new ArrayList<>(List.of(probes, partners));
+    List<Vector> columns = new ArrayList<>(List.of(probes, sideRows));
     if (distance != null) {
       columns.add(distance);
     }

@@ -26,9 +26,9 @@ public final class ShapeSearch {
   }
 
   /** A pair with a giant, which more than one place may see. */
-  public record Witnessed(int probe, long partnerRowId) {}
+  public record Witnessed(int probe, long sideRowId) {}
 
-  public final LookupSource side;
+  public final LookupSource source;
   public final BatchIndex probes;
   public final KeyRanges region;
   public final Scope scope;
@@ -41,8 +41,8 @@ public final class ShapeSearch {
   private final Set<Witnessed> tested = new HashSet<>();
 
   public ShapeSearch(
-      LookupSource side, BatchIndex probes, KeyRanges region, Scope scope, Runnable checkpoint) {
-    this.side = side;
+      LookupSource source, BatchIndex probes, KeyRanges region, Scope scope, Runnable checkpoint) {
+    this.source = source;
     this.checkpoint = checkpoint;
     this.probes = probes;
     this.region = region;
@@ -65,8 +65,8 @@ public final class ShapeSearch {
   }
 
   /** Notes that a probe has a partner, which may be all that it needs. */
-  public void hasPartner(int probe) {
-    if (side.firstMatchSuffices()) {
+  public void noteMatch(int probe) {
+    if (source.firstMatchSuffices()) {
       settled.set(probe);
     }
   }
@@ -76,8 +76,8 @@ public final class ShapeSearch {
   }
 
   /** Whether a pair has no reference point, and so may be found in other regions as well. */
-  public boolean isWitnessed(SideIndex partner, int probe, int row) {
-    SpatialForm form = partner.layer().form(row);
+  public boolean isWitnessed(SideIndex side, int probe, int row) {
+    SpatialForm form = side.geometries().form(row);
     return form == SpatialForm.GIANT
         || (form == SpatialForm.ORDINARY && probes.form(probe) == SpatialForm.GIANT);
   }
@@ -86,12 +86,12 @@ public final class ShapeSearch {
     Iterator<Matches> found =
         Iterators.concat(
             Iterators.transform(
-                side.indexes().iterator(),
-                partner ->
-                    partner.piece() != null && partner.piece().segment.onlyPoints()
-                        ? amongPoints(partner)
-                        : amongShapes(partner)));
-    return side.firstMatchSuffices() ? Iterators.transform(found, this::settle) : found;
+                source.indexes().iterator(),
+                side ->
+                    side.scan() != null && side.scan().segment.onlyPoints()
+                        ? amongPoints(side)
+                        : amongShapes(side)));
+    return source.firstMatchSuffices() ? Iterators.transform(found, this::settle) : found;
   }
 
   private Matches settle(Matches found) {
@@ -99,39 +99,38 @@ public final class ShapeSearch {
     return found;
   }
 
-  private CandidateFilter candidates(SideIndex partner) {
+  private CandidateFilter filter(SideIndex side) {
     return new CandidateFilter(
-        side.refinement(), new CandidateFilter.Probes(probes::geometry, probes::distance), partner);
+        source.refinement(), new CandidateFilter.Probes(probes::geometry, probes::distance), side);
   }
 
-  private Iterator<Matches> amongShapes(SideIndex partner) {
-    GeometryIndex layer = partner.layer();
-    int[] near = layer.search(probes::mayTouch);
+  private Iterator<Matches> amongShapes(SideIndex side) {
+    GeometryIndex geometries = side.geometries();
+    int[] near = geometries.search(probes::mayTouch);
     if (scope == Scope.ORDINARY_PAIRS) {
-      near = Arrays.stream(near).filter(row -> layer.form(row) == SpatialForm.ORDINARY).toArray();
+      near =
+          Arrays.stream(near).filter(row -> geometries.form(row) == SpatialForm.ORDINARY).toArray();
     }
-    CandidateFilter candidates = candidates(partner);
-    return candidates.collect(
-        partner.resolve(near),
-        row -> new PartnerRow(partner, row, candidates).meetProbes(),
-        checkpoint);
+    CandidateFilter filter = filter(side);
+    return filter.collect(
+        side.resolve(near), row -> new SideRow(side, row, filter).meetProbes(), checkpoint);
   }
 
   /** One row of the partner, and what all the probes near it need to know of it. */
-  private final class PartnerRow {
-    private final SideIndex partner;
+  private final class SideRow {
+    private final SideIndex side;
     private final int row;
-    private final CandidateFilter candidates;
+    private final CandidateFilter filter;
     private final SpatialForm form;
     private final Box box;
     private PreparedShape shape;
 
-    PartnerRow(SideIndex partner, int row, CandidateFilter candidates) {
-      this.partner = partner;
+    SideRow(SideIndex side, int row, CandidateFilter filter) {
+      this.side = side;
       this.row = row;
-      this.candidates = candidates;
-      form = partner.layer().form(row);
-      box = partner.layer().reach(row);
+      this.filter = filter;
+      form = side.geometries().form(row);
+      box = side.geometries().reach(row);
     }
 
     void meetProbes() {
@@ -139,21 +138,22 @@ public final class ShapeSearch {
     }
 
     private void meet(int probe) {
-      GeometryIndex layer = partner.layer();
+      GeometryIndex geometries = side.geometries();
       if (settled.get(probe)
           || !isInScope(probe)
-          || !layer.mayReach(row, probes.reach(probe))
+          || !geometries.mayReach(row, probes.reach(probe))
           || !probes.mayReach(probe, box)
           || !isOurs(probe)) {
         return;
       }
       shape =
           shape == null
-                  && (side.refinement().needsContact() || side.refinement().isPlanarDistance())
-              ? layer.shape(row)
+                  && (source.refinement().needsIntersection()
+                      || source.refinement().isPlanarDistance())
+              ? geometries.shape(row)
               : shape;
-      if (candidates.addShapes(probes, probe, row, shape)) {
-        hasPartner(probe);
+      if (filter.addShapes(probes, probe, row, shape)) {
+        noteMatch(probe);
       }
     }
 
@@ -165,36 +165,35 @@ public final class ShapeSearch {
 
     /** Whether this search, and this segment among those that hold the row, reports the pair. */
     private boolean isOurs(int probe) {
-      SegmentScan piece = partner.piece();
-      if (piece == null) {
+      SegmentScan scan = side.scan();
+      if (scan == null) {
         return true;
-      } else if (isWitnessed(partner, probe, row)) {
-        return tested.add(new Witnessed(probe, piece.segment.rowId(row)));
+      } else if (isWitnessed(side, probe, row)) {
+        return tested.add(new Witnessed(probe, scan.segment.rowId(row)));
       }
       Box reach = probes.reach(probe);
-      long owner =
-          form == SpatialForm.POINT ? piece.segment.homeKey(row) : referenceKey(reach, box);
-      return region.contains(owner) && piece.ranges.contains(owner);
+      long owner = form == SpatialForm.POINT ? scan.segment.homeKey(row) : referenceKey(reach, box);
+      return region.contains(owner) && scan.ranges.contains(owner);
     }
   }
 
-  private Iterator<Matches> amongPoints(SideIndex partner) {
+  private Iterator<Matches> amongPoints(SideIndex side) {
     KeyRanges homes = scope == Scope.ORDINARY_PAIRS ? KeyRanges.NONE : region;
     return Iterators.concat(
         Iterators.transform(
-            partner.piece().passing(partner.piece().atHome(homes, probes::mayTouch)),
-            rows -> amongPoints(partner, rows)));
+            side.scan().passing(side.scan().atHome(homes, probes::mayTouch)),
+            rows -> amongPoints(side, rows)));
   }
 
-  private Iterator<Matches> amongPoints(SideIndex partner, int[] rows) {
-    PointTree points = partner.piece().geometry(rows).points();
-    CandidateFilter candidates = candidates(partner);
+  private Iterator<Matches> amongPoints(SideIndex side, int[] rows) {
+    PointTree points = side.scan().geometry(rows).points();
+    CandidateFilter filter = filter(side);
     Iterator<Matches> found =
-        candidates.collect(
+        filter.collect(
             probes.search(points::mayTouch),
             probe -> {
               if (!settled.get(probe)) {
-                candidates.addPartnerPoints(points, rows, probes, probe);
+                filter.addSidePoints(points, rows, probes, probe);
               }
             },
             checkpoint);
@@ -203,7 +202,7 @@ public final class ShapeSearch {
 
   /** There are too many points to resolve before testing, so those with no output go afterwards. */
   private static Matches keepResolved(Matches found) {
-    int[] alive = found.partner().resolve(found.rows());
+    int[] alive = found.side().resolve(found.rows());
     if (alive.length == found.rows().length) {
       return found;
     }

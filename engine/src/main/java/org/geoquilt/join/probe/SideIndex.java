@@ -8,10 +8,10 @@ import org.geoquilt.scan.SegmentScan;
  * Some of a link's partner: rows that can be searched, and the output rows that each stands for.
  */
 public interface SideIndex extends AutoCloseable {
-  GeometryIndex layer();
+  GeometryIndex geometries();
 
   /** Where the rows are stored; null if they were computed, and so are all here. */
-  SegmentScan piece();
+  SegmentScan scan();
 
   /** Works out the output of these rows, and returns those that have any. */
   int[] resolve(int[] rows);

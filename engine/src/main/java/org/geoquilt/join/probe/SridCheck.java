@@ -16,11 +16,11 @@ import org.locationtech.jts.geom.Geometry;
  *
  * @param partner the SRIDs that the partner's rows have; {@code SridCensus} makes them exact
  */
-public record SridCheck(Reach reach, Set<Integer> partner) {
+public record SridCheck(Reach reach, Set<Integer> side) {
   /** Whether no probe with one of these SRIDs can fail. */
   public boolean accepts(Set<Integer> probes) {
     for (int probe : probes) {
-      for (int other : partner) {
+      for (int other : side) {
         if (clash(probe, other)) {
           return false;
         }
@@ -32,7 +32,7 @@ public record SridCheck(Reach reach, Set<Integer> partner) {
   /** Decodes the probes, and fails if any does clash. */
   public void verify(Vector probes) {
     for (int probe : sridsOf(probes)) {
-      for (int other : partner) {
+      for (int other : side) {
         if (clash(probe, other)) {
           throw Geometries.mixedSrids(Integer.toString(probe), Integer.toString(other));
         }

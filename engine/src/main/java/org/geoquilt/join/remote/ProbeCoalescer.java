@@ -23,7 +23,7 @@ public final class ProbeCoalescer implements BatchSource {
 
   private final BatchSource input;
   private final int[] anchors;
-  private final Predicate<Batch> mayAsk;
+  private final Predicate<Batch> mayProbeRemotely;
   private Batch ahead;
   private boolean ended;
 
@@ -33,16 +33,16 @@ public final class ProbeCoalescer implements BatchSource {
    * @param anchors the columns that must stay stored if they are, and so must be of one segment
    * @param mayAsk false of a batch that is better left as it is
    */
-  public ProbeCoalescer(BatchSource input, int[] anchors, Predicate<Batch> mayAsk) {
+  public ProbeCoalescer(BatchSource input, int[] anchors, Predicate<Batch> mayProbeRemotely) {
     this.input = input;
     this.anchors = anchors;
-    this.mayAsk = mayAsk;
+    this.mayProbeRemotely = mayProbeRemotely;
   }
 
   @Override
   public Batch next() {
     Batch first = read();
-    if (first == null || first.size() >= SMALL || !mayAsk.test(first)) {
+    if (first == null || first.size() >= SMALL || !mayProbeRemotely.test(first)) {
       return first;
     }
     List<Batch> group = new ArrayList<>(List.of(first));

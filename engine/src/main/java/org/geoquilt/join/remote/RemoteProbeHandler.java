@@ -31,12 +31,12 @@ import org.geoquilt.storage.TableSegments.Split;
 
 /** Answers another worker's {@link RemoteProber}, for the ranges of this task alone. */
 public final class RemoteProbeHandler implements BatchSource {
-  private final RemoteProbe question;
+  private final RemoteProbe request;
   private final Supplier<LookupSource> opener;
   private final LongFunction<StoredTable> tables;
   private final TaskContext context;
-  private LookupSource side;
-  private Iterator<Batch> answers;
+  private LookupSource source;
+  private Iterator<Batch> response;
 
   /**
    * Prepares a response.
@@ -45,11 +45,11 @@ public final class RemoteProbeHandler implements BatchSource {
    * @param tables by id
    */
   public RemoteProbeHandler(
-      RemoteProbe question,
+      RemoteProbe request,
       Supplier<LookupSource> opener,
       LongFunction<StoredTable> tables,
       TaskContext context) {
-    this.question = question;
+    this.request = request;
     this.opener = opener;
     this.tables = tables;
     this.context = context;
@@ -57,24 +57,24 @@ public final class RemoteProbeHandler implements BatchSource {
 
   @Override
   public Batch next() {
-    if (answers == null) {
-      Batch probes = question.probes();
-      answers =
-          question.table() == RemoteProbe.INLINE
-              ? answer(probes.column(0), probes.column(1), RowNumbers.range(0, probes.size()))
-              : answerNamed(tables.apply(question.table()));
+    if (response == null) {
+      Batch probes = request.probes();
+      response =
+          request.table() == RemoteProbe.INLINE
+              ? probeWith(probes.column(0), probes.column(1), RowNumbers.range(0, probes.size()))
+              : probeWithNamed(tables.apply(request.table()));
     }
-    return answers.hasNext() ? answers.next() : null;
+    return response.hasNext() ? response.next() : null;
   }
 
   /** A shape that is in no segment here does not touch these ranges. */
-  private Iterator<Batch> answerNamed(StoredTable table) {
-    long[] homes = ((LongVector) question.probes().column(0).flat()).values();
-    long[] ids = ((LongVector) question.probes().column(1).flat()).values();
+  private Iterator<Batch> probeWithNamed(StoredTable table) {
+    long[] homes = ((LongVector) request.probes().column(0).flat()).values();
+    long[] ids = ((LongVector) request.probes().column(1).flat()).values();
     BitSet located = new BitSet();
     List<Iterator<Batch>> bySegment = new ArrayList<>();
-    for (Split piece : table.view.rows()) {
-      Segment segment = piece.segment();
+    for (Split scan : table.view.rows()) {
+      Segment segment = scan.segment();
       IntArrayList positions = new IntArrayList();
       IntArrayList rows = new IntArrayList();
       for (int probe = 0; probe < ids.length; probe++) {
@@ -88,24 +88,24 @@ public final class RemoteProbeHandler implements BatchSource {
       if (!rows.isEmpty()) {
         Vector geometry =
             new StoredColumn(table, segment, segment.tiledColumn(), rows.toIntArray());
-        bySegment.add(answer(geometry, null, positions.toIntArray()));
+        bySegment.add(probeWith(geometry, null, positions.toIntArray()));
       }
     }
     return Iterators.concat(bySegment.iterator());
   }
 
-  private Iterator<Batch> answer(Vector geometry, Vector distance, int[] positions) {
-    Scope scope = question.skipOrdinaryPairs() ? Scope.OTHER_PAIRS : Scope.ALL;
-    side = side == null ? opener.get() : side;
-    BatchIndex probes = BatchIndex.ofProbes(question.edge(), geometry, distance);
+  private Iterator<Batch> probeWith(Vector geometry, Vector distance, int[] positions) {
+    Scope scope = request.skipOrdinaryPairs() ? Scope.OTHER_PAIRS : Scope.ALL;
+    source = source == null ? opener.get() : source;
+    BatchIndex probes = BatchIndex.ofProbes(request.edge(), geometry, distance);
     ShapeSearch search =
-        new ShapeSearch(side, probes, context.ranges(), scope, context::checkpoint);
+        new ShapeSearch(source, probes, context.ranges(), scope, context::checkpoint);
     return Iterators.concat(
         Iterators.transform(
             search.find(),
             found ->
                 Iterators.transform(
-                    found.partner().expand(RowNumbers.range(0, found.rows().length), found.rows()),
+                    found.side().expand(RowNumbers.range(0, found.rows().length), found.rows()),
                     pairs -> report(search, found, pairs, positions))));
   }
 
@@ -118,8 +118,8 @@ public final class RemoteProbeHandler implements BatchSource {
       int probe = found.probes()[pairs.left()[i]];
       int row = found.rows()[pairs.left()[i]];
       position[i] = positions[probe];
-      owned[i] = !search.isWitnessed(found.partner(), probe, row);
-      witnessed[i] = owned[i] ? 0 : found.partner().piece().segment.rowId(row);
+      owned[i] = !search.isWitnessed(found.side(), probe, row);
+      witnessed[i] = owned[i] ? 0 : found.side().scan().segment.rowId(row);
     }
     KeyRanges ranges = context.ranges();
     List<Vector> columns =
@@ -132,8 +132,8 @@ public final class RemoteProbeHandler implements BatchSource {
 
   @Override
   public void close() {
-    if (side != null) {
-      side.close();
+    if (source != null) {
+      source.close();
     }
   }
 }

@@ -61,7 +61,7 @@ public final class RemoteProber {
     this.edge = edge;
     this.tasks = tasks;
     this.search = search;
-    extent = search.side.extent();
+    extent = search.source.extent();
     probes = search.probes;
   }
 
@@ -69,7 +69,7 @@ public final class RemoteProber {
   public Iterator<CandidatePairs> pairs() {
     Iterator<CandidatePairs> here =
         Iterators.concat(Iterators.transform(search.find(), this::noteWitnessed));
-    if (!search.side.firstMatchSuffices()) {
+    if (!search.source.firstMatchSuffices()) {
       findShares();
       return Iterators.concat(here, ask(shares.size()));
     }
@@ -95,8 +95,8 @@ public final class RemoteProber {
     for (int pair = 0; pair < found.rows().length; pair++) {
       int probe = found.probes()[pair];
       int row = found.rows()[pair];
-      if (search.isWitnessed(found.partner(), probe, row)) {
-        witnesses.put(new Witnessed(probe, found.partner().piece().segment.rowId(row)), HERE);
+      if (search.isWitnessed(found.side(), probe, row)) {
+        witnesses.put(new Witnessed(probe, found.side().scan().segment.rowId(row)), HERE);
       }
     }
     return found.expand();
@@ -127,20 +127,20 @@ public final class RemoteProber {
 
   /** Starts the tasks for so many shares at once; their answers are read later. */
   private Iterator<CandidatePairs> ask(int count) {
-    List<Iterator<CandidatePairs>> answers = new ArrayList<>();
+    List<Iterator<CandidatePairs>> responses = new ArrayList<>();
     for (int asked = 0; asked < count && !shares.isEmpty(); asked++) {
       Share share = shares.remove();
       int[] open = Arrays.stream(share.probes).filter(probe -> !search.isSettled(probe)).toArray();
       int[] named = Arrays.stream(open).filter(this::canBeNamed).toArray();
       int[] inline = Arrays.stream(open).filter(probe -> !canBeNamed(probe)).toArray();
       if (named.length > 0) {
-        answers.add(new Answers(named, tasks.send(share.ranges, byName(named))));
+        responses.add(new Response(named, tasks.send(share.ranges, byName(named))));
       }
       if (inline.length > 0) {
-        answers.add(new Answers(inline, tasks.send(share.ranges, inline(inline))));
+        responses.add(new Response(inline, tasks.send(share.ranges, inline(inline))));
       }
     }
-    return Iterators.concat(answers.iterator());
+    return Iterators.concat(responses.iterator());
   }
 
   private KeyRanges reachOf(int[] some) {
@@ -168,7 +168,7 @@ public final class RemoteProber {
 
   /** Whoever holds a key that a stored shape touches has the shape already. */
   private boolean canBeNamed(int probe) {
-    return search.side.refinement().needsContact()
+    return search.source.refinement().needsIntersection()
         && probes.stored != null
         && probes.storedForm(probe) != SpatialForm.POINT;
   }
@@ -177,27 +177,27 @@ public final class RemoteProber {
     StoredColumn stored = probes.stored.take(sent);
     long[] homes = Arrays.stream(stored.rows).mapToLong(stored.segment::homeKey).toArray();
     long[] ids = Arrays.stream(stored.rows).mapToLong(stored.segment::rowId).toArray();
-    return question(stored.table.id, new LongVector(homes), new LongVector(ids));
+    return request(stored.table.id, new LongVector(homes), new LongVector(ids));
   }
 
   private RemoteProbe inline(int[] sent) {
     Vector distance = probes.distance(sent);
-    return question(
+    return request(
         RemoteProbe.INLINE,
         probes.geometry(sent).flat(),
         distance == null ? Vector.constant(Type.DOUBLE, 0.0, sent.length) : distance.flat());
   }
 
-  private RemoteProbe question(long table, Vector first, Vector second) {
+  private RemoteProbe request(long table, Vector first, Vector second) {
     Batch sent = new Batch(first.size(), List.of(first, second));
     return new RemoteProbe(edge, table, sent, search.scope == Scope.OTHER_PAIRS);
   }
 
-  private final class Answers extends AbstractIterator<CandidatePairs> {
+  private final class Response extends AbstractIterator<CandidatePairs> {
     private final int[] sent;
     private final BatchSource source;
 
-    Answers(int[] sent, BatchSource source) {
+    Response(int[] sent, BatchSource source) {
       this.sent = sent;
       this.source = source;
     }
@@ -216,17 +216,17 @@ public final class RemoteProber {
       IntArrayList counted = new IntArrayList(left.length);
       for (int row = 0; row < left.length; row++) {
         left[row] = sent[(int) positions[row]];
-        search.hasPartner(left[row]);
+        search.noteMatch(left[row]);
         if (witnessed.isNull(row)
             || counts(new Witnessed(left[row], witnessed.values()[row]), witness[row])) {
           counted.add(row);
         }
       }
-      List<Vector> partners =
+      List<Vector> sideColumns =
           batch.columns().subList(RemoteProbe.SIDE_COLUMNS, batch.columns().size());
       int[] right = counted.toIntArray();
       return new CandidatePairs(
-          RowNumbers.take(left, right), new Batch(batch.size(), partners), right);
+          RowNumbers.take(left, right), new Batch(batch.size(), sideColumns), right);
     }
 
     /** The first witness of a pair counts, with all the rows that the partner stands for. */
