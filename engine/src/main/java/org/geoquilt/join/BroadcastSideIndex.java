@@ -20,7 +20,10 @@ import org.geoquilt.plan.JoinSide;
 import org.geoquilt.plan.SpatialPredicate.Reach;
 import org.geoquilt.scan.SegmentScan;
 
-/** A relation that is not a stored table, held whole and indexed in memory. */
+/**
+ * The build side of a broadcast join: any relation, held whole under an R-tree in memory, which is
+ * reserved until this is closed.
+ */
 public final class BroadcastSideIndex implements SideIndex {
   /** The rows, their copy in one batch, and the index. */
   private static final int COPIES = 3;

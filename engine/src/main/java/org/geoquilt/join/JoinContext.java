@@ -11,7 +11,7 @@ import org.geoquilt.plan.Scan;
 import org.geoquilt.scan.SegmentScan;
 import org.geoquilt.scan.StoredTable;
 
-/** What the scans and links of one pipeline share. */
+/** What the scans and joins of one pipeline share: their task, and its view of each table. */
 public final class JoinContext {
   public final TaskContext context;
   public final Function<Plan, BatchSource> opener;

@@ -9,7 +9,7 @@ import org.geoquilt.operator.Projection;
 import org.geoquilt.operator.hashjoin.CandidatePairs;
 import org.geoquilt.scan.SegmentScan;
 
-/** A piece of a stored partner that has no links of its own: each row stands for itself. */
+/** A segment of an indexed side that has no subjoin: each row stands for itself. */
 record LeafSide(FilteredSegmentIndex geometries, Projection outputs) implements SideIndex {
   @Override
   public SegmentScan scan() {

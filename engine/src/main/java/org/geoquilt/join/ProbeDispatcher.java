@@ -72,7 +72,7 @@ final class ProbeDispatcher {
     distanceVaries = distance != null && !probe.distance().inputs().isEmpty();
   }
 
-  /** Every pair of the batch's rows with the partner that satisfies the predicate, once. */
+  /** Every pair of the batch's rows with the side that satisfies the predicate, once. */
   Iterator<CandidatePairs> pairs(Batch batch) {
     Vector probes = geometry.evaluate(batch);
     StoredColumn stored = StoredColumn.tiledBehind(probes);
@@ -155,7 +155,7 @@ final class ProbeDispatcher {
       rest.clear(probe);
     }
     Arrays.stream(search.unindexed()).forEach(position -> rest.set(interior[position]));
-    // The border is asked first, so that its answers come while the rest is looked up.
+    // Remote probes go first, so that their responses come while the rest is looked up.
     Iterator<CandidatePairs> others =
         ofSome(shapes, rest.stream().toArray(), some -> search(some, null));
     return Iterators.concat(renumber(expand(search.find()), interior), others);

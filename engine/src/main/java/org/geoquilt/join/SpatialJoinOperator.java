@@ -58,7 +58,7 @@ public final class SpatialJoinOperator implements AutoCloseable {
         : null;
   }
 
-  /** The joined rows. Closing them closes the input, but not this link. */
+  /** The joined rows. Closing them closes the input, but not this operator. */
   public BatchSource probeWith(BatchSource rows) {
     BatchSource input = plan.side() instanceof JoinSide.IndexedSide ? coalesced(rows) : rows;
     return new BatchSource() {
@@ -87,7 +87,7 @@ public final class SpatialJoinOperator implements AutoCloseable {
     };
   }
 
-  /** The first column stays stored too, since a branch knows its rows by it. */
+  /** The first column stays stored too, since a subjoin knows its rows by it. */
   private BatchSource coalesced(BatchSource rows) {
     int probe = plan.probe().geometry() instanceof Expr.Input input ? input.index() : 0;
     return new ProbeCoalescer(

@@ -8,7 +8,10 @@ import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.scan.SegmentScan;
 
-/** Follows a branch's links from rows of one piece, except where the plan has the result. */
+/**
+ * Runs an indexed side's subjoin for rows of one segment, except for those whose result the plan
+ * has materialized.
+ */
 final class SubjoinRows {
   private final SegmentScan scan;
   private final MaterializedSubjoinIndex materialized;
@@ -16,9 +19,9 @@ final class SubjoinRows {
   private final BitSet isMaterialized = new BitSet();
 
   /**
-   * Prepares a piece.
+   * Prepares a segment.
    *
-   * @param links joins and filters the scan's batches, keeping their first column
+   * @param subjoin joins and filters the scan's batches, keeping their first column
    */
   SubjoinRows(
       SegmentScan scan, MaterializedSubjoinIndex materialized, UnaryOperator<BatchSource> subjoin) {
@@ -33,7 +36,7 @@ final class SubjoinRows {
     }
   }
 
-  /** The scan's columns and those that the links add, for distinct rows. */
+  /** The scan's columns and those that the subjoin adds, for distinct rows. */
   BatchSource join(int[] rows) {
     if (isMaterialized.isEmpty()) {
       return search(rows);

@@ -28,10 +28,10 @@ import org.geoquilt.scan.SegmentScan;
 import org.geoquilt.scan.StoredColumn;
 
 /**
- * A piece of a stored partner that has links of its own. It follows them once for each row and
- * keeps the list of what they gave, so the rest of the join is never repeated for each probe, and
- * is multiplied out only where the probes are. A row whose list is empty is never searched again.
- * One whose list does not fit in memory follows its links anew whenever it is found.
+ * Memoization of a subjoin, for one segment of an indexed side. The subjoin runs once for each row
+ * that is found, and the list of its output is cached, so the result stays factorized and is
+ * multiplied out only where the probes are. A row whose list is empty is never searched again. One
+ * whose list does not fit in memory is joined anew whenever it is found.
  */
 final class SubjoinSide implements SideIndex {
   /** Many at once, since each round may wait for other workers. */
@@ -54,7 +54,9 @@ final class SubjoinSide implements SideIndex {
   /** For each row that has output: the position of its lists in the high half, its slot below. */
   private final Int2LongMap places = new Int2LongOpenHashMap();
 
-  /** The keys of the places, which are quicker to test here. */
+  /**
+   * The keys of the places again: each matching pair tests one, and a bit is quicker than a hash.
+   */
   private final BitSet placed = new BitSet();
 
   private boolean anyUncached;
@@ -131,7 +133,7 @@ final class SubjoinSide implements SideIndex {
     }
   }
 
-  /** The row of this piece that each joined row came from. */
+  /** The row of this segment that each joined row came from. */
   private static int[] origins(Batch joined) {
     return StoredColumn.tiledBehind(joined.column(0)).rows;
   }

@@ -31,7 +31,10 @@ import org.junit.jupiter.api.Test;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.Polygonal;
 
-/** A grouping of folded points equals that of all the joined rows, which other tests vouch for. */
+/**
+ * A grouping of pre-aggregated points equals that of all the joined rows, which other tests vouch
+ * for.
+ */
 class PreAggregationTest {
   private static final List<String> PREDICATES =
       List.of("st_intersects", "st_intersects", "st_contains", "st_covers", "st_touches");
@@ -39,13 +42,16 @@ class PreAggregationTest {
       List.of(JoinKind.INNER, JoinKind.INNER, JoinKind.LEFT, JoinKind.SEMI, JoinKind.ANTI);
 
   @Test
-  void foldingChangesNoGroup() {
-    long folded =
-        LongStream.range(0, 60).parallel().filter(PreAggregationTest::agreesAndFolds).count();
-    assertThat(folded).isGreaterThan(30);
+  void preAggregationChangesNoGroup() {
+    long preAggregated =
+        LongStream.range(0, 60)
+            .parallel()
+            .filter(PreAggregationTest::agreesAndPreAggregates)
+            .count();
+    assertThat(preAggregated).isGreaterThan(30);
   }
 
-  private static boolean agreesAndFolds(long seed) {
+  private static boolean agreesAndPreAggregates(long seed) {
     Random random = new Random(seed * 0x9E3779B97F4A7C15L);
     AwkwardShapes shapes = new AwkwardShapes(random);
     Supplier<Geometry> areas = () -> area(shapes);
@@ -60,17 +66,17 @@ class PreAggregationTest {
     Plan joined = joins(random, tables);
     List<Integer> keys = joined.types().size() > 3 && seed % 4 > 0 ? List.of(3 + N) : List.of();
     List<AggregateCall> calls = calls(joined);
-    Plan folding = Optimizer.plan(new Aggregate(joined, keys, calls), snapshot);
+    Plan preAggregating = Optimizer.plan(new Aggregate(joined, keys, calls), snapshot);
     Plan plain =
         Optimizer.plan(new Aggregate(new Limit(joined, 0, Long.MAX_VALUE), keys, calls), snapshot);
-    assertThat(folds(plain)).isFalse();
-    List<String> first = RandomJoinsTest.print(quilt.run(folding));
+    assertThat(preAggregates(plain)).isFalse();
+    List<String> first = RandomJoinsTest.print(quilt.run(preAggregating));
     assertThat(RandomJoinsTest.print(quilt.run(plain)))
         .as("seed %d", seed)
         .isEqualTo(first)
         .as("seed %d, with the indexes built", seed)
-        .isEqualTo(RandomJoinsTest.print(quilt.run(folding)));
-    return folds(folding);
+        .isEqualTo(RandomJoinsTest.print(quilt.run(preAggregating)));
+    return preAggregates(preAggregating);
   }
 
   @Test
@@ -105,12 +111,12 @@ class PreAggregationTest {
               : aggregate(joined, "count", false, 0));
     }
     List<Integer> keys = List.of(random.nextBoolean() ? 0 : N);
-    Plan folding = Optimizer.plan(new Aggregate(joined, keys, calls), snapshot);
+    Plan preAggregating = Optimizer.plan(new Aggregate(joined, keys, calls), snapshot);
     Plan plain =
         Optimizer.plan(new Aggregate(new Limit(joined, 0, Long.MAX_VALUE), keys, calls), snapshot);
     assertThat(RandomJoinsTest.print(quilt.run(plain)))
         .as("seed %d", seed)
-        .isEqualTo(RandomJoinsTest.print(quilt.run(folding)));
+        .isEqualTo(RandomJoinsTest.print(quilt.run(preAggregating)));
   }
 
   private static Geometry area(AwkwardShapes shapes) {
@@ -164,8 +170,8 @@ class PreAggregationTest {
     return new Expr.Input(column, plan.types().get(column));
   }
 
-  private static boolean folds(Plan plan) {
+  private static boolean preAggregates(Plan plan) {
     return plan instanceof PreAggregate
-        || plan.inputs().stream().anyMatch(PreAggregationTest::folds);
+        || plan.inputs().stream().anyMatch(PreAggregationTest::preAggregates);
   }
 }

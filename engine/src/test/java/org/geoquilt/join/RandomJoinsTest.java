@@ -124,7 +124,7 @@ class RandomJoinsTest {
       }
     }
 
-    /** With room for few of a branch's lists. What cannot do without memory may fail. */
+    /** With room for few of a subjoin's lists. What cannot do without memory may fail. */
     private static void compareStarved(ScatteredCluster quilt, Plan plan, List<String> expected) {
       quilt.taskBytes = 500L * (expected.size() % 4);
       try {

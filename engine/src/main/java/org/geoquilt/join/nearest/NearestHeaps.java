@@ -16,7 +16,7 @@ import org.geoquilt.plan.NearestSearch;
 import org.geoquilt.plan.SortKey;
 import org.locationtech.jts.geom.Geometry;
 
-/** For each row of a batch, the nearest partners seen so far. */
+/** Top-k by bounded heaps: for each row of a batch, the nearest neighbours seen so far. */
 final class NearestHeaps {
   private static final int ENTRY_BYTES = 128;
 
@@ -51,7 +51,7 @@ final class NearestHeaps {
         key.nullsFirst() ? Comparator.nullsFirst(values) : Comparator.nullsLast(values));
   }
 
-  /** Offers each pair to the list of its row. */
+  /** Offers each pair to the heap of its row. */
   void offer(long[] rows, Batch keys, List<Vector> neighbours) {
     for (int pair = 0; pair < rows.length; pair++) {
       PriorityQueue<Entry> heap = heaps.get((int) rows[pair]);
@@ -67,7 +67,7 @@ final class NearestHeaps {
     }
   }
 
-  /** A shape is counted once, however many lists hold it. */
+  /** A shape is counted once, however many heaps hold it. */
   private void account(Entry entry, int change) {
     long bytes = ENTRY_BYTES;
     for (Object value : entry.neighbour) {
@@ -91,7 +91,7 @@ final class NearestHeaps {
     return values;
   }
 
-  /** Returns those of the rows whose lists are short, and empties those lists. */
+  /** Returns those of the rows whose heaps are not full, and empties those heaps. */
   int[] clearUnlessFull(int[] rows) {
     int[] wanting = Arrays.stream(rows).filter(row -> heaps.get(row).size() < count).toArray();
     for (int row : wanting) {
@@ -101,7 +101,7 @@ final class NearestHeaps {
     return wanting;
   }
 
-  /** How far a row's last partner is; infinite if it has none. */
+  /** How far a row's last neighbour is; infinite if it has none. */
   double lastDistance(int row) {
     Entry last = heaps.get(row).peek();
     return last != null && last.keys[0] instanceof Double distance
@@ -109,7 +109,7 @@ final class NearestHeaps {
         : Double.POSITIVE_INFINITY;
   }
 
-  /** A row's partners, the nearest first. */
+  /** A row's neighbours, the nearest first. */
   List<Object[]> of(int row) {
     return heaps.get(row).stream().sorted(order).map(Entry::neighbour).toList();
   }

@@ -27,12 +27,13 @@ import org.geoquilt.plan.SpatialPredicate.Reach;
 import org.locationtech.jts.geom.Geometry;
 
 /**
- * Runs a {@link NearestSearch}. Once enough partners lie within some radius of a row, its nearest
- * are among them. A row that never finds enough is compared with the whole partner, since rows at
- * no distance at all, NULL or empty, then count as well.
+ * A k-nearest-neighbour join by distance joins of growing radius, which runs a {@link
+ * NearestSearch}. Once enough neighbours lie within some radius of a row, its nearest are among
+ * them. A row that never finds enough is compared with the whole side, since rows at no distance at
+ * all, NULL or empty, then count as well.
  */
 public final class NearestJoinOperator implements BatchSource {
-  /** The first radius, as a share of the one that would do if the partner were spread evenly. */
+  /** The first radius, as a share of the one that would do if the side were spread evenly. */
   private static final double FIRST_SHARE = 1.0 / 8;
 
   /** By then the radius has passed the one that would do for an even spread. */
@@ -40,7 +41,7 @@ public final class NearestJoinOperator implements BatchSource {
 
   private static final int PILOTED = 16;
 
-  /** Of all the shortlists that are kept at once, unless one alone has more. */
+  /** Of all the heaps that are kept at once, unless one alone has more. */
   private static final long MOST_ENTRIES = 1 << 16;
 
   private static final double METRES_PER_DEGREE = 111_000;
@@ -91,7 +92,7 @@ public final class NearestJoinOperator implements BatchSource {
     private final NearestHeaps best;
     private final SearchRadii radii;
 
-    /** The rows that have too few partners at any radius. */
+    /** The rows that have too few neighbours at any radius. */
     private final IntArrayList wanting = new IntArrayList();
 
     Search(Batch batch) {
@@ -135,8 +136,8 @@ public final class NearestJoinOperator implements BatchSource {
     }
 
     /**
-     * From afar, a radius that grows blindly takes in most of the partner at once. Rows come in
-     * curve order, so a few go first, and the partners of each show those after it how far to look.
+     * From afar, a radius that grows blindly takes in most of the side at once. Rows come in curve
+     * order, so a few go first, and the neighbours of each show those after it how far to look.
      */
     private void searchFar(int[] rows) {
       int[] pilots =
@@ -166,7 +167,7 @@ public final class NearestJoinOperator implements BatchSource {
           Math.min(toNeighboursOf(pilot, row), toNeighboursOf(otherPilot, row)));
     }
 
-    /** How far a row is from the farthest of another's partners; infinite if that is unknown. */
+    /** How far a row is from the farthest of another's neighbours; infinite if that is unknown. */
     private double toNeighboursOf(int other, int row) {
       List<Object[]> neighbours = best.of(other);
       Vector distances =
@@ -188,7 +189,7 @@ public final class NearestJoinOperator implements BatchSource {
     }
   }
 
-  /** One probe with each of the partners. */
+  /** One probe with each of the sides. */
   private static Batch beside(Batch probes, int probe, Batch neighbours) {
     int[] repeated = new int[neighbours.size()];
     Arrays.fill(repeated, probe);
@@ -206,7 +207,8 @@ public final class NearestJoinOperator implements BatchSource {
   }
 
   /**
-   * A radius that holds every partner of every row. It need not be exact: it only ends the search.
+   * A radius that holds every neighbour of every row. It need not be exact: it only ends the
+   * search.
    */
   private double farthest(Batch batch, Box extent) {
     if (isGeodesic()) {

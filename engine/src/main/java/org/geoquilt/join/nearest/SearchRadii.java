@@ -5,12 +5,13 @@ import org.geoquilt.data.vector.DoubleVector;
 import org.geoquilt.data.vector.Vector;
 
 /**
- * How far each row of a batch looks for its nearest partners. They change its cost, not its answer.
+ * How far each row of a batch looks for its nearest neighbours. The radii grow geometrically, and
+ * change the cost of a search, not its answer.
  */
 final class SearchRadii {
   private static final double GROWTH = 3;
 
-  /** So that rounding cannot leave out the partner that a radius was measured to. */
+  /** So that rounding cannot leave out the neighbour that a radius was measured to. */
   private static final double SLACK = 1 + 1e-9;
 
   private final double[] radii;
@@ -38,7 +39,7 @@ final class SearchRadii {
   }
 
   /**
-   * Takes a hint from another row's partners.
+   * Takes a hint from another row's neighbours.
    *
    * @param itsOwn how far the last of them is from that row
    * @param reachesAll how far the farthest of them is from this one

@@ -32,8 +32,9 @@ import org.geoquilt.scan.ScanProgress;
 import org.geoquilt.scan.SegmentScan;
 
 /**
- * A source of rows and the links that follow it directly. They run together so that the links can
- * tell a scan which stretches of its segments need not be read.
+ * A pipeline of joins with sideways information passing: a source of rows and the spatial joins
+ * that follow it directly. They run together so that the joins can give a scan {@link
+ * RuntimeFilter}s, and their join indexes to a {@link PreAggregation}.
  */
 final class JoinPipeline implements BatchSource {
   /** Shapes that cover more of their extent than this leave too few gaps to be worth finding. */
@@ -113,7 +114,7 @@ final class JoinPipeline implements BatchSource {
     return all;
   }
 
-  /** One for each link that drops rows and can tell beforehand which. */
+  /** One for each join that drops rows and can tell beforehand which. */
   private List<RuntimeFilter> runtimeFilters(Scan scan, List<SegmentScan> splits) {
     int tiled = scan.columns().indexOf(splits.getFirst().segment.tiledColumn());
     boolean points = splits.stream().allMatch(split -> split.segment.onlyPoints());

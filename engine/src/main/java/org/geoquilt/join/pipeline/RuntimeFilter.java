@@ -19,8 +19,9 @@ import org.geoquilt.scan.SegmentIndex;
 import org.geoquilt.scan.SegmentScan;
 
 /**
- * Tells which groups of a scan's rows may have a partner by one link, before any of them is read.
- * Where a join index has been built it knows exactly. Elsewhere the partners' boxes decide.
+ * A runtime filter: tells which groups of a scan's rows may have a match along one join edge,
+ * before any of them is read. Where a join index has been built it knows exactly. Elsewhere the
+ * boxes of the side's rows decide.
  */
 public final class RuntimeFilter implements BlockFilter {
   private static final int BLOCKS_A_WORD = Long.SIZE / BlockSummary.GROUPS;
@@ -35,12 +36,12 @@ public final class RuntimeFilter implements BlockFilter {
     this.ranges = ranges;
     nearRows = join.side().indexes().stream().map(NearRows::new).toList();
     if (join.plan.side() instanceof JoinSide.IndexedSide table && !table.edges().isEmpty()) {
-      // All at once, so that a branch asks each neighbour once and its dead rows are known.
+      // All at once, so that a subjoin asks each neighbour once and its dead rows are known.
       nearRows.forEach(NearRows::rows);
     }
   }
 
-  /** Clears most of the groups of a piece's rows that have no partner, and no other. */
+  /** Clears most of the groups of a segment's rows that have no match, and no other. */
   @Override
   public void narrow(SegmentScan scan, BitSet groups) {
     List<JoinIndex.Lookup> indexes = join.pointIndexes(scan.geometry(new int[0]));
@@ -61,7 +62,7 @@ public final class RuntimeFilter implements BlockFilter {
   /** The groups that a join index knows, and those of them that have a match. */
   private record IndexedGroups(BitSet all, BitSet matching) {}
 
-  /** The rows of one layer that are near the ranges and have output. */
+  /** The rows of one index that are near the ranges and have output. */
   private final class NearRows {
     private final SideIndex side;
     private int[] rows;

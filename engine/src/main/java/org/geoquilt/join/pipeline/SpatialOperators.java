@@ -13,7 +13,7 @@ import org.geoquilt.plan.RemoteProbe;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.SpatialJoin;
 
-/** Opens the plan nodes that read stored tables. */
+/** The operator factory for the plan nodes that read stored tables. */
 public final class SpatialOperators {
   private SpatialOperators() {}
 

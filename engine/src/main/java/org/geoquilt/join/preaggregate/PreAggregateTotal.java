@@ -13,8 +13,8 @@ import org.geoquilt.plan.Scan;
 import org.geoquilt.storage.Segment;
 
 /**
- * One of a {@link PreAggregate}'s totals, for the rows that have been folded since it was last
- * drained.
+ * The accumulator of one of a {@link PreAggregate}'s totals, for the rows that have been added
+ * since it was last drained.
  */
 final class PreAggregateTotal {
   private final Kind kind;
@@ -97,7 +97,7 @@ final class PreAggregateTotal {
     };
   }
 
-  /** By differences of a running sum, since a loop over each short stretch is mispredicted. */
+  /** By differences of a running sum, since a loop over each short run is mispredicted. */
   private void addUp(int[] classOfRow, int count, int[] runEnds) {
     long sum = 0;
     for (int i = 0; i < count; i++) {

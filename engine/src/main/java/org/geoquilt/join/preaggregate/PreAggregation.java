@@ -15,24 +15,25 @@ import org.geoquilt.scan.RowRanges;
 import org.geoquilt.scan.SegmentScan;
 
 /**
- * Runs a {@link PreAggregate} over one piece, a block of the join indexes at a time. Points that
- * have the same list in every index are one <em>class</em>, and one of them goes on for all. Where
- * an index is lacking, each point is a class of its own.
+ * Pre-aggregation below a join: runs a {@link PreAggregate} over one segment, a block of the join
+ * indexes at a time. Points that have the same matches in every index are one equivalence
+ * <em>class</em>, and one of them is joined for all. Where an index is lacking, each point is a
+ * class of its own.
  */
 public final class PreAggregation extends AbstractIterator<Batch> {
   private static final int BLOCK_ROWS = 1 << JoinIndex.POINT_BLOCK_SHIFT;
 
-  /** Fewer points of a block than this are quicker to join than to fold. */
+  /** Fewer points of a block than this are quicker to join than to aggregate. */
   private static final int LEAST_ROWS = 16;
 
-  /** In classes this large, searching for the end of each stretch beats looking at every row. */
+  /** In classes this large, searching for the end of each run beats looking at every row. */
   private static final int LEAST_MEAN_CLASS = 64;
 
   private final SegmentScan scan;
   private final TaskContext context;
   private final RowRanges rowRanges;
 
-  /** Null if some link cannot use its indexes for this piece. */
+  /** Null if some edge cannot use its indexes for this segment. */
   private final List<JoinIndex.Lookup> indexes;
 
   private final List<PreAggregateTotal> totals;
@@ -49,7 +50,7 @@ public final class PreAggregation extends AbstractIterator<Batch> {
    * @param sizes by class
    * @param members one row of each class that has any
    * @param filled the classes that have rows
-   * @param stretchEnds where each stretch of rows with one class ends
+   * @param runEnds where each run of rows with one class ends
    */
   record Classes(int[] sizes, int[] members, IntArrayList filled, IntArrayList runEnds) {}
 
@@ -135,7 +136,7 @@ public final class PreAggregation extends AbstractIterator<Batch> {
     return classCount;
   }
 
-  /** Lists where each stretch of rows with one class ends. */
+  /** Lists where each run of rows with one class ends. */
   private void findRuns(int count, int classCount) {
     IntArrayList ends = classes.runEnds;
     ends.clear();

@@ -24,7 +24,10 @@ import org.geoquilt.scan.SegmentIndex;
 import org.geoquilt.scan.StoredColumn;
 import org.locationtech.jts.geom.Geometry;
 
-/** A column of geometries, indexed in memory. Stored ones are not decoded if that can be helped. */
+/**
+ * A packed R-tree over a column of geometries in memory, each box expanded by its distance. Stored
+ * ones are not decoded if that can be helped.
+ */
 public final class BatchIndex implements GeometryIndex {
   /** The column behind the geometries; null if they were computed. */
   public final StoredColumn stored;

@@ -20,7 +20,9 @@ import org.geoquilt.geometry.SpatialForm;
 import org.geoquilt.join.index.PairList;
 
 /**
- * Collects the pairs of some probes with one layer of a partner, and has the doubtful ones decided.
+ * Filter and refine, for some probes and one {@link SideIndex}. Cheap geometric tests sort each
+ * pair into a true hit, a false hit or a candidate, and only the candidates go to {@link
+ * Refinement}.
  */
 final class CandidateFilter {
   /** What the predicate needs of the probes, if it must be evaluated. */
@@ -70,7 +72,8 @@ final class CandidateFilter {
   }
 
   /**
-   * For a predicate that asks more than contact. Outlines spare RelateNG most pairs with a giant.
+   * For a predicate that asks more than intersection. Their edges spare RelateNG most pairs with a
+   * giant.
    */
   private PairList listForIntersecting(GeometryIndex probeIndex, int probe, int row) {
     boolean giantProbes = probeIndex.form(probe) == SpatialForm.GIANT;
@@ -108,7 +111,7 @@ final class CandidateFilter {
     findPoints(points, side.geometries(), row, true, (list, point) -> list.add(point, row));
   }
 
-  /** Adds the pairs of one probe with the points, which are these rows of the partner. */
+  /** Adds the pairs of one probe with the points, which are these rows of the side. */
   void addSidePoints(PointTree points, int[] rows, GeometryIndex probeIndex, int probe) {
     findPoints(points, probeIndex, probe, false, (list, point) -> list.add(probe, rows[point]));
   }
@@ -162,7 +165,7 @@ final class CandidateFilter {
     }
   }
 
-  /** Calls {@code add} for each item, and gives what is found in pieces of about a batch. */
+  /** Calls {@code add} for each item, and gives what is found in chunks of about a batch. */
   Iterator<Matches> collect(int[] items, IntConsumer add, Runnable checkpoint) {
     return new AbstractIterator<>() {
       private int next;

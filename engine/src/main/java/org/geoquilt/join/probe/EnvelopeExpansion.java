@@ -8,9 +8,10 @@ import org.geoquilt.plan.SpatialPredicate.Reach;
 import org.locationtech.jts.geom.Geometry;
 
 /**
- * How far from a geometry's box the boxes of its partners can lie.
+ * Envelope expansion, which turns a distance join into a search for boxes that intersect: how far
+ * from a geometry's box the boxes of its matches can lie. It may err only by being too wide.
  *
- * @param partners what is known of the other side, if its boxes are searched as they are stored
+ * @param side what is known of the other side, if its boxes are searched as they are stored
  */
 public record EnvelopeExpansion(Reach reach, GeometrySummary side) {
   /** Twice the relative error of a float, so that it covers the rounding of both boxes. */
@@ -54,7 +55,7 @@ public record EnvelopeExpansion(Reach reach, GeometrySummary side) {
   }
 
   /**
-   * Whether a reach says little of where a geography's partners are: it is far wider than the
+   * Whether a reach says little of where a geography's matches are: it is far wider than the
    * shape's box, or wraps around the antimeridian or a pole.
    */
   boolean isLoose(Box around, double margin) {
@@ -62,9 +63,7 @@ public record EnvelopeExpansion(Reach reach, GeometrySummary side) {
         && (margin > LOOSE_DEGREES || around.minX() <= -180 || around.maxX() >= 180);
   }
 
-  /**
-   * Whether a partner in the box may be within the distance of a shape on {@link Geodesy#SPHERE}.
-   */
+  /** Whether a match in the box may be within the distance of a shape on {@link Geodesy#SPHERE}. */
   boolean mayReach(GeodesicShape shape, double metres, Box box) {
     double nearestEquator = Math.max(0, Math.max(box.minY(), -box.maxY()));
     double across = (box.maxX() - box.minX()) * Math.cos(Math.toRadians(nearestEquator));

@@ -4,7 +4,10 @@ import com.google.common.collect.AbstractIterator;
 import java.util.Iterator;
 import org.geoquilt.data.vector.Batch;
 
-/** A list of members for each key: a factorised result, and the way to multiply it out. */
+/**
+ * A factorized result in compressed sparse rows: a list of members for each key, and the way to
+ * multiply it out.
+ */
 public final class FactorizedRows {
   /** For each {@code i}, the key at {@code positions[i]} has the member {@code members[i]}. */
   public record Expansion(int[] positions, int[] members) {}
@@ -36,7 +39,7 @@ public final class FactorizedRows {
     return starts[key + 1] - starts[key] == 1 ? members[starts[key]] : -1;
   }
 
-  /** Every member of each of these keys, in pieces of bounded size. A key of -1 has none. */
+  /** Every member of each of these keys, in chunks of bounded size. A key of -1 has none. */
   public Iterator<Expansion> expand(int[] keys) {
     long total = 0;
     for (int key : keys) {

@@ -13,7 +13,10 @@ import org.geoquilt.scan.SegmentIndex;
 import org.geoquilt.scan.SegmentScan;
 import org.geoquilt.storage.Segment;
 
-/** The rows of one piece that pass a scan's filter, which is tested only where somebody looks. */
+/**
+ * A segment's R-tree with a lazy filter: searches give only the rows that pass a scan's filter,
+ * which is tested only where somebody looks.
+ */
 public final class FilteredSegmentIndex implements GeometryIndex {
   public final SegmentScan scan;
 

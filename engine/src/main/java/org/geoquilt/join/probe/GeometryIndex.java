@@ -6,7 +6,9 @@ import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.PreparedShape;
 import org.geoquilt.geometry.SpatialForm;
 
-/** Numbered geometries that can be searched by box: a batch of probes, or some of a partner. */
+/**
+ * Numbered geometries that can be searched by box: a batch of probes, or rows of an edge's side.
+ */
 public interface GeometryIndex {
   /** The rows whose reach passes a test that also holds of any larger box. */
   int[] search(Predicate<Box> test);
@@ -14,7 +16,7 @@ public interface GeometryIndex {
   /** The row's box, widened by its share of the predicate's distance. */
   Box reach(int row);
 
-  /** Whether the row may have a partner in a box that its reach meets. Finer for large shapes. */
+  /** Whether the row may have a match in a box that its reach meets. Finer for large shapes. */
   boolean mayReach(int row, Box box);
 
   /** GIANT only for a shape of which this node may hold just some fragments. */

@@ -22,8 +22,8 @@ import org.geoquilt.scan.StoredColumn;
 import org.geoquilt.storage.Segment;
 
 /**
- * Looks up, in {@link JoinIndex}es, the partners of stored probes that reach nothing but what is
- * held here: points, and ordinary shapes away from the border. No geometry is read.
+ * A join by {@link JoinIndex}: looks up the matches of stored probes that reach nothing but what is
+ * held here, namely points and the {@linkplain #interior interior} shapes. No geometry is read.
  */
 public final class JoinIndexLookup {
   /** Probes [from, to) are in the block that starts at this row. */

@@ -8,7 +8,7 @@ import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.join.index.PairList;
 import org.geoquilt.operator.hashjoin.CandidatePairs;
 
-/** Pairs that satisfy a link's predicate: {@code probes[i]} with the partner's {@code rows[i]}. */
+/** Pairs that satisfy an edge's predicate: {@code probes[i]} with the side's {@code rows[i]}. */
 public record Matches(SideIndex side, int[] probes, int[] rows) {
   /** Takes the pairs out of a list, which starts again with none. */
   static Matches drain(PairList pairs, SideIndex side) {
@@ -17,7 +17,7 @@ public record Matches(SideIndex side, int[] probes, int[] rows) {
     return new Matches(side, Arrays.copyOf(pairs.probes, size), Arrays.copyOf(pairs.rows, size));
   }
 
-  /** Each probe with the output rows that its partners stand for. */
+  /** Each probe with the output rows that its matches stand for. */
   public Iterator<CandidatePairs> expand() {
     return side.expand(probes, rows);
   }

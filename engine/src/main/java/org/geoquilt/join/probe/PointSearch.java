@@ -14,8 +14,9 @@ import org.geoquilt.geometry.PreparedShape;
 import org.geoquilt.scan.StoredColumn;
 
 /**
- * Tests a batch of stored points against shapes. Every shape that a point can touch is present at
- * the point's key, so this asks nobody, and no point moves.
+ * A point-in-polygon join, for any shapes: a tree over a batch of stored points, searched with each
+ * shape near them. Every shape that a point can touch is present at the point's key, so this asks
+ * nobody, and no point moves.
  */
 public final class PointSearch {
   private final LookupSource source;

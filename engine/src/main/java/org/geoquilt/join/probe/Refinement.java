@@ -13,8 +13,9 @@ import org.geoquilt.plan.SpatialPredicate;
 import org.geoquilt.plan.SpatialPredicate.Reach;
 
 /**
- * Decides a spatial predicate. Contact is found on outlines, with no geometry decoded, and often
- * settles it. For the rest, the predicate is evaluated like any other expression.
+ * The refinement step of filter and refine. Whether two shapes intersect is found on their edges,
+ * with no geometry decoded, and this tells when that settles the predicate. For the other
+ * candidates it is evaluated like any other expression.
  */
 public final class Refinement {
   private static final Set<String> FIRST_HOLDS_SECOND =
@@ -40,7 +41,7 @@ public final class Refinement {
     return predicate.reach() == Reach.PLANAR;
   }
 
-  /** Whether contact is all that the predicate asks. */
+  /** Whether intersection is all that the predicate asks. */
   public boolean isIntersects() {
     return needsIntersection() && function.equals("st_intersects");
   }

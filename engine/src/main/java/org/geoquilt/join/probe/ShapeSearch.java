@@ -16,7 +16,10 @@ import org.geoquilt.geometry.PreparedShape;
 import org.geoquilt.geometry.SpatialForm;
 import org.geoquilt.scan.SegmentScan;
 
-/** Finds the pairs of a batch of probes that a region owns or witnesses, from what is held here. */
+/**
+ * An R-tree join with duplicate avoidance by reference point: finds, in what is held here, the
+ * pairs of a batch of probes that a region owns or witnesses.
+ */
 public final class ShapeSearch {
   /** Which pairs are looked for. */
   public enum Scope {
@@ -35,7 +38,7 @@ public final class ShapeSearch {
 
   private final Runnable checkpoint;
 
-  /** The probes that need no partners, or no more. */
+  /** The probes that need no matches, or no more. */
   private final BitSet settled = new BitSet();
 
   private final Set<Witnessed> tested = new HashSet<>();
@@ -64,7 +67,7 @@ public final class ShapeSearch {
     return settled.cardinality() < probes.size();
   }
 
-  /** Notes that a probe has a partner, which may be all that it needs. */
+  /** Notes that a probe has a match, which may be all that it needs. */
   public void noteMatch(int probe) {
     if (source.firstMatchSuffices()) {
       settled.set(probe);
@@ -116,7 +119,7 @@ public final class ShapeSearch {
         side.resolve(near), row -> new SideRow(side, row, filter).meetProbes(), checkpoint);
   }
 
-  /** One row of the partner, and what all the probes near it need to know of it. */
+  /** One row of the side, and what all the probes near it need to know of it. */
   private final class SideRow {
     private final SideIndex side;
     private final int row;

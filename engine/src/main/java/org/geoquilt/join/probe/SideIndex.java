@@ -5,12 +5,13 @@ import org.geoquilt.operator.hashjoin.CandidatePairs;
 import org.geoquilt.scan.SegmentScan;
 
 /**
- * Some of a link's partner: rows that can be searched, and the output rows that each stands for.
+ * A part of a join edge's side: rows that can be searched, and the output rows that each stands
+ * for.
  */
 public interface SideIndex extends AutoCloseable {
   GeometryIndex geometries();
 
-  /** Where the rows are stored; null if they were computed, and so are all here. */
+  /** Where the rows are stored; null if they were broadcast, and so are all here. */
   SegmentScan scan();
 
   /** Works out the output of these rows, and returns those that have any. */

@@ -8,13 +8,13 @@ import org.geoquilt.plan.SpatialPredicate.Reach;
 import org.locationtech.jts.geom.Geometry;
 
 /**
- * Fails a join as nested loops would, when a probe has another SRID than some row of its partner. A
- * search would never bring the two together, since their coordinates mean different things.
+ * Fails a join as nested loops would, when a probe has another SRID than some row of the other
+ * side. A search would never bring the two together, since their coordinates mean different things.
  *
  * <p>Whatever skips probes unread must first ask {@link #accepts}. The searches then need not look
  * at SRIDs at all. Empty shapes have no place, and so no SRID that could matter.
  *
- * @param partner the SRIDs that the partner's rows have; {@code SridCensus} makes them exact
+ * @param side the SRIDs that the side's rows have; {@code SridCensus} makes them exact
  */
 public record SridCheck(Reach reach, Set<Integer> side) {
   /** Whether no probe with one of these SRIDs can fail. */

@@ -14,9 +14,9 @@ import org.geoquilt.data.vector.Vector;
 import org.geoquilt.scan.StoredColumn;
 
 /**
- * Puts small batches together before they probe a stored table. Each batch of probes may ask every
- * neighbour, and each answer comes as a batch of its own, so otherwise the tasks would multiply
- * with every link.
+ * Batch coalescing: puts small batches together before they probe an indexed side. Each batch may
+ * send a remote probe to every neighbour, and each response comes as a batch of its own, so
+ * otherwise the tasks would multiply with every join edge.
  */
 public final class ProbeCoalescer implements BatchSource {
   private static final int SMALL = Batch.TARGET_ROWS / 4;
@@ -31,7 +31,7 @@ public final class ProbeCoalescer implements BatchSource {
    * Wraps a source.
    *
    * @param anchors the columns that must stay stored if they are, and so must be of one segment
-   * @param mayAsk false of a batch that is better left as it is
+   * @param mayProbeRemotely false of a batch that is better left as it is
    */
   public ProbeCoalescer(BatchSource input, int[] anchors, Predicate<Batch> mayProbeRemotely) {
     this.input = input;

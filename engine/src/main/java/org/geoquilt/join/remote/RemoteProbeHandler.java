@@ -29,7 +29,10 @@ import org.geoquilt.scan.StoredTable;
 import org.geoquilt.storage.Segment;
 import org.geoquilt.storage.TableSegments.Split;
 
-/** Answers another worker's {@link RemoteProber}, for the ranges of this task alone. */
+/**
+ * The serving end of a remote probe: answers another worker's {@link RemoteProber}, for the ranges
+ * of this task alone.
+ */
 public final class RemoteProbeHandler implements BatchSource {
   private final RemoteProbe request;
   private final Supplier<LookupSource> opener;

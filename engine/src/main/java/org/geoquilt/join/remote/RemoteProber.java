@@ -32,8 +32,9 @@ import org.geoquilt.plan.RemoteProbe;
 import org.geoquilt.scan.StoredColumn;
 
 /**
- * Completes a {@link ShapeSearch}: asks other workers about the probes that reach beyond its
- * region, and keeps one report of each pair that several of them witness.
+ * Remote probes, as in a distributed index nested-loop join. They complete a {@link ShapeSearch}:
+ * the probes that reach beyond its region go to the workers that hold those keys, and one report is
+ * kept of each pair that several of them witness.
  */
 public final class RemoteProber {
   /** Cells this much finer than a probe ask for little that it does not touch. */
@@ -77,9 +78,8 @@ public final class RemoteProber {
   }
 
   /**
-   * For probes that need one partner. Most find it here, and then nobody is asked. A giant that
-   * does not mostly finds it on the first few of its many workers, so they are asked in growing
-   * waves.
+   * For probes that need one match. Most find it here, and then nobody is asked. A giant that does
+   * not mostly finds it on the first few of its many workers, so they are asked in growing waves.
    */
   private final class Waves extends AbstractIterator<Iterator<CandidatePairs>> {
     private int size;
@@ -125,7 +125,7 @@ public final class RemoteProber {
     return first;
   }
 
-  /** Starts the tasks for so many shares at once; their answers are read later. */
+  /** Starts the tasks for so many shares at once; their responses are read later. */
   private Iterator<CandidatePairs> ask(int count) {
     List<Iterator<CandidatePairs>> responses = new ArrayList<>();
     for (int asked = 0; asked < count && !shares.isEmpty(); asked++) {
@@ -229,7 +229,7 @@ public final class RemoteProber {
           RowNumbers.take(left, right), new Batch(batch.size(), sideColumns), right);
     }
 
-    /** The first witness of a pair counts, with all the rows that the partner stands for. */
+    /** The first witness of a pair counts, with all the rows that the match stands for. */
     private boolean counts(Witnessed pair, long witness) {
       return witnesses.computeIfAbsent(pair, _ -> witness) == witness;
     }

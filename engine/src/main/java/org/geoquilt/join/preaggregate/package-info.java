@@ -1,0 +1,5 @@
+/**
+ * Pre-aggregation: points that have the same matches are totalled first and joined once. The groups
+ * above the join come out the same whichever join indexes have been built, and if none has.
+ */
+package org.geoquilt.join.preaggregate;
