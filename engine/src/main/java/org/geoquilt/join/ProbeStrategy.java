@@ -6,13 +6,15 @@ import org.geoquilt.join.probe.LookupSource;
 import org.geoquilt.join.probe.PointSearch;
 import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.JoinSide;
+import org.geoquilt.plan.JoinStrategy;
 import org.geoquilt.scan.SegmentIndex;
 import org.geoquilt.scan.StoredColumn;
 import org.geoquilt.storage.Segment;
 
 /**
- * How a batch of probes finds its matches, chosen for each batch at run time. The first that is
- * sure to find them all is the cheapest. {@link ProbeDispatcher} carries the choice out.
+ * How a batch of probes finds its matches, chosen for each batch at run time, within the {@link
+ * JoinStrategy} that the optimiser gave the edge. The first that is sure to find them all is the
+ * cheapest. {@link ProbeDispatcher} carries the choice out.
  */
 enum ProbeStrategy {
   /** Stored points look their matches up in join indexes. Blocks not yet indexed are searched. */

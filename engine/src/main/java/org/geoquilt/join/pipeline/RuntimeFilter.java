@@ -23,7 +23,7 @@ import org.geoquilt.scan.SegmentScan;
  * before any of them is read. Where a join index has been built it knows exactly. Elsewhere the
  * boxes of the side's rows decide.
  */
-public final class RuntimeFilter implements BlockFilter {
+final class RuntimeFilter implements BlockFilter {
   private static final int BLOCKS_A_WORD = Long.SIZE / BlockSummary.GROUPS;
 
   private final SpatialJoinOperator join;
