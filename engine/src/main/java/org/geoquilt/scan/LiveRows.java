@@ -58,8 +58,10 @@ public final class LiveRows {
     if (scan.passesAll()) {
       Arrays.fill(bits, -1);
     } else {
-      for (int row : scan.select(from, Math.min(scan.segment.rows(), from + FILTERED_TOGETHER))) {
-        bits[runInBlock(row)] |= 1 << row % Segment.RUN_ROWS;
+      int[] rows = new int[Math.min(scan.segment.rows() - from, FILTERED_TOGETHER)];
+      int count = scan.select(from, from + rows.length, rows, 0);
+      for (int i = 0; i < count; i++) {
+        bits[runInBlock(rows[i])] |= 1 << rows[i] % Segment.RUN_ROWS;
       }
     }
     blocks[block] = bits;

@@ -1,5 +1,7 @@
 package org.geoquilt.scan;
 
+import static org.geoquilt.storage.Segment.RUN_ROWS;
+
 import com.google.common.collect.AbstractIterator;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -26,7 +28,7 @@ import org.geoquilt.storage.TableSegments.Split;
 /** A scan applied to one piece of its table: which rows pass, and their columns. */
 public final class SegmentScan {
   /** Skipping fewer rows than this saves less than the test costs. */
-  public static final int GROUP_ROWS = PackedRTree.FANOUT * Segment.RUN_ROWS;
+  public static final int GROUP_ROWS = PackedRTree.FANOUT * RUN_ROWS;
 
   /** A batch ends once its shapes or its texts are this large, since all may be decoded at once. */
   private static final long MOST_BYTES = 1 << 20;
@@ -98,13 +100,10 @@ public final class SegmentScan {
     return new StoredColumn(table, segment, segment.tiledColumn(), rows);
   }
 
-  /** The rows of [from, to), at most a batch, that pass the filter and are not deleted. */
-  public int[] select(int from, int to) {
-    int count = selectInBounds(from, to);
-    return keepRest(Arrays.copyOf(selected, count));
-  }
-
-  /** The same, written to an array from this place on. Returns their number. */
+  /**
+   * Writes the rows of [from, to), at most a batch, that pass the filter and are not deleted, to an
+   * array from this place on. Returns their number.
+   */
   public int select(int from, int to, int[] rows, int at) {
     int count = selectInBounds(from, to);
     int[] kept = rest == null ? selected : keepRest(Arrays.copyOf(selected, count));
@@ -162,13 +161,20 @@ public final class SegmentScan {
 
   /** The rows whose home is in the ranges, less most of those in boxes that fail the test. */
   public RowRanges atHome(KeyRanges homes, Predicate<Box> wanted) {
-    BitSet groups = new BitSet();
-    int runs = Math.ceilDiv(segment.rows(), Segment.RUN_ROWS);
-    SegmentIndex.of(segment)
-        .runs
-        .search(
-            0, runs, PackedRTree.FANOUT, wanted, (run, _) -> groups.set(run / PackedRTree.FANOUT));
-    return atHome(homes).within(groups, GROUP_ROWS);
+    PackedRTree runs = SegmentIndex.of(segment).runs;
+    RowRanges kept = new RowRanges();
+    for (RowRanges left = atHome(homes); !left.isEmpty(); left.dropBefore(left.firstEnd())) {
+      int from = left.first();
+      int to = left.firstEnd();
+      runs.search(
+          from / RUN_ROWS,
+          Math.ceilDiv(to, RUN_ROWS),
+          PackedRTree.FANOUT,
+          wanted,
+          (run, end) ->
+              kept.add(Math.max(from, run * RUN_ROWS), (int) Math.min(to, (long) end * RUN_ROWS)));
+    }
+    return kept;
   }
 
   RowRanges atHome(KeyRanges homes) {
