@@ -49,6 +49,11 @@ public final class PreparedShape {
     return fragments;
   }
 
+  /** About what it takes of the heap, once it has been used. */
+  public long heapBytes() {
+    return fragments.stream().mapToLong(each -> 384 + 12L * each.xy.length).sum();
+  }
+
   public boolean isArea() {
     return !fragments.isEmpty() && fragments.getFirst().isArea;
   }

@@ -47,7 +47,7 @@ final class JoinIndexes {
         segment ->
             side.indexes().stream()
                 .map(index -> index.scan().segment)
-                .map(shapes -> JoinIndex.of(segment, shapes, where).use(probes, shapes, context))
+                .map(shapes -> JoinIndex.use(probes, shapes, where, context))
                 .toList());
   }
 }

@@ -1,43 +1,23 @@
 package org.geoquilt.scan;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.MapMaker;
-import java.util.BitSet;
-import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.geoquilt.geometry.Box;
-import org.geoquilt.geometry.EdgeChains;
-import org.geoquilt.geometry.Fragment;
-import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.PackedRTree;
-import org.geoquilt.geometry.PreparedShape;
-import org.geoquilt.geometry.SpatialForm;
 import org.geoquilt.storage.Segment;
-import org.locationtech.jts.geom.Geometry;
 
 /**
- * What joins derive from one segment. A segment never changes, so all of it stays true, is shared
- * by all queries, and goes when the segment does. It must not refer to the segment, or it never
- * would. What can be large is held softly.
+ * A packed R-tree over a segment's runs of rows, and binary search for a row's identity. The tree
+ * takes 0.7 bytes a row and is needed for every batch, so it stays for as long as the segment does.
+ * It must not refer to the segment, or that would never go.
  */
 public final class SegmentIndex {
   private static final Map<Segment, SegmentIndex> ALL = new MapMaker().weakKeys().makeMap();
 
-  /** Shapes smaller than this are as quick to read again as to look up. */
-  private static final int LEAST_BYTES_TO_KEEP = 512;
-
   /** Its leaves are the segment's runs of rows. */
   public final PackedRTree runs;
-
-  private final Cache<Integer, PreparedShape> shapes = soft();
-  private final Cache<Integer, Geometry> wholes = soft();
-  private final Cache<Integer, PreparedShape> wholeShapes = soft();
-  private final Cache<KeyRanges, BitSet> absent = CacheBuilder.newBuilder().maximumSize(4).build();
-  private final Map<Segment, BitSet> deletedBy = new MapMaker().weakKeys().makeMap();
 
   private SegmentIndex(Segment segment) {
     runs = new PackedRTree(segment.runBounds());
@@ -120,89 +100,5 @@ public final class SegmentIndex {
       }
     }
     return any;
-  }
-
-  /** Of a giant, as much as the segment holds. Null for a collection. */
-  public PreparedShape shape(Segment segment, int row, Box box) {
-    SpatialForm form = segment.form(row);
-    if (form == SpatialForm.GIANT) {
-      return get(shapes, row, () -> PreparedShape.of(segment.fragments(row), box));
-    } else if (form == SpatialForm.POINT) {
-      return PreparedShape.of(
-          (Geometry) segment.read(segment.tiledColumn(), new int[] {row}).get(0));
-    }
-    boolean worthKeeping = segment.shapeBytes(row) >= LEAST_BYTES_TO_KEEP;
-    PreparedShape shape = worthKeeping ? shapes.getIfPresent(row) : null;
-    Fragment whole = shape == null ? EdgeChains.of(segment.wkb(row)) : null;
-    if (whole != null) {
-      shape = PreparedShape.of(List.of(whole), box);
-      if (worthKeeping) {
-        shapes.put(row, shape);
-      }
-    }
-    return shape;
-  }
-
-  public Geometry whole(int row, Supplier<Geometry> fetch) {
-    return get(wholes, row, fetch);
-  }
-
-  public PreparedShape wholeShape(int row, Supplier<Geometry> fetch) {
-    return get(wholeShapes, row, () -> PreparedShape.of(whole(row, fetch)));
-  }
-
-  /** The rows of the segment that a segment of tombstones names. */
-  public BitSet deletedBy(Segment segment, Segment tombstones) {
-    return deletedBy.computeIfAbsent(
-        tombstones,
-        _ -> {
-          BitSet deleted = new BitSet();
-          for (int tombstone = 0; tombstone < tombstones.rows(); tombstone++) {
-            int row = find(segment, tombstones.homeKey(tombstone), tombstones.rowId(tombstone));
-            if (row >= 0) {
-              deleted.set(row);
-            }
-          }
-          return deleted;
-        });
-  }
-
-  /** The rows of the segment that are present at none of these keys. */
-  public BitSet absentFrom(Segment segment, KeyRanges keys) {
-    return absent
-        .asMap()
-        .computeIfAbsent(
-            keys,
-            _ -> {
-              BitSet rows = new BitSet();
-              for (int row = 0; row < segment.rows(); row++) {
-                rows.set(row, !isPresent(segment, row, keys));
-              }
-              return rows;
-            });
-  }
-
-  private static boolean isPresent(Segment segment, int row, KeyRanges keys) {
-    return keys.contains(segment.homeKey(row))
-        || switch (segment.form(row)) {
-          case PLACELESS, POINT -> false;
-          case ORDINARY -> keys.intersects(box(segment, row));
-          case GIANT ->
-              segment.fragments(row).stream().anyMatch(each -> keys.intersects(each.cell()));
-        };
-  }
-
-  private static <V> Cache<Integer, V> soft() {
-    return CacheBuilder.newBuilder().concurrencyLevel(1).softValues().build();
-  }
-
-  /** Takes no lock while it makes the value, which may wait for another worker. */
-  private static <V> V get(Cache<Integer, V> cache, int row, Supplier<V> make) {
-    V value = cache.getIfPresent(row);
-    if (value == null) {
-      value = make.get();
-      cache.put(row, value);
-    }
-    return value;
   }
 }

@@ -2,13 +2,18 @@ package org.geoquilt.scan;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.lang.ref.SoftReference;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.data.vector.HeapSize;
 import org.geoquilt.expression.Functions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.Box;
@@ -31,6 +36,11 @@ public final class StoredTable {
   private final TaskContext context;
   private final Long2ObjectMap<PreparedShape> giants = new Long2ObjectOpenHashMap<>();
 
+  /** So that a giant for which the cache has no room is not fetched again for every pair. */
+  private final Map<WholeGiant, SoftReference<?>> wholeGiants = new ConcurrentHashMap<>();
+
+  private record WholeGiant(long rowId, Class<?> form) {}
+
   public StoredTable(long id, TaskContext context) {
     this.id = id;
     this.context = context;
@@ -45,10 +55,10 @@ public final class StoredTable {
   BitSet deleted(Segment segment) {
     BitSet deleted = new BitSet();
     if (!segment.onlyPoints() && !view.held().contains(segment.coverage())) {
-      deleted.or(SegmentIndex.of(segment).absentFrom(segment, view.held()));
+      deleted.or(derived(segment).absentFrom(view.held()));
     }
     for (Split tombstones : view.tombstones()) {
-      deleted.or(SegmentIndex.of(segment).deletedBy(segment, tombstones.segment()));
+      deleted.or(derived(segment).deletedBy(tombstones.segment()));
     }
     return deleted;
   }
@@ -57,7 +67,7 @@ public final class StoredTable {
   public PreparedShape shape(Segment segment, int row, Box box) {
     return segment.form(row) == SpatialForm.GIANT
         ? giants.computeIfAbsent(segment.rowId(row), _ -> gatherFragments(segment, row, box))
-        : SegmentIndex.of(segment).shape(segment, row, box);
+        : derived(segment).shape(row, box);
   }
 
   /** The segments here of the same part as this one. */
@@ -71,14 +81,13 @@ public final class StoredTable {
   private PreparedShape gatherFragments(Segment segment, int row, Box box) {
     List<Segment> siblings = piecesOf(segment);
     if (siblings.size() == 1) {
-      return SegmentIndex.of(segment).shape(segment, row, box);
+      return derived(segment).shape(row, box);
     }
     Map<Long, PreparedFragment> outlines = new TreeMap<>();
     for (Segment sibling : siblings) {
       int there = SegmentIndex.find(sibling, segment.homeKey(row), segment.rowId(row));
       if (there >= 0) {
-        for (PreparedFragment outline :
-            SegmentIndex.of(sibling).shape(sibling, there, box).fragments()) {
+        for (PreparedFragment outline : derived(sibling).shape(there, box).fragments()) {
           outlines.put(outline.cell().firstKey(), outline);
         }
       }
@@ -86,9 +95,9 @@ public final class StoredTable {
     return new PreparedShape(List.copyOf(outlines.values()));
   }
 
-  /** The whole of a giant. Unless its home is here, it is fetched, once for this worker. */
+  /** The whole of a giant. Unless its home is here, it is fetched and cached. */
   Geometry whole(Segment segment, int row) {
-    return SegmentIndex.of(segment).whole(row, () -> fetch(segment, row));
+    return giant(segment, row, Geometry.class, () -> fetch(segment, row), HeapSize::ofValue);
   }
 
   /** Of a giant, the fragments here if they are all that it has in the box, and else all of it. */
@@ -99,7 +108,28 @@ public final class StoredTable {
   }
 
   public PreparedShape wholeShape(Segment segment, int row) {
-    return SegmentIndex.of(segment).wholeShape(row, () -> fetch(segment, row));
+    return giant(
+        segment,
+        row,
+        PreparedShape.class,
+        () -> PreparedShape.of(whole(segment, row)),
+        PreparedShape::heapBytes);
+  }
+
+  private <V> V giant(
+      Segment segment, int row, Class<V> form, Supplier<V> make, ToLongFunction<V> bytes) {
+    WholeGiant key = new WholeGiant(segment.rowId(row), form);
+    SoftReference<?> used = wholeGiants.get(key);
+    V value = used == null ? null : form.cast(used.get());
+    if (value == null) {
+      value = context.memory().cache().value(segment, key, make, bytes);
+      wholeGiants.put(key, new SoftReference<>(value));
+    }
+    return value;
+  }
+
+  private DerivedData derived(Segment segment) {
+    return new DerivedData(segment, context.memory().cache());
   }
 
   private Geometry fetch(Segment segment, int row) {

@@ -76,6 +76,10 @@ class PreAggregationTest {
         .isEqualTo(first)
         .as("seed %d, with the indexes built", seed)
         .isEqualTo(RandomJoinsTest.print(quilt.run(preAggregating)));
+    quilt.evictAtRandom();
+    assertThat(RandomJoinsTest.print(quilt.run(preAggregating)))
+        .as("seed %d, with evictions", seed)
+        .isEqualTo(first);
     return preAggregates(preAggregating);
   }
 

@@ -9,6 +9,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -70,7 +71,14 @@ class RandomJoinsTest {
   void everyJoinGivesTheRowsThatNestedLoopsDo() {
     LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
         .parallel()
-        .forEach(seed -> new Trial(seed).run());
+        .forEach(seed -> new Trial(seed).run(_ -> {}));
+  }
+
+  @Test
+  void soItDoesWhileDerivedDataIsEvicted() {
+    LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS / 5)
+        .parallel()
+        .forEach(seed -> new Trial(seed).run(ScatteredCluster::evictAtRandom));
   }
 
   /** A plan, and its rows. */
@@ -90,10 +98,11 @@ class RandomJoinsTest {
           LongStream.rangeClosed(1, 3).mapToObj(id -> new RandomTable(id, random, shapes)).toList();
     }
 
-    void run() {
+    void run(Consumer<ScatteredCluster> prepare) {
       Snapshot snapshot =
           new Snapshot(1, tables.stream().map(RandomTable::record).toList(), Layout.UNPLACED);
       ScatteredCluster quilt = new ScatteredCluster(random, snapshot, tables);
+      prepare.accept(quilt);
       for (int query = 0; query < 8; query++) {
         compare(quilt, snapshot);
       }

@@ -28,18 +28,20 @@ public final class Worker {
     Membership membership = new Membership(node);
 
     WeightSurvey.serve(node.server(), store);
+    MemoryBudget memory = MemoryBudget.ofNode(node.volume().resolve("spill"));
     TaskService tasks =
         new TaskService(
             node.name(),
             store,
             node.client(),
             CatalogDirectory.forWorker(node.catalog()),
-            MemoryBudget.ofNode(node.volume().resolve("spill")),
+            memory,
             Runtime.getRuntime().availableProcessors());
     tasks.serveOn(node.server());
     measure(node.metrics(), store, tasks);
     checkDisk(node, tasks);
-    IndexPrebuilder prebuilder = new IndexPrebuilder(node.name(), store, node.catalog()::latest);
+    IndexPrebuilder prebuilder =
+        new IndexPrebuilder(node.name(), store, memory.cache(), node.catalog()::latest);
     node.own(
         new SegmentService(
             store, node.server(), node.routes(), tasks::isBusy, prebuilder::afterMerging));

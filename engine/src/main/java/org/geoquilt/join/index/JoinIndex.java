@@ -1,30 +1,28 @@
 package org.geoquilt.join.index;
 
-import com.google.common.collect.MapMaker;
 import java.util.Arrays;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.PointTree.Where;
 import org.geoquilt.operator.TaskContext;
+import org.geoquilt.operator.memory.DerivedDataCache;
+import org.geoquilt.operator.memory.DerivedDataCache.Tier;
 import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.scan.SegmentIndex;
 import org.geoquilt.scan.StoredColumn;
 import org.geoquilt.storage.Segment;
 
 /**
- * Which rows of one segment touch which shapes of another. Both are immutable and no filter goes
- * into it, so it serves every query that joins them, on any snapshot.
+ * A join index (Valduriez), built adaptively: which rows of one segment touch which shapes of
+ * another. Both are immutable and no filter goes into it, so it serves every query that joins them,
+ * on any snapshot.
  *
- * <p>It is built a block of probes at a time, once testing that block directly has cost about half
- * of what building would, or {@linkplain IndexingAhead ahead}. A block is kept on the heap if the
- * {@link IndexSpace} has room there, otherwise on disk; when that is full too, no more is built.
- * Threads race on the accounts, which at worst builds a block twice.
+ * <p>A block of probes is built once testing it directly has cost about half of what building
+ * would, or {@linkplain JoinIndexPrebuild ahead}, and only while the {@link DerivedDataCache} has
+ * room for it somewhere. Threads race on the accounts, which at worst builds a block twice.
  */
-public final class JoinIndex {
+public final class JoinIndex extends DerivedDataCache.Index {
   public static final int POINT_BLOCK_SHIFT = 12;
   private static final int SHAPE_BLOCK_SHIFT = 9;
 
@@ -34,44 +32,38 @@ public final class JoinIndex {
   private static final int UNSEEN = 0;
   private static final int UNAVAILABLE = -1;
 
-  /** By the segment of probes, and then that of shapes. An index goes when either does. */
-  private static final Map<Segment, Map<Segment, Map<Where, JoinIndex>>> ALL =
-      new MapMaker().weakKeys().makeMap();
-
   /** Rows that are the same above this bit are in one block. */
   public final int blockShift;
 
   private final Where where;
-  private final IndexSpace space;
+  private final DerivedDataCache cache;
   private final JoinIndexBlock[] blocks;
   private final BlockSummary[] touched;
 
   /** For each block, what direct tests have cost, in rows. */
   private final int[] accounts;
 
-  private final AtomicLong bytes = new AtomicLong();
   private volatile SpilledIndexBlocks spilled;
-  private volatile long lastUsed = System.nanoTime();
 
-  /**
-   * An index with nothing in it yet.
-   *
-   * @param where for probes that are points; shapes are always tested for any contact
-   */
-  JoinIndex(Segment probes, Where where, IndexSpace space) {
+  /** Of the last block that was built; the next will be much like it. */
+  private int blockBytes = JoinIndexBlock.NONE.bytes();
+
+  /** Whether the cache has refused a summary since a task last began to use this. */
+  private boolean summaryRefused;
+
+  private JoinIndex(Segment probes, Where where, DerivedDataCache cache) {
     this.where = where;
-    this.space = space;
+    this.cache = cache;
     blockShift = probes.onlyPoints() ? POINT_BLOCK_SHIFT : SHAPE_BLOCK_SHIFT;
     accounts = new int[Math.ceilDiv(probes.rows(), 1 << blockShift)];
     blocks = new JoinIndexBlock[accounts.length];
     touched = new BlockSummary[accounts.length];
-    space.add(this);
   }
 
-  public static JoinIndex of(Segment probes, Segment shapes, Where where) {
-    return ALL.computeIfAbsent(probes, _ -> new MapMaker().weakKeys().makeMap())
-        .computeIfAbsent(shapes, _ -> new ConcurrentHashMap<>())
-        .computeIfAbsent(where, _ -> new JoinIndex(probes, where, IndexSpace.COMMON));
+  /** {@code where} is for probes that are points; shapes are always tested for any contact. */
+  static JoinIndex of(Segment probes, Segment shapes, Where where, DerivedDataCache cache) {
+    return (JoinIndex)
+        cache.index(probes, shapes, where, () -> new JoinIndex(probes, where, cache));
   }
 
   /** An index at work in one task. */
@@ -82,21 +74,26 @@ public final class JoinIndex {
     }
   }
 
-  public Lookup use(StoredColumn probes, Segment shapes, TaskContext context) {
-    lastUsed = System.nanoTime();
-    return new Lookup(this, probes, shapes, context);
+  public static Lookup use(StoredColumn probes, Segment shapes, Where where, TaskContext context) {
+    JoinIndex index = of(probes.segment, shapes, where, context.memory().cache());
+    index.summaryRefused = false;
+    return new Lookup(index, probes, shapes, context);
   }
 
-  /** Null unless the block is on the heap. */
+  /** Null unless the block is on the heap, and there is room for its summary. */
   public BlockSummary touched(int block) {
     BlockSummary known = touched[block];
     JoinIndexBlock contacts = blocks[block];
-    if (known == null && contacts != null) {
-      known = contacts.isEmpty() ? BlockSummary.NONE : contacts.touched();
-      bytes.addAndGet(known.bytes());
-      touched[block] = known;
+    if (known != null || contacts == null) {
+      return known;
+    } else if (contacts.isEmpty()) {
+      return BlockSummary.NONE;
+    } else if (summaryRefused) {
+      return null;
     }
-    return known;
+    BlockSummary made = contacts.touched();
+    summaryRefused = !cache.admit(this, made.bytes(), () -> touched[block] = made);
+    return made;
   }
 
   private JoinIndexBlock block(
@@ -114,8 +111,7 @@ public final class JoinIndex {
       blocks[block] = JoinIndexBlock.NONE;
     } else if (account + wanted < rows / 2) {
       accounts[block] = account + wanted + Math.ceilDiv(rows, VISITS_A_BUILD);
-    } else if (((file == null || file.isOpen()) && space.makeRoomOnDisk())
-        || space.makeRoomOnHeap(0)) {
+    } else if (tierFor(blockBytes) != Tier.NOWHERE) {
       Consumer<JoinIndexBlock> keep = built -> keep(block, built, context.memory());
       return build(block, probes.segment, shapes, context::checkpoint, keep);
     } else {
@@ -131,7 +127,7 @@ public final class JoinIndex {
     }
     if (!anyShapeNear(probes, block << blockShift, rowsOf(block, probes), shapes)) {
       blocks[block] = JoinIndexBlock.NONE;
-    } else if (space.hasHeapToSpare()) {
+    } else if (cache.hasRoomToSpare()) {
       build(block, probes, shapes, checkpoint, built -> keepOnHeap(block, built));
     }
   }
@@ -152,7 +148,7 @@ public final class JoinIndex {
     accounts[block] = UNAVAILABLE;
     try {
       JoinIndexBlock contacts =
-          new JoinIndexBuilder(probes, rows, shapes, where, checkpoint).find();
+          new JoinIndexBuilder(probes, rows, shapes, where, cache, checkpoint).find();
       if (contacts != null) {
         keep.accept(contacts);
         accounts[block] = UNSEEN;
@@ -164,18 +160,22 @@ public final class JoinIndex {
     }
   }
 
+  private Tier tierFor(int bytes) {
+    SpilledIndexBlocks file = spilled;
+    return cache.tierFor(bytes, file == null || file.isOpen());
+  }
+
   private void keep(int block, JoinIndexBlock contacts, MemoryBudget budget) {
-    SpilledIndexBlocks file = space.makeRoomOnHeap(contacts.bytes()) ? null : file(budget);
-    if (file != null && file.isOpen() && space.makeRoomOnDisk()) {
-      file.put(block, contacts);
-    } else {
-      keepOnHeap(block, contacts);
+    blockBytes = contacts.bytes();
+    switch (tierFor(contacts.bytes())) {
+      case HEAP -> keepOnHeap(block, contacts);
+      case DISK -> file(budget).put(block, contacts);
+      case NOWHERE -> {}
     }
   }
 
   private void keepOnHeap(int block, JoinIndexBlock contacts) {
-    bytes.addAndGet(contacts.bytes());
-    blocks[block] = contacts;
+    cache.admit(this, contacts.bytes(), () -> blocks[block] = contacts);
   }
 
   private synchronized SpilledIndexBlocks file(MemoryBudget budget) {
@@ -196,24 +196,16 @@ public final class JoinIndex {
         .any(block, run -> SegmentIndex.searchRun(shapes, run, block::intersects, (_, _) -> {}));
   }
 
-  long heapBytes() {
-    return bytes.get();
-  }
-
-  long diskBytes() {
+  @Override
+  protected long diskBytes() {
     SpilledIndexBlocks file = spilled;
     return file == null ? 0 : file.bytes();
   }
 
-  /** On {@link System#nanoTime}'s scale. */
-  long lastUsed() {
-    return lastUsed;
-  }
-
-  synchronized void clear() {
+  @Override
+  protected synchronized void clear() {
     Arrays.fill(blocks, null);
     Arrays.fill(touched, null);
-    bytes.set(0);
     if (spilled != null) {
       spilled.close();
       spilled = null;

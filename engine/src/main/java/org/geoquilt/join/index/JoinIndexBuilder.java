@@ -7,6 +7,8 @@ import org.geoquilt.geometry.PointTree;
 import org.geoquilt.geometry.PointTree.Where;
 import org.geoquilt.geometry.PreparedShape;
 import org.geoquilt.geometry.SpatialForm;
+import org.geoquilt.operator.memory.DerivedDataCache;
+import org.geoquilt.scan.DerivedData;
 import org.geoquilt.scan.SegmentIndex;
 import org.geoquilt.scan.StoredColumn;
 import org.geoquilt.storage.Segment;
@@ -25,6 +27,7 @@ final class JoinIndexBuilder {
   private final int[] rows;
   private final Segment shapes;
   private final Where where;
+  private final DerivedDataCache cache;
   private final Runnable checkpoint;
   private final JoinIndexBlock.Builder contacts;
   private final IntArrayList found = new IntArrayList();
@@ -33,11 +36,18 @@ final class JoinIndexBuilder {
   private boolean hopeless;
 
   /** For some rows of a segment of probes. */
-  JoinIndexBuilder(Segment segment, int[] rows, Segment shapes, Where where, Runnable checkpoint) {
+  JoinIndexBuilder(
+      Segment segment,
+      int[] rows,
+      Segment shapes,
+      Where where,
+      DerivedDataCache cache,
+      Runnable checkpoint) {
     this.segment = segment;
     this.rows = rows;
     this.shapes = shapes;
     this.where = where;
+    this.cache = cache;
     this.checkpoint = checkpoint;
     contacts = new JoinIndexBlock.Builder(rows.length);
   }
@@ -75,7 +85,7 @@ final class JoinIndexBuilder {
       boxes[probe] =
           segment.form(row) == SpatialForm.ORDINARY ? SegmentIndex.box(segment, row) : Box.EMPTY;
       if (!boxes[probe].isEmpty()) {
-        outlines[probe] = SegmentIndex.of(segment).shape(segment, row, boxes[probe]);
+        outlines[probe] = new DerivedData(segment, cache).shape(row, boxes[probe]);
         hopeless |= outlines[probe] == null;
       }
     }
@@ -104,7 +114,7 @@ final class JoinIndexBuilder {
     if (++visited % SHAPES_A_STEP == 0) {
       checkpoint.run();
     }
-    PreparedShape shape = hopeless ? null : SegmentIndex.of(shapes).shape(shapes, row, box);
+    PreparedShape shape = hopeless ? null : new DerivedData(shapes, cache).shape(row, box);
     hopeless = shape == null || (where != Where.ANYWHERE && !shape.isArea());
     found.clear();
     return hopeless ? null : shape;

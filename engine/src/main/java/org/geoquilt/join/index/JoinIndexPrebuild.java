@@ -3,6 +3,7 @@ package org.geoquilt.join.index;
 import java.util.List;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.PointTree.Where;
+import org.geoquilt.operator.memory.DerivedDataCache;
 import org.geoquilt.storage.Segment;
 
 /** Builds {@link JoinIndex}es for any contact before a query has asked for them. */
@@ -10,20 +11,24 @@ public final class JoinIndexPrebuild {
   private JoinIndexPrebuild() {}
 
   /**
-   * Indexes the probes that have their homes in some ranges. It stops short when the indexes have
-   * half of their memory, and evicts none.
+   * Indexes the probes that have their homes in some ranges. It stops short when the cache has no
+   * room to spare, and evicts no index.
    *
    * @param partners segments that have no points
    * @param checkpoint called often; it may pause, or throw to stop
    */
   public static void build(
-      Segment probes, List<Segment> partners, KeyRanges homes, Runnable checkpoint) {
+      Segment probes,
+      List<Segment> partners,
+      KeyRanges homes,
+      DerivedDataCache cache,
+      Runnable checkpoint) {
     List<Segment> shapes =
         partners.stream()
             .filter(each -> probes.srids().size() == 1 && each.srids().equals(probes.srids()))
             .toList();
     List<JoinIndex> indexes =
-        shapes.stream().map(each -> JoinIndex.of(probes, each, Where.ANYWHERE)).toList();
+        shapes.stream().map(each -> JoinIndex.of(probes, each, Where.ANYWHERE, cache)).toList();
     for (int range = 0; range < homes.size() && !shapes.isEmpty(); range++) {
       int shift = indexes.getFirst().blockShift;
       int last = (probes.firstRowFrom(homes.endKey(range)) - 1) >> shift;
@@ -36,10 +41,5 @@ public final class JoinIndexPrebuild {
         }
       }
     }
-  }
-
-  /** What all the join indexes of this process take. */
-  public static long bytes() {
-    return IndexSpace.COMMON.total(JoinIndex::heapBytes);
   }
 }

@@ -1,6 +1,7 @@
 package org.geoquilt.operator.memory;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import org.geoquilt.storage.disk.ScratchFile;
 import org.geoquilt.storage.disk.Volume;
@@ -16,12 +17,15 @@ public final class MemoryBudget {
   private final MemoryBudget node;
   private final long limit;
   private final Volume spillDirectory;
+  private final DerivedDataCache cache;
   private final AtomicLong reserved = new AtomicLong();
 
-  private MemoryBudget(MemoryBudget node, long limit, Volume spillDirectory) {
+  private MemoryBudget(
+      MemoryBudget node, long limit, Volume spillDirectory, DerivedDataCache cache) {
     this.node = node;
     this.limit = limit;
     this.spillDirectory = spillDirectory;
+    this.cache = cache;
   }
 
   /** The budget that all queries on a node share: half its heap. */
@@ -31,21 +35,32 @@ public final class MemoryBudget {
 
   /** On a disk that nobody checks. */
   public static MemoryBudget ofNode(long bytes, Path spillDirectory) {
-    return new MemoryBudget(null, bytes, Volume.of(spillDirectory));
+    return ofNode(bytes, Volume.of(spillDirectory));
   }
 
+  /** Its cache has half as much again of the heap, and 16 times as much of the disk. */
   public static MemoryBudget ofNode(long bytes, Volume spillDirectory) {
-    return new MemoryBudget(null, bytes, spillDirectory);
+    return ofNode(
+        bytes, spillDirectory, new DerivedDataCache(bytes / 2, bytes * 16, Duration.ofMinutes(1)));
+  }
+
+  public static MemoryBudget ofNode(long bytes, Volume spillDirectory, DerivedDataCache cache) {
+    return new MemoryBudget(null, bytes, spillDirectory, cache);
   }
 
   /** The budget of one query, for all its tasks on this node. It always leaves some to others. */
   public MemoryBudget forQuery() {
-    return new MemoryBudget(this, limit / 4 * 3, spillDirectory);
+    return new MemoryBudget(this, limit / 4 * 3, spillDirectory, cache);
   }
 
   /** An empty reservation. The purpose, such as "a hash join", appears in the error. */
   public MemoryReservation reserve(String purpose) {
     return new MemoryReservation(this, purpose);
+  }
+
+  /** The node's, which has a budget of its own beside this one. */
+  public DerivedDataCache cache() {
+    return cache;
   }
 
   public long limit() {

@@ -6,15 +6,18 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.geometry.AwkwardShapes;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.PointTree.Where;
 import org.geoquilt.join.RandomTable;
-import org.geoquilt.operator.TaskContext;
+import org.geoquilt.operator.memory.DerivedDataCache;
 import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.optimizer.distribution.ScatteredCluster;
 import org.geoquilt.scan.StoredColumn;
@@ -48,20 +51,53 @@ class JoinIndexTest {
 
   @Test
   void aBlockWithNoRoomOnTheHeapIsReadBackFromDisk() {
-    JoinIndex.Lookup onHeap = index(new IndexSpace(PLENTY, 0));
-    JoinIndex.Lookup onDisk = index(new IndexSpace(0, PLENTY));
+    JoinIndex.Lookup onHeap = index(PLENTY, 0);
+    JoinIndex.Lookup onDisk = index(0, PLENTY);
     JoinIndexBlock expected = onHeap.block(0, points.rows());
     assertThat(expected.lists()).isGreaterThan(1);
     assertThat(onDisk.block(0, 1)).isNull();
     onDisk.block(0, points.rows());
     assertThat(onDisk.block(0, 1)).usingRecursiveComparison().isEqualTo(expected);
-    assertThat(onDisk.index().heapBytes()).isZero();
+    assertThat(onDisk.context().memory().cache().indexBytes()).isZero();
     assertThat(onHeap.index().diskBytes()).isZero();
   }
 
   @Test
   void nothingIsBuiltWhenThereIsNoRoomAnywhere() {
-    assertThat(index(new IndexSpace(0, 0)).block(0, points.rows())).isNull();
+    assertThat(index(0, 0).block(0, points.rows())).isNull();
+  }
+
+  @Test
+  void prebuildingStopsAtItsShareOfTheCache() {
+    long all = prebuild(PLENTY);
+    assertThat(prebuild(all * 3)).isEqualTo(all);
+    assertThat(prebuild(all)).isBetween(all * 4 / 10, all * 9 / 10);
+  }
+
+  private long prebuild(long heapBytes) {
+    DerivedDataCache cache = new DerivedDataCache(heapBytes, PLENTY, Duration.ZERO);
+    JoinIndexPrebuild.build(points, List.of(areas), KeyRanges.ALL, cache, () -> {});
+    return cache.indexBytes();
+  }
+
+  @Test
+  void aBlockIsTheSameWhileAnotherThreadEvictsItsIndex() {
+    JoinIndexBlock expected = index(PLENTY, 0).block(0, points.rows());
+    for (long heapBytes : List.of(0L, PLENTY)) {
+      JoinIndex.Lookup lookup = index(heapBytes, PLENTY);
+      IntStream.range(0, 200)
+          .parallel()
+          .forEach(
+              step -> {
+                if (step % 4 == 0) {
+                  lookup.index().clear();
+                }
+                JoinIndexBlock found = lookup.block(0, points.rows());
+                assertThat(found == null || Arrays.equals(found.encode(), expected.encode()))
+                    .isTrue();
+              });
+      assertThat(lookup.block(0, points.rows()).encode()).isEqualTo(expected.encode());
+    }
   }
 
   @Test
@@ -87,10 +123,11 @@ class JoinIndexTest {
     assertThat(spilled.isOpen()).isFalse();
   }
 
-  private JoinIndex.Lookup index(IndexSpace space) {
+  private JoinIndex.Lookup index(long heapBytes, long diskBytes) {
     Snapshot nothing = new Snapshot(1, List.of(), Layout.UNPLACED);
-    TaskContext context = new ScatteredCluster(random, nothing, List.of()).gateway();
+    ScatteredCluster quilt = new ScatteredCluster(random, nothing, List.of());
+    quilt.cache = new DerivedDataCache(heapBytes, diskBytes, Duration.ofMinutes(1));
     StoredColumn probes = new StoredColumn(null, points, points.tiledColumn(), new int[0]);
-    return new JoinIndex(points, Where.ANYWHERE, space).use(probes, areas, context);
+    return JoinIndex.use(probes, areas, Where.ANYWHERE, quilt.gateway());
   }
 }

@@ -1,6 +1,7 @@
 package org.geoquilt.optimizer.distribution;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -22,6 +23,7 @@ import org.geoquilt.join.RandomTable;
 import org.geoquilt.join.pipeline.SpatialOperators;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.operator.factory.OperatorFactory;
+import org.geoquilt.operator.memory.DerivedDataCache;
 import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.operator.memory.ShuffleFiles;
 import org.geoquilt.optimizer.adaptive.BroadcastSubjoin;
@@ -29,6 +31,7 @@ import org.geoquilt.plan.Gather;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.storage.TableSegments;
 import org.geoquilt.storage.TableSegments.Split;
+import org.geoquilt.storage.disk.Volume;
 import org.geoquilt.storage.write.TestSegments;
 
 /**
@@ -48,6 +51,11 @@ public final class ScatteredCluster {
 
   /** The budget of each task on a worker from now on. */
   public long taskBytes = 1L << 30;
+
+  /** The workers share it, as they share segments. */
+  public DerivedDataCache cache = new DerivedDataCache(1L << 30, 0, Duration.ofMinutes(1));
+
+  private Runnable atCheckpoints = () -> {};
 
   public ScatteredCluster(Random random, Snapshot snapshot, List<RandomTable> tables) {
     this.random = random;
@@ -114,6 +122,18 @@ public final class ScatteredCluster {
     return gateway().open(plan);
   }
 
+  /** From now on, little fits in the cache, and every index may go at any checkpoint. */
+  public void evictAtRandom() {
+    cache =
+        new DerivedDataCache(1L << random.nextInt(8, 18), random.nextInt(2) << 16, Duration.ZERO);
+    atCheckpoints =
+        () -> {
+          if (random.nextInt(8) == 0) {
+            cache.tierFor(Integer.MAX_VALUE, true);
+          }
+        };
+  }
+
   public Task gateway() {
     return new Task(new Worker(KeyRanges.NONE, Map.of()), KeyRanges.NONE);
   }
@@ -146,7 +166,8 @@ public final class ScatteredCluster {
       memory =
           MemoryBudget.ofNode(
               isGateway ? Integer.MAX_VALUE : taskBytes,
-              Path.of(System.getProperty("java.io.tmpdir")));
+              Volume.of(Path.of(System.getProperty("java.io.tmpdir"))),
+              cache);
       this.worker = worker;
       this.ranges = ranges;
     }
@@ -219,6 +240,8 @@ public final class ScatteredCluster {
     }
 
     @Override
-    public void checkpoint() {}
+    public void checkpoint() {
+      atCheckpoints.run();
+    }
   }
 }

@@ -9,6 +9,7 @@ import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.join.index.JoinIndexPrebuild;
+import org.geoquilt.operator.memory.DerivedDataCache;
 import org.geoquilt.storage.Segment;
 import org.geoquilt.storage.TableSegments;
 import org.geoquilt.storage.store.SegmentRefs;
@@ -37,11 +38,14 @@ public final class IndexPrebuilder {
 
   private final String worker;
   private final SegmentStore store;
+  private final DerivedDataCache cache;
   private final Supplier<Snapshot> latest;
 
-  public IndexPrebuilder(String worker, SegmentStore store, Supplier<Snapshot> latest) {
+  public IndexPrebuilder(
+      String worker, SegmentStore store, DerivedDataCache cache, Supplier<Snapshot> latest) {
     this.worker = worker;
     this.store = store;
+    this.cache = cache;
     this.latest = latest;
   }
 
@@ -122,7 +126,7 @@ public final class IndexPrebuilder {
                 .toList();
         segments(refs, part).stream()
             .filter(probes -> probes.rows() >= LEAST_ROWS)
-            .forEach(probes -> JoinIndexPrebuild.build(probes, partners, homes, checkpoint));
+            .forEach(probes -> JoinIndexPrebuild.build(probes, partners, homes, cache, checkpoint));
       }
     }
     Duration took = Duration.ofNanos(System.nanoTime() - started);
@@ -130,7 +134,7 @@ public final class IndexPrebuilder {
       LOG.info(
           "indexed ahead for {} ms; join indexes take {} KiB",
           took.toMillis(),
-          JoinIndexPrebuild.bytes() >> 10);
+          cache.indexBytes() >> 10);
     }
   }
 

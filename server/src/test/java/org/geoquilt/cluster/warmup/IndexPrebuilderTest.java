@@ -3,6 +3,7 @@ package org.geoquilt.cluster.warmup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CancellationException;
@@ -10,6 +11,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.operator.memory.DerivedDataCache;
 import org.geoquilt.storage.store.SegmentStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,7 +38,8 @@ class IndexPrebuilderTest {
   void workThatWasStoppedIsTakenUpAgainAndNotRepeated() {
     try (SegmentStore store = SegmentStore.open(directory)) {
       Snapshot map = new WarmUpTables(store, directory, new SplittableRandom(1)).create();
-      IndexPrebuilder prebuilder = new IndexPrebuilder("worker", store, () -> map);
+      DerivedDataCache cache = new DerivedDataCache(1 << 30, 0, Duration.ofMinutes(1));
+      IndexPrebuilder prebuilder = new IndexPrebuilder("worker", store, cache, () -> map);
       AtomicInteger first = new AtomicInteger();
       Runnable stopping =
           () -> {

@@ -1,0 +1,180 @@
+package org.geoquilt.operator.memory;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.MapMaker;
+import com.google.common.primitives.Ints;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.geoquilt.storage.Segment;
+
+/**
+ * A worker's one cache of what it derives from immutable segments, under one budget in bytes. Any
+ * of it may go at any moment. Thread-safe. See journal/derived-data-cache.md.
+ *
+ * <p>Indexes come first, under admission control: only an idle one is evicted, so those in use
+ * cannot push each other out in turn. Single values have the rest, under W-TinyLFU, and are held
+ * softly, so that they give way to a query that needs the heap.
+ */
+public final class DerivedDataCache {
+  /** Of the budget, what indexes may fill: unasked, with large blocks, and at all. */
+  private static final double PREBUILT_SHARE = 0.4;
+
+  private static final double LARGE_BLOCK_SHARE = 0.7;
+  private static final double INDEX_SHARE = 0.9;
+
+  /** Reading a smaller block back from disk costs about as much as reading a large one. */
+  private static final int SMALL_BLOCK_BYTES = 1024;
+
+  /** For a key, a soft reference and the map's node. */
+  private static final int ENTRY_BYTES = 192;
+
+  /** Where a block of an index is kept. */
+  public enum Tier {
+    HEAP,
+    DISK,
+    NOWHERE
+  }
+
+  /** Blocks that are looked up in plain arrays, and evicted all together. */
+  public abstract static class Index {
+    private volatile long heapBytes;
+    private volatile long lastUsed;
+
+    protected abstract long diskBytes();
+
+    protected abstract void clear();
+  }
+
+  private record Key(Object segment, Object what) {}
+
+  private record Value(Object value, long bytes) {}
+
+  private final long heapLimit;
+  private final long diskLimit;
+  private final long idleNanos;
+  private final Cache<Key, Value> values;
+  private final Map<Segment, Object> identities = weakMap();
+  private final Map<Segment, Map<Segment, Map<Object, Index>>> indexesByPair = weakMap();
+  private final Set<Index> indexes = Collections.newSetFromMap(weakMap());
+
+  public DerivedDataCache(long heapLimit, long diskLimit, Duration idle) {
+    this.heapLimit = heapLimit;
+    this.diskLimit = diskLimit;
+    idleNanos = idle.toNanos();
+    values =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .softValues()
+            .maximumWeight(heapLimit)
+            .<Key, Value>weigher((_, value) -> Ints.saturatedCast(ENTRY_BYTES + value.bytes))
+            .build();
+  }
+
+  private static <K, V> Map<K, V> weakMap() {
+    return new MapMaker().weakKeys().makeMap();
+  }
+
+  /** Stands for a segment in a key, which must not keep the segment alive. */
+  public Object identity(Segment segment) {
+    return identities.computeIfAbsent(segment, _ -> new Object());
+  }
+
+  /** Takes no lock while it makes the value, which may wait for another worker. */
+  @SuppressWarnings("unchecked") // Equal keys come with the same type.
+  public <V> V value(Segment segment, Object what, Supplier<V> make, ToLongFunction<V> bytes) {
+    Key key = new Key(identity(segment), what);
+    Value known = values.getIfPresent(key);
+    if (known != null) {
+      return (V) known.value;
+    }
+    V made = make.get();
+    values.put(key, new Value(made, made == null ? 0 : bytes.applyAsLong(made)));
+    return made;
+  }
+
+  /** Marks it as in use. It goes when either segment does, so it must not refer to them. */
+  public Index index(Segment one, Segment other, Object what, Supplier<Index> empty) {
+    Index index =
+        indexesByPair
+            .computeIfAbsent(one, _ -> weakMap())
+            .computeIfAbsent(other, _ -> new ConcurrentHashMap<>())
+            .computeIfAbsent(what, _ -> empty.get());
+    index.lastUsed = System.nanoTime();
+    indexes.add(index);
+    return index;
+  }
+
+  /** Where a block of this size belongs now. Idle indexes are evicted to make room for it. */
+  public Tier tierFor(int bytes, boolean canSpill) {
+    boolean spills = canSpill && bytes > SMALL_BLOCK_BYTES;
+    if (makeRoomOnHeap(bytes, spills ? LARGE_BLOCK_SHARE : INDEX_SHARE)) {
+      return Tier.HEAP;
+    } else if (canSpill && makeRoom(Index::diskBytes, diskLimit - bytes)) {
+      return Tier.DISK;
+    }
+    return spills && makeRoomOnHeap(bytes, INDEX_SHARE) ? Tier.HEAP : Tier.NOWHERE;
+  }
+
+  /** Whether a block may be built that no query has asked for. */
+  public boolean hasRoomToSpare() {
+    return indexBytes() < PREBUILT_SHARE * heapLimit;
+  }
+
+  /** Has an index store so many bytes on the heap, and counts them, unless they do not fit. */
+  public synchronized boolean admit(Index index, int bytes, Runnable store) {
+    long total = indexBytes() + bytes;
+    if (total > INDEX_SHARE * heapLimit) {
+      return false;
+    }
+    values.policy().eviction().orElseThrow().setMaximum(heapLimit - total);
+    index.heapBytes += bytes;
+    store.run();
+    return true;
+  }
+
+  private boolean makeRoomOnHeap(int bytes, double share) {
+    return makeRoom(index -> index.heapBytes, (long) (share * heapLimit) - bytes);
+  }
+
+  private boolean makeRoom(ToLongFunction<Index> taken, long limit) {
+    while (total(taken) > limit) {
+      long now = System.nanoTime();
+      Optional<Index> idlest =
+          indexes.stream()
+              .filter(index -> now - index.lastUsed >= idleNanos && taken.applyAsLong(index) > 0)
+              .max(Comparator.comparingLong(index -> now - index.lastUsed));
+      if (idlest.isEmpty()) {
+        return false;
+      }
+      // In this order, a block that is admitted meanwhile may count in vain, but never escapes.
+      synchronized (this) {
+        idlest.get().heapBytes = 0;
+      }
+      idlest.get().clear();
+    }
+    return true;
+  }
+
+  private long total(ToLongFunction<Index> taken) {
+    return indexes.stream().mapToLong(taken).sum();
+  }
+
+  /** What indexes take of the heap. */
+  public long indexBytes() {
+    return total(index -> index.heapBytes);
+  }
+
+  /** What everything takes of the heap. */
+  public synchronized long bytes() {
+    values.cleanUp();
+    return indexBytes() + values.policy().eviction().orElseThrow().weightedSize().orElseThrow();
+  }
+}
