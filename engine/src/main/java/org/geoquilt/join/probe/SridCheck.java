@@ -14,7 +14,7 @@ import org.locationtech.jts.geom.Geometry;
  * <p>Whatever skips probes unread must first ask {@link #accepts}. The searches then need not look
  * at SRIDs at all. Empty shapes have no place, and so no SRID that could matter.
  *
- * @param side the SRIDs that the side's rows have; {@code SridCensus} makes them exact
+ * @param side the SRIDs that the side's rows have; {@code SridResolution} makes them exact
  */
 public record SridCheck(Reach reach, Set<Integer> side) {
   /** Whether no probe with one of these SRIDs can fail. */
