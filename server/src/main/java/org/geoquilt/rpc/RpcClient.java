@@ -15,6 +15,7 @@ import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
+import java.net.SocketException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -125,13 +126,20 @@ public final class RpcClient implements AutoCloseable {
     if (status.getCode() != Status.Code.UNAVAILABLE) {
       return;
     }
-    Throwable cause = status.getCause();
-    if (cause instanceof ConnectException && !(cause instanceof ConnectTimeoutException)) {
+    if (isRefusal(status.getCause())) {
       drop(peer, connection);
     } else {
       connection.channel.resetConnectBackoff();
       Thread.startVirtualThread(() -> dropIfMoved(peer, connection));
     }
+  }
+
+  /** A port that is closing resets a connection that it would refuse a moment later. */
+  private static boolean isRefusal(Throwable cause) {
+    return cause instanceof ConnectException
+        ? !(cause instanceof ConnectTimeoutException)
+        : cause instanceof SocketException
+            && String.valueOf(cause.getMessage()).startsWith("Connection reset");
   }
 
   /** A machine that is replaced may pass on its name, and leave its old address silent. */

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.geoquilt.node.TestCluster.await;
 
+import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -180,5 +183,35 @@ class RpcTest {
     server.serve(NEXT, count -> new Count(count.value + 1));
 
     assertThat(next("peer")).isEqualTo(new Count(2));
+  }
+
+  @Test
+  void theFirstCallAfterARestartSucceedsThoughTheDyingPeerResetItsConnections() throws Exception {
+    server.close();
+    Thread resetter;
+    try (ServerSocket dying = new ServerSocket(address.getPort(), 0, address.getAddress())) {
+      resetter = Thread.ofPlatform().start(() -> resetEveryConnection(dying));
+      assertThatThrownBy(() -> next("peer")).hasMessageContaining("Connection reset");
+      // Time for a channel that tries again by itself to be reset again, and to back off.
+      Thread.sleep(300);
+    }
+    resetter.join();
+    server = new RpcServer("peer", address, Optional.empty());
+    server.serve(NEXT, count -> new Count(count.value + 1));
+
+    assertThat(next("peer")).isEqualTo(new Count(2));
+  }
+
+  private static void resetEveryConnection(ServerSocket listener) {
+    while (true) {
+      try (Socket connection = listener.accept()) {
+        connection.setSoLinger(true, 0);
+        // Once the client has sent its preface, and waits for ours.
+        connection.getInputStream().read();
+        Thread.sleep(100);
+      } catch (IOException | InterruptedException _) {
+        return;
+      }
+    }
   }
 }
