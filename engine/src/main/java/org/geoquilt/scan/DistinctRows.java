@@ -4,7 +4,8 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
 
 /**
- * The different row numbers among some, in order of appearance, without -1.
+ * Dictionary encoding of row numbers: the different ones among some, in order of appearance,
+ * without -1.
  *
  * @param positions for each of the given numbers, its position in {@code values}, or -1
  */

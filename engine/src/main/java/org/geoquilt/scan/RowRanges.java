@@ -3,7 +3,7 @@ package org.geoquilt.scan;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 
-/** Ascending stretches of a segment's rows that are yet to be read. */
+/** Ascending, disjoint ranges of a segment's rows that are yet to be read. */
 public final class RowRanges {
   /** The first row and the end of each. */
   private final IntArrayList bounds = new IntArrayList();
@@ -61,12 +61,12 @@ public final class RowRanges {
     return bounds.getInt(position);
   }
 
-  /** The end of the first stretch. */
+  /** The end of the first range. */
   public int firstEnd() {
     return bounds.getInt(position + 1);
   }
 
-  /** Takes away the rows before one that is in the first stretch, or is its end. */
+  /** Takes away the rows before one that is in the first range, or is its end. */
   public void dropBefore(int row) {
     bounds.set(position, row);
     position += row == firstEnd() ? 2 : 0;

@@ -9,7 +9,8 @@ import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Scan;
 
 /**
- * A scan's filter, split into the bounds that a segment tests on its packed columns, and the rest.
+ * Predicate pushdown into storage: a scan's filter, split into the bounds that a segment tests on
+ * its packed columns, and the rest.
  *
  * @param bounds by the table's column
  */

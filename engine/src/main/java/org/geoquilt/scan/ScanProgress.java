@@ -5,27 +5,29 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.geoquilt.geometry.KeyRanges;
 
-/** How much of a task's rows a scan has passed. It reads its pieces in order. */
+/**
+ * Progress estimation: how much of a task's rows a scan has passed, reading its splits in order.
+ */
 public final class ScanProgress {
-  /** Of each piece. Counting them reads its keys, so it is done once, and only if somebody asks. */
+  /** Of each split. Counting them reads its keys, so it is done once, and only if somebody asks. */
   private final Supplier<int[]> rowsAtHome;
 
   private int begun;
   private RowRanges unread = new RowRanges();
   private int wanted;
 
-  public ScanProgress(List<SegmentScan> pieces, KeyRanges homes) {
+  public ScanProgress(List<SegmentScan> scans, KeyRanges homes) {
     rowsAtHome =
         Suppliers.memoize(
-            () -> pieces.stream().mapToInt(piece -> piece.atHome(homes).rows()).toArray());
+            () -> scans.stream().mapToInt(scan -> scan.atHome(homes).rows()).toArray());
   }
 
-  /** The scan goes on to the next piece, and will use up these rows of it. */
-  public RowRanges begin(RowRanges spans) {
+  /** The scan goes on to the next split, and will use up these rows of it. */
+  public RowRanges begin(RowRanges rows) {
     begun++;
-    unread = spans;
-    wanted = spans.rows();
-    return spans;
+    unread = rows;
+    wanted = rows.rows();
+    return rows;
   }
 
   /** From 0 to 1. */

@@ -25,7 +25,11 @@ import org.geoquilt.plan.Scan;
 import org.geoquilt.storage.Segment;
 import org.geoquilt.storage.TableSegments.Split;
 
-/** A scan applied to one piece of its table: which rows pass, and their columns. */
+/**
+ * A vectorised scan of one split, with late materialisation: it selects the numbers of the rows
+ * that pass, testing bounds on the packed columns first, and gives their columns unread. For one
+ * thread.
+ */
 public final class SegmentScan {
   /** Skipping fewer rows than this saves less than the test costs. */
   public static final int GROUP_ROWS = PackedRTree.FANOUT * RUN_ROWS;
@@ -55,27 +59,27 @@ public final class SegmentScan {
       ScanFilter filter,
       Evaluator rest,
       StoredTable table,
-      Split piece,
+      Split split,
       TaskContext context) {
     this.scan = scan;
     this.bounds = filter.bounds();
     this.rest = rest;
     this.table = table;
     this.context = context;
-    segment = piece.segment();
-    ranges = piece.ranges();
+    segment = split.segment();
+    ranges = split.ranges();
     deleted = table.deleted(segment);
-    isAllOfItsPart = table.piecesOf(segment).size() == 1;
+    isAllOfItsPart = table.segmentsOfSamePart(segment).size() == 1;
   }
 
-  /** One for each piece that is held here. */
+  /** One for each split that is held here. */
   public static List<SegmentScan> all(Scan scan, StoredTable table, TaskContext context) {
     ScanFilter filter = ScanFilter.of(scan);
     Evaluator rest =
         filter.rest().equals(Expr.TRUE) ? null : ExpressionCompiler.compile(filter.rest());
     return table.view.rows().stream()
-        .filter(piece -> piece.segment().rows() > 0)
-        .map(piece -> new SegmentScan(scan, filter, rest, table, piece, context))
+        .filter(split -> split.segment().rows() > 0)
+        .map(split -> new SegmentScan(scan, filter, rest, table, split, context))
         .toList();
   }
 
@@ -150,17 +154,17 @@ public final class SegmentScan {
 
   /** The rows whose home is in the ranges, less most of those that any of the filters rules out. */
   public RowRanges atHome(KeyRanges homes, List<? extends BlockFilter> filters) {
-    RowRanges spans = atHome(homes);
+    RowRanges wanted = atHome(homes);
     if (filters.isEmpty()) {
-      return spans;
+      return wanted;
     }
-    BitSet groups = spans.groups(GROUP_ROWS);
+    BitSet groups = wanted.groups(GROUP_ROWS);
     filters.forEach(filter -> filter.narrow(this, groups));
-    return spans.within(groups, GROUP_ROWS);
+    return wanted.within(groups, GROUP_ROWS);
   }
 
   /** The rows whose home is in the ranges, less most of those in boxes that fail the test. */
-  public RowRanges atHome(KeyRanges homes, Predicate<Box> wanted) {
+  public RowRanges atHome(KeyRanges homes, Predicate<Box> test) {
     PackedRTree runs = SegmentIndex.of(segment).runs;
     RowRanges kept = new RowRanges();
     for (RowRanges left = atHome(homes); !left.isEmpty(); left.dropBefore(left.firstEnd())) {
@@ -170,7 +174,7 @@ public final class SegmentScan {
           from / RUN_ROWS,
           Math.ceilDiv(to, RUN_ROWS),
           PackedRTree.FANOUT,
-          wanted,
+          test,
           (run, end) ->
               kept.add(Math.max(from, run * RUN_ROWS), (int) Math.min(to, (long) end * RUN_ROWS)));
     }
@@ -179,27 +183,27 @@ public final class SegmentScan {
 
   RowRanges atHome(KeyRanges homes) {
     KeyRanges mine = homes.intersection(ranges);
-    RowRanges spans = new RowRanges();
+    RowRanges wanted = new RowRanges();
     for (int range = 0; range < mine.size(); range++) {
-      spans.add(
+      wanted.add(
           segment.firstRowFrom(mine.firstKey(range)), segment.firstRowFrom(mine.endKey(range)));
     }
-    return spans;
+    return wanted;
   }
 
   /** Those of the rows that pass, ascending, in batches. */
-  public Iterator<int[]> passing(RowRanges spans) {
-    return new Batches(spans);
+  public Iterator<int[]> passing(RowRanges wanted) {
+    return new Batches(wanted);
   }
 
   /** Gathers rows until a batch is worth handing on, however few of them pass. */
   private final class Batches extends AbstractIterator<int[]> {
-    private final RowRanges spans;
+    private final RowRanges unread;
     private final IntArrayList rows = new IntArrayList();
     private final int mostRows;
 
-    Batches(RowRanges spans) {
-      this.spans = spans;
+    Batches(RowRanges unread) {
+      this.unread = unread;
       long rowBytes = 1;
       for (int column : scan.columns()) {
         rowBytes += column == Scan.ROW_ID ? 0 : segment.meanBytes(column);
@@ -209,15 +213,15 @@ public final class SegmentScan {
 
     @Override
     protected int[] computeNext() {
-      if (spans.isEmpty()) {
+      if (unread.isEmpty()) {
         return endOfData();
       }
       context.checkpoint();
       rows.clear();
       long shapeBytes = 0;
-      while (!spans.isEmpty() && rows.size() <= mostRows / 2 && shapeBytes <= MOST_BYTES) {
-        int from = spans.first();
-        int to = from + Math.min(spans.firstEnd() - from, mostRows);
+      while (!unread.isEmpty() && rows.size() <= mostRows / 2 && shapeBytes <= MOST_BYTES) {
+        int from = unread.first();
+        int to = from + Math.min(unread.firstEnd() - from, mostRows);
         if (!segment.onlyPoints() && scan.columns().contains(segment.tiledColumn())) {
           int end = to;
           for (to = from; to < end && shapeBytes <= MOST_BYTES; to++) {
@@ -226,7 +230,7 @@ public final class SegmentScan {
         }
         int count = selectInBounds(from, to);
         rows.addElements(rows.size(), selected, 0, count);
-        spans.dropBefore(to);
+        unread.dropBefore(to);
       }
       return keepRest(rows.toIntArray());
     }

@@ -17,7 +17,10 @@ import org.geoquilt.geometry.SpatialForm;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.storage.Segment;
 
-/** Some rows of one column of a segment. A join looks behind it, and so decodes no geometry. */
+/**
+ * Late materialisation: some rows of one column of a segment, read only when they are asked for. A
+ * join looks behind it, and so decodes no geometry.
+ */
 public final class StoredColumn extends LazyVector {
   public final StoredTable table;
   public final Segment segment;

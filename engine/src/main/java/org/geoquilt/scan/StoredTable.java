@@ -28,7 +28,10 @@ import org.geoquilt.storage.TableSegments;
 import org.geoquilt.storage.TableSegments.Split;
 import org.locationtech.jts.geom.Geometry;
 
-/** What one task sees of one table, across its segments: deleted rows, and giants. */
+/**
+ * Merge on read: what one task sees of one table across its segments. Tombstones are applied as
+ * delete vectors, and a giant's fragments are gathered from wherever they are.
+ */
 public final class StoredTable {
   public final long id;
   public final TableSegments view;
@@ -70,8 +73,7 @@ public final class StoredTable {
         : derived(segment).shape(row, box);
   }
 
-  /** The segments here of the same part as this one. */
-  List<Segment> piecesOf(Segment segment) {
+  List<Segment> segmentsOfSamePart(Segment segment) {
     return view.rows().stream()
         .map(Split::segment)
         .filter(other -> other.part() == segment.part())
@@ -79,20 +81,20 @@ public final class StoredTable {
   }
 
   private PreparedShape gatherFragments(Segment segment, int row, Box box) {
-    List<Segment> siblings = piecesOf(segment);
+    List<Segment> siblings = segmentsOfSamePart(segment);
     if (siblings.size() == 1) {
       return derived(segment).shape(row, box);
     }
-    Map<Long, PreparedFragment> outlines = new TreeMap<>();
+    Map<Long, PreparedFragment> fragments = new TreeMap<>();
     for (Segment sibling : siblings) {
       int there = SegmentIndex.find(sibling, segment.homeKey(row), segment.rowId(row));
       if (there >= 0) {
-        for (PreparedFragment outline : derived(sibling).shape(there, box).fragments()) {
-          outlines.put(outline.cell().firstKey(), outline);
+        for (PreparedFragment fragment : derived(sibling).shape(there, box).fragments()) {
+          fragments.put(fragment.cell().firstKey(), fragment);
         }
       }
     }
-    return new PreparedShape(List.copyOf(outlines.values()));
+    return new PreparedShape(List.copyOf(fragments.values()));
   }
 
   /** The whole of a giant. Unless its home is here, it is fetched and cached. */

@@ -6,14 +6,14 @@ import org.geoquilt.scan.LiveRows;
 import org.geoquilt.scan.SegmentScan;
 
 /**
- * A block of {@link JoinIndexBlock} seen from its shapes: which groups of its rows each one
- * touches.
+ * An inverted index of a {@link JoinIndexBlock}, for runtime filters: for each shape, a bitmap of
+ * the groups of probes that it matches.
  */
 public final class BlockSummary {
   /** The groups of rows in a block of points. */
   public static final int GROUPS = (1 << JoinIndex.POINT_BLOCK_SHIFT) / SegmentScan.GROUP_ROWS;
 
-  static final BlockSummary NONE = JoinIndexBlock.NONE.touched();
+  static final BlockSummary NONE = JoinIndexBlock.NONE.summarise();
 
   private final int[] shapes;
   private final int[] groups;
@@ -24,7 +24,7 @@ public final class BlockSummary {
     groups = Arrays.stream(shapes).map(groupsOfShape::get).toArray();
   }
 
-  /** A bit for each group in which some row touches a live shape. */
+  /** A bit for each group in which some row matches a live shape. */
   public int byLive(LiveRows liveShapes) {
     int live = 0;
     for (int i = 0; i < shapes.length; i++) {

@@ -14,7 +14,7 @@ import org.geoquilt.scan.StoredColumn;
 import org.geoquilt.storage.Segment;
 
 /**
- * A join index (Valduriez), built adaptively: which rows of one segment touch which shapes of
+ * A join index (Valduriez), built adaptively: which rows of one segment intersect which shapes of
  * another. Both are immutable and no filter goes into it, so it serves every query that joins them,
  * on any snapshot.
  *
@@ -38,7 +38,7 @@ public final class JoinIndex extends DerivedDataCache.Index {
   private final Where where;
   private final DerivedDataCache cache;
   private final JoinIndexBlock[] blocks;
-  private final BlockSummary[] touched;
+  private final BlockSummary[] summaries;
 
   /** For each block, what direct tests have cost, in rows. */
   private final int[] accounts;
@@ -57,10 +57,10 @@ public final class JoinIndex extends DerivedDataCache.Index {
     blockShift = probes.onlyPoints() ? POINT_BLOCK_SHIFT : SHAPE_BLOCK_SHIFT;
     accounts = new int[Math.ceilDiv(probes.rows(), 1 << blockShift)];
     blocks = new JoinIndexBlock[accounts.length];
-    touched = new BlockSummary[accounts.length];
+    summaries = new BlockSummary[accounts.length];
   }
 
-  /** {@code where} is for probes that are points; shapes are always tested for any contact. */
+  /** {@code where} is for probes that are points; shapes are always tested for intersection. */
   static JoinIndex of(Segment probes, Segment shapes, Where where, DerivedDataCache cache) {
     return (JoinIndex)
         cache.index(probes, shapes, where, () -> new JoinIndex(probes, where, cache));
@@ -68,7 +68,7 @@ public final class JoinIndex extends DerivedDataCache.Index {
 
   /** An index at work in one task. */
   public record Lookup(JoinIndex index, StoredColumn probes, Segment shapes, TaskContext context) {
-    /** The contacts of a block of which this many rows are wanted; null to test them directly. */
+    /** The pairs of a block of which this many rows are wanted; null to test them directly. */
     public JoinIndexBlock block(int block, int wanted) {
       return index.block(block, wanted, probes, shapes, context);
     }
@@ -81,29 +81,29 @@ public final class JoinIndex extends DerivedDataCache.Index {
   }
 
   /** Null unless the block is on the heap, and there is room for its summary. */
-  public BlockSummary touched(int block) {
-    BlockSummary known = touched[block];
-    JoinIndexBlock contacts = blocks[block];
-    if (known != null || contacts == null) {
+  public BlockSummary summary(int block) {
+    BlockSummary known = summaries[block];
+    JoinIndexBlock pairs = blocks[block];
+    if (known != null || pairs == null) {
       return known;
-    } else if (contacts.isEmpty()) {
+    } else if (pairs.isEmpty()) {
       return BlockSummary.NONE;
     } else if (summaryRefused) {
       return null;
     }
-    BlockSummary made = contacts.touched();
-    summaryRefused = !cache.admit(this, made.bytes(), () -> touched[block] = made);
+    BlockSummary made = pairs.summarise();
+    summaryRefused = !cache.admit(this, made.bytes(), () -> summaries[block] = made);
     return made;
   }
 
   private JoinIndexBlock block(
       int block, int wanted, StoredColumn probes, Segment shapes, TaskContext context) {
-    JoinIndexBlock contacts = blocks[block];
+    JoinIndexBlock pairs = blocks[block];
     SpilledIndexBlocks file = spilled;
-    contacts = contacts == null && file != null ? file.get(block) : contacts;
+    pairs = pairs == null && file != null ? file.get(block) : pairs;
     int account = accounts[block];
-    if (contacts != null || account == UNAVAILABLE) {
-      return contacts;
+    if (pairs != null || account == UNAVAILABLE) {
+      return pairs;
     }
     int from = block << blockShift;
     int rows = rowsOf(block, probes.segment);
@@ -147,13 +147,13 @@ public final class JoinIndex extends DerivedDataCache.Index {
     // Others test the block directly meanwhile, and for good if it turns out not to be indexable.
     accounts[block] = UNAVAILABLE;
     try {
-      JoinIndexBlock contacts =
+      JoinIndexBlock pairs =
           new JoinIndexBuilder(probes, rows, shapes, where, cache, checkpoint).find();
-      if (contacts != null) {
-        keep.accept(contacts);
+      if (pairs != null) {
+        keep.accept(pairs);
         accounts[block] = UNSEEN;
       }
-      return contacts;
+      return pairs;
     } catch (RuntimeException stopped) {
       accounts[block] = UNSEEN;
       throw stopped;
@@ -165,17 +165,17 @@ public final class JoinIndex extends DerivedDataCache.Index {
     return cache.tierFor(bytes, file == null || file.isOpen());
   }
 
-  private void keep(int block, JoinIndexBlock contacts, MemoryBudget budget) {
-    blockBytes = contacts.bytes();
-    switch (tierFor(contacts.bytes())) {
-      case HEAP -> keepOnHeap(block, contacts);
-      case DISK -> file(budget).put(block, contacts);
+  private void keep(int block, JoinIndexBlock pairs, MemoryBudget budget) {
+    blockBytes = pairs.bytes();
+    switch (tierFor(pairs.bytes())) {
+      case HEAP -> keepOnHeap(block, pairs);
+      case DISK -> file(budget).put(block, pairs);
       case NOWHERE -> {}
     }
   }
 
-  private void keepOnHeap(int block, JoinIndexBlock contacts) {
-    cache.admit(this, contacts.bytes(), () -> blocks[block] = contacts);
+  private void keepOnHeap(int block, JoinIndexBlock pairs) {
+    cache.admit(this, pairs.bytes(), () -> blocks[block] = pairs);
   }
 
   private synchronized SpilledIndexBlocks file(MemoryBudget budget) {
@@ -205,7 +205,7 @@ public final class JoinIndex extends DerivedDataCache.Index {
   @Override
   protected synchronized void clear() {
     Arrays.fill(blocks, null);
-    Arrays.fill(touched, null);
+    Arrays.fill(summaries, null);
     if (spilled != null) {
       spilled.close();
       spilled = null;

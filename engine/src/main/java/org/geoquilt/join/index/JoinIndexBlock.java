@@ -11,8 +11,9 @@ import org.geoquilt.scan.LiveRows;
 import org.geoquilt.scan.SegmentScan;
 
 /**
- * For each probe of one block, the rows of the shapes that it touches. Probes with the same shapes
- * share one list, so this takes one or two bytes a point.
+ * Dictionary-encoded adjacency lists: for each probe of one block, the rows of the shapes that it
+ * matches. Probes with the same shapes share one list, so this takes one or two bytes a point.
+ * Immutable.
  */
 public final class JoinIndexBlock {
   static final JoinIndexBlock NONE = new Builder(1).build();
@@ -80,7 +81,7 @@ public final class JoinIndexBlock {
     return starts.length - 1;
   }
 
-  BlockSummary touched() {
+  BlockSummary summarise() {
     int probes =
         narrowLists != null ? narrowLists.length : wideLists != null ? wideLists.length : 0;
     int[] groupsOfList = new int[lists()];
@@ -203,12 +204,12 @@ public final class JoinIndexBlock {
   private void addSingles(int[] rows, int from, int to, int firstRow, int[] only, PairList pairs) {
     pairs.reserve(to - from);
     int[] probes = pairs.probes;
-    int[] partners = pairs.rows;
+    int[] sideRows = pairs.rows;
     int size = pairs.size;
     for (int probe = from; probe < to; probe++) {
       int shape = only[listOf(rows[probe] - firstRow)];
       probes[size] = probe;
-      partners[size] = shape;
+      sideRows[size] = shape;
       size += ~shape >>> (Integer.SIZE - 1);
     }
     pairs.size = size;

@@ -14,8 +14,8 @@ import org.geoquilt.scan.StoredColumn;
 import org.geoquilt.storage.Segment;
 
 /**
- * Works out one block of a {@link JoinIndex}, from the two segments alone. Of probes that are not
- * points, only the ordinary ones get their contacts.
+ * An index nested-loop join that works out one block of a {@link JoinIndex}, from the two segments
+ * alone. Of probes that are not points, only the ordinary ones get their matches.
  */
 final class JoinIndexBuilder {
   /** A block with more is not worth its memory. */
@@ -29,7 +29,7 @@ final class JoinIndexBuilder {
   private final Where where;
   private final DerivedDataCache cache;
   private final Runnable checkpoint;
-  private final JoinIndexBlock.Builder contacts;
+  private final JoinIndexBlock.Builder block;
   private final IntArrayList found = new IntArrayList();
   private int visited;
   private int pairs;
@@ -49,17 +49,17 @@ final class JoinIndexBuilder {
     this.where = where;
     this.cache = cache;
     this.checkpoint = checkpoint;
-    contacts = new JoinIndexBlock.Builder(rows.length);
+    block = new JoinIndexBlock.Builder(rows.length);
   }
 
-  /** Null if outlines cannot settle some pair, or if there are too many. */
+  /** Null if prepared shapes cannot settle some pair, or if there are too many. */
   JoinIndexBlock find() {
     if (segment.onlyPoints()) {
       findForPoints();
     } else {
       findForShapes();
     }
-    return hopeless ? null : contacts.build();
+    return hopeless ? null : block.build();
   }
 
   private void findForPoints() {
@@ -79,14 +79,14 @@ final class JoinIndexBuilder {
 
   private void findForShapes() {
     Box[] boxes = new Box[rows.length];
-    PreparedShape[] outlines = new PreparedShape[rows.length];
+    PreparedShape[] prepared = new PreparedShape[rows.length];
     for (int probe = 0; probe < boxes.length; probe++) {
       int row = rows[probe];
       boxes[probe] =
           segment.form(row) == SpatialForm.ORDINARY ? SegmentIndex.box(segment, row) : Box.EMPTY;
       if (!boxes[probe].isEmpty()) {
-        outlines[probe] = new DerivedData(segment, cache).shape(row, boxes[probe]);
-        hopeless |= outlines[probe] == null;
+        prepared[probe] = new DerivedData(segment, cache).shape(row, boxes[probe]);
+        hopeless |= prepared[probe] == null;
       }
     }
     PackedRTree tree = PackedRTree.over(boxes);
@@ -100,7 +100,7 @@ final class JoinIndexBuilder {
                 tree.search(
                     box,
                     probe -> {
-                      if (outlines[probe] != null && outlines[probe].meets(shape)) {
+                      if (prepared[probe] != null && prepared[probe].meets(shape)) {
                         found.add(probe);
                       }
                     });
@@ -121,7 +121,7 @@ final class JoinIndexBuilder {
   }
 
   private void finish(int row) {
-    contacts.add(row, found);
+    block.add(row, found);
     pairs += found.size();
     hopeless = pairs > MOST_PAIRS;
   }

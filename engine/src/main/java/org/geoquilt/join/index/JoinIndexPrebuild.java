@@ -6,7 +6,7 @@ import org.geoquilt.geometry.PointTree.Where;
 import org.geoquilt.operator.memory.DerivedDataCache;
 import org.geoquilt.storage.Segment;
 
-/** Builds {@link JoinIndex}es for any contact before a query has asked for them. */
+/** Speculative indexing: builds {@link JoinIndex}es for intersection before a query has asked. */
 public final class JoinIndexPrebuild {
   private JoinIndexPrebuild() {}
 
@@ -14,17 +14,17 @@ public final class JoinIndexPrebuild {
    * Indexes the probes that have their homes in some ranges. It stops short when the cache has no
    * room to spare, and evicts no index.
    *
-   * @param partners segments that have no points
+   * @param others segments that have no points
    * @param checkpoint called often; it may pause, or throw to stop
    */
   public static void build(
       Segment probes,
-      List<Segment> partners,
+      List<Segment> others,
       KeyRanges homes,
       DerivedDataCache cache,
       Runnable checkpoint) {
     List<Segment> shapes =
-        partners.stream()
+        others.stream()
             .filter(each -> probes.srids().size() == 1 && each.srids().equals(probes.srids()))
             .toList();
     List<JoinIndex> indexes =
@@ -36,8 +36,8 @@ public final class JoinIndexPrebuild {
           block <= last;
           block++) {
         checkpoint.run();
-        for (int partner = 0; partner < shapes.size(); partner++) {
-          indexes.get(partner).buildAhead(block, probes, shapes.get(partner), checkpoint);
+        for (int other = 0; other < shapes.size(); other++) {
+          indexes.get(other).buildAhead(block, probes, shapes.get(other), checkpoint);
         }
       }
     }

@@ -2,7 +2,7 @@ package org.geoquilt.join.index;
 
 import java.util.Arrays;
 
-/** A growing list of pairs: a probe, and a row of the partner. */
+/** A growing list of pairs, as two arrays: a probe, and a row of the side that it searched. */
 public final class PairList {
   // A hot loop may reserve room and then write these itself.
   public int[] probes = {};

@@ -9,8 +9,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The blocks of one {@link JoinIndex} that have no room on the heap. Reading one back takes a byte
- * or two a point, where testing it again would read sixteen, and the shapes.
+ * Spill to disk: the blocks of one {@link JoinIndex} that have no room on the heap. Reading one
+ * back takes a byte or two a point, where testing it again would read sixteen, and the shapes.
  *
  * <p>They can all be worked out again, so a disk that is full or damaged fails no query: the file
  * is given up, and nothing more is put in it. Thread-safe, and without a lock, so a write that
@@ -30,10 +30,10 @@ final class SpilledIndexBlocks {
   }
 
   /** A block is worked out again sooner than a stalled disk would take it. */
-  void put(int block, JoinIndexBlock contacts) {
+  void put(int block, JoinIndexBlock pairs) {
     try {
       if (open && !file.isStalled()) {
-        entries.set(block, file.append(contacts.encode()));
+        entries.set(block, file.append(pairs.encode()));
       }
     } catch (SqlException e) {
       giveUp(e);
@@ -72,7 +72,6 @@ final class SpilledIndexBlocks {
 
   void close() {
     open = false;
-
     file.close();
   }
 }

@@ -90,7 +90,7 @@ final class RuntimeFilter implements BlockFilter {
       for (int group = groups.nextSetBit(0); group >= 0; ) {
         int block = group / BlockSummary.GROUPS;
         int end = (block + 1) * BlockSummary.GROUPS;
-        BlockSummary known = index.touched(block);
+        BlockSummary known = index.summary(block);
         if (known != null) {
           long live =
               Integer.toUnsignedLong(known.byLive(((FilteredSegmentIndex) side.geometries()).live));

@@ -107,10 +107,8 @@ class JoinIndexTest {
       for (int point = 0; point < lists; point++) {
         builder.add(1000 + point, IntArrayList.of(point));
       }
-      JoinIndexBlock contacts = builder.build();
-      assertThat(JoinIndexBlock.decode(contacts.encode()))
-          .usingRecursiveComparison()
-          .isEqualTo(contacts);
+      JoinIndexBlock block = builder.build();
+      assertThat(JoinIndexBlock.decode(block.encode())).usingRecursiveComparison().isEqualTo(block);
     }
   }
 

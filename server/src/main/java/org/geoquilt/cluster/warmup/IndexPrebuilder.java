@@ -19,8 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Builds one worker's indexes for the {@link LikelyJoins}: while it is idle, and for a merged part
- * before that takes the place of parts whose indexes queries may be using.
+ * Speculative indexing: builds one worker's indexes for the {@link LikelyJoins}: while it is idle,
+ * and for a merged part before that takes the place of parts whose indexes queries may be using.
  */
 public final class IndexPrebuilder {
   /** On one worker. Indexing fewer rows than this delays no query noticeably. */
@@ -119,14 +119,14 @@ public final class IndexPrebuilder {
     long started = System.nanoTime();
     try (SegmentRefs refs = store.newRefs()) {
       for (Part part : joins.parts()) {
-        List<Segment> partners =
+        List<Segment> others =
             joins.shapes().stream()
                 .filter(shapes -> wanted.test(part, shapes))
                 .flatMap(shapes -> segments(refs, shapes).stream())
                 .toList();
         segments(refs, part).stream()
             .filter(probes -> probes.rows() >= LEAST_ROWS)
-            .forEach(probes -> JoinIndexPrebuild.build(probes, partners, homes, cache, checkpoint));
+            .forEach(probes -> JoinIndexPrebuild.build(probes, others, homes, cache, checkpoint));
       }
     }
     Duration took = Duration.ofNanos(System.nanoTime() - started);

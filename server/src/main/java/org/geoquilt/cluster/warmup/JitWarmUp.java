@@ -19,9 +19,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs joins of made-up tables, once, on a worker that has been given rows and has nothing to do.
- * On one core, compiling takes longer than a join of ten million points, and the first analysts
- * after a load or a restart would otherwise wait for it.
+ * JIT warm-up: runs joins of made-up tables, once, on a worker that has been given rows and has
+ * nothing to do. On one core, compiling takes longer than a join of ten million points, and the
+ * first analysts after a load or a restart would otherwise wait for it.
  */
 public final class JitWarmUp implements AutoCloseable {
   /** A system property that is true on a worker whose idle time belongs to many others. */
@@ -33,7 +33,7 @@ public final class JitWarmUp implements AutoCloseable {
   private static final long LEAST_HEAP_BYTES = 384 << 20;
 
   /** Real tasks that have run for this long have had the same effect. */
-  private static final Duration PRACTICE_ENOUGH = Duration.ofSeconds(10);
+  private static final Duration WARM_ENOUGH = Duration.ofSeconds(10);
 
   private static final Duration PAUSE = Duration.ofSeconds(1);
   private static final Duration STOP_LIMIT = Duration.ofSeconds(10);
@@ -56,7 +56,7 @@ public final class JitWarmUp implements AutoCloseable {
 
   /**
    * Returns at once. The directory is its own, and is gone afterwards; then the worker's idle time
-   * goes to its foresight.
+   * goes to the prebuilder.
    */
   public void schedule(SegmentStore real, Path directory, IndexPrebuilder prebuilder) {
     if (Runtime.getRuntime().maxMemory() >= LEAST_HEAP_BYTES
@@ -68,7 +68,7 @@ public final class JitWarmUp implements AutoCloseable {
   private synchronized void begin(Path directory, IndexPrebuilder prebuilder) {
     if (!closed && !BEGUN.getAndSet(true)) {
       thread =
-          Thread.ofPlatform().daemon().name("rehearsal").start(() -> run(directory, prebuilder));
+          Thread.ofPlatform().daemon().name("jit-warm-up").start(() -> run(directory, prebuilder));
     }
   }
 
@@ -96,7 +96,7 @@ public final class JitWarmUp implements AutoCloseable {
       try {
         for (int map = 0; map < MAPS && awaitIdleness(); map++) {
           delete(directory);
-          playOnNewMap(directory);
+          runOnNewMap(directory);
         }
       } finally {
         delete(directory);
@@ -108,7 +108,7 @@ public final class JitWarmUp implements AutoCloseable {
     }
   }
 
-  void playOnNewMap(Path directory) throws InterruptedException {
+  void runOnNewMap(Path directory) throws InterruptedException {
     try (SegmentStore store = SegmentStore.open(directory)) {
       Snapshot map = new WarmUpTables(store, directory, random).create();
       for (int round = 0; round < ROUNDS_A_MAP; round++) {
@@ -124,11 +124,11 @@ public final class JitWarmUp implements AutoCloseable {
 
   /** Waits until no real task has run for a moment; false when it is time to stop. */
   private boolean awaitIdleness() throws InterruptedException {
-    while (!tasks.cpu().equals(realWork) && realWork.compareTo(PRACTICE_ENOUGH) < 0) {
+    while (!tasks.cpu().equals(realWork) && realWork.compareTo(WARM_ENOUGH) < 0) {
       realWork = tasks.cpu();
       Thread.sleep(PAUSE);
     }
-    return realWork.compareTo(PRACTICE_ENOUGH) < 0 && !Thread.currentThread().isInterrupted();
+    return realWork.compareTo(WARM_ENOUGH) < 0 && !Thread.currentThread().isInterrupted();
   }
 
   private static void delete(Path directory) throws IOException {

@@ -8,8 +8,9 @@ import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Table;
 
 /**
- * The parts whose join indexes are worth building before any query has asked: of each of the
- * largest spatial tables, the part that has nearly all its rows, and so will last.
+ * Index selection, by a rule of thumb: the parts whose join indexes are worth building before any
+ * query has asked: of each of the largest spatial tables, the part that has nearly all its rows,
+ * and so will last.
  */
 record LikelyJoins(List<Part> parts) {
   /** The pairs grow with the square of this. */

@@ -20,7 +20,7 @@ class IndexPrebuilderTest {
   @TempDir Path directory;
 
   @Test
-  void aTableInPiecesIsLeftUntilTheyMerge() {
+  void aTableInSeveralPartsIsLeftUntilTheyMerge() {
     Table points = WarmUpTables.described().table(WarmUpTables.POINTS).orElseThrow();
     Table cells = WarmUpTables.described().table(WarmUpTables.CELLS).orElseThrow();
     Part one = points.parts().getFirst();

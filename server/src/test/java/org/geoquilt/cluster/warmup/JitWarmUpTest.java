@@ -15,7 +15,7 @@ import org.geoquilt.storage.store.SegmentStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A worker only logs that its rehearsal failed, so nothing else would notice. */
+/** A worker only logs that its warm-up failed, so nothing else would notice. */
 class JitWarmUpTest {
   @TempDir Path directory;
 
@@ -30,7 +30,7 @@ class JitWarmUpTest {
       // Without a directory, a task that asked for another worker would fail.
       TaskService tasks = new TaskService("worker", real, rpc, null, memory, 1);
       tasks.serveOn(server);
-      new JitWarmUp(tasks).playOnNewMap(directory.resolve("practice"));
+      new JitWarmUp(tasks).runOnNewMap(directory.resolve("warm-up"));
       assertThat(tasks.cpu()).isZero();
       assertThat(real.inventory(0).bytes()).isZero();
     }
