@@ -1,0 +1,39 @@
+# Modules, packages and names
+
+**Problem.** The top-level layers were sound, but one level down a newcomer was lost. `join` was 50 files, 30 of them in one cycle. `expression`
+mixed the evaluator with the function library, in a cycle of 60. The optimiser lay in five packages. The benchmarks, the JDBC driver and the
+Parquet reader were on every node's class path. And the names were private: Foresight, Touched, Errand, Lobby, Standing.
+
+**First the format.** The catalog's stored form was a hash of Java names, so nothing could be renamed until it had
+[a schema](stored-formats.md). A directory of 0.1 is a test fixture, and it opened after every step here.
+
+## How the classes were moved
+
+| option | for | against |
+|---|---|---|
+| break the cycles first, then move | every step is free of cycles | which edges matter is known only once the packages are |
+| move by hand, a package at a time | judgement for each class | weeks of conflicts, with half the code in each vocabulary |
+| **one table of old and new names, applied by the compiler's own symbol table; then the cycles** | one commit, no behaviour in it | it makes public whatever is used across the new packages (728 declarations), and guesses where tests belong |
+
+The table was tried against the graph of classes before anything moved, and the whole suite was run once on a throw-away copy. The edges that
+were left went into a list for `LayeringTest` to ignore, and each was then removed by a change of design. The list is gone.
+
+## Seven modules, not five
+
+`core`, `engine`, `server`, `client` and `bench` were planned. Two more were needed.
+
+- **`cli`.** `up`, `status` and `demo` need the JDBC driver and the generator, so they cannot lie in `server`. Nodes start from `NodeMain`, on `server`'s class path alone.
+- **`tests`.** 114 of the 202 test files need a cluster, a client or two modules that do not know each other. Keeping them beside their
+  subjects would have meant a test-only cycle among the modules.
+
+The price is that Maven tests one module after another, so the first five cannot overlap with the long tests.
+
+**What a cycle of files may be.** Those that remain are of their subject's nature: a sealed hierarchy such as `Plan` or `Vector`, or a
+recursive grammar or translator. Breaking one would add an interface and explain nothing.
+
+## What went wrong
+
+- `StoredFormatTest` found the packages that it guards through a few classes in them. After the move it would have guarded a fraction of
+  them and still passed. It now names the packages.
+- The planted bugs were partly `sed` expressions, which nothing checked. They are all patches now, and a test applies each.
+- Two changes that each compiled did not compile together: one deleted a class that the other had begun to use.
