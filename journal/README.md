@@ -4,7 +4,7 @@ One entry for each key decision: the problem, the options tried with their numbe
 An entry tells how things stood when it was written; [docs](../docs/architecture.md) tell how they are.
 
 - **Foundations:** [what to build on](what-to-build-on.md), [keys, not tiles](keys-not-tiles.md), [segment files](segment-files.md),
-  [the buffer pool](buffer-pool.md), [scratch files](scratch-files.md).
+  [the buffer pool](buffer-pool.md), [scratch files](scratch-files.md), [modules and names](modules-and-names.md).
 - **Where rows lie:** [placement](placement.md), [replicas](replicas.md), [what grows faster than the cluster](fan-out.md),
   [400 machines](four-hundred.md), [the slowest of many](balance.md), [1,000 workers on one](thousand.md).
 - **Joins:** [borders](borders-are-pulled.md), [the join index](join-index.md), [folding](folding.md),

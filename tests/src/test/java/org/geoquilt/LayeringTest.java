@@ -102,6 +102,12 @@ class LayeringTest {
         .allSatisfy(namesakes -> assertThat(namesakes).hasSize(1));
   }
 
+  @Test
+  void everyPackageSaysWhatItIsFor() throws IOException {
+    assertThat(sources("src/main").stream().map(Path::getParent).distinct())
+        .allSatisfy(directory -> assertThat(directory.resolve("package-info.java")).exists());
+  }
+
   private static List<Path> sources(String under) throws IOException {
     List<Path> sources = new ArrayList<>();
     for (String module : Stream.concat(MODULES.stream(), Stream.of("tests")).toList()) {
