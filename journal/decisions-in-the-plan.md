@@ -26,4 +26,4 @@ those below the join cannot change the verdict.
 `COLOCATED` is a promise about a whole table. The join operator still chooses for each segment, and so also keeps a
 segment of points at home when its table has other shapes too.
 
-A new exchange is a `JoinStrategy` or a `DistributedPlan`, chosen in `JoinStrategySelector` or `ExchangePlanner`.
+A new exchange is a `JoinStrategy` or a `DistributedPlan`, chosen in `SpatialJoinStrategySelector` or `ExchangePlanner`.

@@ -37,3 +37,10 @@ recursive grammar or translator. Breaking one would add an interface and explain
   them and still passed. It now names the packages.
 - The planted bugs were partly `sed` expressions, which nothing checked. They are all patches now, and a test applies each.
 - Two changes that each compiled did not compile together: one deleted a class that the other had begun to use.
+
+## A newcomer's test
+
+Someone who had not seen the code was asked, from names and folders alone, where a join's strategy is chosen, where a load commits and where a
+function is added. All three first guesses were right. They hesitated over `Functions`, which builds expressions and defines no function,
+and `JoinStrategySelector`, which is only for spatial joins. Those two and six more that they found misleading were renamed. Their other
+objections were to words that are in the [glossary](../docs/glossary.md), such as load, fragment and lineage, and to `GainLoss`, `TableRule` and `DerivedData`; those stay.

@@ -8,12 +8,12 @@ import java.math.BigDecimal;
 import java.util.List;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
-import org.geoquilt.expression.GeometryCalls;
+import org.geoquilt.expression.GeometryConversions;
 import org.locationtech.jts.geom.Geometry;
 
 /** A FeatureCollection. The first spatial column is the geometry, in longitude and latitude. */
 public final class GeoJsonOutput implements RowWriter {
-  private final GeometryCalls functions = new GeometryCalls();
+  private final GeometryConversions functions = new GeometryConversions();
   private final List<Column> columns;
   private final int spatial;
   private final JsonGenerator json;

@@ -5,7 +5,7 @@ import java.util.List;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.format.WktWriter;
 import org.geoquilt.data.type.Type;
-import org.geoquilt.expression.GeometryCalls;
+import org.geoquilt.expression.GeometryConversions;
 import org.locationtech.jts.geom.Geometry;
 
 /** Writes rows to a stream, which it does not close. Only {@link #finish} completes the output. */
@@ -18,7 +18,7 @@ public interface RowWriter {
   /** As COPY prints it, but a shape as WKT, which people and GDAL read. */
   static String text(Type type, Object value) {
     return value instanceof Geometry shape
-        ? WktWriter.iso(shape, GeometryCalls.ALL_DECIMALS)
+        ? WktWriter.iso(shape, GeometryConversions.ALL_DECIMALS)
         : TextFormat.print(type, value);
   }
 }

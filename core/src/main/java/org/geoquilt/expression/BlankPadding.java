@@ -26,7 +26,7 @@ final class BlankPadding {
     if (function.equals("||") && given.stream().allMatch(each -> each.type().element() == null)) {
       // Or the literal beside a char(n) or a varchar would be taken for an array of them.
       return given.stream()
-          .map(each -> each.type().isString() ? Functions.coerce(each, TEXT) : each)
+          .map(each -> each.type().isString() ? Expressions.coerce(each, TEXT) : each)
           .toList();
     }
     if (given.stream().noneMatch(argument -> argument.type() == BPCHAR)) {
@@ -36,18 +36,19 @@ final class BlankPadding {
     if (COMPARING.contains(function)) {
       arguments.replaceAll(BlankPadding::unpadded);
     } else if (SEEING.contains(function) && given.getFirst().type() == BPCHAR) {
-      arguments.set(0, Functions.call("concat_ws", new Expr.Constant("", TEXT), given.getFirst()));
+      arguments.set(
+          0, Expressions.call("concat_ws", new Expr.Constant("", TEXT), given.getFirst()));
       arguments.set(
           0,
-          Functions.call(
-              "case", Functions.call("is_not_null", given.getFirst()), arguments.getFirst()));
+          Expressions.call(
+              "case", Expressions.call("is_not_null", given.getFirst()), arguments.getFirst()));
     }
     return arguments;
   }
 
   private static Expr unpadded(Expr value) {
     return List.of(BPCHAR, Type.VARCHAR, UNKNOWN).contains(value.type())
-        ? Functions.coerce(Functions.coerce(value, BPCHAR), TEXT)
+        ? Expressions.coerce(Expressions.coerce(value, BPCHAR), TEXT)
         : value;
   }
 }

@@ -25,7 +25,7 @@ public final class DeferredErrors {
 
   /** The value; but if there is an error, that is raised. */
   public static Expr unless(Expr error, Expr value) {
-    return Functions.call(
-        "case", Functions.call("is_null", Functions.call(RaiseError.NAME, error)), value);
+    return Expressions.call(
+        "case", Expressions.call("is_null", Expressions.call(RaiseError.NAME, error)), value);
   }
 }

@@ -59,7 +59,7 @@ final class SpecialForms {
   }
 
   private static Expr withFirstOnce(List<Expr> operands, Function<List<Expr>, Expr> form) {
-    return Functions.let(
+    return Expressions.let(
         operands.getFirst(),
         first -> form.apply(Stream.concat(Stream.of(first), operands.stream().skip(1)).toList()));
   }
@@ -67,7 +67,7 @@ final class SpecialForms {
   private static Expr connective(String name, List<Expr> operands, Expr neutral, Expr decisive) {
     List<Expr> terms = new ArrayList<>();
     for (Expr operand : operands) {
-      Expr term = Functions.coerce(operand, BOOLEAN);
+      Expr term = Expressions.coerce(operand, BOOLEAN);
       if (term instanceof Expr.Call call && call.function().equals(name)) {
         terms.addAll(call.arguments());
       } else if (!term.equals(neutral)) {
@@ -83,15 +83,15 @@ final class SpecialForms {
   }
 
   private static Expr not(Expr condition) {
-    return Functions.call("not", condition);
+    return Expressions.call("not", condition);
   }
 
   private static Expr is(Expr condition, Expr truth) {
-    return notDistinct(List.of(Functions.coerce(condition, BOOLEAN), truth));
+    return notDistinct(List.of(Expressions.coerce(condition, BOOLEAN), truth));
   }
 
   private static Expr notDistinct(List<Expr> operands) {
-    Type common = Functions.comparedAs(operands.getFirst().type(), operands.getLast().type());
+    Type common = Expressions.comparedAs(operands.getFirst().type(), operands.getLast().type());
     return form("is_not_distinct_from", coerceAll(operands, common), BOOLEAN);
   }
 
@@ -105,10 +105,10 @@ final class SpecialForms {
     for (int i = 1; i < parts.size(); i += 2) {
       results.add(parts.get(i).type());
     }
-    Type type = Functions.commonType("CASE", results);
+    Type type = Expressions.commonType("CASE", results);
     for (int i = 0; i < parts.size(); i++) {
       boolean isCondition = i % 2 == 0 && i < parts.size() - 1;
-      parts.set(i, Functions.coerce(parts.get(i), isCondition ? BOOLEAN : type));
+      parts.set(i, Expressions.coerce(parts.get(i), isCondition ? BOOLEAN : type));
     }
     return form("case", parts, type);
   }
@@ -116,17 +116,22 @@ final class SpecialForms {
   /** A time or a char(n) is compared as it is, and so keeps its type. */
   private static Expr nullIf(List<Expr> operands) {
     Type compared =
-        BuiltinFunctions.REGISTRY.resolve("=", Functions.typesOf(operands)).parameters().getFirst();
+        BuiltinFunctions.REGISTRY
+            .resolve("=", Expressions.typesOf(operands))
+            .parameters()
+            .getFirst();
     Type given = operands.getFirst().type();
     Type type = Casts.TIMES.contains(given) || given == Type.BPCHAR ? given : compared;
     Expr nothing = new Expr.Constant(null, type);
     return conditional(
         List.of(
-            Functions.call("=", operands), nothing, Functions.coerce(operands.getFirst(), type)));
+            Expressions.call("=", operands),
+            nothing,
+            Expressions.coerce(operands.getFirst(), type)));
   }
 
   private static Expr ofCommonType(String name, List<Expr> values) {
-    Type type = Functions.commonType(name.toUpperCase(Locale.ROOT), Functions.typesOf(values));
+    Type type = Expressions.commonType(name.toUpperCase(Locale.ROOT), Expressions.typesOf(values));
     return form(name, coerceAll(values, type), type);
   }
 
@@ -138,12 +143,12 @@ final class SpecialForms {
     Expr value = operands.getFirst();
     List<Expr> choices = operands.subList(1, operands.size());
     List<Expr> fixed = choices.stream().filter(choice -> choice.inputs().isEmpty()).toList();
-    List<Type> types = Functions.typesOf(Lists.asList(value, fixed.toArray(Expr[]::new)));
+    List<Type> types = Expressions.typesOf(Lists.asList(value, fixed.toArray(Expr[]::new)));
     if (fixed.size() < 2 || !OverloadResolver.haveCommonType(types)) {
       return equalsAny(value, choices);
     }
     List<Expr> varying = choices.stream().filter(choice -> !choice.inputs().isEmpty()).toList();
-    Expr listed = inList(value, coerceAll(fixed, Functions.commonType("IN", types)));
+    Expr listed = inList(value, coerceAll(fixed, Expressions.commonType("IN", types)));
     return build("or", List.of(listed, equalsAny(value, varying)));
   }
 
@@ -152,7 +157,7 @@ final class SpecialForms {
     List<Expr> operands =
         BlankPadding.arguments("=", Lists.asList(value, choices.toArray(Expr[]::new)));
     Type left = operands.getFirst().type();
-    Type compared = Functions.comparedAs(left, operands.getLast().type());
+    Type compared = Expressions.comparedAs(left, operands.getLast().type());
     List<Expr> coerced = coerceAll(operands, left == operands.getLast().type() ? left : compared);
     return coerced.stream().skip(1).allMatch(Expr.Constant.class::isInstance)
         ? form("in", coerced, BOOLEAN)
@@ -160,20 +165,21 @@ final class SpecialForms {
   }
 
   private static Expr equalsAny(Expr value, List<Expr> choices) {
-    return build("or", choices.stream().map(choice -> Functions.call("=", value, choice)).toList());
+    return build(
+        "or", choices.stream().map(choice -> Expressions.call("=", value, choice)).toList());
   }
 
   private static Expr array(List<Expr> elements) {
-    Type common = Functions.commonType("ARRAY", Functions.typesOf(elements));
+    Type common = Expressions.commonType("ARRAY", Expressions.typesOf(elements));
     List<Expr> alike = coerceAll(elements, common);
     return form("array", coerceAll(alike, common.array().element()), common.array());
   }
 
   private static List<Expr> coerceAll(List<Expr> values, Type type) {
-    return values.stream().map(value -> Functions.coerce(value, type)).toList();
+    return values.stream().map(value -> Expressions.coerce(value, type)).toList();
   }
 
   private static Expr form(String name, List<Expr> arguments, Type type) {
-    return Functions.fold(new Expr.Call(name, arguments, type));
+    return Expressions.fold(new Expr.Call(name, arguments, type));
   }
 }

@@ -8,7 +8,7 @@
  *   <li>{@code function}: the registry, overload resolution and casts.
  *   <li>{@code function.math}, {@code .text}, {@code .spatial} and so on: the functions themselves.
  *       <b>A new function goes here.</b>
- *   <li>This package. {@link BuiltinFunctions} lists the families of functions. {@link Functions}
+ *   <li>This package. {@link BuiltinFunctions} lists the families of functions. {@link Expressions}
  *       builds expressions: it picks overloads, inserts casts and folds constants, so a call's
  *       arguments always have exactly the types of one overload. {@link ExpressionCompiler} turns
  *       them into evaluators.

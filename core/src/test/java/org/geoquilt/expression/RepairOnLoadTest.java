@@ -21,7 +21,7 @@ class RepairOnLoadTest {
             + "((2 0 9 3,1 1 8 2.5,2 2 7 2,2 0 9 3)))"
       })
   void measuresAreKeptAndInterpolated(String broken, String repaired) {
-    assertThat(TextFormat.print(Type.GEOMETRY, new GeometryCalls().makeValid(shape(broken))))
+    assertThat(TextFormat.print(Type.GEOMETRY, new GeometryConversions().makeValid(shape(broken))))
         .isEqualTo(TextFormat.print(Type.GEOMETRY, shape(repaired)));
   }
 

@@ -6,13 +6,12 @@ import org.geoquilt.join.probe.LookupSource;
 import org.geoquilt.join.probe.PointSearch;
 import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.JoinSide;
-import org.geoquilt.plan.JoinStrategy;
 import org.geoquilt.scan.SegmentIndex;
 import org.geoquilt.scan.StoredColumn;
 import org.geoquilt.storage.Segment;
 
 /**
- * How a batch of probes finds its matches, chosen for each batch at run time, within the {@link
+ * How a batch of probes finds its matches, chosen for each batch at run time, within the {@code
  * JoinStrategy} that the optimiser gave the edge. The first that is sure to find them all is the
  * cheapest. {@link ProbeDispatcher} carries the choice out.
  */

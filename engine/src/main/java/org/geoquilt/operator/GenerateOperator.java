@@ -18,7 +18,7 @@ import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.ExpressionCompiler;
-import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Generate;
@@ -131,7 +131,7 @@ public final class GenerateOperator implements BatchSource {
     }
     Expr amount = new Expr.Constant(step, step instanceof Interval ? Type.INTERVAL : Type.NUMERIC);
     Evaluator sum =
-        ExpressionCompiler.compile(Functions.call("+", new Expr.Input(0, plan.type()), amount));
+        ExpressionCompiler.compile(Expressions.call("+", new Expr.Input(0, plan.type()), amount));
     return value -> sum.evaluate(new Batch(1, List.of(Vector.of(plan.type(), value)))).get(0);
   }
 

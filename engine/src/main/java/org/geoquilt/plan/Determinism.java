@@ -2,7 +2,7 @@ package org.geoquilt.plan;
 
 import java.util.BitSet;
 import java.util.List;
-import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 
 /**
@@ -16,7 +16,7 @@ public final class Determinism {
 
   /** Whether the expression may be evaluated for other rows than its own, or more than once. */
   public static boolean canMove(Expr expression) {
-    return !Functions.isVolatile(expression);
+    return !Expressions.isVolatile(expression);
   }
 
   private static boolean canMove(JoinOperand operand) {

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.geoquilt.data.type.Type;
-import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 
 /** Builds plan nodes and their lists of columns, leaving out the nodes that would do nothing. */
@@ -101,10 +101,10 @@ public final class PlanBuilder {
 
   /** One row for each SRID that the shapes have, leaving out those that are NULL or empty. */
   public static Plan distinctSrids(Plan rows, Expr shape) {
-    Plan srids = new Project(rows, List.of(Functions.call("srid_unless_empty", shape)));
+    Plan srids = new Project(rows, List.of(Expressions.call("srid_unless_empty", shape)));
     Plan distinct = new Aggregate(srids, List.of(0), List.of());
     Expr srid = new Expr.Input(0, distinct.types().getFirst());
-    return new Filter(distinct, Functions.call("=", srid, srid));
+    return new Filter(distinct, Expressions.call("=", srid, srid));
   }
 
   /** The expression, over the input of a projection instead of its output. */

@@ -14,7 +14,7 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.HeapSize;
-import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.KeyRanges;
@@ -140,7 +140,7 @@ public final class StoredTable {
       return (Geometry) segment.read(segment.tiledColumn(), new int[] {row}).get(0);
     }
     Expr isIt =
-        Functions.call(
+        Expressions.call(
             "=",
             new Expr.Input(1, Type.BIGINT),
             new Expr.Constant(segment.rowId(row), Type.BIGINT));

@@ -1,7 +1,7 @@
 package org.geoquilt.join;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.geoquilt.expression.Functions.call;
+import static org.geoquilt.expression.Expressions.call;
 import static org.geoquilt.join.RandomTable.GEOMETRY;
 import static org.geoquilt.join.RandomTable.N;
 

@@ -1,7 +1,7 @@
 package org.geoquilt.join;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.geoquilt.expression.Functions.call;
+import static org.geoquilt.expression.Expressions.call;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,7 +20,7 @@ import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.ExpressionCompiler;
-import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.AwkwardShapes;
@@ -242,7 +242,7 @@ class RandomJoinsTest {
       if (!predicate.equals("st_dwithin")) {
         return call(predicate, first, other);
       }
-      Expr units = random.nextBoolean() ? any(types, 0, RandomTable.N) : Functions.number("1");
+      Expr units = random.nextBoolean() ? any(types, 0, RandomTable.N) : Expressions.number("1");
       return call(
           predicate, first, other, call("*", units, new Expr.Constant(shapes.unit(), Type.DOUBLE)));
     }

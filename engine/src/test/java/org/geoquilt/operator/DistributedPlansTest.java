@@ -17,7 +17,7 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.AggregateCall;
@@ -178,7 +178,7 @@ class DistributedPlansTest {
   @Test
   void rowsWithKeysOfChanceAreCountedOnceThoughOutboxesAreLost() {
     try (var cluster = new SimulatedCluster(directory, TIGHT).withFaults()) {
-      Plan drawn = new Project(table(cluster, 30_000), List.of(Functions.call("random")));
+      Plan drawn = new Project(table(cluster, 30_000), List.of(Expressions.call("random")));
       Plan groups = new Aggregate(drawn, List.of(0), List.of(call(drawn, "count")));
       assertThat(cluster.run(groups).stream().mapToLong(row -> (Long) row.get(1)).sum())
           .isEqualTo(30_000);
@@ -253,7 +253,7 @@ class DistributedPlansTest {
       Plan low =
           new Filter(
               table,
-              Functions.call("<", TestPlans.column(table, SMALL), TestPlans.column(table, ID)));
+              Expressions.call("<", TestPlans.column(table, SMALL), TestPlans.column(table, ID)));
       Plan semi = new Join(JoinKind.SEMI, table, low, across("=", table, SMALL, low, ID));
       assertSameRows(cluster, everyKindOfCall(new Union(List.of(table, low)), List.of(FLAG)));
       assertSameRows(cluster, everyKindOfCall(new Union(List.of(semi, low)), List.of(FLAG)));

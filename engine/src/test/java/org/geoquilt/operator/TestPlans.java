@@ -8,7 +8,7 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.Vector;
-import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.AggregateCall;
 import org.geoquilt.plan.AggregateSignature;
@@ -27,7 +27,7 @@ final class TestPlans {
   /** A comparison between a column of each side of a join. */
   static Expr across(String operator, Plan left, int leftColumn, Plan right, int rightColumn) {
     int width = left.types().size();
-    return Functions.call(
+    return Expressions.call(
         operator, column(left, leftColumn), column(right, rightColumn).renumber(i -> i + width));
   }
 

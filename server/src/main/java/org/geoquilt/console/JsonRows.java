@@ -11,7 +11,7 @@ import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.error.SqlException;
-import org.geoquilt.expression.GeometryCalls;
+import org.geoquilt.expression.GeometryConversions;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.Point;
@@ -24,7 +24,7 @@ final class JsonRows {
   record Shape(String label, @JsonRawValue String shape) {}
 
   private final List<Column> columns;
-  private final GeometryCalls shapes = new GeometryCalls();
+  private final GeometryConversions shapes = new GeometryConversions();
 
   JsonRows(List<Column> columns) {
     this.columns = columns;

@@ -1,7 +1,7 @@
 package org.geoquilt.console;
 
 import org.geoquilt.data.type.Geometries;
-import org.geoquilt.expression.GeometryCalls;
+import org.geoquilt.expression.GeometryConversions;
 import org.geoquilt.geometry.Box;
 import org.locationtech.jts.densify.Densifier;
 import org.locationtech.jts.geom.Envelope;
@@ -12,7 +12,7 @@ final class Reprojection {
   /** A box's edges bend, so each is followed in about so many steps. */
   private static final int STEPS = 32;
 
-  private final GeometryCalls functions = new GeometryCalls();
+  private final GeometryConversions functions = new GeometryConversions();
 
   static boolean isLonLat(int srid) {
     return srid == 0 || srid == Geometries.WGS_84;

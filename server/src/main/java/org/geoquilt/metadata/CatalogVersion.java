@@ -13,10 +13,10 @@ import org.geoquilt.tiling.Tile;
 
 /** A snapshot, with how it is stored. */
 record CatalogVersion(
-    Snapshot snapshot, List<StoredValue<Table, Part>> tables, StoredValue<Layout, Tile> layout) {
+    Snapshot snapshot, List<ChunkedEntry<Table, Part>> tables, ChunkedEntry<Layout, Tile> layout) {
   static CatalogVersion of(
-      long number, List<StoredValue<Table, Part>> tables, StoredValue<Layout, Tile> layout) {
-    List<Table> values = tables.stream().map(StoredValue::value).toList();
+      long number, List<ChunkedEntry<Table, Part>> tables, ChunkedEntry<Layout, Tile> layout) {
+    List<Table> values = tables.stream().map(ChunkedEntry::value).toList();
     return new CatalogVersion(new Snapshot(number, values, layout.value()), tables, layout);
   }
 
@@ -32,11 +32,11 @@ record CatalogVersion(
   }
 
   List<Long> tableIds() {
-    return tables.stream().map(StoredValue::id).toList();
+    return tables.stream().map(ChunkedEntry::id).toList();
   }
 
   Set<Long> chunkIds() {
-    return Stream.concat(layout.chunkIds(), tables.stream().flatMap(StoredValue::chunkIds))
+    return Stream.concat(layout.chunkIds(), tables.stream().flatMap(ChunkedEntry::chunkIds))
         .collect(toSet());
   }
 }

@@ -26,7 +26,7 @@ final class VersionReader {
   private final CatalogEntries entries;
   private final Map<Long, Object> decoded = new MapMaker().weakValues().makeMap();
   private volatile CatalogVersion newest;
-  private volatile StoredValue<Layout, Tile> lastLayout;
+  private volatile ChunkedEntry<Layout, Tile> lastLayout;
 
   VersionReader(CatalogEntries entries) {
     this.entries = entries;
@@ -64,7 +64,8 @@ final class VersionReader {
   }
 
   CatalogVersion load(CatalogProto.Root root) {
-    List<StoredValue<Table, Part>> tables = root.getTablesList().stream().map(this::table).toList();
+    List<ChunkedEntry<Table, Part>> tables =
+        root.getTablesList().stream().map(this::table).toList();
     CatalogVersion version = CatalogVersion.of(root.getVersion(), tables, layout(root.getLayout()));
     CatalogVersion known = newest;
     if (known != null && known.isStoredLike(version)) {
@@ -87,19 +88,19 @@ final class VersionReader {
     newest = null;
   }
 
-  private void remember(StoredValue<?, ?> stored) {
+  private void remember(ChunkedEntry<?, ?> stored) {
     if (decoded.putIfAbsent(stored.id(), stored) == null) {
       stored.chunks().forEach(chunk -> decoded.putIfAbsent(chunk.id(), chunk));
     }
   }
 
   Layout lastLayout() {
-    StoredValue<Layout, Tile> known = lastLayout;
+    ChunkedEntry<Layout, Tile> known = lastLayout;
     return known == null ? refreshLayout() : known.value();
   }
 
   Layout refreshLayout() {
-    StoredValue<Layout, Tile> layout = layout(head().value().getLayout());
+    ChunkedEntry<Layout, Tile> layout = layout(head().value().getLayout());
     lastLayout = layout;
     return layout.value();
   }
@@ -108,25 +109,25 @@ final class VersionReader {
     return layout(root(version).orElseThrow(VersionReader::forgotten).getLayout()).value();
   }
 
-  private StoredValue<Table, Part> table(long id) {
+  private ChunkedEntry<Table, Part> table(long id) {
     return once(
         id,
         () -> {
           CatalogProto.TableIndex index = chunk(id, CatalogProto.TableIndex.parser());
           List<Chunk<Part>> runs =
               runs(index.getPartRunsList(), CatalogProto.PartRun.parser(), ChunkMessages::parts);
-          return new StoredValue<>(id, ChunkMessages.table(index, joined(runs)), runs);
+          return new ChunkedEntry<>(id, ChunkMessages.table(index, joined(runs)), runs);
         });
   }
 
-  private StoredValue<Layout, Tile> layout(long id) {
+  private ChunkedEntry<Layout, Tile> layout(long id) {
     return once(
         id,
         () -> {
           CatalogProto.LayoutIndex index = chunk(id, CatalogProto.LayoutIndex.parser());
           List<Chunk<Tile>> runs =
               runs(index.getTileRunsList(), CatalogProto.TileRun.parser(), ChunkMessages::tiles);
-          return new StoredValue<>(id, new Layout(joined(runs)), runs);
+          return new ChunkedEntry<>(id, new Layout(joined(runs)), runs);
         });
   }
 

@@ -38,15 +38,15 @@ final class VersionWriter {
   }
 
   VersionWriter(CatalogVersion base, Snapshot next) {
-    Map<Long, StoredValue<Table, Part>> before = new HashMap<>();
+    Map<Long, ChunkedEntry<Table, Part>> before = new HashMap<>();
     base.tables().forEach(table -> before.put(table.value().id(), table));
-    List<StoredValue<Table, Part>> tables = new ArrayList<>();
+    List<ChunkedEntry<Table, Part>> tables = new ArrayList<>();
     for (Table table : next.tables()) {
-      StoredValue<Table, Part> old = before.get(table.id());
+      ChunkedEntry<Table, Part> old = before.get(table.id());
       boolean same = old != null && old.value().equals(table);
       tables.add(same ? old : store(table, old == null ? List.of() : old.chunks()));
     }
-    StoredValue<Layout, Tile> layout = base.layout();
+    ChunkedEntry<Layout, Tile> layout = base.layout();
     if (!layout.value().equals(next.layout())) {
       layout = store(next.layout(), layout.chunks());
     }
@@ -67,7 +67,7 @@ final class VersionWriter {
     return List.copyOf(operations);
   }
 
-  private StoredValue<Table, Part> store(Table table, List<Chunk<Part>> old) {
+  private ChunkedEntry<Table, Part> store(Table table, List<Chunk<Part>> old) {
     List<Chunk<Part>> runs =
         ListChunking.cut(
             table.parts(),
@@ -75,10 +75,10 @@ final class VersionWriter {
             PARTS_PER_CHUNK,
             parts -> new Chunk<>(storeChunk(ChunkMessages.partRun(parts)), parts));
     long id = storeChunk(ChunkMessages.tableIndex(table, idsOf(runs)));
-    return new StoredValue<>(id, table, runs);
+    return new ChunkedEntry<>(id, table, runs);
   }
 
-  private StoredValue<Layout, Tile> store(Layout layout, List<Chunk<Tile>> old) {
+  private ChunkedEntry<Layout, Tile> store(Layout layout, List<Chunk<Tile>> old) {
     List<Chunk<Tile>> runs =
         ListChunking.cut(
             layout.tiles(),
@@ -86,7 +86,7 @@ final class VersionWriter {
             TILES_PER_CHUNK,
             tiles -> new Chunk<>(storeChunk(ChunkMessages.tileRun(tiles)), tiles));
     long id = storeChunk(CatalogProto.LayoutIndex.newBuilder().addAllTileRuns(idsOf(runs)).build());
-    return new StoredValue<>(id, layout, runs);
+    return new ChunkedEntry<>(id, layout, runs);
   }
 
   private static <T> List<Long> idsOf(List<Chunk<T>> chunks) {

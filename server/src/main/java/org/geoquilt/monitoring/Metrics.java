@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
-import org.geoquilt.rpc.PageServer.Page;
+import org.geoquilt.rpc.PlainHttpServer.Page;
 
 /** One node's metrics. Most are read from where they are kept anyway, when Prometheus asks. */
 public final class Metrics {

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
-import org.geoquilt.rpc.PageServer.Page;
+import org.geoquilt.rpc.PlainHttpServer.Page;
 
 /** The pages of every kind of node, and the metrics that all of them have. */
 public final class Monitor {

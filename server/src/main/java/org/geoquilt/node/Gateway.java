@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import org.geoquilt.cluster.controller.ControlClient;
 import org.geoquilt.cluster.gateway.QueryDriver;
-import org.geoquilt.cluster.health.CatalogDirectory;
+import org.geoquilt.cluster.health.CachedClusterDirectory;
 import org.geoquilt.cluster.warmup.JitWarmUp;
 import org.geoquilt.cluster.write.LoadFactory;
 import org.geoquilt.console.Console;
@@ -65,7 +65,7 @@ public final class Gateway {
         new QueryDriver(
             node.name(),
             node.client(),
-            CatalogDirectory.forGateway(catalog),
+            CachedClusterDirectory.forGateway(catalog),
             MemoryBudget.ofNode(node.volume().resolve("spill")));
     driver.serveOn(node.server());
     ControlClient control = new ControlClient(catalog, node.client());

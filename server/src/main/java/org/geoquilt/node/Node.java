@@ -22,8 +22,8 @@ import org.geoquilt.metadata.zookeeper.MetadataStore;
 import org.geoquilt.metadata.zookeeper.ZooKeeperStore;
 import org.geoquilt.monitoring.Metrics;
 import org.geoquilt.monitoring.Monitor;
-import org.geoquilt.rpc.PageServer;
 import org.geoquilt.rpc.PeerRoutes;
+import org.geoquilt.rpc.PlainHttpServer;
 import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.rpc.RpcServer;
 import org.geoquilt.storage.disk.DiskFile;
@@ -135,7 +135,7 @@ public final class Node implements AutoCloseable {
   /** A node is of use without its monitor, so a port that is taken does not stop it. */
   public void serveMonitor(InetSocketAddress address) {
     try {
-      own(new PageServer(address, monitor::page));
+      own(new PlainHttpServer(address, monitor::page));
     } catch (IOException e) {
       LOG.warn("No monitor: {} ({})", e.getMessage(), e.getCause().getMessage());
     }

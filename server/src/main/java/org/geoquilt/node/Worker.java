@@ -3,12 +3,12 @@ package org.geoquilt.node;
 import java.util.function.Consumer;
 import org.geoquilt.cluster.controller.Controller;
 import org.geoquilt.cluster.controller.WeightSurvey;
-import org.geoquilt.cluster.health.CatalogDirectory;
+import org.geoquilt.cluster.health.CachedClusterDirectory;
 import org.geoquilt.cluster.replication.SegmentService;
 import org.geoquilt.cluster.warmup.IndexPrebuilder;
 import org.geoquilt.cluster.warmup.JitWarmUp;
 import org.geoquilt.cluster.worker.TaskService;
-import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.metadata.Member;
 import org.geoquilt.monitoring.Metrics;
 import org.geoquilt.operator.memory.MemoryBudget;
@@ -22,7 +22,7 @@ public final class Worker {
 
   /** Returns when it serves, which may be never if the catalog cannot be reached. */
   public static void start(Node node) {
-    Thread.ofPlatform().daemon().name("warm-up").start(Functions::warmUp);
+    Thread.ofPlatform().daemon().name("warm-up").start(Expressions::warmUp);
     node.connect();
     SegmentStore store = StoreRecovery.open(node);
     Membership membership = new Membership(node);
@@ -34,7 +34,7 @@ public final class Worker {
             node.name(),
             store,
             node.client(),
-            CatalogDirectory.forWorker(node.catalog()),
+            CachedClusterDirectory.forWorker(node.catalog()),
             memory,
             Runtime.getRuntime().availableProcessors());
     tasks.serveOn(node.server());

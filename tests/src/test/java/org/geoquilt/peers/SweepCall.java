@@ -10,7 +10,7 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.expression.ExpressionCompiler;
-import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.locationtech.jts.geom.Geometry;
 
@@ -29,7 +29,7 @@ record SweepCall(String name, List<Literal> arguments, String sql) {
     static Literal of(Type type, String text) {
       return new Literal(
           "'" + text + "'::" + (text.startsWith("SPHEROID") ? "spheroid" : type.sqlName()),
-          (Expr.Constant) Functions.cast(new Expr.Constant(text, Type.UNKNOWN), type));
+          (Expr.Constant) Expressions.cast(new Expr.Constant(text, Type.UNKNOWN), type));
     }
 
     static Literal array(Literal... shapes) {
@@ -112,7 +112,7 @@ record SweepCall(String name, List<Literal> arguments, String sql) {
    */
   Answer evaluate() {
     try {
-      Expr call = Functions.call(name, arguments.stream().<Expr>map(Literal::constant).toList());
+      Expr call = Expressions.call(name, arguments.stream().<Expr>map(Literal::constant).toList());
       Object value = ExpressionCompiler.compile(call).evaluate(new Batch(1, List.of())).get(0);
       return new Answer(null, "", value == null ? "NULL" : TextFormat.print(call.type(), value));
     } catch (SqlException e) {

@@ -20,7 +20,7 @@ import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
-import org.geoquilt.expression.GeometryCalls;
+import org.geoquilt.expression.GeometryConversions;
 import org.locationtech.jts.geom.Geometry;
 
 /**
@@ -29,7 +29,7 @@ import org.locationtech.jts.geom.Geometry;
  * double.
  */
 final class ParquetRows extends WriteSupport<List<Object>> {
-  private final GeometryCalls functions = new GeometryCalls();
+  private final GeometryConversions functions = new GeometryConversions();
   private final List<Column> columns;
   private final Set<String> withoutSystem = new HashSet<>();
   private RecordConsumer out;

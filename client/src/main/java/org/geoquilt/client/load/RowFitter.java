@@ -14,7 +14,7 @@ import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.TypeModifiers;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.expression.GeometryCalls;
+import org.geoquilt.expression.GeometryConversions;
 import org.locationtech.jts.geom.Dimension;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
@@ -24,7 +24,7 @@ final class RowFitter {
   /** Longitudes from 0 to 360 are in use, and real maps overshoot a pole by a rounding error. */
   private static final Envelope LON_LAT = new Envelope(-360, 360, -90.001, 90.001);
 
-  private final GeometryCalls functions = new GeometryCalls();
+  private final GeometryConversions functions = new GeometryConversions();
   private final List<Column> columns;
   private final List<TypeModifiers> modifiers;
   private final Map<String, Integer> positions = new HashMap<>();

@@ -15,14 +15,14 @@ import java.util.Map;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
-import org.geoquilt.expression.GeometryCalls;
+import org.geoquilt.expression.GeometryConversions;
 import org.locationtech.jts.geom.Geometry;
 
 /** A FeatureCollection, or features one after another. Only one feature is in memory at a time. */
 final class GeoJsonInput {
   private static final ObjectMapper JSON = new ObjectMapper();
 
-  private final GeometryCalls functions = new GeometryCalls();
+  private final GeometryConversions functions = new GeometryConversions();
   private final InputOptions hints;
   private final RowVisitor visitor;
   private long features;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.geoquilt.data.type.Type.BIGINT;
 import static org.geoquilt.data.type.Type.INTEGER;
 import static org.geoquilt.data.type.Type.TEXT;
-import static org.geoquilt.expression.Functions.call;
+import static org.geoquilt.expression.Expressions.call;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,7 +21,7 @@ import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.expression.ExpressionCompiler;
-import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.junit.jupiter.api.Test;
 
@@ -88,7 +88,8 @@ class EvaluatorTest {
   @Test
   void anUnusedDictionaryEntryRaisesNoError() {
     Vector dictionary = Vector.of(TEXT, "12", "twelve");
-    Evaluator parse = ExpressionCompiler.compile(Functions.cast(new Expr.Input(0, TEXT), INTEGER));
+    Evaluator parse =
+        ExpressionCompiler.compile(Expressions.cast(new Expr.Input(0, TEXT), INTEGER));
     Batch bad = new Batch(1, List.of(new DictionaryVector(dictionary, new int[] {1})));
     assertThat(
             parse
@@ -103,7 +104,7 @@ class EvaluatorTest {
   @Test
   void numbersGiveTheSameWhetherOrNotTheyLieCloseTogether() {
     Expr remainder = call("coalesce", call("%", A, number(7L)), number(-9L));
-    Evaluator evaluator = ExpressionCompiler.compile(Functions.cast(remainder, TEXT));
+    Evaluator evaluator = ExpressionCompiler.compile(Expressions.cast(remainder, TEXT));
     for (long first : List.of(0L, 100L, -3000L, 9000L, 1L << 40, Long.MIN_VALUE, 0L)) {
       Object[] numbers = new Object[2000];
       Arrays.setAll(numbers, row -> row % 50 == 0 ? null : first + random.nextInt(1500));
@@ -123,7 +124,7 @@ class EvaluatorTest {
         .isEqualTo(1L << 31);
     assertThatThrownBy(
             () ->
-                ExpressionCompiler.compile(call("+", column, Functions.number("1")))
+                ExpressionCompiler.compile(call("+", column, Expressions.number("1")))
                     .evaluate(batch))
         .hasMessage("integer out of range");
   }

@@ -10,7 +10,7 @@ import org.geoquilt.data.format.WktWriter;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.expression.ExpressionCompiler;
-import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,8 +69,8 @@ class OddShapesTest {
   void anEmptyPartOfAComputedShapeHasItsDimensions() {
     Expr boundary =
         parse("st_boundary;GEOMETRYCOLLECTION Z(POINT Z(0 0 0),LINESTRING Z(0 1 2,3 1 5))");
-    Object first = ((List<?>) value(Functions.call("st_dump[]", boundary))).getFirst();
-    assertThat(print(Functions.call(".geom", new Expr.Constant(first, Type.RECORD))))
+    Object first = ((List<?>) value(Expressions.call("st_dump[]", boundary))).getFirst();
+    assertThat(print(Expressions.call(".geom", new Expr.Constant(first, Type.RECORD))))
         .isEqualTo("POINT Z EMPTY");
   }
 
@@ -79,9 +79,10 @@ class OddShapesTest {
     Expr nowhere = parse("st_point;NaN;NaN");
     Expr ring = parse("st_geomfromtext;LINESTRING(0 0,4 0,4 4,0 0)");
     Expr broken =
-        Functions.call(
-            "st_makepolygon", Functions.call("st_addpoint", ring, nowhere, Functions.number("2")));
-    assertThat(print(Functions.call("st_makevalid", broken)))
+        Expressions.call(
+            "st_makepolygon",
+            Expressions.call("st_addpoint", ring, nowhere, Expressions.number("2")));
+    assertThat(print(Expressions.call("st_makevalid", broken)))
         .isEqualTo("POLYGON((0 0,4 0,4 4,0 0))");
   }
 
@@ -107,10 +108,10 @@ class OddShapesTest {
 
   @Test
   void geoJsonNamesTheAuthorityOfItsCode() {
-    Expr point = Functions.call("st_setsrid", parse("st_point;1;2"), Functions.number("54009"));
-    Expr json = Functions.call("st_asgeojson", point);
+    Expr point = Expressions.call("st_setsrid", parse("st_point;1;2"), Expressions.number("54009"));
+    Expr json = Expressions.call("st_asgeojson", point);
     assertThat(print(json)).contains("ESRI:54009");
-    assertThat(value(Functions.call("st_srid", Functions.call("st_geomfromgeojson", json))))
+    assertThat(value(Expressions.call("st_srid", Expressions.call("st_geomfromgeojson", json))))
         .isEqualTo(54009L);
   }
 
@@ -121,10 +122,10 @@ class OddShapesTest {
       Expr literal = new Expr.Constant(word.replaceFirst("^geo\\w+ ", ""), Type.UNKNOWN);
       arguments.add(
           word.startsWith("geo")
-              ? Functions.cast(literal, word.startsWith("geog") ? Type.GEOGRAPHY : Type.GEOMETRY)
+              ? Expressions.cast(literal, word.startsWith("geog") ? Type.GEOGRAPHY : Type.GEOMETRY)
               : literal);
     }
-    return Functions.call(words.getFirst(), arguments);
+    return Expressions.call(words.getFirst(), arguments);
   }
 
   private static Object value(Expr expr) {

@@ -121,7 +121,7 @@ final class JoinBranch {
             side,
             bind(Expr.and(residual), payload),
             JoinStrategy.REMOTE_PROBE);
-    JoinStrategy strategy = JoinStrategySelector.choose(anchor, plan, edge);
+    JoinStrategy strategy = SpatialJoinStrategySelector.choose(anchor, plan, edge);
     extend(new SpatialJoin(plan, edge.withStrategy(strategy)), kind, payload);
   }
 
@@ -171,6 +171,6 @@ final class JoinBranch {
 
   /** For the root, once it has followed its edges. */
   void ownPairsAtReferencePoints() {
-    plan = JoinStrategySelector.withReferencePoints(anchor, plan);
+    plan = SpatialJoinStrategySelector.withReferencePoints(anchor, plan);
   }
 }

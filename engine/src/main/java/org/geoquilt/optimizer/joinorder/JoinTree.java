@@ -151,7 +151,7 @@ final class JoinTree {
     BitSet payload = unjoined.stillRead(residual, far.ids());
     JoinSide side;
     if (relation.isIndexedFor(condition)
-        && !JoinStrategySelector.prefersBroadcast(branch.anchor, condition, relation)) {
+        && !SpatialJoinStrategySelector.prefersBroadcast(branch.anchor, condition, relation)) {
       side = far.asIndexedSide(graph.columns(payload));
       cost += NetworkCost.ofSearch(branch.anchor, condition, relation);
     } else {
@@ -192,7 +192,7 @@ final class JoinTree {
         int depth = Math.min(JoinBranch.DEEPEST, branch.depthOf(condition, anchor));
         JoinBranch far = tree.grow(anchor, new BitSet(), depth);
         if (tree.unjoined.isEmpty()
-            && !JoinStrategySelector.prefersBroadcast(branch.anchor, condition, anchor)) {
+            && !SpatialJoinStrategySelector.prefersBroadcast(branch.anchor, condition, anchor)) {
           cost += tree.cost + NetworkCost.ofSearch(branch.anchor, condition, anchor);
           return far.asIndexedSide(inner.outputs.subList(0, geometryColumn));
         }

@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.error.SqlException;
-import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.optimizer.cost.CardinalityEstimator;
 import org.geoquilt.optimizer.rule.PredicatePushdown;
@@ -42,7 +42,7 @@ final class NearestJoinPlanner {
     Expr condition = expressions.getFirst();
     List<Expr> keys = expressions.subList(1, expressions.size());
     Expr within =
-        Functions.call("<=", keys.getFirst(), new Expr.Input(probeTypes.size() - 1, Type.DOUBLE));
+        Expressions.call("<=", keys.getFirst(), new Expr.Input(probeTypes.size() - 1, Type.DOUBLE));
     Values probes = new Values(probeTypes, Batch.ofRows(probeTypes, List.of()));
     Plan search =
         PredicatePushdown.apply(

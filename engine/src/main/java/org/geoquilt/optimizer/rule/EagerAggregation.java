@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
-import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.optimizer.cost.CardinalityEstimator;
 import org.geoquilt.plan.Aggregate;
@@ -62,9 +62,12 @@ public final class EagerAggregation {
       Expr value = row.get(column);
       return switch (total.kind()) {
         case COUNT ->
-            Functions.call(
-                "case", Functions.call("is_null", value), new Expr.Constant(0L, Type.BIGINT), one);
-        case SUM -> Functions.cast(value, Type.BIGINT);
+            Expressions.call(
+                "case",
+                Expressions.call("is_null", value),
+                new Expr.Constant(0L, Type.BIGINT),
+                one);
+        case SUM -> Expressions.cast(value, Type.BIGINT);
         case MIN, MAX -> value;
       };
     }
@@ -147,7 +150,9 @@ public final class EagerAggregation {
     grouping.keys().forEach(_ -> results.add(given.remove()));
     for (List<AggregateCall> part : parts) {
       results.add(
-          part.size() == 1 ? given.remove() : Functions.call("/", given.remove(), given.remove()));
+          part.size() == 1
+              ? given.remove()
+              : Expressions.call("/", given.remove(), given.remove()));
     }
     return PlanBuilder.project(grouping, results);
   }

@@ -2,7 +2,7 @@ package org.geoquilt.optimizer.rule;
 
 import java.util.BitSet;
 import java.util.List;
-import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.AggregateCall;
@@ -29,7 +29,7 @@ record GroupedLeftJoin(List<Expr> columns, BitSet left) {
         && !left.get(column)
         && (call.filter() < 0
             || isOfLeft(call.filter())
-            || !Functions.mayFail(columns.get(call.filter())));
+            || !Expressions.mayFail(columns.get(call.filter())));
   }
 
   /** A padded row repeats what the row's pairs gave. */

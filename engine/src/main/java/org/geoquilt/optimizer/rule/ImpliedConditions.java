@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
-import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.optimizer.cost.CardinalityEstimator;
@@ -52,7 +52,7 @@ public record ImpliedConditions(CardinalityEstimator estimates) {
         boolean ofBoxes = function.equals("~=");
         // Equal shapes meet, and so do equal boxes, unless both are empty.
         if (eitherIsNeverEmpty(join, shapes)) {
-          conditions.add(Functions.call(ofBoxes ? "&&" : "st_intersects", shapes));
+          conditions.add(Expressions.call(ofBoxes ? "&&" : "st_intersects", shapes));
         } else {
           conditions.add(sameBox(shapes));
           branches.addAll(ofBoxes ? List.of() : sridGuard(join, shapes));
@@ -77,10 +77,10 @@ public record ImpliedConditions(CardinalityEstimator estimates) {
       return List.of();
     }
     List<Expr> shapes = arguments.stream().filter(each -> each.type() == Type.GEOMETRY).toList();
-    List<Expr> srids = shapes.stream().map(shape -> Functions.call("st_srid", shape)).toList();
+    List<Expr> srids = shapes.stream().map(shape -> Expressions.call("st_srid", shape)).toList();
     if (shapes.size() != 2
         || Stream.of(srids, srids.reversed())
-            .noneMatch(both -> join.condition().conjuncts().contains(Functions.call("=", both)))
+            .noneMatch(both -> join.condition().conjuncts().contains(Expressions.call("=", both)))
         || haveOneSrid(join, shapes)) {
       return List.of();
     }
@@ -88,15 +88,15 @@ public record ImpliedConditions(CardinalityEstimator estimates) {
     if (function.equals("st_equals")) {
       search = sameBox(shapes);
     } else if (SpatialCondition.IMPLY_INTERSECTION.contains(function)) {
-      search = Functions.call("&&", shapes);
+      search = Expressions.call("&&", shapes);
     } else if (function.equals("st_dwithin") && arguments.get(2).inputs().isEmpty()) {
-      Expr reach = Functions.call("*", arguments.get(2), ROUNDING);
-      Expr widened = Functions.call("st_expand", shapes.getFirst(), reach);
-      search = Functions.call("&&", widened, shapes.getLast());
+      Expr reach = Expressions.call("*", arguments.get(2), ROUNDING);
+      Expr widened = Expressions.call("st_expand", shapes.getFirst(), reach);
+      search = Expressions.call("&&", widened, shapes.getLast());
     } else {
       return List.of();
     }
-    return List.of(search, Functions.call("case", Functions.call("=", srids), condition));
+    return List.of(search, Expressions.call("case", Expressions.call("=", srids), condition));
   }
 
   /** Whether the catalog knows that. */
@@ -141,7 +141,7 @@ public record ImpliedConditions(CardinalityEstimator estimates) {
             .filter(shape -> shape.type() == Type.GEOMETRY)
             .sorted(Comparator.comparingInt(shape -> shape.inputs().length()))
             .toList();
-    return shapes.size() == 2 ? List.of(Functions.call(function, shapes)) : List.of();
+    return shapes.size() == 2 ? List.of(Expressions.call(function, shapes)) : List.of();
   }
 
   /**
@@ -161,39 +161,39 @@ public record ImpliedConditions(CardinalityEstimator estimates) {
     }
     List<Expr> generous =
         terms.stream()
-            .map(term -> Functions.call("*", Functions.call("abs", term), ROUNDING))
+            .map(term -> Expressions.call("*", Expressions.call("abs", term), ROUNDING))
             .toList();
-    arguments.set(2, Functions.call("+", generous));
-    return List.of(Functions.call(within.function(), arguments));
+    arguments.set(2, Expressions.call("+", generous));
+    return List.of(Expressions.call(within.function(), arguments));
   }
 
   /** Doubles that add up to a number, but for rounding. */
   private static List<Expr> terms(Expr number) {
     if (number instanceof Expr.Call(String function, List<Expr> operands, Type type)) {
       if (function.equals("+")) {
-        return operands.stream().map(term -> Functions.cast(term, Type.DOUBLE)).toList();
+        return operands.stream().map(term -> Expressions.cast(term, Type.DOUBLE)).toList();
       } else if (function.equals("cast") && (type == Type.DOUBLE || type == Type.NUMERIC)) {
         return terms(operands.getFirst());
       } else if (function.equals("*")
           && operands.stream().anyMatch(Expr.Constant.class::isInstance)) {
         int constant = operands.getFirst() instanceof Expr.Constant ? 0 : 1;
-        Expr factor = Functions.cast(operands.get(constant), Type.DOUBLE);
+        Expr factor = Expressions.cast(operands.get(constant), Type.DOUBLE);
         return terms(operands.get(1 - constant)).stream()
-            .map(term -> Functions.call("*", term, factor))
+            .map(term -> Expressions.call("*", term, factor))
             .toList();
       }
     }
-    return List.of(Functions.cast(number, Type.DOUBLE));
+    return List.of(Expressions.cast(number, Type.DOUBLE));
   }
 
   private static List<Expr> ofGeocentricBoxes(List<Expr> shapes) {
     List<Expr> reaches =
-        shapes.stream().map(shape -> Functions.call("geocentric_reach", shape)).toList();
+        shapes.stream().map(shape -> Expressions.call("geocentric_reach", shape)).toList();
     return shapes.stream().anyMatch(shape -> shape.inputs().isEmpty())
         ? List.of()
         : List.of(
-            Functions.call(
-                "st_dwithin", shapes.getFirst(), shapes.getLast(), Functions.call("+", reaches)));
+            Expressions.call(
+                "st_dwithin", shapes.getFirst(), shapes.getLast(), Expressions.call("+", reaches)));
   }
 
   /** Whether a DE-9IM pattern wants an interior or a boundary to meet another. */
@@ -204,8 +204,8 @@ public record ImpliedConditions(CardinalityEstimator estimates) {
   }
 
   private static Expr sameBox(List<Expr> shapes) {
-    return Functions.call(
-        "=", shapes.stream().map(shape -> Functions.call("box_key", shape)).toList());
+    return Expressions.call(
+        "=", shapes.stream().map(shape -> Expressions.call("box_key", shape)).toList());
   }
 
   /**
@@ -229,7 +229,7 @@ public record ImpliedConditions(CardinalityEstimator estimates) {
             JoinKind.INNER,
             PlanBuilder.distinctSrids(join.left(), left),
             PlanBuilder.distinctSrids(join.right(), right.renumber(column -> column - width)),
-            Functions.call(
+            Expressions.call(
                 "fail_on_mixed_srids",
                 PlanBuilder.columns(List.of(Type.INTEGER, Type.INTEGER), 0)));
     return List.of(

@@ -8,7 +8,7 @@ import static org.geoquilt.plan.PlanBuilder.extract;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.Fence;
@@ -49,7 +49,7 @@ public final class PredicatePushdown {
         yield project.mapInputs(input -> push(input, Expr.and(all).conjuncts()));
       }
       case Fence fence -> {
-        List<Expr> staying = extract(all, Functions::mayFail);
+        List<Expr> staying = extract(all, Expressions::mayFail);
         Plan input = push(fence.input(), all);
         yield staying.isEmpty() ? input : PlanBuilder.filter(new Fence(input), staying);
       }

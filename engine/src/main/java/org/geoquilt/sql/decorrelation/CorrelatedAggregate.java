@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.DeferredErrors;
-import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.AggregateCall;
@@ -47,21 +47,21 @@ record CorrelatedAggregate(LateralDecorrelator lateral, Aggregate aggregate) {
   private JoinedSubquery groupThenJoin(FlattenedSubquery flat) {
     List<Expr> columns = new ArrayList<>(flat.columns());
     List<Expr> errors =
-        columns.stream().filter(Functions::mayFail).map(DeferredErrors::errorOf).toList();
-    columns.replaceAll(value -> Functions.mayFail(value) ? DeferredErrors.valueOf(value) : value);
+        columns.stream().filter(Expressions::mayFail).map(DeferredErrors::errorOf).toList();
+    columns.replaceAll(value -> Expressions.mayFail(value) ? DeferredErrors.valueOf(value) : value);
     List<Expr> equalities = new ArrayList<>();
     for (Expr term : flat.condition().conjuncts()) {
       List<Expr> sides = ((Expr.Call) term).arguments();
       Expr inner = sides.get(innerSide(term));
       columns.add(inner);
       Expr key = new Expr.Input(equalities.size(), inner.type());
-      equalities.add(Functions.call("=", sides.get(1 - innerSide(term)), key));
+      equalities.add(Expressions.call("=", sides.get(1 - innerSide(term)), key));
     }
     List<Integer> keys = PlanBuilder.positions(flat.columns().size(), columns.size());
     List<AggregateCall> calls = new ArrayList<>(aggregate.calls());
     if (!errors.isEmpty()) {
       calls.add(PlanBuilder.call("min", Type.TEXT, columns.size()));
-      columns.add(errors.size() == 1 ? errors.getFirst() : Functions.call("coalesce", errors));
+      columns.add(errors.size() == 1 ? errors.getFirst() : Expressions.call("coalesce", errors));
     }
     Plan groups = new Aggregate(new Project(flat.plan(), columns), keys, calls);
     Expr condition = lateral.overJoin(Expr.and(equalities), groups);
@@ -71,7 +71,7 @@ record CorrelatedAggregate(LateralDecorrelator lateral, Aggregate aggregate) {
     for (AggregateCall call : aggregate.calls()) {
       Expr result = new Expr.Input(next++, call.type());
       boolean counts = call.function().equals("count");
-      results.add(counts ? Functions.call("coalesce", result, PlanBuilder.bigint(0)) : result);
+      results.add(counts ? Expressions.call("coalesce", result, PlanBuilder.bigint(0)) : result);
     }
     if (!errors.isEmpty()) {
       results.replaceAll(result -> DeferredErrors.unless(PlanBuilder.lastColumn(join), result));
@@ -128,7 +128,7 @@ record CorrelatedAggregate(LateralDecorrelator lateral, Aggregate aggregate) {
     JoinedSubquery attached = new JoinedSubquery(rows, columns, Expr.TRUE);
     return grouped && kind == JoinKind.LEFT
         ? attached.maskedUnless(
-            Functions.call(">", PlanBuilder.lastColumn(rows), PlanBuilder.bigint(0)))
+            Expressions.call(">", PlanBuilder.lastColumn(rows), PlanBuilder.bigint(0)))
         : attached;
   }
 

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.data.type.Type;
-import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanLimits;
@@ -30,11 +30,11 @@ public record Correlation(List<Expr> values) {
     if (guard.equals(Expr.TRUE)
         || ExpressionExtractor.expressions(subquery)
             .flatMap(each -> each.conjuncts().stream())
-            .noneMatch(term -> Functions.mayFail(term) && !relatesShapes(term))) {
+            .noneMatch(term -> Expressions.mayFail(term) && !relatesShapes(term))) {
       return this;
     }
     return new Correlation(
-        values.stream().map(value -> Functions.call("case", guard, value)).toList());
+        values.stream().map(value -> Expressions.call("case", guard, value)).toList());
   }
 
   /** Such a condition is searched by, which takes its shapes as they are stored. */
@@ -43,7 +43,7 @@ public record Correlation(List<Expr> values) {
         && call.type() == Type.BOOLEAN
         && ExpressionExtractor.parts(call)
             .skip(1)
-            .noneMatch(part -> Functions.mayFail(part) && !isCastOfShape(part))
+            .noneMatch(part -> Expressions.mayFail(part) && !isCastOfShape(part))
         && call.arguments().stream().filter(each -> each.type().isSpatial()).count() == 2;
   }
 

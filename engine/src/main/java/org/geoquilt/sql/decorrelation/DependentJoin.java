@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
-import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.AggregateCall;
@@ -54,7 +54,7 @@ final class DependentJoin {
     List<Expr> captured = new ArrayList<>(original.correlation().values());
     for (int i = 0; i < width; i++) {
       Type type = captured.get(read.get(i)).type();
-      captured.set(read.get(i), Functions.cast(new Expr.Input(i, values.get(i).type()), type));
+      captured.set(read.get(i), Expressions.cast(new Expr.Input(i, values.get(i).type()), type));
     }
     domain = new LateralDecorrelator(JoinKind.INNER, distinct, new Correlation(captured));
   }
@@ -147,7 +147,7 @@ final class DependentJoin {
 
     List<Expr> either =
         PlanBuilder.positions(0, width).stream()
-            .map(i -> Functions.call("coalesce", pair.get(i), pair.get(start + i)))
+            .map(i -> Expressions.call("coalesce", pair.get(i), pair.get(start + i)))
             .toList();
     return new Project(joined, PlanBuilder.concat(either, columns));
   }
@@ -173,7 +173,7 @@ final class DependentJoin {
    */
   private static Expr asKey(Expr value) {
     return switch (Objects.requireNonNullElse(value.type().element(), value.type())) {
-      case REAL, DOUBLE, NUMERIC, INTERVAL, JSON, JSONB -> Functions.cast(value, Type.TEXT);
+      case REAL, DOUBLE, NUMERIC, INTERVAL, JSON, JSONB -> Expressions.cast(value, Type.TEXT);
       default -> value;
     };
   }
@@ -182,7 +182,7 @@ final class DependentJoin {
     List<Expr> terms = new ArrayList<>();
     for (Expr value : values) {
       Expr other = new Expr.Input(start + terms.size(), value.type());
-      terms.add(Functions.call("is_not_distinct_from", value, other));
+      terms.add(Expressions.call("is_not_distinct_from", value, other));
     }
     return Expr.and(terms);
   }

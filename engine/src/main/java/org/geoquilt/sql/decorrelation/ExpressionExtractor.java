@@ -1,7 +1,7 @@
 package org.geoquilt.sql.decorrelation;
 
 import java.util.stream.Stream;
-import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Filter;
@@ -36,7 +36,7 @@ public final class ExpressionExtractor {
    * it.
    */
   public static boolean mayFail(Plan plan, Expr expression) {
-    return Functions.mayFail(expression)
+    return Expressions.mayFail(expression)
         || (expression instanceof Expr.Input input
             && input.index() >= 0
             && mayFail(plan, input.index()))

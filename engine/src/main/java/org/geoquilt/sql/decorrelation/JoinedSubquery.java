@@ -2,7 +2,7 @@ package org.geoquilt.sql.decorrelation;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.JoinKind;
@@ -72,10 +72,10 @@ public record JoinedSubquery(Plan plan, List<Expr> columns, Expr marker) {
   }
 
   Expr isPresent() {
-    return marker.equals(Expr.TRUE) ? Expr.TRUE : Functions.call("is_not_null", marker);
+    return marker.equals(Expr.TRUE) ? Expr.TRUE : Expressions.call("is_not_null", marker);
   }
 
   private static Expr onlyIf(Expr condition, Expr value) {
-    return condition.equals(Expr.TRUE) ? value : Functions.call("case", condition, value);
+    return condition.equals(Expr.TRUE) ? value : Expressions.call("case", condition, value);
   }
 }

@@ -3,7 +3,7 @@ package org.geoquilt.sql.decorrelation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.Determinism;
@@ -61,7 +61,7 @@ public record LateralDecorrelator(JoinKind kind, Plan outer, Correlation correla
     for (Plan step = inner; step instanceof Project project; step = project.input()) {
       values.addAll(project.expressions());
     }
-    return values.stream().anyMatch(Functions::mayFail)
+    return values.stream().anyMatch(Expressions::mayFail)
         && values.stream().allMatch(Determinism::canMove)
         && values.stream()
             .filter(Expr.Call.class::isInstance)
@@ -216,12 +216,12 @@ public record LateralDecorrelator(JoinKind kind, Plan outer, Correlation correla
     Plan numbered =
         PlanBuilder.numbered(PlanBuilder.append(all.plan(), all.columns()), keyed.key(), order);
     Expr place =
-        Functions.call("-", PlanBuilder.lastColumn(numbered), PlanBuilder.bigint(limit.offset()));
+        Expressions.call("-", PlanBuilder.lastColumn(numbered), PlanBuilder.bigint(limit.offset()));
     Expr within =
-        Functions.call(
+        Expressions.call(
             "and",
-            Functions.call(">", place, PlanBuilder.bigint(0)),
-            Functions.call("<=", place, PlanBuilder.bigint(limit.count())));
+            Expressions.call(">", place, PlanBuilder.bigint(0)),
+            Expressions.call("<=", place, PlanBuilder.bigint(limit.count())));
     return new JoinedSubquery(new Filter(numbered, within), all.columns(), all.marker());
   }
 }

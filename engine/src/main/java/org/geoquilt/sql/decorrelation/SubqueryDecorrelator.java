@@ -3,7 +3,7 @@ package org.geoquilt.sql.decorrelation;
 import java.util.List;
 import java.util.Optional;
 import org.geoquilt.data.type.Type;
-import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.AggregateCall;
@@ -38,12 +38,12 @@ public record SubqueryDecorrelator(Plan outer, Plan inner, Correlation correlati
     if (LateralDecorrelator.hasAtMostOneRow(rows)) {
       JoinedSubquery row = lateral().attach(rows);
       return PlanBuilder.filter(
-          row.plan(), exists ? row.isPresent() : Functions.call("not", row.isPresent()));
+          row.plan(), exists ? row.isPresent() : Expressions.call("not", row.isPresent()));
     }
     if (rows instanceof Filter filter && filter.input() instanceof Aggregate) {
       JoinedSubquery found = exists();
       Expr value = found.columns().getFirst();
-      return PlanBuilder.filter(found.plan(), exists ? value : Functions.call("not", value));
+      return PlanBuilder.filter(found.plan(), exists ? value : Expressions.call("not", value));
     }
     return new DependentJoin(lateral(), rows).filter(kind);
   }
@@ -84,12 +84,12 @@ public record SubqueryDecorrelator(Plan outer, Plan inner, Correlation correlati
 
   private JoinedSubquery anyEqual(Expr sought, Expr offered) {
     Plan distinct = new Aggregate(new Project(inner, List.of(offered)), List.of(0), List.of());
-    Expr equal = Functions.call("=", sought, PlanBuilder.lastColumn(distinct));
+    Expr equal = Expressions.call("=", sought, PlanBuilder.lastColumn(distinct));
     JoinedSubquery match = lateral().attach(new Filter(distinct, equal));
     Plan counts = counts(offered);
     JoinedSubquery unknown =
         over(match.plan(), inner).value(counts, isUnknown(sought, PlanBuilder.columns(counts)));
-    Expr found = Functions.call("is_not_null", match.columns().getFirst());
+    Expr found = Expressions.call("is_not_null", match.columns().getFirst());
     return new JoinedSubquery(
         unknown.plan(), List.of(verdict(found, unknown.columns().getFirst())), Expr.TRUE);
   }
@@ -103,8 +103,8 @@ public record SubqueryDecorrelator(Plan outer, Plan inner, Correlation correlati
     Plan summary =
         new Aggregate(inner, List.of(), List.of(any, PlanBuilder.call("count", Type.BIGINT)));
     List<Expr> columns = PlanBuilder.columns(summary);
-    Expr single = Functions.call("is_single_row", columns.getLast());
-    return value(summary, Functions.call("case", single, columns.getFirst()));
+    Expr single = Expressions.call("is_single_row", columns.getLast());
+    return value(summary, Expressions.call("case", single, columns.getFirst()));
   }
 
   /** The values of the first column, in an order by any of the columns. */
@@ -114,7 +114,7 @@ public record SubqueryDecorrelator(Plan outer, Plan inner, Correlation correlati
     AggregateCall all = new AggregateCall("array_agg", List.of(0), false, -1, order, type);
     Plan array = new Aggregate(inner, List.of(), List.of(all));
     Expr empty = new Expr.Constant(List.of(), type);
-    return value(array, Functions.call("coalesce", PlanBuilder.lastColumn(array), empty));
+    return value(array, Expressions.call("coalesce", PlanBuilder.lastColumn(array), empty));
   }
 
   /** A plan that has a row exactly if this one has. */
@@ -141,7 +141,7 @@ public record SubqueryDecorrelator(Plan outer, Plan inner, Correlation correlati
   }
 
   private Plan notFalse(Expr comparison) {
-    return new Filter(inner, Functions.call("is_not_false", comparison));
+    return new Filter(inner, Expressions.call("is_not_false", comparison));
   }
 
   /** One row: how many rows there are, and in how many the value is not NULL. */
@@ -154,20 +154,20 @@ public record SubqueryDecorrelator(Plan outer, Plan inner, Correlation correlati
 
   /** Whether comparing a value with those that were counted gives NULL for some of them. */
   private static Expr isUnknown(Expr sought, List<Expr> counts) {
-    Expr someNull = Functions.call(">", counts.get(0), counts.get(1));
-    return Functions.call(
+    Expr someNull = Expressions.call(">", counts.get(0), counts.get(1));
+    return Expressions.call(
         "and",
         isPositive(counts.get(0)),
-        Functions.call("or", Functions.call("is_null", sought), someNull));
+        Expressions.call("or", Expressions.call("is_null", sought), someNull));
   }
 
   private static Expr verdict(Expr found, Expr unknown) {
-    Expr maybe = Functions.call("and", unknown, new Expr.Constant(null, Type.BOOLEAN));
-    return Functions.call("or", found, maybe);
+    Expr maybe = Expressions.call("and", unknown, new Expr.Constant(null, Type.BOOLEAN));
+    return Expressions.call("or", found, maybe);
   }
 
   private static Expr isPositive(Expr count) {
-    return Functions.call(">", count, PlanBuilder.bigint(0));
+    return Expressions.call(">", count, PlanBuilder.bigint(0));
   }
 
   private JoinedSubquery value(Plan oneRow, Expr value) {

@@ -14,7 +14,7 @@ import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.statement.Statement;
-import org.geoquilt.sql.statement.TableEditor;
+import org.geoquilt.sql.statement.TableDefinitionEditor;
 import org.geoquilt.sql.tree.TableName;
 
 /** The grammar of ALTER TABLE, and of the other ways to write it. */
@@ -38,9 +38,9 @@ final class AlterGrammar {
   }
 
   /** As in PostgreSQL, those that drop something come first, wherever they are written. */
-  private static List<Consumer<TableEditor>> actions(Tokens tokens) {
-    List<Consumer<TableEditor>> drops = new ArrayList<>();
-    List<Consumer<TableEditor>> others = new ArrayList<>();
+  private static List<Consumer<TableDefinitionEditor>> actions(Tokens tokens) {
+    List<Consumer<TableDefinitionEditor>> drops = new ArrayList<>();
+    List<Consumer<TableDefinitionEditor>> others = new ArrayList<>();
     do {
       boolean dropping =
           tokens.at("drop")
@@ -69,7 +69,7 @@ final class AlterGrammar {
       throw SqlException.unsupported("a unique index on anything but whole columns");
     }
     List<String> key = tokens.optionalNames();
-    Consumer<TableEditor> add = editor -> editor.addUniqueIndex(name, key, ifNotExists);
+    Consumer<TableDefinitionEditor> add = editor -> editor.addUniqueIndex(name, key, ifNotExists);
     return new Statement.AlterTable("CREATE INDEX", table, false, List.of(add), null);
   }
 
@@ -94,7 +94,7 @@ final class AlterGrammar {
     String column = given.get(first + 1);
     String srid = "" + Math.max(0, (Long) TextFormat.parse(Type.INTEGER, given.get(first + 2)));
     String place = "public.%s.%s SRID".formatted(table, column);
-    Consumer<TableEditor> change =
+    Consumer<TableDefinitionEditor> change =
         adds ? add(column, given.get(first + 3), given.getLast(), srid) : relabel(column, srid);
     String answer =
         adds
@@ -104,7 +104,7 @@ final class AlterGrammar {
         "SELECT 1", table, false, List.of(change), new Statement.Answer(function, answer));
   }
 
-  private static Consumer<TableEditor> add(
+  private static Consumer<TableDefinitionEditor> add(
       String column, String kind, String dimensions, String srid) {
     boolean measured = kind.toUpperCase(Locale.ROOT).endsWith("M");
     String suffix = dimensions.equals("4") ? "ZM" : dimensions.equals("3") && !measured ? "Z" : "";
@@ -112,7 +112,7 @@ final class AlterGrammar {
         editor.add(new Column(column, Type.GEOMETRY, List.of(kind + suffix, srid), false));
   }
 
-  private static Consumer<TableEditor> relabel(String column, String srid) {
+  private static Consumer<TableDefinitionEditor> relabel(String column, String srid) {
     return editor -> {
       List<String> old = editor.column(column).modifiers();
       editor.retype(

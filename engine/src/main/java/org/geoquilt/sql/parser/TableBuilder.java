@@ -17,14 +17,14 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.statement.Statement;
-import org.geoquilt.sql.statement.TableEditor;
+import org.geoquilt.sql.statement.TableDefinitionEditor;
 import org.geoquilt.sql.tree.ColumnNames;
 
 /**
  * Parse analysis of CREATE TABLE and ALTER TABLE: a table's definition while their subcommands are
  * applied to it. It also tells whether the table must be rewritten, and by which query.
  */
-public final class TableBuilder implements TableEditor {
+public final class TableBuilder implements TableDefinitionEditor {
   private static final int MAX_COLUMNS = 1600;
 
   private final List<Column> columns;

@@ -11,13 +11,13 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.lexer.Tokens;
-import org.geoquilt.sql.statement.TableEditor;
+import org.geoquilt.sql.statement.TableDefinitionEditor;
 import org.geoquilt.sql.tree.NodeFactory;
 import org.geoquilt.sql.tree.TypeName;
 
 /**
- * The grammar of columns, constraints and alterations, each read as calls of a {@link TableEditor}.
- * A constraint that would not be enforced is refused.
+ * The grammar of columns, constraints and alterations, each read as calls of a {@link
+ * TableDefinitionEditor}. A constraint that would not be enforced is refused.
  */
 final class TableElementGrammar {
   private static final Map<String, Type> SERIALS =
@@ -44,7 +44,7 @@ final class TableElementGrammar {
   /** The brackets of CREATE TABLE. A constraint may come before the columns that it names. */
   Table definition(String name) {
     TableBuilder editor = new TableBuilder(new Table(0, name, List.of(), List.of()));
-    List<Consumer<TableEditor>> constraints = new ArrayList<>();
+    List<Consumer<TableDefinitionEditor>> constraints = new ArrayList<>();
     tokens.expect("(");
     for (boolean more = !tokens.at(")"); more; more = tokens.accept(",")) {
       if (atConstraint()) {
@@ -59,7 +59,7 @@ final class TableElementGrammar {
   }
 
   /** One action of ALTER TABLE. */
-  Consumer<TableEditor> alteration() {
+  Consumer<TableDefinitionEditor> alteration() {
     if (tokens.accept("add")) {
       return atConstraint() ? constraint(null) : addedColumn();
     }
@@ -84,11 +84,11 @@ final class TableElementGrammar {
     return editor -> editor.rename(column, name);
   }
 
-  private Consumer<TableEditor> addedColumn() {
+  private Consumer<TableDefinitionEditor> addedColumn() {
     tokens.accept("column");
     boolean ifNotExists = tokens.accept("if", "not", "exists");
     String name = tokens.peek().text();
-    Consumer<TableEditor> column = column();
+    Consumer<TableDefinitionEditor> column = column();
     return editor -> {
       if (!ifNotExists || !editor.has(name)) {
         column.accept(editor);
@@ -96,7 +96,7 @@ final class TableElementGrammar {
     };
   }
 
-  private Consumer<TableEditor> dropped() {
+  private Consumer<TableDefinitionEditor> dropped() {
     boolean constraint = !tokens.accept("column") && tokens.accept("constraint");
     boolean ifExists = tokens.accept("if", "exists");
     String name = tokens.name();
@@ -110,7 +110,7 @@ final class TableElementGrammar {
     };
   }
 
-  private Consumer<TableEditor> alteredColumn(String column) {
+  private Consumer<TableDefinitionEditor> alteredColumn(String column) {
     if (tokens.accept("type") || tokens.accept("set", "data", "type")) {
       TypeName type = TypeName.parse(tokens);
       String source = tokens.accept("using") ? expression() : null;
@@ -129,7 +129,7 @@ final class TableElementGrammar {
     return sets ? defaultClause(column, false) : editor -> editor.setDefault(column, null);
   }
 
-  private Consumer<TableEditor> column() {
+  private Consumer<TableDefinitionEditor> column() {
     tokens.refuse("like");
     String name = tokens.name();
     TypeName type = TypeName.parse(tokens);
@@ -141,7 +141,7 @@ final class TableElementGrammar {
             type.modifiers(),
             serial != null,
             serial != null);
-    List<Consumer<TableEditor>> changes = new ArrayList<>();
+    List<Consumer<TableDefinitionEditor>> changes = new ArrayList<>();
     while (!tokens.atEnd() && !tokens.atAny(",", ")")) {
       changes.add(qualifier(name));
     }
@@ -151,7 +151,7 @@ final class TableElementGrammar {
     };
   }
 
-  private Consumer<TableEditor> qualifier(String column) {
+  private Consumer<TableDefinitionEditor> qualifier(String column) {
     if (tokens.accept("not", "null")) {
       return editor -> editor.setNotNull(column, true);
     }
@@ -170,7 +170,7 @@ final class TableElementGrammar {
   }
 
   /** There are no sequences apart from tables, so the next value of one makes a serial column. */
-  private Consumer<TableEditor> defaultClause(String column, boolean isNew) {
+  private Consumer<TableDefinitionEditor> defaultClause(String column, boolean isNew) {
     boolean counts = tokens.at("nextval", "(");
     String value =
         Token.written(tokens.consumedBy(new QueryGrammar(tokens, new NodeFactory())::term));
@@ -178,11 +178,11 @@ final class TableElementGrammar {
       String sequence = SequenceGrammar.countedBy(value);
       return editor -> editor.setSequenceDefault(column, sequence);
     }
-    Consumer<TableEditor> set = editor -> editor.setDefault(column, value);
+    Consumer<TableDefinitionEditor> set = editor -> editor.setDefault(column, value);
     return isNew ? set.andThen(editor -> editor.fill(column, value)) : set;
   }
 
-  private Consumer<TableEditor> identity(String column) {
+  private Consumer<TableDefinitionEditor> identity(String column) {
     boolean always = !tokens.accept("by", "default") && tokens.accept("always");
     tokens.expect("as", "identity");
     if (tokens.at("(")) {
@@ -196,7 +196,7 @@ final class TableElementGrammar {
   }
 
   /** Of one column, or with null of the table. */
-  private Consumer<TableEditor> constraint(String column) {
+  private Consumer<TableDefinitionEditor> constraint(String column) {
     String name = tokens.accept("constraint") ? tokens.name() : null;
     tokens.refuse("foreign", "key");
     List.of("references", "collate").forEach(tokens::refuse);

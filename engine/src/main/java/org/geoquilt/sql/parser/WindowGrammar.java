@@ -9,7 +9,7 @@ import org.apache.calcite.sql.SqlNode;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.WindowCall.Unit;
 import org.geoquilt.sql.lexer.Tokens;
@@ -134,7 +134,7 @@ final class WindowGrammar {
       return literal.value();
     }
     if (meaning instanceof CallMeaning.Cast cast
-        && Functions.cast(constant(((SqlCall) node).operand(0)), cast.type())
+        && Expressions.cast(constant(((SqlCall) node).operand(0)), cast.type())
             instanceof Expr.Constant value) {
       return value;
     }

@@ -8,7 +8,7 @@ import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
@@ -43,13 +43,13 @@ record DmlPlanner(QueryPlanner queries) {
     if (RelationTranslator.selectsSets(algebra.root())) {
       throw SqlException.unsupported("a set-returning function in UPDATE");
     }
-    Plan rows = queries.converted(algebra, selected, Functions::assign);
+    Plan rows = queries.converted(algebra, selected, Expressions::assign);
     if (update.joined()) {
       Plan numbered = PlanBuilder.numbered(rows, List.of(0), List.of());
       rows =
           PlanBuilder.filter(
               numbered,
-              Functions.call("=", PlanBuilder.lastColumn(numbered), PlanBuilder.bigint(1)));
+              Expressions.call("=", PlanBuilder.lastColumn(numbered), PlanBuilder.bigint(1)));
     }
     // The rows get new ids, which must keep the order in which they were loaded.
     rows = new Sort(rows, SortKey.ascending(List.of(0)), Long.MAX_VALUE);
@@ -79,7 +79,7 @@ record DmlPlanner(QueryPlanner queries) {
         new RelationTranslator(queries.bindings())
             .converted(
                 algebra.root(),
-                (i, value) -> i < width ? Functions.assign(value, targets.get(i)) : value);
+                (i, value) -> i < width ? Expressions.assign(value, targets.get(i)) : value);
     List<Expr> given = PlanBuilder.columns(rows);
     List<Expr> values = new ArrayList<>();
     List<Column> columns = new ArrayList<>();
@@ -116,7 +116,7 @@ record DmlPlanner(QueryPlanner queries) {
         .findAny()
         .map(
             rule ->
-                Functions.assign(
+                Expressions.assign(
                     QueryPlanner.expression(rule.value(), List.of(), queries.environment()),
                     column))
         .orElse(new Expr.Constant(null, column.type()));

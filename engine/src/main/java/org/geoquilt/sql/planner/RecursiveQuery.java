@@ -13,7 +13,7 @@ import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.HeapSize;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.sql.lexer.Lexer;
@@ -121,7 +121,7 @@ final class RecursiveQuery {
               queries.converted(
                   inScope(step.rest()),
                   columns,
-                  (value, column) -> Functions.coerce(value, column.type())),
+                  (value, column) -> Expressions.coerce(value, column.type())),
               seen);
     }
     queries.bindings().bind(name, columns, all);

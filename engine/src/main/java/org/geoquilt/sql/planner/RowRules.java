@@ -14,7 +14,7 @@ import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.ExpressionCompiler;
-import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.expression.ir.Expr;
 
@@ -47,7 +47,7 @@ public final class RowRules {
                 new Violation(
                     name,
                     ExpressionCompiler.compile(
-                        Functions.call(
+                        Expressions.call(
                             "not",
                             QueryPlanner.expression(condition, table.columns(), environment)))));
         case TableRule.Key _, TableRule.Identity _, TableRule.View _ -> {}
@@ -59,7 +59,7 @@ public final class RowRules {
   private Expr generationExpression(String sql, NameEnvironment environment) {
     Expr formula =
         QueryPlanner.expression(sql, table.columns(), new ImmutableEnvironment(environment));
-    if (Functions.isVolatile(formula)) {
+    if (Expressions.isVolatile(formula)) {
       throw notImmutable();
     }
     if (table.rules(TableRule.Generated.class).stream()
@@ -101,7 +101,7 @@ public final class RowRules {
 
   private Evaluator value(String column, Expr value) {
     return ExpressionCompiler.compile(
-        Functions.assign(value, table.columns().get(position(column))));
+        Expressions.assign(value, table.columns().get(position(column))));
   }
 
   /** The rows with the defaults of the columns that they omit. */

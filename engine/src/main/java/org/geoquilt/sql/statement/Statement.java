@@ -104,7 +104,7 @@ public sealed interface Statement {
       String tag,
       String table,
       boolean ifExists,
-      List<Consumer<TableEditor>> changes,
+      List<Consumer<TableDefinitionEditor>> changes,
       Answer answer)
       implements Definition {}
 

@@ -12,7 +12,7 @@ import org.apache.calcite.rel.logical.LogicalProject;
 import org.apache.calcite.util.ImmutableBitSet;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
-import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.AggregateCall;
@@ -154,7 +154,8 @@ record AggregateTranslator(RowScope row) {
         AggregateSignature.resolve(how.name(), given.stream().map(Expr::type).toList());
     List<Integer> arguments =
         IntStream.range(0, given.size())
-            .mapToObj(i -> row.column(Functions.cast(given.get(i), signature.parameters().get(i))))
+            .mapToObj(
+                i -> row.column(Expressions.cast(given.get(i), signature.parameters().get(i))))
             .toList();
     int filter =
         how.filtered()

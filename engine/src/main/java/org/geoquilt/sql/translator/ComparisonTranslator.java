@@ -6,7 +6,7 @@ import java.util.stream.IntStream;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.sql.tree.CallMeaning;
@@ -22,16 +22,16 @@ final class ComparisonTranslator {
     Expr value = operands.get(0);
     Expr ascending = within(value, operands.get(1), operands.get(2));
     return how.symmetric()
-        ? Functions.call("or", ascending, within(value, operands.get(2), operands.get(1)))
+        ? Expressions.call("or", ascending, within(value, operands.get(2), operands.get(1)))
         : ascending;
   }
 
   private static Expr within(Expr value, Expr low, Expr high) {
-    return all(List.of(Functions.call(">=", value, low), Functions.call("<=", value, high)));
+    return all(List.of(Expressions.call(">=", value, low), Expressions.call("<=", value, high)));
   }
 
   static Expr simpleCase(List<Expr> operands) {
-    return Functions.let(
+    return Expressions.let(
         RowScope.typed(operands.getFirst()),
         value -> searchedCase(value, operands.subList(1, operands.size())));
   }
@@ -39,9 +39,9 @@ final class ComparisonTranslator {
   private static Expr searchedCase(Expr value, List<Expr> parts) {
     List<Expr> branches = new ArrayList<>(parts);
     for (int when = 0; when + 1 < branches.size(); when += 2) {
-      branches.set(when, Functions.call("=", value, branches.get(when)));
+      branches.set(when, Expressions.call("=", value, branches.get(when)));
     }
-    return Functions.call("case", branches);
+    return Expressions.call("case", branches);
   }
 
   static Expr withArray(CallMeaning.ArrayComparison how, List<Expr> operands) {
@@ -50,7 +50,8 @@ final class ComparisonTranslator {
     if (array.type() == Type.UNKNOWN) {
       boolean ofPatterns = value.type().isString() && how.operator().contains("~");
       array =
-          Functions.coerce(array, (ofPatterns ? Type.TEXT : RowScope.typed(value).type()).array());
+          Expressions.coerce(
+              array, (ofPatterns ? Type.TEXT : RowScope.typed(value).type()).array());
     }
     if (array.type().element() == null) {
       throw new SqlException(
@@ -58,14 +59,14 @@ final class ComparisonTranslator {
     }
     if (how.operator().equals(how.all() ? "<>" : "=")) {
       Expr member = membership(value, array);
-      return how.all() ? Functions.call("not", member) : member;
+      return how.all() ? Expressions.call("not", member) : member;
     }
     List<Expr> elements = elements(array);
-    return Functions.let(
+    return Expressions.let(
         value,
         once -> {
           List<Expr> terms =
-              elements.stream().map(each -> Functions.call(how.operator(), once, each)).toList();
+              elements.stream().map(each -> Expressions.call(how.operator(), once, each)).toList();
           return how.all() ? all(terms) : any(terms);
         });
   }
@@ -75,9 +76,9 @@ final class ComparisonTranslator {
     boolean padded =
         sides.contains(Type.BPCHAR)
             && List.of(Type.BPCHAR, Type.VARCHAR, Type.UNKNOWN).containsAll(sides);
-    Type type = (padded ? Type.BPCHAR : Functions.comparedAs(sides.get(0), sides.get(1))).array();
-    return Functions.call(
-        "in_array", Functions.coerce(value, type.element()), Functions.coerce(array, type));
+    Type type = (padded ? Type.BPCHAR : Expressions.comparedAs(sides.get(0), sides.get(1))).array();
+    return Expressions.call(
+        "in_array", Expressions.coerce(value, type.element()), Expressions.coerce(array, type));
   }
 
   private static List<Expr> elements(Expr array) {
@@ -102,7 +103,7 @@ final class ComparisonTranslator {
     return switch (function) {
       case "in" -> any(rows.stream().skip(1).map(row -> compare("=", first, row)).toList());
       case "is_null", "is_not_null" ->
-          all(first.stream().map(field -> Functions.call(function, field)).toList());
+          all(first.stream().map(field -> Expressions.call(function, field)).toList());
       default -> compare(function, first, rows.size() == 2 ? rows.getLast() : null);
     };
   }
@@ -116,7 +117,7 @@ final class ComparisonTranslator {
       throw new SqlException(SqlState.SYNTAX_ERROR, "unequal number of entries in row expressions");
     }
     if (left.size() == 1) {
-      return Functions.call(operator, left.getFirst(), right.getFirst());
+      return Expressions.call(operator, left.getFirst(), right.getFirst());
     }
     return switch (operator) {
       case "=", "is_not_distinct_from" -> all(pairwise(operator, left, right));
@@ -135,28 +136,28 @@ final class ComparisonTranslator {
     List<Expr> verdicts = pairwise(operator, left, right);
     List<Expr> branches = new ArrayList<>();
     for (int i = 0; i < left.size() - 1; i++) {
-      branches.add(Functions.call("is_not_true", equal.get(i)));
+      branches.add(Expressions.call("is_not_true", equal.get(i)));
       branches.add(verdicts.get(i));
     }
     branches.add(verdicts.getLast());
-    return Functions.call("case", branches);
+    return Expressions.call("case", branches);
   }
 
   private static List<Expr> pairwise(String operator, List<Expr> left, List<Expr> right) {
     return IntStream.range(0, left.size())
-        .mapToObj(i -> Functions.call(operator, left.get(i), right.get(i)))
+        .mapToObj(i -> Expressions.call(operator, left.get(i), right.get(i)))
         .toList();
   }
 
   private static Expr all(List<Expr> terms) {
-    return terms.size() < 2 ? Expr.and(terms) : Functions.call("and", terms);
+    return terms.size() < 2 ? Expr.and(terms) : Expressions.call("and", terms);
   }
 
   private static Expr any(List<Expr> terms) {
     return switch (terms.size()) {
       case 0 -> new Expr.Constant(0L, Type.BOOLEAN);
       case 1 -> terms.getFirst();
-      default -> Functions.call("or", terms);
+      default -> Expressions.call("or", terms);
     };
   }
 }

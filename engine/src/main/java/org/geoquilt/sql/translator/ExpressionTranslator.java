@@ -10,7 +10,7 @@ import org.apache.calcite.rex.RexNode;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.function.RecordFields;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Determinism;
@@ -60,7 +60,7 @@ record ExpressionTranslator(RelationTranslator relations, RowScope row, Expr gua
   /** A parameter must stay as it is until its use has given it a type. */
   private Expr guarded(Expr value, Expr condition) {
     return value.type() != Type.UNKNOWN && ExpressionExtractor.mayFail(row.plan(), value)
-        ? Functions.call("case", condition, value)
+        ? Expressions.call("case", condition, value)
         : value;
   }
 
@@ -83,7 +83,7 @@ record ExpressionTranslator(RelationTranslator relations, RowScope row, Expr gua
       case CallMeaning.Parameter parameter -> bindings().parameter(parameter.number());
       case CallMeaning.Captured captured -> row.captured(captured.index());
       case CallMeaning.Function(String name) when CONDITIONALS.contains(name) ->
-          Functions.call(name, branches(node));
+          Expressions.call(name, branches(node));
       case CallMeaning.Function function -> function(function.name(), operands);
       case CallMeaning.Cast cast -> cast(operands.getFirst(), cast);
       case CallMeaning.Between between ->
@@ -96,7 +96,7 @@ record ExpressionTranslator(RelationTranslator relations, RowScope row, Expr gua
       case CallMeaning.Subquery _ -> new SubqueryTranslator(this).value(node);
       case CallMeaning.Using using -> using(using, translate(operands));
       case CallMeaning.Merged merged ->
-          Functions.coerce(
+          Expressions.coerce(
               translate(operands.getFirst()), bindings().usingTypes().get(merged.number()));
       case CallMeaning.DistinctOn _ -> translate(operands.getFirst());
       case CallMeaning.Row fields -> record(fields, translate(operands));
@@ -131,18 +131,18 @@ record ExpressionTranslator(RelationTranslator relations, RowScope row, Expr gua
       Expr value = undecided.translate(operands.get(values.size()));
       values.add(value);
       if (OpaqueCalls.isFunction(conditional, "coalesce")) {
-        undecided = undecided.given(Functions.call("is_null", value));
+        undecided = undecided.given(Expressions.call("is_null", value));
       } else if (OpaqueCalls.isFunction(conditional, "and")) {
-        undecided = undecided.given(Functions.call("is_not_false", value));
+        undecided = undecided.given(Expressions.call("is_not_false", value));
       } else if (OpaqueCalls.isFunction(conditional, "or")) {
-        undecided = undecided.given(Functions.call("is_not_true", value));
+        undecided = undecided.given(Expressions.call("is_not_true", value));
       } else if (values.size() < operands.size()) {
         Expr test =
             simple
-                ? Functions.call("=", RowScope.typed(values.getFirst()), value)
+                ? Expressions.call("=", RowScope.typed(values.getFirst()), value)
                 : asCondition(value, "CASE/WHEN");
         values.add(undecided.given(test).translate(operands.get(values.size())));
-        undecided = undecided.given(Functions.call("is_not_true", test));
+        undecided = undecided.given(Expressions.call("is_not_true", test));
       }
     }
     return values;
@@ -189,22 +189,22 @@ record ExpressionTranslator(RelationTranslator relations, RowScope row, Expr gua
           SqlState.DATATYPE_MISMATCH,
           "argument of " + clause + " must be type boolean, not type " + value.type().sqlName());
     }
-    return Functions.coerce(value, Type.BOOLEAN);
+    return Expressions.coerce(value, Type.BOOLEAN);
   }
 
   private static Expr record(CallMeaning.Row how, List<Expr> fields) {
     List<Expr> values =
         fields.subList(0, how.names().size()).stream().map(RowScope::typed).toList();
-    Expr record = Functions.record(how.names(), values);
+    Expr record = Expressions.record(how.names(), values);
     return how.mayBeAbsent()
-        ? Functions.call("case", Functions.call("is_not_null", fields.getLast()), record)
+        ? Expressions.call("case", Expressions.call("is_not_null", fields.getLast()), record)
         : record;
   }
 
   private Expr using(CallMeaning.Using using, List<Expr> sides) {
     List<Type> types = sides.stream().map(Expr::type).toList();
-    bindings().usingTypes().put(using.number(), Functions.commonType("JOIN/USING", types));
-    return Functions.call("=", sides);
+    bindings().usingTypes().put(using.number(), Expressions.commonType("JOIN/USING", types));
+    return Expressions.call("=", sides);
   }
 
   private Expr function(String name, List<RexNode> operands) {
@@ -233,33 +233,34 @@ record ExpressionTranslator(RelationTranslator relations, RowScope row, Expr gua
         || row.correlation().isEmpty()) {
       return call;
     }
-    return Functions.call("case", Functions.call("is_null", row.correlation().get()), call, call);
+    return Expressions.call(
+        "case", Expressions.call("is_null", row.correlation().get()), call, call);
   }
 
   private static Expr call(String name, List<Expr> arguments) {
-    if (name.startsWith(RecordFields.accessor("")) && !Functions.exists(name)) {
+    if (name.startsWith(RecordFields.accessor("")) && !Expressions.exists(name)) {
       throw SqlException.unsupported("selecting the field " + name.substring(1) + " of a record");
     }
     Optional<Type> conversion = TypeName.convertedToBy(name);
-    if (conversion.isPresent() && arguments.size() == 1 && !Functions.exists(name)) {
-      return Functions.cast(arguments.getFirst(), conversion.get());
+    if (conversion.isPresent() && arguments.size() == 1 && !Expressions.exists(name)) {
+      return Expressions.cast(arguments.getFirst(), conversion.get());
     }
-    return Functions.call(name, arguments);
+    return Expressions.call(name, arguments);
   }
 
   /** The cast of an array constructor applies to each element, so that there may be none. */
   private Expr cast(RexNode operand, CallMeaning.Cast cast) {
     Type element = cast.type().element();
     if (element == null || !OpaqueCalls.isFunction(operand, "array")) {
-      return Functions.cast(translate(operand), cast.type(), cast.modifiers());
+      return Expressions.cast(translate(operand), cast.type(), cast.modifiers());
     }
     List<Expr> elements =
         translate(OpaqueCalls.operands(operand)).stream()
-            .map(e -> Functions.cast(e, element))
+            .map(e -> Expressions.cast(e, element))
             .toList();
     return elements.isEmpty()
         ? new Expr.Constant(List.of(), cast.type())
-        : Functions.call("array", elements);
+        : Expressions.call("array", elements);
   }
 
   private static boolean isRow(RexNode node) {

@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.calcite.rex.RexNode;
 import org.geoquilt.data.type.Type;
-import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Plan;
@@ -60,7 +60,7 @@ final class RowScope {
   }
 
   static Expr typed(Expr value) {
-    return value.type() == Type.UNKNOWN ? Functions.coerce(value, Type.TEXT) : value;
+    return value.type() == Type.UNKNOWN ? Expressions.coerce(value, Type.TEXT) : value;
   }
 
   Expr input(int index) {

@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.calcite.rel.logical.LogicalProject;
 import org.apache.calcite.rex.RexNode;
-import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.sql.tree.CallMeaning;
 
@@ -59,7 +59,7 @@ record SelectList(ExpressionTranslator expressions, List<RexNode> items, boolean
   }
 
   private Expr anyOf(Set<Integer> conditions) {
-    return Functions.call(
+    return Expressions.call(
         "or",
         conditions.stream().map(item -> expressions.guardingCondition(items.get(item))).toList());
   }

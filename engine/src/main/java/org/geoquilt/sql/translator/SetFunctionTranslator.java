@@ -12,7 +12,7 @@ import org.apache.calcite.rex.RexNode;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.function.FunctionRegistry;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Generate;
@@ -33,7 +33,7 @@ record SetFunctionTranslator(ExpressionTranslator expressions, boolean ordered) 
 
   static boolean isOne(CallMeaning meaning) {
     return meaning instanceof CallMeaning.Function(String name)
-        && (NAMES.contains(name) || Functions.exists(FunctionRegistry.allOf(name)));
+        && (NAMES.contains(name) || Expressions.exists(FunctionRegistry.allOf(name)));
   }
 
   /** Gives the row the value of each such call among these. Inner calls go first. */
@@ -54,7 +54,7 @@ record SetFunctionTranslator(ExpressionTranslator expressions, boolean ordered) 
       if (level.size() == 1 && counters.isEmpty()) {
         row().remember(level.getFirst(), alone(level.getFirst()));
       } else {
-        Expr position = Functions.coerce(inStep(level), Type.BIGINT);
+        Expr position = Expressions.coerce(inStep(level), Type.BIGINT);
         counters.forEach(counter -> row().remember(counter, position));
       }
     }
@@ -79,12 +79,12 @@ record SetFunctionTranslator(ExpressionTranslator expressions, boolean ordered) 
     List<Expr> arrays =
         calls.stream().map(this::array).toList().stream().map(row()::computed).toList();
     Expr longest =
-        Functions.call(
+        Expressions.call(
             "greatest",
-            arrays.stream().map(array -> Functions.call("cardinality", array)).toList());
-    Expr position = series(List.of(Functions.number("1"), longest));
+            arrays.stream().map(array -> Expressions.call("cardinality", array)).toList());
+    Expr position = series(List.of(Expressions.number("1"), longest));
     for (int i = 0; i < calls.size(); i++) {
-      row().remember(calls.get(i), Functions.call("subscript", arrays.get(i), position));
+      row().remember(calls.get(i), Expressions.call("subscript", arrays.get(i), position));
     }
     return position;
   }
@@ -93,9 +93,9 @@ record SetFunctionTranslator(ExpressionTranslator expressions, boolean ordered) 
     String name = ((CallMeaning.Function) OpaqueCalls.meaning(call)).name();
     List<Expr> arguments = new ArrayList<>(expressions.translate(OpaqueCalls.operands(call)));
     if (name.equals("generate_subscripts")) {
-      Expr length = Functions.call("array_length", arguments);
-      return Functions.call(
-          FunctionRegistry.allOf("generate_series"), Functions.number("1"), length);
+      Expr length = Expressions.call("array_length", arguments);
+      return Expressions.call(
+          FunctionRegistry.allOf("generate_series"), Expressions.number("1"), length);
     }
     if (name.equals("unnest")) {
       if (arguments.size() != 1 || arguments.getFirst().type().element() == null) {
@@ -107,7 +107,7 @@ record SetFunctionTranslator(ExpressionTranslator expressions, boolean ordered) 
     if (!arguments.isEmpty() && arguments.getFirst().type() != Type.UNKNOWN) {
       arguments.set(0, row().computed(arguments.getFirst()));
     }
-    return Functions.call(FunctionRegistry.allOf(name), arguments);
+    return Expressions.call(FunctionRegistry.allOf(name), arguments);
   }
 
   private RowScope row() {
@@ -118,14 +118,14 @@ record SetFunctionTranslator(ExpressionTranslator expressions, boolean ordered) 
     String name = "generate_series";
     List<Type> types = arguments.stream().map(Expr::type).toList();
     if (types.size() == 2 || types.size() == 3) {
-      Type bounds = Functions.commonType(name, types.subList(0, 2));
+      Type bounds = Expressions.commonType(name, types.subList(0, 2));
       if (TIMES.contains(bounds) && types.size() == 3) {
         Type type = bounds == Type.DATE ? Type.TIMESTAMPTZ : bounds;
         return series(arguments, type, Type.INTERVAL);
       }
-      Type type = Functions.commonType(name, PlanBuilder.concat(types, List.of(Type.INTEGER)));
+      Type type = Expressions.commonType(name, PlanBuilder.concat(types, List.of(Type.INTEGER)));
       if (type.isInteger() || type == Type.NUMERIC) {
-        return series(PlanBuilder.concat(arguments, List.of(Functions.number("1"))), type, type);
+        return series(PlanBuilder.concat(arguments, List.of(Expressions.number("1"))), type, type);
       }
     }
     throw undefined(name, arguments);
@@ -140,9 +140,9 @@ record SetFunctionTranslator(ExpressionTranslator expressions, boolean ordered) 
   private Expr series(List<Expr> given, Type type, Type step) {
     List<Expr> arguments =
         List.of(
-            Functions.coerce(given.get(0), type),
-            Functions.coerce(given.get(1), type),
-            Functions.coerce(given.get(2), step));
+            Expressions.coerce(given.get(0), type),
+            Expressions.coerce(given.get(1), type),
+            Expressions.coerce(given.get(2), step));
     return add(Generate.Function.SERIES, arguments, type);
   }
 

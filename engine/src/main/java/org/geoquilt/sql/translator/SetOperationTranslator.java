@@ -6,7 +6,7 @@ import java.util.function.BiFunction;
 import org.apache.calcite.rel.core.SetOp;
 import org.apache.calcite.sql.SqlKind;
 import org.geoquilt.data.type.Type;
-import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.Filter;
@@ -29,10 +29,10 @@ final class SetOperationTranslator {
     List<Type> types = new ArrayList<>();
     for (int i = 0; i < first.width(); i++) {
       List<Type> both = List.of(first.plan().types().get(i), second.plan().types().get(i));
-      types.add(Functions.commonType(node.kind.name(), both));
+      types.add(Expressions.commonType(node.kind.name(), both));
     }
     BiFunction<Integer, Expr, Expr> conversion =
-        (i, value) -> i < types.size() ? Functions.coerce(value, types.get(i)) : value;
+        (i, value) -> i < types.size() ? Expressions.coerce(value, types.get(i)) : value;
     Plan left = RelationTranslator.convert(first.plan(), conversion);
     Plan right = RelationTranslator.convert(second.plan(), conversion);
     if (ordered && appends) {
@@ -104,9 +104,9 @@ final class SetOperationTranslator {
     List<Expr> columns = PlanBuilder.columns(groups);
     return new Filter(
         groups,
-        Functions.call(
+        Expressions.call(
             "and",
-            Functions.call("=", columns.get(width), PlanBuilder.bigint(0)),
-            Functions.call("=", columns.get(width + 1), PlanBuilder.bigint(shared ? 1 : 0))));
+            Expressions.call("=", columns.get(width), PlanBuilder.bigint(0)),
+            Expressions.call("=", columns.get(width + 1), PlanBuilder.bigint(shared ? 1 : 0))));
   }
 }

@@ -14,7 +14,7 @@ import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Fence;
 import org.geoquilt.plan.Filter;
@@ -116,7 +116,7 @@ record SortTranslator(RelationTranslator relations, LogicalSort node) {
             distinctOn().stream().map(column::applyAsInt).toList(),
             PlanBuilder.concat(order, tieBreaks));
     return new Filter(
-        numbered, Functions.call("=", PlanBuilder.lastColumn(numbered), PlanBuilder.bigint(1)));
+        numbered, Expressions.call("=", PlanBuilder.lastColumn(numbered), PlanBuilder.bigint(1)));
   }
 
   private List<SortKey> keys() {
@@ -147,7 +147,7 @@ record SortTranslator(RelationTranslator relations, LogicalSort node) {
         new ExpressionTranslator(
                 relations, RowScope.over(ValuesTranslator.ONE_EMPTY_ROW, relations.captured()))
             .translate(written);
-    Expr typed = Functions.assign(given, new Column(clause, Type.BIGINT));
+    Expr typed = Expressions.assign(given, new Column(clause, Type.BIGINT));
     Long amount = (Long) relations.bindings().valueOf(typed, clause);
     if (amount != null && amount < 0) {
       throw new SqlException(

@@ -4,7 +4,7 @@ import java.util.List;
 import org.apache.calcite.rex.RexNode;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
@@ -147,6 +147,6 @@ record SubqueryTranslator(ExpressionTranslator expressions) {
   }
 
   private static Expr negatedIf(boolean negated, Expr condition) {
-    return negated ? Functions.call("not", condition) : condition;
+    return negated ? Expressions.call("not", condition) : condition;
   }
 }

@@ -7,7 +7,7 @@ import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rex.RexNode;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
-import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
@@ -58,9 +58,9 @@ record ValuesTranslator(List<Project> rows) {
     List<Type> types = new ArrayList<>();
     for (int column : PlanBuilder.positions(0, PlanBuilder.width(rows.getFirst()))) {
       List<Type> found = rows.stream().map(row -> row.expressions().get(column).type()).toList();
-      types.add(Functions.commonType("VALUES", found));
+      types.add(Expressions.commonType("VALUES", found));
     }
-    return converted((column, value) -> Functions.coerce(value, types.get(column)));
+    return converted((column, value) -> Expressions.coerce(value, types.get(column)));
   }
 
   /** With each value converted, given the position of its column. */

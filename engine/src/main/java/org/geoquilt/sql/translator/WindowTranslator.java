@@ -8,7 +8,7 @@ import org.geoquilt.data.type.Times;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.AggregateCall;
 import org.geoquilt.plan.AggregateSignature;
@@ -80,8 +80,8 @@ record WindowTranslator(RowScope row) {
           call(
               how,
               List.of(
-                  Functions.coerce(operands.get(0), Type.GEOMETRY),
-                  Functions.coerce(operands.get(1), Type.DOUBLE),
+                  Expressions.coerce(operands.get(0), Type.GEOMETRY),
+                  Expressions.coerce(operands.get(1), Type.DOUBLE),
                   integer(operands.get(2))),
               Type.INTEGER);
       case "first_value/1", "last_value/1", "nth_value/2" -> ofValue(how, operands);
@@ -93,16 +93,16 @@ record WindowTranslator(RowScope row) {
   /** The operands are a value, perhaps a count, and then perhaps a default for the value. */
   private AggregateCall ofValue(CallMeaning.Aggregation how, List<Expr> operands) {
     Type last = operands.get(operands.size() == 3 ? 2 : 0).type();
-    Type type = Functions.commonType(how.name(), List.of(operands.getFirst().type(), last));
+    Type type = Expressions.commonType(how.name(), List.of(operands.getFirst().type(), last));
     List<Expr> arguments = new ArrayList<>();
     for (Expr operand : operands) {
-      arguments.add(arguments.size() == 1 ? integer(operand) : Functions.coerce(operand, type));
+      arguments.add(arguments.size() == 1 ? integer(operand) : Expressions.coerce(operand, type));
     }
     return call(how, arguments, type);
   }
 
   private static Expr integer(Expr value) {
-    return Functions.coerce(value, Type.INTEGER);
+    return Expressions.coerce(value, Type.INTEGER);
   }
 
   private AggregateCall call(CallMeaning.Aggregation how, List<Expr> arguments, Type type) {
@@ -149,7 +149,7 @@ record WindowTranslator(RowScope row) {
       return (Long) offset.value();
     }
     if (List.of(Type.DATE, Type.TIMESTAMP, Type.TIMESTAMPTZ).contains(measured)
-        && Functions.coerce(offset, Type.INTERVAL) instanceof Expr.Constant(Interval span, _)
+        && Expressions.coerce(offset, Type.INTERVAL) instanceof Expr.Constant(Interval span, _)
         && span.months() == 0) {
       if (measured != Type.DATE) {
         return span.days() * Times.MICROS_PER_DAY + span.micros();

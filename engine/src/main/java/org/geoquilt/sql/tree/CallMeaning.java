@@ -5,7 +5,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.apache.calcite.rel.RelNode;
 import org.geoquilt.data.type.Type;
-import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.SortKey;
 import org.geoquilt.plan.WindowCall;
@@ -22,7 +22,7 @@ public sealed interface CallMeaning {
   /** A function, operator or special form, by the name that the expression layer knows. */
   record Function(String name) implements CallMeaning {
     public boolean isVolatile() {
-      return Functions.isVolatile(new Expr.Call(name, List.of(), Type.UNKNOWN));
+      return Expressions.isVolatile(new Expr.Call(name, List.of(), Type.UNKNOWN));
     }
   }
 

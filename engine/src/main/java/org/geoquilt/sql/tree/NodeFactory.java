@@ -15,7 +15,7 @@ import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.parser.SqlParserPos;
 import org.geoquilt.data.type.Type;
-import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.function.RecordFields;
 import org.geoquilt.expression.ir.Expr;
 
@@ -108,7 +108,7 @@ public final class NodeFactory {
   }
 
   public SqlNode number(String text) {
-    return literal((Expr.Constant) Functions.number(text));
+    return literal((Expr.Constant) Expressions.number(text));
   }
 
   /** A quoted literal, or NULL. */

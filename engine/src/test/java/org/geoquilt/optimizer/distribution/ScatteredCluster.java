@@ -20,7 +20,7 @@ import org.geoquilt.geometry.Cell;
 import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.join.RandomTable;
-import org.geoquilt.join.pipeline.SpatialOperators;
+import org.geoquilt.join.pipeline.StoredTableOperators;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.operator.factory.OperatorFactory;
 import org.geoquilt.operator.memory.DerivedDataCache;
@@ -180,7 +180,7 @@ public final class ScatteredCluster {
         Plan plan, TaskContext context, Function<Plan, BatchSource> opener) {
       return plan instanceof Gather stage
           ? gather(stage)
-          : SpatialOperators.open(plan, context, opener);
+          : StoredTableOperators.open(plan, context, opener);
     }
 
     /** As if for clusters of different sizes, so that no rows are materialised, or some, or all. */

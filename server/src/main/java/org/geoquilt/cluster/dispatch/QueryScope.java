@@ -20,7 +20,7 @@ import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.KeyRanges;
-import org.geoquilt.join.pipeline.SpatialOperators;
+import org.geoquilt.join.pipeline.StoredTableOperators;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.operator.factory.OperatorFactory;
 import org.geoquilt.operator.memory.MemoryBudget;
@@ -103,7 +103,7 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
       Plan plan, TaskContext context, Function<Plan, BatchSource> opener) {
     return plan instanceof Gather stage
         ? gather(stage)
-        : SpatialOperators.open(plan, context, opener);
+        : StoredTableOperators.open(plan, context, opener);
   }
 
   private BatchSource gather(Gather planned) {

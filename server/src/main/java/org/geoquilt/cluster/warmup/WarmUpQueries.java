@@ -10,7 +10,7 @@ import static org.geoquilt.cluster.warmup.WarmUpTables.PATCHES;
 import static org.geoquilt.cluster.warmup.WarmUpTables.POINTS;
 import static org.geoquilt.cluster.warmup.WarmUpTables.TYPES;
 import static org.geoquilt.cluster.warmup.WarmUpTables.VALUES;
-import static org.geoquilt.expression.Functions.call;
+import static org.geoquilt.expression.Expressions.call;
 import static org.geoquilt.plan.JoinKind.ANTI;
 import static org.geoquilt.plan.JoinKind.INNER;
 import static org.geoquilt.plan.JoinKind.LEFT;

@@ -16,7 +16,7 @@ import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.Limit;
@@ -73,13 +73,13 @@ public record DuplicateKeys(
     List<Type> types = positions.stream().map(i -> table.columns().get(i).type()).toList();
     Plan scan = new Scan(table.id(), table.name(), positions, types, Expr.TRUE);
     List<Expr> known =
-        PlanBuilder.columns(scan).stream().map(c -> Functions.call("is_not_null", c)).toList();
+        PlanBuilder.columns(scan).stream().map(c -> Expressions.call("is_not_null", c)).toList();
     Plan groups =
         new Aggregate(
             PlanBuilder.filter(scan, Expr.and(known)),
             PlanBuilder.positions(0, types.size()),
             List.of(PlanBuilder.call("count", Type.BIGINT)));
-    Expr repeated = Functions.call(">", PlanBuilder.lastColumn(groups), PlanBuilder.bigint(1));
+    Expr repeated = Expressions.call(">", PlanBuilder.lastColumn(groups), PlanBuilder.bigint(1));
     return new Limit(PlanBuilder.filter(groups, repeated), 0, 1);
   }
 

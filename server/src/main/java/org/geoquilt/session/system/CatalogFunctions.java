@@ -13,7 +13,7 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.data.type.TypeModifiers;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.expression.ir.Expr.Constant;
 import org.geoquilt.sql.lexer.Lexer;
@@ -50,7 +50,7 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
       case "pg_table_size", "pg_relation_size", "pg_total_relation_size" ->
           new Constant(null, Type.BIGINT);
       // Only its result: the statement has moved the counter, if there was any need.
-      case "setval" -> Functions.cast(argument(1), Type.BIGINT);
+      case "setval" -> Expressions.cast(argument(1), Type.BIGINT);
       case "pg_size_pretty" ->
           argument(0) instanceof Constant size && size.value() == null ? text(null) : null;
       case "information_schema._pg_expandarray", ".n", ".x" -> overIndexColumns(function);
@@ -138,7 +138,7 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
       throw SqlException.unsupported("a composite value");
     }
     return function.startsWith(".")
-        ? Functions.cast(Functions.cast(argument(0), Type.TEXT), Type.INTEGER)
+        ? Expressions.cast(Expressions.cast(argument(0), Type.TEXT), Type.INTEGER)
         : argument(0);
   }
 
@@ -152,7 +152,7 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
             .map(column -> new Column("", column.type(), column.modifiers(), false))
             .distinct()
             .map(c -> row(c.type().oid(), CatalogType.modifier(c), CatalogType.format(c)));
-    return Functions.call(
+    return Expressions.call(
         "coalesce",
         lookUp(
             Type.TEXT,
@@ -162,11 +162,11 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
                 Stream.of(
                     row(Type.BPCHAR.oid(), -1, "bpchar"),
                     row(Type.BPCHAR_ARRAY.oid(), -1, "bpchar[]")))),
-        Functions.call(
+        Expressions.call(
             "case",
-            Functions.call(
-                ">=", Functions.cast(argument(1), Type.INTEGER), new Constant(0L, Type.INTEGER)),
-            Functions.call("unsupported", text("format_type with a modifier that no column has")),
+            Expressions.call(
+                ">=", Expressions.cast(argument(1), Type.INTEGER), new Constant(0L, Type.INTEGER)),
+            Expressions.call("unsupported", text("format_type with a modifier that no column has")),
             lookUp(Type.TEXT, 1, types(type -> row(type.oid(), type.sqlName())))));
   }
 
@@ -235,13 +235,13 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
       List<Expr> matches = new ArrayList<>();
       for (int key = 0; key < keys; key++) {
         Type type = row[key] instanceof String ? Type.TEXT : Type.BIGINT;
-        Expr value = Functions.cast(argument(key), type);
-        matches.add(Functions.call("=", value, new Constant(SystemView.box(row[key]), type)));
+        Expr value = Expressions.cast(argument(key), type);
+        matches.add(Expressions.call("=", value, new Constant(SystemView.box(row[key]), type)));
       }
-      branches.add(keys == 1 ? matches.getFirst() : Functions.call("and", matches));
+      branches.add(keys == 1 ? matches.getFirst() : Expressions.call("and", matches));
       branches.add(new Constant(SystemView.box(row[keys]), result));
     }
-    return branches.isEmpty() ? new Constant(null, result) : Functions.call("case", branches);
+    return branches.isEmpty() ? new Constant(null, result) : Expressions.call("case", branches);
   }
 
   private Stream<PgRelation.Attribute> spatialAttributes() {

@@ -9,7 +9,7 @@ import java.util.Optional;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.expression.ir.Expr.Constant;
 import org.geoquilt.session.state.Setting;
@@ -92,7 +92,8 @@ public record SessionFunctions(Settings settings, Transaction transaction) {
   }
 
   private static Object constant(Expr argument, Type type) {
-    if (Functions.coerce(argument, type) instanceof Constant constant && constant.value() != null) {
+    if (Expressions.coerce(argument, type) instanceof Constant constant
+        && constant.value() != null) {
       return constant.value();
     }
     throw SqlException.unsupported("a session function of anything but constants");

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Type;
-import org.geoquilt.expression.Functions;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.junit.jupiter.api.Test;
 
@@ -15,7 +15,7 @@ class RingTouchesTest {
   private static final String NEIGHBOUR = "POLYGON((10 3,10 7,14 5,10 3))";
 
   private static Object value(String function, String first, String second) {
-    return ((Expr.Constant) Functions.call(function, shape(first), shape(second))).value();
+    return ((Expr.Constant) Expressions.call(function, shape(first), shape(second))).value();
   }
 
   private static Expr shape(String text) {

@@ -14,8 +14,8 @@ import static org.geoquilt.data.type.Type.SMALLINT;
 import static org.geoquilt.data.type.Type.TEXT;
 import static org.geoquilt.data.type.Type.TIMESTAMPTZ;
 import static org.geoquilt.data.type.Type.UNKNOWN;
-import static org.geoquilt.expression.Functions.call;
-import static org.geoquilt.expression.Functions.number;
+import static org.geoquilt.expression.Expressions.call;
+import static org.geoquilt.expression.Expressions.number;
 
 import java.math.BigDecimal;
 import java.util.List;
@@ -27,7 +27,7 @@ import org.geoquilt.expression.ir.Expr;
 import org.junit.jupiter.api.Test;
 
 /** The rules of typing. The peer tests compare each function's values with PostGIS's. */
-class FunctionsTest {
+class ExpressionsTest {
   @Test
   void overloadsResolveAsInPostgreSql() {
     assertThat(call("+", column(SMALLINT), number("1")).type()).isEqualTo(INTEGER);
@@ -44,7 +44,7 @@ class FunctionsTest {
 
   @Test
   void aColumnComparedWithAConstantStaysVisibleToPruning() {
-    Expr day = call("+", Functions.cast(literal("1970-01-02"), DATE), number("120"));
+    Expr day = call("+", Expressions.cast(literal("1970-01-02"), DATE), number("120"));
     assertThat(call("<", column(DATE), day))
         .isEqualTo(
             new Expr.Call("<", List.of(column(DATE), new Expr.Constant(121L, DATE)), BOOLEAN));
@@ -64,13 +64,13 @@ class FunctionsTest {
 
   @Test
   void constantShapesThatDifferOnlyInSridAreDifferent() {
-    assertThat(Functions.cast(literal("SRID=4326;POINT(1 2)"), GEOMETRY))
-        .isNotEqualTo(Functions.cast(literal("POINT(1 2)"), GEOMETRY));
+    assertThat(Expressions.cast(literal("SRID=4326;POINT(1 2)"), GEOMETRY))
+        .isNotEqualTo(Expressions.cast(literal("POINT(1 2)"), GEOMETRY));
   }
 
   @Test
   void aRepeatedArgumentIsIndexedOnEitherSideWithTheSameAnswers() {
-    Expr square = Functions.cast(literal("POLYGON((0 0,2 0,2 2,0 2,0 0))"), GEOMETRY);
+    Expr square = Expressions.cast(literal("POLYGON((0 0,2 0,2 2,0 2,0 0))"), GEOMETRY);
     Vector points =
         Vector.of(
             GEOMETRY,
@@ -97,7 +97,7 @@ class FunctionsTest {
     Expr bonne =
         call(
             "st_transform",
-            Functions.cast(literal("SRID=4326;POINT(-100 40)"), GEOMETRY),
+            Expressions.cast(literal("SRID=4326;POINT(-100 40)"), GEOMETRY),
             number("54024"));
     assertThatThrownBy(() -> ExpressionCompiler.compile(bonne).evaluate(new Batch(1, List.of())))
         .hasMessageEndingWith("is not supported");
@@ -109,7 +109,7 @@ class FunctionsTest {
   @Test
   void aBufferHoldsItsShape() {
     Expr border =
-        Functions.cast(
+        Expressions.cast(
             literal(
                 """
                 LINESTRING(26.999 -29.876,27.749 -30.645,28.107 -30.546,28.291 -30.226,

@@ -8,7 +8,7 @@ import org.geoquilt.data.type.Type;
  * The subcommands of CREATE TABLE and ALTER TABLE. Each changes a table's definition and no rows,
  * and throws if the change is invalid. Values and conditions are SQL text.
  */
-public interface TableEditor {
+public interface TableDefinitionEditor {
   void rename(String other);
 
   boolean has(String column);

@@ -33,7 +33,7 @@ import org.geoquilt.runtime.Checkpoint;
  * Type resolution and constant folding: builds typed calls and casts by PostgreSQL's rules. It
  * defines no function; {@link BuiltinFunctions} says where those are.
  */
-public final class Functions {
+public final class Expressions {
   /** The functions that give a result whatever their arguments' values are. */
   private static final Set<String> TOTAL =
       Set.of(
@@ -56,7 +56,7 @@ public final class Functions {
           ">=",
           "random");
 
-  private Functions() {}
+  private Expressions() {}
 
   public static Expr call(String name, Expr... arguments) {
     return call(name, List.of(arguments));
@@ -74,7 +74,7 @@ public final class Functions {
       coerced.add(coerce(arguments.get(i), overload.parameters().get(i)));
     }
     if (overload.nature() == Overload.Nature.STRICT
-        && coerced.stream().anyMatch(Functions::isNull)) {
+        && coerced.stream().anyMatch(Expressions::isNull)) {
       return new Expr.Constant(null, overload.result());
     }
     return fold(new Expr.Call(name, coerced, overload.result()));
@@ -116,7 +116,7 @@ public final class Functions {
             && Casts.allows(call.arguments().getFirst().type(), call.type(), Casts.Context.IMPLICIT)
             && call.arguments().getFirst().type().isInteger();
     return !(widens || TOTAL.contains(call.function()))
-        || call.arguments().stream().anyMatch(Functions::mayFail);
+        || call.arguments().stream().anyMatch(Expressions::mayFail);
   }
 
   /** A numeric literal: an integer or a bigint if it fits one, and otherwise a numeric. */

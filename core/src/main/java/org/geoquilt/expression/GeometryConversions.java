@@ -15,7 +15,7 @@ import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
 
 /** SQL's functions on a single shape, for callers that have no batch. For one thread. */
-public final class GeometryCalls {
+public final class GeometryConversions {
   /** More decimals than any ordinate needs to be read back exactly. */
   public static final int ALL_DECIMALS = 330;
 
@@ -75,7 +75,7 @@ public final class GeometryCalls {
   private static Evaluator compile(String name, Type... types) {
     List<Expr> inputs =
         IntStream.range(0, types.length).<Expr>mapToObj(i -> new Expr.Input(i, types[i])).toList();
-    return ExpressionCompiler.compile(Functions.call(name, inputs));
+    return ExpressionCompiler.compile(Expressions.call(name, inputs));
   }
 
   private static Object call(Evaluator function, Vector... arguments) {

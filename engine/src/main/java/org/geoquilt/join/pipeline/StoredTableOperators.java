@@ -14,8 +14,8 @@ import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.SpatialJoin;
 
 /** The operator factory for the plan nodes that read stored tables. */
-public final class SpatialOperators {
-  private SpatialOperators() {}
+public final class StoredTableOperators {
+  private StoredTableOperators() {}
 
   /**
    * Opens a {@link Scan}, a {@link SpatialJoin}, a {@link NearestSearch} or a {@link RemoteProbe}.

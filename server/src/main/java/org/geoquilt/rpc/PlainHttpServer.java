@@ -32,7 +32,7 @@ import java.util.function.Function;
  * Serves small pages over plain HTTP, one for each connection. It shares the event loop of the
  * calls between nodes, so it costs no thread, and it answers only while that loop turns.
  */
-public final class PageServer implements AutoCloseable {
+public final class PlainHttpServer implements AutoCloseable {
   /** Further connections are closed unread. */
   private static final int MAX_CONNECTIONS = 64;
 
@@ -51,7 +51,8 @@ public final class PageServer implements AutoCloseable {
   private final Channel listener;
 
   /** The function is given a path, on a thread of its own. */
-  public PageServer(InetSocketAddress address, Function<String, Page> pages) throws IOException {
+  public PlainHttpServer(InetSocketAddress address, Function<String, Page> pages)
+      throws IOException {
     this.pages = pages;
     ChannelFuture bound =
         new ServerBootstrap()

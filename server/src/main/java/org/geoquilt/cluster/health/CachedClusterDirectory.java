@@ -19,7 +19,7 @@ import org.geoquilt.tiling.routing.ReplicaSelector;
  * snapshot does not need the catalog, so it is never made to wait long for one that is electing a
  * leader or cannot be reached.
  */
-public final class CatalogDirectory implements ClusterDirectory {
+public final class CachedClusterDirectory implements ClusterDirectory {
   private static final Duration LAYOUT_WAIT = Duration.ofSeconds(1);
   private static final Duration MEMBERS_WAIT = Duration.ofMillis(200);
 
@@ -71,7 +71,7 @@ public final class CatalogDirectory implements ClusterDirectory {
   private final boolean readsMembers;
 
   public static ClusterDirectory forGateway(Catalog catalog) {
-    return new CatalogDirectory(catalog, true);
+    return new CachedClusterDirectory(catalog, true);
   }
 
   /**
@@ -79,10 +79,10 @@ public final class CatalogDirectory implements ClusterDirectory {
    * would be two million reads; and it finds out by itself about the few that it deals with.
    */
   public static ClusterDirectory forWorker(Catalog catalog) {
-    return new CatalogDirectory(catalog, false);
+    return new CachedClusterDirectory(catalog, false);
   }
 
-  private CatalogDirectory(Catalog catalog, boolean readsMembers) {
+  private CachedClusterDirectory(Catalog catalog, boolean readsMembers) {
     this.catalog = catalog;
     this.readsMembers = readsMembers;
     layout = new RefreshedValue<>(Layout.UNPLACED, catalog::refreshLayout);

@@ -17,7 +17,7 @@ import org.geoquilt.plan.SpatialPredicate.Reach;
  * tree is whole, which one join is done at reference points. A join on other conditions is placed
  * by {@code ExchangePlanner}.
  */
-final class JoinStrategySelector {
+final class SpatialJoinStrategySelector {
   /** A side with more rows is broadcast only if it cannot be searched where it lies. */
   private static final double MOST_ROWS_BY_CHOICE = 5_000;
 
@@ -26,7 +26,7 @@ final class JoinStrategySelector {
 
   private static final double STRAYS_BORNE = 10;
 
-  private JoinStrategySelector() {}
+  private SpatialJoinStrategySelector() {}
 
   /**
    * For a side that could be searched where it lies. A search by distance sends probes away, so a

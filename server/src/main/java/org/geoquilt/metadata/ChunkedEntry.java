@@ -10,7 +10,7 @@ import org.geoquilt.metadata.ListChunking.Chunk;
  *
  * @param id of the index chunk
  */
-record StoredValue<V, E>(long id, V value, List<Chunk<E>> chunks) {
+record ChunkedEntry<V, E>(long id, V value, List<Chunk<E>> chunks) {
 
   Stream<Long> chunkIds() {
     return Stream.concat(Stream.of(id), chunks.stream().map(Chunk::id));
