@@ -34,12 +34,14 @@ import org.geoquilt.plan.NearestJoin;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Project;
 import org.geoquilt.tiling.Layout;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.locationtech.jts.geom.Geometry;
 
 /**
  * Random joins on random tilings, planned and run in full, against nested loops in written order.
  */
+@Tag("slow")
 class RandomJoinsTest {
   private static final long FIRST_SEED = Long.getLong("firstSeed", 0);
   private static final long SEEDS = Long.getLong("seeds", 150);

@@ -139,6 +139,7 @@ class HostileConnectionsTest {
   }
 
   @Test
+  @Tag("slow")
   void oneUserCannotTakeEveryConnection() throws SQLException {
     assertThatThrownBy(
             () -> {

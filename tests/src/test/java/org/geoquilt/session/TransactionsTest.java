@@ -9,6 +9,7 @@ import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class TransactionsTest {
@@ -113,6 +114,7 @@ class TransactionsTest {
   }
 
   @Test
+  @Tag("slow")
   void aTruncationSparesLaterAppendsThoughTheTableIsDueForCompaction() throws SQLException {
     ann.run("BEGIN; TRUNCATE plots; INSERT INTO plots VALUES (5, NULL)");
     bob.run("INSERT INTO plots VALUES (3, NULL)");

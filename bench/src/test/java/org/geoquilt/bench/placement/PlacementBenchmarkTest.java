@@ -6,8 +6,10 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.List;
 import org.geoquilt.bench.atlas.Atlas;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class PlacementBenchmarkTest {
   /** Random, Hilbert ranges and gain-loss, from one line of the report. */
   private static List<Double> figures(String report, String name) {

@@ -66,6 +66,7 @@ class DamageTest {
   }
 
   @Test
+  @Tag("slow")
   void oneReplicaAnswersQueriesButAcknowledgesNoLoad() throws SQLException {
     cluster.kill("worker-1");
     cluster.kill("worker-2");
