@@ -55,6 +55,15 @@ All were on 5 January 2027, on six cores of a busy machine, often two at a time.
 | the run that failed with 53200, after its fix in 36870e5 | 823fb9e | 4 | 4 | 620 | 2,538 | passed |
 | 9 older episodes, labels, foreign disks, with backups | 823fb9e | 5 | 10 | 577 | 2,508 | passed |
 | every sickness, `--timed`, alone on its cores | 4699c26 | 5 | 11 | 244 | 2,209 | passed |
+| sickness and scratch files, `--large` | 79efefc | 4 | 12 | 611 | 1,884 | passed |
+| upgrade, storms, labels and foreign disks, with TLS | 79efefc | 5 | 13 | 661 | 2,150 | passed |
+| **After the restructuring**, with one cache of derived data | | | | | | |
+| 13 older episodes, with Atlas, TLS and backups | dc4fa95 | 6 | 35801 | 737 | 31,819 | passed |
+| upgrade, labels, foreign disks, scratch files, hung, no descriptors and spreading, `--large` | dc4fa95 | 4 | 35802 | 403 | 3,176 | passed |
+| the other sicknesses and the other 7 older episodes, `--large` | dc4fa95 | 5 | 35803 | 396 | 3,051 | passed |
+
+The last three played each of the 35 episodes between them, and skipped none: 92 faults, 2,265 committed loads and 10 restored backups.
+Of their answers, 28,949 are Atlas's. None was `--timed`, and all were on one machine, so they did not test `fsync`.
 
 ## Delays
 
