@@ -19,6 +19,8 @@ public final class MemoryBudget {
   private final Volume spillDirectory;
   private final DerivedDataCache cache;
   private final AtomicLong reserved = new AtomicLong();
+  private final AtomicLong peak = new AtomicLong();
+  private final AtomicLong spilled = new AtomicLong();
 
   private MemoryBudget(
       MemoryBudget node, long limit, Volume spillDirectory, DerivedDataCache cache) {
@@ -71,9 +73,19 @@ public final class MemoryBudget {
     return reserved.get();
   }
 
+  /** The most that has been reserved at once. */
+  public long peak() {
+    return peak.get();
+  }
+
+  /** The bytes written to this budget's scratch files since the last call. */
+  public long drainSpilledBytes() {
+    return spilled.getAndSet(0);
+  }
+
   /** An empty file, for what does not fit. The caller closes it. */
   public ScratchFile newScratchFile() {
-    return new ScratchFile(spillDirectory);
+    return new ScratchFile(spillDirectory, spilled::addAndGet);
   }
 
   /** Takes bytes unless that would fill more than a share of this budget, or of the node's. */
@@ -81,6 +93,9 @@ public final class MemoryBudget {
     long total = reserved.addAndGet(bytes);
     double ofNode = total <= limit / 32 ? share : Math.min(share, SHARE_OF_LARGE_QUERIES);
     if (total <= limit * share && (node == null || node.take(bytes, ofNode))) {
+      if (total > peak.get()) {
+        peak.accumulateAndGet(total, Math::max);
+      }
       return true;
     }
     reserved.addAndGet(-bytes);

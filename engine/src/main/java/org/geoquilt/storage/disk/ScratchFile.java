@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongConsumer;
 import java.util.zip.CRC32C;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -44,6 +45,7 @@ public final class ScratchFile implements AutoCloseable {
 
   private final Volume volume;
   private final boolean mappable;
+  private final LongConsumer whenGrowing;
   private final LongArrayList ends = new LongArrayList();
   private final IntArrayList checksums = new IntArrayList();
   private final Object opening = new Object();
@@ -56,8 +58,18 @@ public final class ScratchFile implements AutoCloseable {
     this(volume, false);
   }
 
+  /** One that tells the listener the size of each entry, before it is written. */
+  public ScratchFile(Volume volume, LongConsumer whenGrowing) {
+    this(volume, false, whenGrowing);
+  }
+
   /** One that can be {@linkplain #map mapped} takes a second descriptor. */
   public ScratchFile(Volume volume, boolean mappable) {
+    this(volume, mappable, _ -> {});
+  }
+
+  private ScratchFile(Volume volume, boolean mappable, LongConsumer whenGrowing) {
+    this.whenGrowing = whenGrowing;
     this.volume = volume;
     this.mappable = mappable;
   }
@@ -74,6 +86,7 @@ public final class ScratchFile implements AutoCloseable {
 
   public int append(ByteBuffer content) {
     int length = content.remaining();
+    whenGrowing.accept(length);
     try {
       DiskFile opened = open();
       int entry = allocate(length, checksum(content.duplicate()));

@@ -2,35 +2,47 @@ package org.geoquilt.cluster.dispatch;
 
 import java.util.HashMap;
 import java.util.Map;
+import org.geoquilt.operator.memory.MemoryBudget;
 
 /**
  * What some tasks used. An attempt that was cancelled, or whose worker died, takes with it what it
  * used after its last message.
  *
- * @param cpuNanos by worker
+ * @param nodes by name, the caller of the tasks included
  * @param bytes of all requests and replies, each counted by the node that made the call
  */
-public record ResourceUsage(Map<String, Long> cpuNanos, long bytes, int tasks, int retries) {
+public record ResourceUsage(Map<String, NodeUsage> nodes, long bytes, int tasks, int retries) {
   /** A running total. Thread-safe. */
   public static final class Meter {
-    private final Map<String, Long> cpuNanos = new HashMap<>();
+    private final Map<String, NodeUsage> nodes = new HashMap<>();
     private long bytes;
     private int tasks;
     private int retries;
 
     synchronized void add(ResourceUsage usage) {
-      usage.cpuNanos.forEach(this::addCpu);
+      usage.nodes.forEach(this::add);
       bytes += usage.bytes;
       tasks += usage.tasks;
       retries += usage.retries;
     }
 
-    public synchronized void addCpu(String worker, long nanos) {
-      cpuNanos.merge(worker, nanos, Long::sum);
+    private void add(String node, NodeUsage usage) {
+      nodes.merge(node, usage, NodeUsage::plus);
     }
 
-    synchronized void addBytes(long more) {
+    /** Counts the time that a node has worked since it last said, and its query's memory there. */
+    public synchronized void addWork(String node, long cpuNanos, MemoryBudget memory) {
+      add(node, new NodeUsage(cpuNanos, 0, memory.peak(), memory.drainSpilledBytes()));
+    }
+
+    /** Counts a call's request and replies, at both its ends. */
+    synchronized void addCall(String caller, String callee, long more) {
       bytes += more;
+      if (!caller.equals(callee)) {
+        NodeUsage traffic = new NodeUsage(0, more, 0, 0);
+        add(caller, traffic);
+        add(callee, traffic);
+      }
     }
 
     synchronized void addTask() {
@@ -44,7 +56,7 @@ public record ResourceUsage(Map<String, Long> cpuNanos, long bytes, int tasks, i
     /** Reads it, and starts again from nothing. */
     public synchronized ResourceUsage drain() {
       ResourceUsage usage = read();
-      cpuNanos.clear();
+      nodes.clear();
       bytes = 0;
       tasks = 0;
       retries = 0;
@@ -52,7 +64,7 @@ public record ResourceUsage(Map<String, Long> cpuNanos, long bytes, int tasks, i
     }
 
     public synchronized ResourceUsage read() {
-      return new ResourceUsage(Map.copyOf(cpuNanos), bytes, tasks, retries);
+      return new ResourceUsage(Map.copyOf(nodes), bytes, tasks, retries);
     }
   }
 }

@@ -105,7 +105,7 @@ final class TaskAttempt implements AutoCloseable {
       return new TaskReply.Failed(SqlState.INTERNAL_ERROR, "receiving rows failed: " + e, null);
     } finally {
       backpressure.ended(this);
-      scope.meter().addBytes(call.bytesSent() + call.bytesReceived());
+      scope.meter().addCall(scope.node(), worker, call.bytesSent() + call.bytesReceived());
     }
   }
 

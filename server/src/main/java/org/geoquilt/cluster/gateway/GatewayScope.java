@@ -1,7 +1,10 @@
 package org.geoquilt.cluster.gateway;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.dispatch.Dispatcher;
@@ -17,6 +20,8 @@ public final class GatewayScope extends QueryScope {
   /** A query is narrow if it reads at most one tile in this many. */
   private static final int NARROW = 4;
 
+  private static final ThreadMXBean CPU_CLOCK = ManagementFactory.getThreadMXBean();
+
   private final Snapshot snapshot;
   private final Map<Long, byte[]> encodedTables = new HashMap<>();
 
@@ -27,6 +32,16 @@ public final class GatewayScope extends QueryScope {
   public GatewayScope(Dispatcher dispatcher, long query, Snapshot snapshot, MemoryBudget memory) {
     super(dispatcher, new Origin(query, System.nanoTime(), 0), memory);
     this.snapshot = snapshot;
+  }
+
+  /** Does some of the query's work on this thread, and counts what that used of the gateway. */
+  <T> T metered(Supplier<T> work) {
+    long before = CPU_CLOCK.getCurrentThreadCpuTime();
+    try {
+      return work.get();
+    } finally {
+      meter().addWork(node(), CPU_CLOCK.getCurrentThreadCpuTime() - before, memory());
+    }
   }
 
   @Override

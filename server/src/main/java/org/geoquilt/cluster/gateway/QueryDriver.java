@@ -63,7 +63,8 @@ public final class QueryDriver {
   public Query start(QueryRequest request) {
     long id = lastId.incrementAndGet();
     GatewayScope scope = new GatewayScope(dispatcher, id, request.snapshot(), memory.forQuery());
-    Query query = new RunningQuery(id, request, plan(request), scope, whenEnded);
+    Query query =
+        new RunningQuery(id, request, scope.metered(() -> plan(request)), scope, whenEnded);
     log.started(id, query);
     return query;
   }

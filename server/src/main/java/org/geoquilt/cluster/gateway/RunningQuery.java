@@ -6,6 +6,8 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.geoquilt.cluster.dispatch.NodeUsage;
 import org.geoquilt.cluster.dispatch.ResourceUsage;
 import org.geoquilt.cluster.gateway.QueryStatus.State;
 import org.geoquilt.data.format.Quoting;
@@ -63,7 +65,13 @@ final class RunningQuery implements Query {
       return null;
     }
     try {
-      return Checkpoint.during(scope::checkpoint, this::advance);
+      Batch batch = scope.metered(() -> Checkpoint.during(scope::checkpoint, this::advance));
+      if (batch == null) {
+        close(State.FINISHED);
+      } else {
+        resultRows.addAndGet(batch.size());
+      }
+      return batch;
     } catch (SqlException e) {
       throw fail(e);
     } catch (OutOfMemoryError e) {
@@ -79,13 +87,7 @@ final class RunningQuery implements Query {
     if (rows == null) {
       rows = scope.open(Optimizer.adaptQuery(plan, request.snapshot(), scope::open));
     }
-    Batch batch = rows.next();
-    if (batch == null) {
-      close(State.FINISHED);
-    } else {
-      resultRows.addAndGet(batch.size());
-    }
-    return batch;
+    return rows.next();
   }
 
   private SqlException fail(SqlException error) {
@@ -154,14 +156,28 @@ final class RunningQuery implements Query {
 
   @Override
   public Map<String, Long> workerCpuNanos() {
-    return scope.meter().read().cpuNanos();
+    return workerCpuNanos(scope.meter().read());
+  }
+
+  private Map<String, Long> workerCpuNanos(ResourceUsage usage) {
+    return usage.nodes().entrySet().stream()
+        .filter(node -> node.getValue().cpuNanos() > 0 && !node.getKey().equals(scope.node()))
+        .collect(Collectors.toMap(Map.Entry::getKey, node -> node.getValue().cpuNanos()));
   }
 
   private QueryStatus statusAs(State state) {
     long resultBytes = scope.bytesOf(resultRows.get());
     ResourceUsage usage = scope.meter().read();
     LongSummaryStatistics cpu =
-        usage.cpuNanos().values().stream().mapToLong(Long::longValue).summaryStatistics();
+        workerCpuNanos(usage).values().stream().mapToLong(Long::longValue).summaryStatistics();
+    NodeUsage gateway = usage.nodes().getOrDefault(scope.node(), NodeUsage.NONE);
+    NodeUsage all = NodeUsage.NONE;
+    long busiestBytes = 0;
+    for (Map.Entry<String, NodeUsage> node : usage.nodes().entrySet()) {
+      all = all.plus(node.getValue());
+      long excused = node.getKey().equals(scope.node()) ? resultBytes : 0;
+      busiestBytes = Math.max(busiestBytes, node.getValue().bytes() - excused);
+    }
     String sql = request.sql();
     return new QueryStatus(
         id,
@@ -176,6 +192,10 @@ final class RunningQuery implements Query {
         (int) cpu.getCount(),
         Math.max(0, cpu.getMax()) / NANOS_PER_MILLI,
         usage.bytes() - resultBytes,
+        gateway.cpuNanos() / NANOS_PER_MILLI,
+        busiestBytes,
+        all.peakMemoryBytes(),
+        all.spilledBytes(),
         usage.tasks(),
         state == State.FINISHED ? 1 : Math.min(NEARLY_DONE, scope.progress().fraction()),
         usage.retries());

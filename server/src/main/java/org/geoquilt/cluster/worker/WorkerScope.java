@@ -136,7 +136,7 @@ final class WorkerScope extends QueryScope {
   }
 
   ResourceUsage unreportedUsage() {
-    meter().addCpu(node(), handle.cpuNanos() - reportedCpuNanos);
+    meter().addWork(node(), handle.cpuNanos() - reportedCpuNanos, memory());
     reportedCpuNanos = handle.cpuNanos();
     return meter().drain();
   }

@@ -53,7 +53,8 @@ public record SystemTables(GatewayServices services, AccessControl access) {
             """
             id int8, application_name text, sql text, state text, snapshot int8, elapsed_ms float8,
             cpu_ms float8, workers int4, busiest_worker_cpu_ms float8, exchanged_bytes int8,
-            retries int4
+            retries int4, gateway_cpu_ms float8, busiest_node_bytes int8, peak_memory_bytes int8,
+            spilled_bytes int8
             """,
             () -> services.driver().queries().stream().map(this::query)),
         new SystemView(
@@ -165,7 +166,11 @@ public record SystemTables(GatewayServices services, AccessControl access) {
         query.workers(),
         query.busiestWorkerCpuMillis(),
         query.exchangedBytes(),
-        query.retries());
+        query.retries(),
+        query.gatewayCpuMillis(),
+        query.busiestNodeBytes(),
+        query.peakMemoryBytes(),
+        query.spilledBytes());
   }
 
   private static String word(Enum<?> state) {

@@ -60,6 +60,14 @@ class QueriesOnClusterTest {
     }
   }
 
+  @Test
+  void aQueryIsListedWithWhatItUsedOfTheGatewayAndOfMemory() throws SQLException {
+    String sql = "SELECT count(*) FROM (SELECT id, count(*) FROM spots GROUP BY id) ids";
+    assertThat(analyst.run(sql)).containsExactly("100000");
+    String columns = "gateway_cpu_ms > 0, peak_memory_bytes > 100000, busiest_node_bytes > 0";
+    assertThat(analyst.run(listed(columns, sql))).containsExactly("t|t|t");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
