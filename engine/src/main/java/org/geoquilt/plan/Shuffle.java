@@ -9,7 +9,7 @@ import org.geoquilt.data.type.Type;
  * prove to be few, or else on the workers, by hash. The steps above it, up to the next {@link
  * Gather}, run where the rows are.
  */
-public record Shuffle(Plan input, List<Integer> keys) implements DistributedPlan {
+public record Shuffle(Plan input, Partitioning partitioning) implements DistributedPlan {
   @Override
   public List<Type> types() {
     return input.types();
@@ -22,7 +22,7 @@ public record Shuffle(Plan input, List<Integer> keys) implements DistributedPlan
 
   @Override
   public Plan mapInputs(UnaryOperator<Plan> rewrite) {
-    return new Shuffle(rewrite.apply(input), keys);
+    return new Shuffle(rewrite.apply(input), partitioning);
   }
 
   @Override

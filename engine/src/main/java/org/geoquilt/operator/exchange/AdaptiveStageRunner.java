@@ -7,7 +7,6 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.ConcatenatedSource;
@@ -22,6 +21,7 @@ import org.geoquilt.plan.Gather;
 import org.geoquilt.plan.Gather.Pruning;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.Limit;
+import org.geoquilt.plan.Partitioning;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.Shuffle;
@@ -104,19 +104,18 @@ public final class AdaptiveStageRunner extends ConcatenatedSource {
     return switch (plan) {
       case Gather _ -> plan;
       case Broadcast broadcast -> collect(broadcast.input(), Pruning.NO_KEYS);
-      case Shuffle shuffle -> shuffle(prepare(shuffle.input(), pruning), shuffle.keys(), pruning);
+      case Shuffle shuffle ->
+          shuffle(prepare(shuffle.input(), pruning), shuffle.partitioning(), pruning);
       case Join join when join.right() instanceof Broadcast build -> join(join, build, pruning);
       default -> plan.mapInputs(input -> prepare(input, pruning));
     };
   }
 
-  private Plan shuffle(Plan input, List<Integer> keys, Pruning pruning) {
+  private Plan shuffle(Plan input, Partitioning partitioning, Pruning pruning) {
     if (site(input) == Site.GATEWAY) {
       return input;
     }
-    List<Type> types = input.types();
-    List<Expr> columns =
-        keys.stream().<Expr>map(key -> new Expr.Input(key, types.get(key))).toList();
+    List<Expr> columns = ((Partitioning.Hash) partitioning).keys();
     int workers = context.workers();
     int mostRows = Math.max(MOST_ROWS_MERGED, ROWS_MERGED_PER_WORKER * workers);
     long mostBytes = Math.max(MOST_BYTES_TRIED, BYTES_MERGED_PER_WORKER * workers);

@@ -1,0 +1,36 @@
+package org.geoquilt.optimizer.distribution;
+
+import com.google.common.math.LongMath;
+import java.util.function.UnaryOperator;
+import org.geoquilt.plan.Limit;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.Project;
+import org.geoquilt.plan.Sort;
+
+/** Sorts and limits: each task keeps only the rows that may be wanted, and the gateway merges. */
+final class SortPlacement {
+  private SortPlacement() {}
+
+  static Placed place(Sort sort) {
+    UnaryOperator<Plan> sorting = rows -> new Sort(rows, sort.keys(), sort.limit());
+    return ExchangePlanner.place(sort.input())
+        .merged(sort.limit() == Long.MAX_VALUE ? UnaryOperator.identity() : sorting, sorting);
+  }
+
+  static Placed place(Limit limit) {
+    long wanted = LongMath.saturatedAdd(limit.offset(), limit.count());
+    return ExchangePlanner.place(firstRows(limit.input(), wanted))
+        .merged(
+            rows -> wanted == Long.MAX_VALUE ? rows : new Limit(rows, 0, wanted),
+            rows -> new Limit(rows, limit.offset(), limit.count()));
+  }
+
+  /** Tells a sort below how many of its rows are wanted. */
+  private static Plan firstRows(Plan plan, long wanted) {
+    return switch (plan) {
+      case Sort sort -> new Sort(sort.input(), sort.keys(), Math.min(sort.limit(), wanted));
+      case Project _ -> plan.mapInputs(input -> firstRows(input, wanted));
+      default -> plan;
+    };
+  }
+}
