@@ -8,7 +8,7 @@ checksum lay beside its bytes, so an entry in the wrong place passed, and in one
 |---|---|---|
 | the order of a merge, an export or a load's shipment | mapped, unchecked | checked copies |
 | the order of one sorted run | the same | no file: it was the numbers from 0 on |
-| a load's runs | mapped; each block checked once | mapped; checked before and after use, by every shipment |
+| a load's runs | mapped; each block checked once | checked copies |
 | spills, outboxes, join indexes; a task's spooled rows, and so cursors and the console's | a checksum in the file | checked copies |
 | segments, also those copied to another worker; a backup | checked as they are read | the same |
 
@@ -17,10 +17,10 @@ The console and the client commands have no temporary files that they read again
 **Where the checksum lies.** Beside the bytes it would need the position and a salt for each file mixed in. In memory, with the pointer, as ZFS has it,
 it needs neither, catches a lost write too, and saves a second read for the header. It takes 12 bytes of heap an entry. That is `ScratchFile`.
 
-**Why runs are still mapped.** Reading them through the buffer pool would check the very bytes that are used. But a merge is in about three blocks of each
-of up to 256 runs, in up to 16 shipments: 768 MiB, and with less it would read 64 KiB for a row. That was reckoned, not tried. So a
-shipment reads each block it touches from the file before the first use, and again before its segment may count. **What escapes** is damage
-that appears after the first check and is gone again before the second.
+**Runs are read through checked copies.** At first they were mapped, and each block was checked before its first use and again after the
+shipment. Damage that came and went in between escaped, and a test now shows it. The objection to copies was their room: up to 256 runs in up
+to 16 shipments. So the fan-in is now 16: `SortedRuns` first merges the smallest runs, and a shipment has eight frames for each, 8 MiB at most.
+That costs one more pass over whatever a part has beyond 16 runs. The shared buffer pool was not used: it keeps its oldest blocks, and a merge wants its newest.
 
 **Room.** A file must leave free a quarter of its own size and a sixteenth of all the node's temporary files, up to 256 MiB. So the largest fails
 first, and never by filling the disk. Before, only spooled rows kept a reserve, and of all 256 MiB, so that on a small disk they could not spool at all.

@@ -1,7 +1,6 @@
 package org.geoquilt.storage.buffer;
 
 import java.lang.foreign.MemorySegment;
-import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Where the bytes of a segment are kept. Reading may throw an UncheckedIOException. */
@@ -13,9 +12,6 @@ public interface BlockSource {
 
   /** A page of these bytes, once {@code check} has returned for them as they lie in it. */
   Page page(long position, int length, Consumer<MemorySegment> check);
-
-  /** All the bytes, if its pages are views of them and are never evicted. */
-  Optional<MemorySegment> inPlace();
 
   /** Bytes that this process wrote a moment ago, and reads where they are. */
   record InMemory(MemorySegment bytes) implements BlockSource {
@@ -34,11 +30,6 @@ public interface BlockSource {
       MemorySegment block = bytes.asSlice(position, length);
       check.accept(block);
       return new Page(block);
-    }
-
-    @Override
-    public Optional<MemorySegment> inPlace() {
-      return Optional.of(bytes);
     }
   }
 }

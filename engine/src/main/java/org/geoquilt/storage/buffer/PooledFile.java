@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.geoquilt.storage.disk.DiskFile;
@@ -51,11 +50,6 @@ public final class PooledFile implements BlockSource {
           read(position, block);
           check.accept(block);
         });
-  }
-
-  @Override
-  public Optional<MemorySegment> inPlace() {
-    return Optional.empty();
   }
 
   /** Closes the file, and frees the frames of the pages that it gave out. */

@@ -6,13 +6,9 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.io.EOFException;
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -44,34 +40,21 @@ public final class ScratchFile implements AutoCloseable {
   private record Extent(long position, int length, int checksum) {}
 
   private final Volume volume;
-  private final boolean mappable;
   private final LongConsumer whenGrowing;
   private final LongArrayList ends = new LongArrayList();
   private final IntArrayList checksums = new IntArrayList();
   private final Object opening = new Object();
   private volatile DiskFile file;
-  private volatile FileChannel mapper;
-  private volatile Arena mappings;
   private volatile boolean closed;
 
   public ScratchFile(Volume volume) {
-    this(volume, false);
+    this(volume, _ -> {});
   }
 
   /** One that tells the listener the size of each entry, before it is written. */
   public ScratchFile(Volume volume, LongConsumer whenGrowing) {
-    this(volume, false, whenGrowing);
-  }
-
-  /** One that can be {@linkplain #map mapped} takes a second descriptor. */
-  public ScratchFile(Volume volume, boolean mappable) {
-    this(volume, mappable, _ -> {});
-  }
-
-  private ScratchFile(Volume volume, boolean mappable, LongConsumer whenGrowing) {
     this.whenGrowing = whenGrowing;
     this.volume = volume;
-    this.mappable = mappable;
   }
 
   /** Whether a write would probably wait in the kernel, where nothing can cancel it. */
@@ -108,11 +91,7 @@ public final class ScratchFile implements AutoCloseable {
         String name = "spill-" + Long.toHexString(ThreadLocalRandom.current().nextLong());
         Path path = directory.resolve(name + Volume.PARTIAL);
         file = volume.disk().open(path, CREATE_NEW, READ, WRITE);
-        try {
-          mapper = mappable ? FileChannel.open(path) : null;
-        } finally {
-          volume.disk().delete(path);
-        }
+        volume.disk().delete(path);
       }
       if (closed) {
         closeFile();
@@ -178,21 +157,6 @@ public final class ScratchFile implements AutoCloseable {
         cause);
   }
 
-  /**
-   * The entries [first, last], unchecked, until this is closed. The caller must {@link #read} those
-   * that it uses. For the thread that closes it.
-   */
-  @SuppressWarnings("MustBeClosedChecker") // The arena is closed with this.
-  public MemorySegment map(int first, int last) throws IOException {
-    long from = extent(first).position;
-    long to = extent(last).position + extent(last).length;
-    if (mapper.size() < to) {
-      throw damaged(new EOFException("it is cut short"));
-    }
-    mappings = mappings == null ? Arena.ofShared() : mappings;
-    return mapper.map(FileChannel.MapMode.READ_ONLY, from, to - from, mappings);
-  }
-
   private static int checksum(ByteBuffer bytes) {
     CRC32C checksum = new CRC32C();
     checksum.update(bytes);
@@ -211,16 +175,11 @@ public final class ScratchFile implements AutoCloseable {
       closed = true;
     }
     closeFile();
-    if (mappings != null) {
-      mappings.close();
-      mappings = null;
-    }
   }
 
   private void closeFile() {
-    try (DiskFile _ = file;
-        FileChannel _ = mapper) {
-      // Either may be null.
+    try (DiskFile _ = file) {
+      // It may be null.
     } catch (IOException _) {
       // Nothing in it is wanted any more.
     }

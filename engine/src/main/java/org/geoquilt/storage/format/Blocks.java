@@ -15,7 +15,6 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -202,16 +201,9 @@ public final class Blocks {
         (page, from, to, n) -> MemorySegment.copy(page, LONG, from, words, at + to, n));
   }
 
-  /** The bytes [from, to), which stay as they are for as long as the segment can be read. */
+  /** As {@link #bytes}. */
   public MemorySegment slice(long from, long to) {
-    Optional<MemorySegment> inPlace = source.inPlace();
-    if (inPlace.isEmpty()) {
-      return MemorySegment.ofArray(bytes(from, to));
-    }
-    for (long at = from & -BLOCK_BYTES; at < to; at += BLOCK_BYTES) {
-      page(at);
-    }
-    return inPlace.get().asSlice(from, to - from);
+    return MemorySegment.ofArray(bytes(from, to));
   }
 
   /** A copy of the bytes [from, to). */

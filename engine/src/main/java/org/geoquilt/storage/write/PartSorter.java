@@ -1,12 +1,11 @@
 package org.geoquilt.storage.write;
 
-import java.io.IOException;
 import java.io.OutputStream;
-import java.util.ArrayList;
 import java.util.List;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.Fragment;
 import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.KeyRanges;
@@ -14,16 +13,13 @@ import org.geoquilt.geometry.Presence;
 import org.geoquilt.geometry.SpatialForm;
 import org.geoquilt.storage.PartIdentity;
 import org.geoquilt.storage.SegmentSchema;
-import org.geoquilt.storage.disk.DiskErrors;
-import org.geoquilt.storage.disk.ScratchFile;
 import org.geoquilt.storage.disk.Volume;
-import org.geoquilt.storage.format.SegmentFile;
 import org.locationtech.jts.geom.Geometry;
 
 /**
  * An external merge sort: one part's rows on their way to the workers, in bounded memory: whenever
- * the buffer is full it is sorted into a <em>run</em>, which is a segment in a {@link SpillStream}.
- * A worker's segment is the runs, merged within its ranges.
+ * the buffer is full it is sorted into a <em>run</em>, which is one of its {@link SortedRuns}. A
+ * worker's segment is the runs, merged within its ranges.
  *
  * <p>One thread adds rows and calls {@link #finish}; after that any number may write segments.
  */
@@ -31,7 +27,7 @@ public final class PartSorter implements AutoCloseable {
   /** Row ids are the part's id, and then this many bits that count its rows. */
   private static final int ORDINAL_BITS = 28;
 
-  /** More runs than this would make merging them slow. */
+  /** More runs than this would have to be merged more than twice. */
   private static final int MAX_RUNS = 256;
 
   /** Learns of each row as it is added, to weigh it. */
@@ -41,15 +37,14 @@ public final class PartSorter implements AutoCloseable {
 
   private final PartIdentity part;
   private final SegmentSchema schema;
-  private final Volume scratch;
   private final Observer observer;
-  private final ScratchFile file;
 
-  private final List<SpillStream> runs = new ArrayList<>();
+  private final SortedRuns runs;
   private final FootprintBuilder footprint = new FootprintBuilder();
   private RowBuffer buffer;
   private GeometrySummary summary = GeometrySummary.NONE;
   private long rows;
+  private int flushes;
   private volatile SqlException damage;
 
   /** For a part that no catalog will list. */
@@ -60,9 +55,8 @@ public final class PartSorter implements AutoCloseable {
   public PartSorter(PartIdentity part, SegmentSchema schema, Volume scratch, Observer observer) {
     this.part = part;
     this.schema = schema;
-    this.scratch = scratch;
     this.observer = observer;
-    file = new ScratchFile(scratch, true);
+    runs = new SortedRuns(part, KeyRanges.ALL, scratch);
     buffer = new RowBuffer(schema);
   }
 
@@ -117,7 +111,7 @@ public final class PartSorter implements AutoCloseable {
 
   /** Whether another batch should start another part. */
   public boolean isFull(Batch next) {
-    return runs.size() >= MAX_RUNS || rows + next.size() > 1L << ORDINAL_BITS;
+    return flushes >= MAX_RUNS || rows + next.size() > 1L << ORDINAL_BITS;
   }
 
   /** The heap that {@link #flush} would free. */
@@ -130,21 +124,15 @@ public final class PartSorter implements AutoCloseable {
     if (buffer.rows() == 0) {
       return;
     }
-    SpillStream run = new SpillStream(file);
-    try {
-      buffer.writeSorted(part, run);
-      run.finish();
-      run.map();
-      runs.add(run);
-    } catch (IOException e) {
-      throw DiskErrors.of("spool a load", scratch.path(), e);
-    }
+    runs.add(out -> buffer.writeSorted(part, out), () -> {});
+    flushes++;
     buffer = new RowBuffer(schema);
   }
 
   /** Ends the adding of rows, and returns their footprint. */
   public KeyRanges finish() {
     flush();
+    runs.finish(() -> {});
     return footprint.ranges();
   }
 
@@ -166,27 +154,12 @@ public final class PartSorter implements AutoCloseable {
 
   /** Writes the segment of this part for some ranges. The bytes count only if this returns. */
   public void writeSegment(KeyRanges coverage, OutputStream out) {
-    SpillStream.BlockBuffer block = new SpillStream.BlockBuffer();
-    List<SpillStream.Reader> readers = runs.stream().map(run -> run.reader(block)).toList();
     try {
-      List<SegmentFile> sources =
-          readers.stream().map(run -> new SegmentFile(run, "a run of part " + part())).toList();
-      SegmentMerger.write(part, coverage, sources, List.of(), scratch, out);
-    } catch (IOException e) {
-      throw DiskErrors.of("merge a load", scratch.path(), e);
-    } catch (RuntimeException | InternalError e) {
-      // Damaged bytes can cause any failure, and a mapped file that was cut short the latter.
-      validate(readers);
-      throw e;
-    }
-    validate(readers);
-  }
-
-  private void validate(List<SpillStream.Reader> readers) {
-    try {
-      readers.forEach(SpillStream.Reader::validate);
+      runs.merge(part, coverage, out, () -> {});
     } catch (SqlException e) {
-      damage = e;
+      if (e.state() == SqlState.DATA_CORRUPTED && !runs.isIntact()) {
+        damage = e;
+      }
       throw e;
     }
   }
@@ -198,9 +171,9 @@ public final class PartSorter implements AutoCloseable {
     }
   }
 
-  /** Frees the runs. A thread that is still writing a segment fails. */
+  /** Frees the runs. */
   @Override
   public void close() {
-    file.close();
+    runs.close();
   }
 }

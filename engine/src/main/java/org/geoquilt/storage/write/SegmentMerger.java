@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.foreign.Arena;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,20 +48,8 @@ public final class SegmentMerger {
 
   /**
    * Writes the segment. For every part among the sources, their coverage must include the new one
-   * wherever that part has rows; it may overlap.
+   * wherever that part has rows; it may overlap. It calls {@code pause} every few thousand rows.
    */
-  static void write(
-      PartIdentity part,
-      KeyRanges coverage,
-      List<SegmentFile> rows,
-      List<SegmentFile> tombstones,
-      Volume scratch,
-      OutputStream out)
-      throws IOException {
-    write(part, coverage, rows, tombstones, scratch, out, () -> {});
-  }
-
-  /** The same, calling {@code pause} every few thousand rows. */
   public static void write(
       PartIdentity part,
       KeyRanges coverage,
@@ -73,14 +62,16 @@ public final class SegmentMerger {
     List<SegmentFile> filled = rows.stream().filter(segment -> segment.rows() > 0).toList();
     // With no rows at all the schema does not matter: no view shows such a segment.
     SegmentSchema schema = filled.isEmpty() ? SegmentSchema.TOMBSTONES : filled.getFirst().schema();
-    try (ScratchFile file = new ScratchFile(scratch)) {
+    try (ScratchFile file = new ScratchFile(scratch);
+        Arena arena = Arena.ofConfined()) {
       RowReferences selection =
-          new SegmentMerger(filled, tombstones, coverage).select(new SpillStream(file), pause);
+          new SegmentMerger(filled, tombstones, coverage)
+              .select(new SpillStream(file), arena, pause);
       SegmentWriter.write(part, schema, coverage, selection, new BlockOutput(out, pause));
     }
   }
 
-  private RowReferences select(SpillStream order, Runnable pause) {
+  private RowReferences select(SpillStream order, Arena arena, Runnable pause) {
     int selected = 0;
     while (!queue.isEmpty()) {
       int source = queue.firstInt();
@@ -105,8 +96,7 @@ public final class SegmentMerger {
       }
     }
     order.finish();
-    MergeOrder ordering =
-        new MergeOrder(selected, order.reader(new SpillStream.BlockBuffer())::copyLongs);
+    MergeOrder ordering = new MergeOrder(selected, order.reader(arena, 1)::copyLongs);
     return new RowReferences(
         sources.stream().map(SegmentFile::fields).toList(), ordering, otherCopies);
   }

@@ -2,15 +2,14 @@ package org.geoquilt.storage.write;
 
 import static org.geoquilt.storage.format.Blocks.BLOCK_BYTES;
 
-import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.BitSet;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.geoquilt.storage.buffer.BlockSource;
+import org.geoquilt.storage.buffer.FrameRing;
 import org.geoquilt.storage.buffer.Page;
 import org.geoquilt.storage.disk.ScratchFile;
 import org.geoquilt.storage.format.Blocks;
@@ -28,7 +27,7 @@ final class SpillStream extends OutputStream {
   private int blocks;
   private long size;
 
-  /** On the heap, or mapped. */
+  /** Null unless it is on the heap. */
   private MemorySegment whole;
 
   SpillStream(ScratchFile file) {
@@ -88,49 +87,23 @@ final class SpillStream extends OutputStream {
     buffer = null;
   }
 
-  /** Lets readers have {@linkplain Reader#page pages}, for as long as the file is open. */
-  void map() throws IOException {
-    if (blocks > 0) {
-      whole = file.map(firstEntry, firstEntry + blocks - 1);
-    }
+  long size() {
+    return size;
   }
 
-  /** For one thread. It reads through a buffer of one block, which its readers may share. */
-  Reader reader(BlockBuffer shared) {
-    return new Reader(shared);
+  /** For one thread. Its pages lie in the arena, and take at most so many blocks of it. */
+  Reader reader(Arena arena, int frames) {
+    return new Reader(new FrameRing(arena, frames, (int) Math.min(BLOCK_BYTES, size)));
   }
 
-  /** The checked copy of the block that was last read. */
-  static final class BlockBuffer {
-    private ByteBuffer bytes;
-    private MemorySegment view;
-    private int entry = -1;
-
-    private MemorySegment load(ScratchFile file, int wanted) {
-      if (bytes == null) {
-        bytes = ByteBuffer.allocate(BLOCK_BYTES);
-        view = MemorySegment.ofBuffer(bytes);
-      }
-      if (entry != wanted) {
-        entry = -1;
-        file.read(wanted, bytes);
-        entry = wanted;
-      }
-      return view;
-    }
-  }
-
-  /**
-   * What {@link #read} gives is a checked copy. But a merge of hundreds of runs has no room for
-   * copies of all the blocks that it is in, so pages are mapped, and validated like an optimistic
-   * read: each is checked before its first use, and all again by {@link #validate}.
-   */
+  /** All that it gives is a copy, which was checked after it had come from the disk. */
   final class Reader implements BlockSource {
-    private final BlockBuffer copy;
-    private final BitSet used = new BitSet();
+    private final FrameRing frames;
+    private Page last;
+    private int lastBlock;
 
-    private Reader(BlockBuffer copy) {
-      this.copy = copy;
+    private Reader(FrameRing frames) {
+      this.frames = frames;
     }
 
     @Override
@@ -143,8 +116,8 @@ final class SpillStream extends OutputStream {
       for (long done = 0, taken; done < into.byteSize(); done += taken) {
         long offset = (position + done) % BLOCK_BYTES;
         taken = Math.min(into.byteSize() - done, BLOCK_BYTES - offset);
-        MemorySegment.copy(
-            block((int) ((position + done) / BLOCK_BYTES)), offset, into, done, taken);
+        MemorySegment block = block((int) ((position + done) / BLOCK_BYTES)).bytes;
+        MemorySegment.copy(block, offset, into, done, taken);
       }
     }
 
@@ -155,33 +128,32 @@ final class SpillStream extends OutputStream {
         taken = Math.min(to - next, perBlock - next % perBlock);
         long offset = (long) Long.BYTES * (next % perBlock);
         MemorySegment.copy(
-            block(next / perBlock), Blocks.LONG, offset, values, at + next - from, taken);
+            block(next / perBlock).bytes, Blocks.LONG, offset, values, at + next - from, taken);
       }
     }
 
-    private MemorySegment block(int block) {
-      used.set(block);
-      return blocks == 0
-          ? whole.asSlice((long) block * BLOCK_BYTES)
-          : copy.load(file, firstEntry + block);
+    private Page block(int block) {
+      if (last == null || lastBlock != block || last.isEvicted()) {
+        last = frames.load(frame -> fill(block, frame));
+        lastBlock = block;
+      }
+      return last;
     }
 
-    /** The scratch file's own checksum takes the place of the caller's check. */
+    private void fill(int block, MemorySegment frame) {
+      if (blocks == 0) {
+        long from = (long) block * BLOCK_BYTES;
+        frame.copyFrom(whole.asSlice(from, Math.min(BLOCK_BYTES, size - from)));
+      } else {
+        file.read(firstEntry + block, frame.asByteBuffer());
+      }
+    }
+
     @Override
     public Page page(long position, int length, Consumer<MemorySegment> check) {
-      block((int) (position / BLOCK_BYTES));
-      return new Page(whole.asSlice(position, length));
-    }
-
-    @Override
-    public Optional<MemorySegment> inPlace() {
-      return Optional.of(whole);
-    }
-
-    /** Throws unless all that was read can be trusted. */
-    void validate() {
-      copy.entry = -1;
-      used.stream().forEach(this::block);
+      Page page = block((int) (position / BLOCK_BYTES));
+      check.accept(page.bytes.asSlice(0, length));
+      return page;
     }
   }
 }

@@ -1,8 +1,10 @@
 package org.geoquilt.storage.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -107,7 +109,52 @@ class ScratchFileTest {
     }
   }
 
+  @Test
+  void damageThatComesAndGoesDuringAShipmentIsNotShipped() throws IOException {
+    try (PartSorter spool = spool()) {
+      DiskFile runs = disk.lastScratchFile();
+      ByteArrayOutputStream whole = new ByteArrayOutputStream();
+      spool.writeSegment(KeyRanges.ALL, whole);
+      // Among the coordinates, which the merge has read once when its first block goes out.
+      int position = 400_000;
+      ByteBuffer good = ByteBuffer.allocate(4);
+      runs.read(position, good);
+      ByteArrayOutputStream shipped =
+          new ByteArrayOutputStream() {
+            @Override
+            public synchronized void write(byte[] bytes, int offset, int length) {
+              super.write(bytes, offset, length);
+              byte[] stored = size() > 2 * position ? good.array() : new byte[] {1, 2, 3, 4};
+              assertThatCode(() -> runs.write(position, ByteBuffer.wrap(stored)))
+                  .doesNotThrowAnyException();
+            }
+          };
+      try {
+        spool.writeSegment(KeyRanges.ALL, shipped);
+        assertThat(Arrays.mismatch(shipped.toByteArray(), whole.toByteArray())).isEqualTo(-1);
+      } catch (SqlException e) {
+        assertThat(e.state()).isEqualTo(SqlState.DATA_CORRUPTED);
+      }
+    }
+  }
+
+  @Test
+  void manyRunsGiveTheSegmentThatOneGives() {
+    ByteArrayOutputStream ofOne = new ByteArrayOutputStream();
+    ByteArrayOutputStream ofMany = new ByteArrayOutputStream();
+    try (PartSorter one = spool();
+        PartSorter many = spool(ROWS / 100)) {
+      one.writeSegment(KeyRanges.ALL, ofOne);
+      many.writeSegment(KeyRanges.ALL, ofMany);
+    }
+    assertThat(Arrays.mismatch(ofMany.toByteArray(), ofOne.toByteArray())).isEqualTo(-1);
+  }
+
   private PartSorter spool() {
+    return spool(ROWS);
+  }
+
+  private PartSorter spool(int rowsInARun) {
     Random random = new Random(1);
     Object[] points = new Object[ROWS];
     Arrays.setAll(
@@ -116,7 +163,11 @@ class ScratchFileTest {
             Geometries.factory(0)
                 .createPoint(new Coordinate(random.nextDouble(), random.nextDouble())));
     PartSorter spool = new PartSorter(1, POINTS, volume(), (_, _) -> {});
-    spool.append(new Batch(ROWS, List.of(new ObjectVector(points))));
+    Batch rows = new Batch(ROWS, List.of(new ObjectVector(points)));
+    for (int from = 0; from < ROWS; from += rowsInARun) {
+      spool.append(rows.slice(from, from + rowsInARun));
+      spool.flush();
+    }
     spool.finish();
     return spool;
   }

@@ -52,7 +52,13 @@ public final class TestSegments {
 
   public void writeTo(KeyRanges coverage, OutputStream out) throws IOException {
     SegmentMerger.write(
-        PartIdentity.outsideAnyCluster(part), coverage, List.of(whole), List.of(), SCRATCH, out);
+        PartIdentity.outsideAnyCluster(part),
+        coverage,
+        List.of(whole),
+        List.of(),
+        SCRATCH,
+        out,
+        () -> {});
   }
 
   /** The segment whose file this content is. */
