@@ -61,7 +61,7 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
    * @param started on this node's {@link System#nanoTime}
    * @param depth that of the tasks sent from here
    */
-  public record Origin(long query, long started, int depth) {}
+  public record Origin(long query, Principal principal, long started, int depth) {}
 
   private final Dispatcher dispatcher;
   private final Origin origin;
@@ -91,6 +91,9 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
 
   /** See {@link Task#narrow}; for tasks that are sent from here for these ranges. */
   public abstract boolean isNarrow(KeyRanges ranges);
+
+  /** See {@link Task#queryCpuNanos}. */
+  protected abstract long queryCpuNanos();
 
   /** Hears of each batch that a task of this scope contributed. */
   public void received(int rows, int bytes) {}
@@ -133,7 +136,11 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
     Dispatch dispatch =
         new Dispatch(
             this,
-            new TaskTemplate(RecordCodec.of(Plan.class).encode(plan), tables, isNarrow(ranges)));
+            new TaskTemplate(
+                RecordCodec.of(Plan.class).encode(plan),
+                tables,
+                isNarrow(ranges),
+                queryCpuNanos()));
     dispatches.add(dispatch);
     start.accept(dispatch);
     return dispatch;
@@ -210,7 +217,9 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
     long age = System.nanoTime() - origin.started;
     return new Task(
         origin.query,
+        origin.principal,
         age,
+        template.queryCpuNanos(),
         template.narrow(),
         origin.depth,
         snapshot().version(),
@@ -232,6 +241,10 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
     if (RETRIES_LOGGED.tryAcquire()) {
       LOG.info("query {} does without {}: {}", origin.query, worker, reason);
     }
+  }
+
+  public final Principal principal() {
+    return origin.principal;
   }
 
   public long queryId() {

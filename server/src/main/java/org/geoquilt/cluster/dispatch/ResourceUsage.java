@@ -53,6 +53,16 @@ public record ResourceUsage(Map<String, NodeUsage> nodes, long bytes, int tasks,
       retries += more;
     }
 
+    /** The mean over all nodes but this one, or 0. */
+    public synchronized long meanCpuNanosBeside(String node) {
+      return (long)
+          nodes.entrySet().stream()
+              .filter(each -> !each.getKey().equals(node))
+              .mapToLong(each -> each.getValue().cpuNanos())
+              .average()
+              .orElse(0);
+    }
+
     /** Reads it, and starts again from nothing. */
     public synchronized ResourceUsage drain() {
       ResourceUsage usage = read();

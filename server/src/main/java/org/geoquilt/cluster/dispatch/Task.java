@@ -10,6 +10,7 @@ import org.geoquilt.rpc.RpcMethod;
  * transaction reads parts that it has not yet committed.
  *
  * @param queryAgeNanos how long the query has been running
+ * @param queryCpuNanos about how much it has had of each worker so far
  * @param narrow whether the query reads only a small share of the tiles
  * @param depth 0 if a gateway sent it, and one more for each delegation
  * @param snapshot the version that the tables are from
@@ -17,7 +18,9 @@ import org.geoquilt.rpc.RpcMethod;
  */
 public record Task(
     long query,
+    Principal principal,
     long queryAgeNanos,
+    long queryCpuNanos,
     boolean narrow,
     int depth,
     long snapshot,

@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.dispatch.Dispatcher;
+import org.geoquilt.cluster.dispatch.Principal;
 import org.geoquilt.cluster.dispatch.QueryScope;
 import org.geoquilt.data.codec.RecordCodec;
 import org.geoquilt.geometry.KeyRanges;
@@ -29,8 +30,13 @@ public final class GatewayScope extends QueryScope {
   private long receivedRows;
   private long receivedBytes;
 
-  public GatewayScope(Dispatcher dispatcher, long query, Snapshot snapshot, MemoryBudget memory) {
-    super(dispatcher, new Origin(query, System.nanoTime(), 0), memory);
+  public GatewayScope(
+      Dispatcher dispatcher,
+      long query,
+      Principal principal,
+      Snapshot snapshot,
+      MemoryBudget memory) {
+    super(dispatcher, new Origin(query, principal, System.nanoTime(), 0), memory);
     this.snapshot = snapshot;
   }
 
@@ -78,6 +84,11 @@ public final class GatewayScope extends QueryScope {
   @Override
   public boolean isNarrow(KeyRanges ranges) {
     return layout().countTouching(ranges) * NARROW <= layout().tiles().size();
+  }
+
+  @Override
+  protected long queryCpuNanos() {
+    return meter().meanCpuNanosBeside(node());
   }
 
   @Override

@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.geoquilt.cluster.dispatch.Dispatcher;
+import org.geoquilt.cluster.dispatch.Principal;
 import org.geoquilt.cluster.health.ClusterDirectory;
 import org.geoquilt.cluster.health.WorkerLoad;
 import org.geoquilt.cluster.health.WorkerStatus;
@@ -62,7 +63,9 @@ public final class QueryDriver {
   /** Plans the joins, divides the work between the workers and this gateway, and runs it lazily. */
   public Query start(QueryRequest request) {
     long id = lastId.incrementAndGet();
-    GatewayScope scope = new GatewayScope(dispatcher, id, request.snapshot(), memory.forQuery());
+    GatewayScope scope =
+        new GatewayScope(
+            dispatcher, id, new Principal(request.user()), request.snapshot(), memory.forQuery());
     Query query =
         new RunningQuery(id, request, scope.metered(() -> plan(request)), scope, whenEnded);
     log.started(id, query);

@@ -12,52 +12,44 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.geoquilt.cluster.health.WorkerLoad;
+import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.storage.disk.DiskHealth;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Cooperative scheduling with admission control: shares a worker's cores among its tasks, in the
- * order of their {@link TaskPriority}.
+ * Cooperative scheduling: shares a worker's cores among its tasks, as its {@link FairQueue} says.
  *
- * <p>At most one task runs for each core. It gives its core up at a checkpoint, when a task of
- * higher priority is ready, and for as long as it waits for the network; so tasks that wait for
- * each other cannot deadlock. A task gets a thread only when it first runs. That is a platform
- * thread, since a virtual one has no CPU clock.
+ * <p>At most one task runs for each core. It gives its core up at a checkpoint, when it is
+ * another's turn, and for as long as it waits for the network; so tasks that wait for each other
+ * cannot deadlock. A task gets a thread only when it first runs. That is a platform thread, since a
+ * virtual one has no CPU clock.
  */
 final class TaskScheduler {
-  /**
-   * Tasks that may compete for each core. Half-done tasks hold memory, so later ones wait to be
-   * admitted.
-   */
-  static final int ADMITTED_PER_CORE = 64;
-
-  /** Tasks in any state; more are refused. */
-  private static final int MAX_TASKS = 4096;
+  /** While the disk is stalled, so many tasks run for each core. */
+  private static final int STALLED_PER_CORE = 64;
 
   private static final Logger LOG = LoggerFactory.getLogger(TaskScheduler.class);
   private static final long CHECK_INTERVAL_NANOS = 1_000_000;
   private static final int IDLE_THREAD_SECONDS = 10;
   private static final ThreadMXBean CPU_CLOCK = ManagementFactory.getThreadMXBean();
-  private static final TaskPriority FIRST = new TaskPriority(Long.MIN_VALUE, false, Long.MAX_VALUE);
 
   private final int cores;
   private final CpuSpeed cpuSpeed = new CpuSpeed();
   private final Executor threads;
 
-  // Guarded by this. While a core is free, nothing is ready or unadmitted.
-  private final ReadyQueue<TaskHandle> ready = new ReadyQueue<>(handle -> handle.priority);
-  private final ReadyQueue<TaskHandle> unadmitted = new ReadyQueue<>(handle -> handle.priority);
+  // Guarded by this. While a core is free, nothing is ready.
+  private final FairQueue<TaskHandle> ready;
   private int running;
-  private int tasks;
   private DiskHealth disk = DiskHealth.SOUND;
 
-  TaskScheduler(int cores) {
-    this(cores, Thread.ofPlatform().name("task-", 0).daemon().factory());
+  TaskScheduler(int cores, MemoryBudget memory) {
+    this(cores, memory, Thread.ofPlatform().name("task-", 0).daemon().factory());
   }
 
-  TaskScheduler(int cores, ThreadFactory factory) {
+  TaskScheduler(int cores, MemoryBudget memory, ThreadFactory factory) {
     this.cores = cores;
+    ready = new FairQueue<>(cores, memory);
     threads =
         new ThreadPoolExecutor(
             0,
@@ -77,33 +69,24 @@ final class TaskScheduler {
     private long wallMark;
 
     // Guarded by the scheduler.
-    private TaskPriority priority;
+    private FairQueue.Entry<TaskHandle> entry;
 
-    private TaskHandle(TaskPriority priority) {
-      this.priority = priority;
-    }
-
-    /**
-     * Queues the task, unless the worker has too many.
-     *
-     * @param urgent whether it must not wait to be admitted, as when another task waits for it
-     */
-    boolean submit(Runnable task, boolean urgent) {
+    /** Queues the task, unless its user has too many here. */
+    boolean submit(TaskClaim claim, Runnable task) {
       body = task;
       TaskHandle next;
       synchronized (TaskScheduler.this) {
-        if (tasks == MAX_TASKS) {
+        entry = ready.enter(this, claim, System.nanoTime());
+        if (entry == null) {
           return false;
         }
-        tasks++;
-        (urgent || hasRoom() ? ready : unadmitted).add(this);
         next = fillFreeCore();
       }
       wake(next);
       return true;
     }
 
-    /** Gives way, if a task of higher priority is ready. */
+    /** Gives way, if it is another task's turn. */
     void checkpoint() {
       if (System.nanoTime() - wallMark < CHECK_INTERVAL_NANOS) {
         return;
@@ -111,14 +94,15 @@ final class TaskScheduler {
       account();
       TaskHandle next;
       synchronized (TaskScheduler.this) {
-        priority = priority.after(cpuNanos, wallMark);
-        if (ready.firstRank(wallMark) >= priority.rank(wallMark)) {
+        if (!ready.isDue(entry)) {
           return;
         }
         running--;
         next = requeue();
       }
-      awaitCoreAfterWaking(next);
+      if (!equals(next)) {
+        awaitCoreAfterWaking(next);
+      }
     }
 
     /** Runs something that waits, without a core, then waits for a core again. */
@@ -134,8 +118,7 @@ final class TaskScheduler {
 
     private TaskHandle requeue() {
       synchronized (TaskScheduler.this) {
-        priority = priority.after(cpuNanos, wallMark);
-        ready.add(this);
+        ready.add(entry);
         return fillFreeCore();
       }
     }
@@ -149,11 +132,7 @@ final class TaskScheduler {
     /** Lets a cancelled task run next, so that it notices and frees what it holds. */
     void expedite() {
       synchronized (TaskScheduler.this) {
-        boolean queued = ready.remove(this) || unadmitted.remove(this);
-        priority = FIRST;
-        if (queued) {
-          ready.add(this);
-        }
+        ready.cancel(entry);
       }
     }
 
@@ -162,11 +141,21 @@ final class TaskScheduler {
       return cpuNanos;
     }
 
+    /** What its query has had of this worker, or of another if that is known to be more. */
+    long queryCpuNanos() {
+      synchronized (TaskScheduler.this) {
+        return ready.queryCpuNanos(entry);
+      }
+    }
+
     /** Reads the clocks, as checkpoints and waits do. For the task's own thread. */
     void account() {
       long now = System.nanoTime();
       long cpuNow = CPU_CLOCK.getCurrentThreadCpuTime();
       cpuSpeed.record(now - wallMark, cpuNow - cpuMark, now);
+      synchronized (TaskScheduler.this) {
+        ready.charge(entry, now - wallMark, cpuNow - cpuMark, now);
+      }
       cpuNanos += cpuNow - cpuMark;
       cpuMark = cpuNow;
       wallMark = now;
@@ -185,19 +174,19 @@ final class TaskScheduler {
       }
       account();
       synchronized (TaskScheduler.this) {
-        tasks--;
+        ready.leave(entry);
         return leaveCore();
       }
     }
   }
 
-  TaskHandle newHandle(long queryAgeNanos, boolean narrow) {
-    return new TaskHandle(TaskPriority.onArrival(System.nanoTime(), queryAgeNanos, narrow));
+  TaskHandle newHandle() {
+    return new TaskHandle();
   }
 
   /**
    * While the disk is stalled, the tasks that have the cores may be waiting for it, or for each
-   * other. So all that are admitted run, and those that need no disk get through.
+   * other. So many more run, and those that need no disk get through.
    */
   void follow(DiskHealth latest) {
     List<TaskHandle> started = new ArrayList<>();
@@ -215,16 +204,13 @@ final class TaskScheduler {
   }
 
   private int runningLimit() {
-    return disk.stalled() ? ADMITTED_PER_CORE * cores : cores;
+    return disk.stalled() ? STALLED_PER_CORE * cores : cores;
   }
 
   WorkerLoad load() {
     double slowness = cpuSpeed.slowness(System.nanoTime());
     synchronized (this) {
-      return new WorkerLoad(
-          (double) (running + ready.size() + unadmitted.size()) / cores,
-          slowness,
-          disk.isDegraded());
+      return new WorkerLoad((double) (running + ready.size()) / cores, slowness, disk.isDegraded());
     }
   }
 
@@ -237,23 +223,20 @@ final class TaskScheduler {
     return cpuSpeed.totalCpuNanos();
   }
 
-  private boolean hasRoom() {
-    return running + ready.size() < ADMITTED_PER_CORE * cores;
-  }
-
   private synchronized TaskHandle leaveCore() {
     running--;
-    if (unadmitted.size() > 0 && hasRoom()) {
-      ready.add(unadmitted.poll(System.nanoTime()));
-    }
     return fillFreeCore();
   }
 
   /** The task that now has a core, which the caller must wake, or null. */
   private TaskHandle fillFreeCore() {
-    TaskHandle next = running < runningLimit() ? ready.poll(System.nanoTime()) : null;
-    running += next == null ? 0 : 1;
-    return next;
+    FairQueue.Entry<TaskHandle> next =
+        running < runningLimit() ? ready.poll(System.nanoTime()) : null;
+    if (next == null) {
+      return null;
+    }
+    running++;
+    return next.task;
   }
 
   /** A thread that has finished one task starts the next, which saves waking another. */

@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.dispatch.Dispatcher;
+import org.geoquilt.cluster.dispatch.Principal;
 import org.geoquilt.cluster.dispatch.Task;
 import org.geoquilt.cluster.dispatch.TaskReply;
 import org.geoquilt.cluster.health.ClusterDirectory;
@@ -54,7 +55,7 @@ public final class TaskService {
       int cores) {
     this.store = store;
     this.memory = memory;
-    this.scheduler = new TaskScheduler(cores);
+    this.scheduler = new TaskScheduler(cores, memory);
     this.dispatcher = new Dispatcher(name, rpc, directory, scheduler::load);
   }
 
@@ -94,14 +95,25 @@ public final class TaskService {
    */
   public void runWarmUpTask(SegmentStore rows, Snapshot snapshot, Plan plan, KeyRanges ranges) {
     if (warmUp == null || !warmUp.store.equals(rows)) {
-      warmUp = new Environment(rows, new TaskScheduler(1));
+      warmUp = new Environment(rows, new TaskScheduler(1, memory));
     }
     Map<Long, byte[]> tables = new HashMap<>();
     snapshot
         .tables()
         .forEach(each -> tables.put(each.id(), RecordCodec.of(Table.class).encode(each)));
     byte[] encoded = RecordCodec.of(Plan.class).encode(plan);
-    Task task = new Task(WARM_UP, 0, false, 0, snapshot.version(), tables, encoded, ranges);
+    Task task =
+        new Task(
+            WARM_UP,
+            new Principal(""),
+            0,
+            0,
+            false,
+            0,
+            snapshot.version(),
+            tables,
+            encoded,
+            ranges);
     try (OutgoingCall<Task, TaskReply> call =
         dispatcher.rpc().open(dispatcher.node(), Task.RUN, task)) {
       for (TaskReply reply = call.next(); reply != null; reply = call.next()) {
@@ -115,8 +127,7 @@ public final class TaskService {
 
   private void queue(Task task, IncomingCall<Task, TaskReply> call) {
     Environment environment = task.query() == WARM_UP ? warmUp : new Environment(store, scheduler);
-    TaskScheduler.TaskHandle handle =
-        environment.scheduler.newHandle(task.queryAgeNanos(), task.narrow());
+    TaskScheduler.TaskHandle handle = environment.scheduler.newHandle();
     WorkerScope scope =
         new WorkerScope(
             dispatcher,
@@ -125,7 +136,16 @@ public final class TaskService {
             handle,
             environment.store.newRefs(),
             acquireMemory(task.query()));
-    if (!handle.submit(() -> run(task, handle, scope, call), task.depth() > 0 || task.narrow())) {
+    TaskClaim claim =
+        new TaskClaim(
+            task.principal().user(),
+            task.query(),
+            task.queryAgeNanos(),
+            task.queryCpuNanos(),
+            task.narrow(),
+            task.depth() > 0,
+            scope.memory()::reserved);
+    if (!handle.submit(claim, () -> run(task, handle, scope, call))) {
       scope.close();
       finish(task, scope, call, List.of(), new TaskReply.Unable("it has too many tasks"));
       return;

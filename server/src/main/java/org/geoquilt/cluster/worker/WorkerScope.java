@@ -61,7 +61,11 @@ final class WorkerScope extends QueryScope {
       MemoryBudget memory) {
     super(
         dispatcher,
-        new Origin(task.query(), System.nanoTime() - task.queryAgeNanos(), task.depth() + 1),
+        new Origin(
+            task.query(),
+            task.principal(),
+            System.nanoTime() - task.queryAgeNanos(),
+            task.depth() + 1),
         memory);
     this.task = task;
     this.caller = caller;
@@ -176,6 +180,11 @@ final class WorkerScope extends QueryScope {
   @Override
   public boolean isNarrow(KeyRanges ranges) {
     return task.narrow();
+  }
+
+  @Override
+  protected long queryCpuNanos() {
+    return handle.queryCpuNanos();
   }
 
   @Override

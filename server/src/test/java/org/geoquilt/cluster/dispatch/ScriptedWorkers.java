@@ -112,7 +112,11 @@ final class ScriptedWorkers implements ClusterDirectory, AutoCloseable {
   GatewayScope newQuery() {
     Table table = new Table(1, "points", List.of(new Column("id", Type.BIGINT)), List.of());
     return new GatewayScope(
-        dispatcher, 1, new Snapshot(1, List.of(table), layout), memory.forQuery());
+        dispatcher,
+        1,
+        new Principal("analyst"),
+        new Snapshot(1, List.of(table), layout),
+        memory.forQuery());
   }
 
   void kill(String name) {

@@ -2,6 +2,7 @@ package org.geoquilt.cluster.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -10,24 +11,33 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.storage.disk.DiskHealth;
 import org.junit.jupiter.api.Test;
 
 class TaskSchedulerTest {
   private static final long SECOND = Duration.ofSeconds(1).toNanos();
 
-  private final TaskScheduler scheduler = new TaskScheduler(1);
+  private static final MemoryBudget MEMORY = MemoryBudget.ofNode(1 << 20, Path.of("unused"));
+
+  private final TaskScheduler scheduler = new TaskScheduler(1, MEMORY);
+  private final AtomicLong queries = new AtomicLong();
+
+  private TaskClaim claim(long age, boolean delegated) {
+    return new TaskClaim("analyst", queries.incrementAndGet(), age, 0, false, delegated, () -> 0);
+  }
 
   private static CompletableFuture<Void> start(
-      TaskScheduler.TaskHandle handle, boolean urgent, Consumer<TaskScheduler.TaskHandle> task) {
+      TaskScheduler.TaskHandle handle, TaskClaim claim, Consumer<TaskScheduler.TaskHandle> task) {
     return CompletableFuture.runAsync(
-        () -> task.accept(handle), body -> assertThat(handle.submit(body, urgent)).isTrue());
+        () -> task.accept(handle), body -> assertThat(handle.submit(claim, body)).isTrue());
   }
 
   private CompletableFuture<Void> start(long age, Consumer<TaskScheduler.TaskHandle> task) {
-    return start(scheduler.newHandle(age, false), false, task);
+    return start(scheduler.newHandle(), claim(age, false), task);
   }
 
   @Test
@@ -35,12 +45,13 @@ class TaskSchedulerTest {
     TaskScheduler starved =
         new TaskScheduler(
             1,
+            MEMORY,
             _ -> {
               throw new OutOfMemoryError("unable to create native thread");
             });
     Semaphore done = new Semaphore(0);
     for (int task = 0; task < 2; task++) {
-      starved.newHandle(0, false).submit(done::release, false);
+      starved.newHandle().submit(claim(0, false), done::release);
       done.acquireUninterruptibly();
     }
     assertThat(starved.cpuNanos()).isZero();
@@ -61,11 +72,11 @@ class TaskSchedulerTest {
   @Test
   void aSmallTaskPassesALargeOneOfAnOlderQuery() {
     AtomicBoolean smallIsDone = new AtomicBoolean();
-    TaskScheduler.TaskHandle handle = scheduler.newHandle(5 * SECOND, false);
+    TaskScheduler.TaskHandle handle = scheduler.newHandle();
     CompletableFuture<Void> large =
         start(
             handle,
-            false,
+            claim(5 * SECOND, false),
             _ -> {
               while (!smallIsDone.get()) {
                 handle.checkpoint();
@@ -73,7 +84,7 @@ class TaskSchedulerTest {
             });
     start(0, _ -> smallIsDone.set(true)).join();
     large.join();
-    assertThat(scheduler.cpuNanos()).isGreaterThanOrEqualTo(TaskPriority.SMALL_CPU);
+    assertThat(scheduler.cpuNanos()).isGreaterThanOrEqualTo(FairQueue.LEAST_SMALL);
   }
 
   @Test
@@ -81,14 +92,12 @@ class TaskSchedulerTest {
     CompletableFuture<Void> gate = new CompletableFuture<>();
     var _ = start(0, _ -> gate.join());
     List<String> order = new CopyOnWriteArrayList<>();
-    TaskScheduler.TaskHandle old = scheduler.newHandle(SECOND, false);
-    TaskScheduler.TaskHandle young = scheduler.newHandle(0, false);
-    TaskScheduler.TaskHandle cancelled = scheduler.newHandle(0, false);
+    TaskScheduler.TaskHandle cancelled = scheduler.newHandle();
     CompletableFuture<Void> all =
         CompletableFuture.allOf(
-            start(young, false, _ -> order.add("young")),
-            start(cancelled, false, _ -> order.add("cancelled")),
-            start(old, false, _ -> order.add("old")));
+            start(0, _ -> order.add("young")),
+            start(cancelled, claim(0, false), _ -> order.add("cancelled")),
+            start(SECOND, _ -> order.add("old")));
     cancelled.expedite();
     gate.complete(null);
     all.join();
@@ -98,7 +107,7 @@ class TaskSchedulerTest {
   @Test
   void nestedTasksOnOneCoreNeverOverlapOrDeadlock() {
     AtomicInteger onCore = new AtomicInteger();
-    IntStream.range(0, 3 * TaskScheduler.ADMITTED_PER_CORE)
+    IntStream.range(0, 3 * FairQueue.STARTED_PER_CORE)
         .mapToObj(_ -> start(0, handle -> nest(handle, 3, onCore)))
         .toList()
         .forEach(CompletableFuture::join);
@@ -110,8 +119,8 @@ class TaskSchedulerTest {
     Thread.yield();
     onCore.decrementAndGet();
     if (levels > 0) {
-      TaskScheduler.TaskHandle inner = scheduler.newHandle(0, false);
-      handle.idle(start(inner, true, _ -> nest(inner, levels - 1, onCore))::join);
+      TaskScheduler.TaskHandle inner = scheduler.newHandle();
+      handle.idle(start(inner, claim(0, true), _ -> nest(inner, levels - 1, onCore))::join);
     }
   }
 }

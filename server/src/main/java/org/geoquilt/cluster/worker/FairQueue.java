@@ -1,0 +1,310 @@
+package org.geoquilt.cluster.worker;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.geoquilt.operator.memory.MemoryBudget;
+
+/**
+ * Two-level feedback with fair queueing among users: which task a worker runs next. This is the
+ * whole policy; it reads no clock and is not thread-safe. See journal/fairness.md.
+ *
+ * <p>A query is <em>short</em> until it has used several times the CPU of a usual query here, and
+ * <em>long</em> from then on. While both kinds are ready, long ones together get a quarter of the
+ * time, however many they are.
+ *
+ * <ul>
+ *   <li>Among short queries the oldest goes first. That gives the shortest worst wait, and has all
+ *       workers busy with the same query at about the same time. A task that may still prove small
+ *       passes the others once it has waited noticeably. A user who has had a full turn goes to the
+ *       back, with all that user's queries.
+ *   <li>Among long queries, users get equal time, by start-time fair queueing. A user's time goes
+ *       to each query in inverse proportion to what it has had.
+ * </ul>
+ *
+ * <p>Admission is only a preference for work that is ready, never a wait for work that is not. So
+ * it leaves no core idle, and tasks that wait for each other cannot deadlock.
+ */
+final class FairQueue<T> {
+  /** Of one user's short tasks, so many may be half done and ready for each core. */
+  static final int STARTED_PER_CORE = 64;
+
+  /** Beyond so many tasks in any state, only users with {@link #FEW_TASKS} may add one. */
+  static final int MAX_TASKS = 4096;
+
+  static final int FEW_TASKS = 256;
+
+  /** A query is long after this many times the mean CPU time of recent ones, within bounds. */
+  private static final int LONG_OVER_MEAN = 8;
+
+  static final long LEAST_LONG = Duration.ofMillis(25).toNanos();
+  static final long MOST_LONG = Duration.ofSeconds(1).toNanos();
+  private static final int QUERIES_IN_MEAN = 32;
+
+  /** The time that short queries get for each unit that long ones get. */
+  private static final int SHORT_PER_LONG = 3;
+
+  /** Long queries run in slices of this length, and can save up no more than one. */
+  private static final long SLICE = Duration.ofMillis(5).toNanos();
+
+  private static final long MOST_DEBT = Duration.ofMillis(100).toNanos();
+
+  /** A task of a wide query is small below this part of a long query's time, or the least. */
+  private static final int SMALL_PER_LONG = 32;
+
+  static final long LEAST_SMALL = Duration.ofMillis(2).toNanos();
+
+  /** A user's turn is at most this long for each user who has tasks here. */
+  static final long TURN_PER_USER = Duration.ofMillis(50).toNanos();
+
+  static final long NOTICEABLE_WAIT = Duration.ofMillis(200).toNanos();
+  static final long HEAD_START = Duration.ofSeconds(30).toNanos();
+
+  /** Less than the head start, or the late tasks of an old query would hold up small ones. */
+  private static final long MAX_AGE = Duration.ofSeconds(15).toNanos();
+
+  private static final class User {
+    int tasks;
+
+    /** None of the user's short queries counts as having waited for longer than since then. */
+    long lastTurnEnded = Long.MIN_VALUE;
+
+    long turnNanos;
+
+    /** Virtual times: the user's among all users, and that of the user's last long query to run. */
+    long pass;
+
+    double queryClock;
+  }
+
+  private static final class Query {
+    int tasks;
+    long cpuNanos;
+    boolean isLong;
+    double pass;
+
+    /** A query that only asks this worker a question says little of what is usual. */
+    boolean sentByGateway;
+  }
+
+  /** One task, from {@link #enter} until {@link #leave}. */
+  static final class Entry<T> {
+    final T task;
+    private final TaskClaim claim;
+    private final User user;
+    private final Query query;
+    private final long since;
+    private long cpuNanos;
+    private long sliceNanos;
+    private boolean started;
+    private boolean cancelled;
+
+    private Entry(T task, TaskClaim claim, User user, Query query, long now) {
+      this.task = task;
+      this.claim = claim;
+      this.user = user;
+      this.query = query;
+      since = now - Math.min(claim.queryAgeNanos(), MAX_AGE);
+    }
+  }
+
+  private final int cores;
+  private final MemoryBudget memory;
+  private final Map<String, User> users = new HashMap<>();
+  private final Map<Long, Query> queries = new HashMap<>();
+
+  /** Searched whole, since one task's progress changes the rank of many, and they are few. */
+  private final List<Entry<T>> ready = new ArrayList<>();
+
+  private int tasks;
+  private long meanCpuNanos = LEAST_LONG;
+  private long longCredit;
+  private long userClock;
+
+  /** A queue for so many cores, on a node with this budget. */
+  FairQueue(int cores, MemoryBudget memory) {
+    this.cores = cores;
+    this.memory = memory;
+  }
+
+  /** Adds a new task, which is ready; or returns null if its user has too many. */
+  Entry<T> enter(T task, TaskClaim claim, long now) {
+    User user = users.computeIfAbsent(claim.user(), _ -> new User());
+    if (tasks >= MAX_TASKS && user.tasks >= FEW_TASKS) {
+      return null;
+    }
+    Query query = queries.computeIfAbsent(claim.query(), _ -> new Query());
+    query.cpuNanos = Math.max(query.cpuNanos, claim.queryCpuNanos());
+    query.isLong |= query.cpuNanos > longAfter();
+    query.sentByGateway |= !claim.delegated();
+    query.tasks++;
+    user.tasks++;
+    tasks++;
+    Entry<T> entry = new Entry<>(task, claim, user, query, now);
+    ready.add(entry);
+    return entry;
+  }
+
+  /** Forgets a task that has ended. */
+  void leave(Entry<T> entry) {
+    tasks--;
+    if (--entry.user.tasks == 0) {
+      users.remove(entry.claim.user());
+    }
+    if (--entry.query.tasks == 0) {
+      queries.remove(entry.claim.query());
+      if (entry.query.sentByGateway && !entry.cancelled) {
+        long counted = Math.min(entry.query.cpuNanos, longAfter());
+        meanCpuNanos += (counted - meanCpuNanos) / QUERIES_IN_MEAN;
+      }
+    }
+  }
+
+  /** Makes a task that has run ready again. */
+  void add(Entry<T> entry) {
+    ready.add(entry);
+  }
+
+  /** Lets it run next, so that it notices and frees what it holds. */
+  void cancel(Entry<T> entry) {
+    entry.cancelled = true;
+  }
+
+  /** The CPU time after which a query is long. */
+  long longAfter() {
+    return Math.clamp(LONG_OVER_MEAN * meanCpuNanos, LEAST_LONG, MOST_LONG);
+  }
+
+  long queryCpuNanos(Entry<T> entry) {
+    return entry.query.cpuNanos;
+  }
+
+  /** Counts that the task has held a core for a while, and got so much CPU time from it. */
+  void charge(Entry<T> entry, long wallNanos, long cpuNanos, long now) {
+    User user = entry.user;
+    Query query = entry.query;
+    entry.cpuNanos += cpuNanos;
+    entry.sliceNanos += wallNanos;
+    query.cpuNanos += cpuNanos;
+    if (query.isLong) {
+      longCredit = Math.max(-MOST_DEBT, longCredit - wallNanos);
+      user.pass = Math.max(user.pass, userClock) + wallNanos;
+      query.pass = Math.max(query.pass, user.queryClock) + (double) wallNanos * query.cpuNanos;
+      return;
+    }
+    longCredit = Math.min(SLICE, longCredit + wallNanos / SHORT_PER_LONG);
+    query.isLong = query.cpuNanos > longAfter();
+    user.turnNanos += cpuNanos;
+    if (user.turnNanos > Math.min(longAfter(), TURN_PER_USER * users.size())) {
+      user.turnNanos = 0;
+      user.lastTurnEnded = now;
+    }
+  }
+
+  /** Whether a running task should let {@link #poll} decide again. */
+  boolean isDue(Entry<T> running) {
+    return !ready.isEmpty() && (!running.query.isLong || running.sliceNanos >= SLICE);
+  }
+
+  /** Takes out the task that should run now, or returns null if none is ready. */
+  Entry<T> poll(long now) {
+    Entry<T> next = ready.size() == 1 ? ready.getFirst() : choose(now);
+    if (next != null) {
+      ready.remove(next);
+      next.started = true;
+      next.sliceNanos = 0;
+      if (next.query.isLong) {
+        userClock = Math.max(userClock, next.user.pass);
+        next.user.queryClock = Math.max(next.user.queryClock, next.query.pass);
+      }
+    }
+    return next;
+  }
+
+  private Entry<T> choose(long now) {
+    Entry<T> firstShort = null;
+    long firstRank = Long.MAX_VALUE;
+    User firstLong = null;
+    for (Entry<T> each : ready) {
+      if (each.cancelled) {
+        return each;
+      }
+      if (each.query.isLong) {
+        firstLong = firstLong == null || each.user.pass < firstLong.pass ? each.user : firstLong;
+      } else {
+        long rank = rank(each, Math.max(each.since, each.user.lastTurnEnded), now);
+        firstShort = rank < firstRank ? each : firstShort;
+        firstRank = Math.min(rank, firstRank);
+      }
+    }
+    if (firstLong != null && (firstShort == null || longCredit > 0)) {
+      return nextLong(firstLong);
+    }
+    return firstShort == null ? null : nextShort(firstShort.user, now);
+  }
+
+  /** The lowest runs first. Passing is only a head start, so nothing starves. */
+  private long rank(Entry<T> entry, long since, long now) {
+    boolean small =
+        entry.claim.narrow()
+            || entry.cpuNanos < Math.max(LEAST_SMALL, longAfter() / SMALL_PER_LONG);
+    return small && now - since >= NOTICEABLE_WAIT ? since - HEAD_START : since;
+  }
+
+  /** Half-done tasks hold threads and memory, so when those run short they are finished first. */
+  private Entry<T> nextShort(User user, long now) {
+    Entry<T> first = null;
+    Entry<T> firstAdmitted = null;
+    int started = 0;
+    for (Entry<T> each : ready) {
+      if (each.user.equals(user) && !each.query.isLong) {
+        first = earlier(first, each, now);
+        started += each.started ? 1 : 0;
+        if (each.started || each.claim.delegated() || each.claim.narrow()) {
+          firstAdmitted = earlier(firstAdmitted, each, now);
+        }
+      }
+    }
+    boolean full = started >= STARTED_PER_CORE * cores || (started > 0 && isMemoryTight());
+    return full ? firstAdmitted : first;
+  }
+
+  private Entry<T> earlier(Entry<T> one, Entry<T> other, long now) {
+    return one != null && rank(one, one.since, now) <= rank(other, other.since, now) ? one : other;
+  }
+
+  /**
+   * When memory is tight, large queries that all went on growing would all fail. So only the
+   * largest runs, and the others wait until it has ended.
+   */
+  private Entry<T> nextLong(User user) {
+    List<Entry<T>> own =
+        ready.stream().filter(each -> each.user.equals(user) && each.query.isLong).toList();
+    Entry<T> largest =
+        isMemoryTight() ? Collections.max(own, Comparator.comparingLong(this::reserved)) : null;
+    return own.stream()
+        .filter(each -> largest == null || each.query.equals(largest.query) || !isLarge(each))
+        .min(Comparator.comparingDouble(each -> each.query.pass))
+        .orElseThrow();
+  }
+
+  private boolean isMemoryTight() {
+    return memory.reserved() > memory.limit() / 2;
+  }
+
+  private boolean isLarge(Entry<T> entry) {
+    return reserved(entry) > memory.limit() / 128 && entry.query.cpuNanos > 4 * longAfter();
+  }
+
+  private long reserved(Entry<T> entry) {
+    return entry.claim.reservedBytes().getAsLong();
+  }
+
+  int size() {
+    return ready.size();
+  }
+}

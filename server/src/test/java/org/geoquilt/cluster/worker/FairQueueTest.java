@@ -1,0 +1,203 @@
+package org.geoquilt.cluster.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.geoquilt.cluster.worker.FairQueue.HEAD_START;
+import static org.geoquilt.cluster.worker.FairQueue.NOTICEABLE_WAIT;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.geoquilt.operator.memory.MemoryBudget;
+import org.junit.jupiter.api.Test;
+
+/** One simulated core, which runs what the queue says a millisecond at a time. */
+class FairQueueTest {
+  private static final long MILLI = 1_000_000;
+  private static final int ENDLESS = Integer.MAX_VALUE;
+
+  private final MemoryBudget memory = MemoryBudget.ofNode(1 << 20, Path.of("unused"));
+  private FairQueue<Job> queue = new FairQueue<>(1, memory);
+  private FairQueue.Entry<Job> running;
+  private long now;
+  private long queries;
+
+  private final class Job {
+    final long arrived = now;
+    final int millis;
+    int had;
+    long reserved;
+    Runnable then = () -> {};
+
+    Job(int millis) {
+      this.millis = millis;
+    }
+  }
+
+  private Job submit(String user, int millis, boolean narrow, long queryCpuNanos) {
+    Job job = new Job(millis);
+    TaskClaim claim =
+        new TaskClaim(user, ++queries, 0, queryCpuNanos, narrow, false, () -> job.reserved);
+    return queue.enter(job, claim, now++) == null ? null : job;
+  }
+
+  private Job submit(String user, int millis) {
+    return submit(user, millis, false, 0);
+  }
+
+  private void run(int millis) {
+    for (int step = 0; step < millis; step++) {
+      running = running == null ? queue.poll(now) : running;
+      now += MILLI;
+      if (running != null) {
+        queue.charge(running, MILLI, MILLI, now);
+        if (++running.task.had == running.task.millis) {
+          queue.leave(running);
+          running.task.then.run();
+          running = null;
+        } else if (queue.isDue(running)) {
+          queue.add(running);
+          running = null;
+        }
+      }
+    }
+  }
+
+  private int millisUntilDone(Job job) {
+    while (job.had < job.millis) {
+      run(1);
+    }
+    return (int) ((now - job.arrived) / MILLI);
+  }
+
+  /** An analyst who sends one query after another. */
+  private void loop(String user, IntFunction<Integer> cost, boolean narrow, List<Long> waits) {
+    Job job = submit(user, cost.apply(waits.size()), narrow, 0);
+    job.then =
+        () -> {
+          waits.add((now - job.arrived) / MILLI);
+          loop(user, cost, narrow, waits);
+        };
+  }
+
+  @Test
+  void aSmallTaskPassesOnlyOnceItHasWaited() {
+    Job older = submit("a", 20);
+    run(3);
+    Job small = submit("a", 1);
+    run(5);
+    assertThat(small.had).isZero();
+    now += NOTICEABLE_WAIT;
+    run(1);
+    assertThat(small.had).isOne();
+    assertThat(older.had).isEqualTo(8);
+  }
+
+  @Test
+  void aNarrowQueryStaysSmallForLonger() {
+    submit("a", 100);
+    run(10);
+    Job wide = submit("a", 10);
+    Job narrow = submit("a", 10, true, 0);
+    now += NOTICEABLE_WAIT;
+    run(20);
+    assertThat(wide.had).isBetween(2, 9);
+    assertThat(narrow.had).isEqualTo(10);
+  }
+
+  @Test
+  void passingIsOnlyAHeadStart() {
+    Job older = submit("a", 20);
+    run(3);
+    now += HEAD_START;
+    submit("a", 10, true, 0);
+    now += HEAD_START;
+    run(17);
+    assertThat(older.had).isEqualTo(20);
+  }
+
+  @Test
+  void aQueryThatWasLongElsewhereGivesWayAtOnce() {
+    submit("a", ENDLESS, true, FairQueue.MOST_LONG);
+    assertThat(millisUntilDone(submit("a", 20))).isLessThanOrEqualTo(30);
+  }
+
+  @Test
+  void longQueriesGetAQuarterAndUsersEqualPartsOfIt() {
+    List<Job> many =
+        IntStream.range(0, 100)
+            .mapToObj(_ -> submit("a", ENDLESS, false, FairQueue.MOST_LONG))
+            .toList();
+    Job one = submit("b", ENDLESS, false, FairQueue.MOST_LONG);
+    loop("c", _ -> 10, true, new ArrayList<>());
+    run(80_000);
+    assertThat(one.had).isBetween(9_800, 10_200);
+    assertThat(many.stream().mapToInt(job -> job.had).sum()).isBetween(9_800, 10_200);
+    assertThat(many).allMatch(job -> job.had > 0);
+  }
+
+  @Test
+  void noLoadOfOneUserHoldsUpAnother() {
+    for (int cost : new int[] {1, 20, 200, 900, ENDLESS}) {
+      for (boolean narrow : new boolean[] {false, true}) {
+        queue = new FairQueue<>(1, memory);
+        running = null;
+        IntStream.range(0, 100).forEach(_ -> loop("a", _ -> cost, narrow, new ArrayList<>()));
+        for (int round = 0; round < 20; round++) {
+          run(997);
+          assertThat(millisUntilDone(submit("b", 20))).isLessThan(350);
+        }
+      }
+    }
+  }
+
+  @Test
+  void fourHeavyAnalystsOfFortyLessThanDoubleTheWorstWaits() {
+    long alone = p99(_ -> "a", 0);
+    assertThat(p99(analyst -> "a" + analyst, 0)).isLessThan(alone * 11 / 10);
+    assertThat(p99(_ -> "a", 4)).isLessThan(2 * alone);
+    assertThat(p99(analyst -> "a" + analyst, 4)).isLessThan(2 * alone);
+    assertThat(p99(analyst -> analyst < 4 ? "a" + analyst : "b", 4)).isLessThan(2 * alone);
+  }
+
+  private long p99(IntFunction<String> user, int heavy) {
+    queue = new FairQueue<>(1, memory);
+    running = null;
+    Random random = new Random(1);
+    int[] costs = {5, 5, 6, 6, 1, 13, 20, 16, 6, 32};
+    List<Long> waits = new ArrayList<>();
+    for (int analyst = 0; analyst < 40; analyst++) {
+      if (analyst < heavy) {
+        loop(user.apply(analyst), _ -> 100 << random.nextInt(6), false, new ArrayList<>());
+      } else {
+        loop(user.apply(analyst), _ -> costs[random.nextInt(costs.length)], false, waits);
+      }
+    }
+    run(100_000);
+    return waits.stream().sorted().toList().get(waits.size() * 99 / 100);
+  }
+
+  @Test
+  void whenMemoryIsTightOnlyTheLargestQueryGrowsAndSmallOnesGoOn() {
+    List<Job> jobs =
+        IntStream.range(0, 3)
+            .mapToObj(_ -> submit("a", ENDLESS, false, FairQueue.MOST_LONG))
+            .toList();
+    jobs.get(0).reserved = 100_000;
+    jobs.get(1).reserved = 500_000;
+    memory.reserve("both").resize(600_000);
+    run(1000);
+    assertThat(jobs.get(0).had).isZero();
+    assertThat(jobs.get(1).had).isPositive();
+    assertThat(jobs.get(2).had).isGreaterThan(300);
+  }
+
+  @Test
+  void onlyAUserWithManyTasksIsRefused() {
+    IntStream.range(0, FairQueue.MAX_TASKS).forEach(_ -> submit("a", 1));
+    assertThat(submit("a", 1)).isNull();
+    assertThat(submit("b", 1)).isNotNull();
+  }
+}
