@@ -36,10 +36,12 @@
 
   <dependencyManagement>
     <dependencies>
+      <!-- Provided by core, whose jar has a copy with checkpoints woven in. So is GeographicLib. -->
       <dependency>
         <groupId>org.locationtech.jts</groupId>
         <artifactId>jts-core</artifactId>
         <version>1.20.0</version>
+        <scope>provided</scope>
       </dependency>
       <dependency>
         <groupId>ch.randelshofer</groupId>
@@ -50,11 +52,18 @@
         <groupId>net.sf.geographiclib</groupId>
         <artifactId>GeographicLib-Java</artifactId>
         <version>2.1</version>
+        <scope>provided</scope>
       </dependency>
       <dependency>
         <groupId>org.apache.calcite</groupId>
         <artifactId>calcite-core</artifactId>
         <version>1.42.0</version>
+        <exclusions>
+          <exclusion>
+            <groupId>org.locationtech.jts</groupId>
+            <artifactId>jts-core</artifactId>
+          </exclusion>
+        </exclusions>
       </dependency>
       <dependency>
         <groupId>org.apache.zookeeper</groupId>
@@ -253,6 +262,24 @@
     <directory>${project.basedir}/${output}</directory>
     <pluginManagement>
       <plugins>
+        <!-- Weaves checkpoints into the packages that a module names; see journal/checkpoints.md. -->
+        <plugin>
+          <groupId>org.codehaus.mojo</groupId>
+          <artifactId>exec-maven-plugin</artifactId>
+          <version>3.6.2</version>
+          <executions>
+            <execution>
+              <phase>process-classes</phase>
+              <goals>
+                <goal>java</goal>
+              </goals>
+            </execution>
+          </executions>
+          <configuration>
+            <mainClass>org.geoquilt.runtime.weave.Weaver</mainClass>
+            <classpathScope>compile</classpathScope>
+          </configuration>
+        </plugin>
         <plugin>
           <artifactId>maven-dependency-plugin</artifactId>
           <version>3.9.0</version>

@@ -44,6 +44,22 @@
   <build>
     <plugins>
       <plugin>
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>exec-maven-plugin</artifactId>
+        <configuration>
+          <arguments>
+            <argument>${project.build.outputDirectory}</argument>
+            <argument>org.locationtech.jts</argument>
+            <argument>net.sf.geographiclib</argument>
+            <argument>org.geoquilt.geometry</argument>
+            <argument>org.geoquilt.data.format</argument>
+            <argument>org.geoquilt.data.type</argument>
+            <argument>org.geoquilt.crs</argument>
+            <argument>org.geoquilt.expression</argument>
+          </arguments>
+        </configuration>
+      </plugin>
+      <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <executions>
           <!-- Later modules' tests use these fixtures. Maven wants the jar even when it skips tests. -->

@@ -41,6 +41,9 @@ class LayeringTest {
 
   private static final JavaClasses CODE =
       new ClassFileImporter()
+          // Core also has the woven copies of two libraries.
+          .withImportOption(
+              file -> !file.contains("/org/locationtech/") && !file.contains("/net/sf/"))
           .importPaths(MODULES.stream().map(module -> Path.of(module, "target/classes")).toList());
 
   @Test

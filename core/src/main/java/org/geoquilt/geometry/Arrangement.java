@@ -89,24 +89,17 @@ public final class Arrangement {
 
   private final IndexedEdges first;
   private final IndexedEdges second;
-  private final Runnable eachCut;
   private final Map<ExactPoint, Labels> nodes = new TreeMap<>();
   private final IntersectionMatrix matrix = new IntersectionMatrix();
 
-  private Arrangement(IndexedEdges first, IndexedEdges second, Runnable eachCut) {
+  private Arrangement(IndexedEdges first, IndexedEdges second) {
     this.first = first;
     this.second = second;
-    this.eachCut = eachCut;
   }
 
-  /**
-   * Relates two shapes, either of which may be empty.
-   *
-   * @param eachCut called as work is done and memory is taken; it may throw to stop
-   */
-  public static IntersectionMatrix relate(
-      IndexedEdges first, IndexedEdges second, Runnable eachCut) {
-    Arrangement arrangement = new Arrangement(first, second, eachCut);
+  /** Relates two shapes, either of which may be empty. */
+  public static IntersectionMatrix relate(IndexedEdges first, IndexedEdges second) {
+    Arrangement arrangement = new Arrangement(first, second);
     arrangement.walkAll(true);
     arrangement.walkAll(false);
     arrangement.nodes.forEach(arrangement::locateNode);
@@ -138,7 +131,6 @@ public final class Arrangement {
 
   /** The edges that pass through the point tell its node the rest. */
   private void visit(Edge point, boolean ofFirst) {
-    eachCut.run();
     Labels labels =
         new Labels(
             new Walk(first.polygonsBeside(point)).label(),
@@ -150,10 +142,7 @@ public final class Arrangement {
   private void walk(Edge edge) {
     TreeMap<ExactPoint, List<Runnable>> cuts = new TreeMap<>();
     BiConsumer<ExactPoint, Runnable> cut =
-        (at, change) -> {
-          eachCut.run();
-          cuts.computeIfAbsent(at, _ -> new ArrayList<>()).add(change);
-        };
+        (at, change) -> cuts.computeIfAbsent(at, _ -> new ArrayList<>()).add(change);
     Walk one = new Walk(first.polygonsBeside(edge));
     Walk other = new Walk(second.polygonsBeside(edge));
     first.search(edge.box(), near -> findCuts(edge, near, one, cut));

@@ -1,24 +1,81 @@
 package org.geoquilt.runtime;
 
 import java.util.function.Supplier;
+import org.geoquilt.error.SqlException;
 
 /**
- * Cooperative scheduling and cancellation: lets a query give way, or stop, in the middle of
- * planning or of an expression. Evaluators and the libraries under them know nothing of the query,
- * so the checkpoint goes with the thread.
+ * Cooperative scheduling and cancellation by safepoint polls: lets a query give way, or stop, in
+ * the middle of any function. Evaluators and the libraries under them know nothing of the query, so
+ * the checkpoint goes with the thread.
+ *
+ * <p>Operators pass the checkpoint between batches. Below them nobody has to think of it: the build
+ * weaves a {@link #poll} into the loops, which reads one flag, and the {@link Watchdog} raises that
+ * flag when a computation has been away for too long. See journal/checkpoints.md.
  */
 public final class Checkpoint {
-  private static final ScopedValue<Runnable> CURRENT = ScopedValue.newInstance();
+  private static final ScopedValue<Computation> CURRENT = ScopedValue.newInstance();
+
+  /** Whether any thread is overdue. */
+  static volatile boolean polling;
 
   private Checkpoint() {}
 
-  /** Does some work, in which every expression passes this checkpoint now and then. */
+  /**
+   * Does some work, which passes this checkpoint now and then. The checkpoint may wait for a core,
+   * and throws if the work is to stop.
+   */
   public static <T> T during(Runnable checkpoint, Supplier<T> work) {
-    return ScopedValue.where(CURRENT, checkpoint).call(work::get);
+    Computation computation = new Computation(checkpoint);
+    return suspended(
+        () -> {
+          Watchdog.watch(computation);
+          try {
+            return ScopedValue.where(CURRENT, computation).call(work::get);
+          } finally {
+            Watchdog.forget(computation);
+          }
+        });
   }
 
-  /** It may wait for a core, so the caller must hold no lock. It throws if the query is to stop. */
+  /** Does something in which no poll passes the checkpoint, such as waiting without a core. */
+  public static <T> T suspended(Supplier<T> work) {
+    return CURRENT.isBound() ? CURRENT.get().suspended(work) : work.get();
+  }
+
+  /** For code that is not woven. It may wait for a core, so the caller must hold no lock. */
   public static void pass() {
-    CURRENT.orElse(() -> {}).run();
+    if (CURRENT.isBound()) {
+      CURRENT.get().pass();
+    }
+  }
+
+  /** Says that the thread has come to its checkpoint by itself, so that it need not be polled. */
+  public static void reached() {
+    if (CURRENT.isBound()) {
+      CURRENT.get().reached();
+    }
+  }
+
+  /** Passes the checkpoint if that is overdue, and safe. It may be called anywhere. */
+  public static void poll() {
+    if (polling) {
+      answer();
+    }
+  }
+
+  private static void answer() {
+    if (Watchdog.mayBeOverdue(Thread.currentThread()) && CURRENT.isBound()) {
+      CURRENT.get().answerPoll();
+    }
+  }
+
+  /**
+   * Woven into a library's handlers of any exception, which would take a stop for a failure of
+   * their algorithm, and go on to a rougher one.
+   */
+  public static void rethrowIfStop(Throwable caught) {
+    if (caught instanceof SqlException stop) {
+      throw stop;
+    }
   }
 }

@@ -1,6 +1,10 @@
 package org.geoquilt.runtime;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryType;
 import java.lang.ref.Reference;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -24,6 +28,10 @@ public final class HeapGuard implements AutoCloseable {
   private static final int LONGEST_ARRAY = Integer.MAX_VALUE - 8;
 
   private static final AtomicLong PROMISED = new AtomicLong();
+
+  private static final int PAUSES_BETWEEN_COLLECTIONS = 4;
+
+  private static volatile long nextCollection = System.nanoTime();
 
   private long taken;
   private long checked;
@@ -60,6 +68,31 @@ public final class HeapGuard implements AutoCloseable {
     }
   }
 
+  /**
+   * Fails if the heap is nearly full, for a computation that has allocated so much. Most of that is
+   * usually garbage, so collections are forced for a small share of the time, until room is short.
+   */
+  static void mayHold(long allocated) {
+    if (OldGeneration.used() > HEAP / 4
+        && (unused() < SPARE || System.nanoTime() - nextCollection >= 0)) {
+      check(0, Math.max(GRAIN, allocated));
+    }
+  }
+
+  /**
+   * What has survived collections. While that is little, the young objects cannot fill the rest.
+   */
+  private static final class OldGeneration {
+    private static final List<MemoryPoolMXBean> POOLS =
+        ManagementFactory.getMemoryPoolMXBeans().stream()
+            .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
+            .toList();
+
+    static long used() {
+      return POOLS.stream().mapToLong(pool -> pool.getUsage().getUsed()).sum();
+    }
+  }
+
   private static void check(long more, long total) {
     long needed = more + SPARE + Math.min(SPARE, 2 * total);
     if (more >= HEAP || !isFree(needed)) {
@@ -83,7 +116,10 @@ public final class HeapGuard implements AutoCloseable {
   @SuppressWarnings("ReachabilityFenceUsage") // It only keeps the compiler from dropping the array.
   private static synchronized boolean isFreeAfterCollecting(long bytes) {
     if (bytes > unused()) {
+      long start = System.nanoTime();
       System.gc();
+      long end = System.nanoTime();
+      nextCollection = end + PAUSES_BETWEEN_COLLECTIONS * (end - start);
     }
     if (bytes > unused()) {
       try {

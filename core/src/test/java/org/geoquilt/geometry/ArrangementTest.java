@@ -95,6 +95,6 @@ class ArrangementTest {
   }
 
   private static IntersectionMatrix relate(Geometry one, Geometry other) {
-    return Arrangement.relate(new IndexedEdges(one), new IndexedEdges(other), () -> {});
+    return Arrangement.relate(new IndexedEdges(one), new IndexedEdges(other));
   }
 }

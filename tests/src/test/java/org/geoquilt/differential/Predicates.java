@@ -83,7 +83,7 @@ final class Predicates {
   /** ArrangementTest checks the matrix itself. */
   private static boolean holdsExactly(String name, Geometry first, Geometry second) {
     IntersectionMatrix matrix =
-        Arrangement.relate(new IndexedEdges(first), new IndexedEdges(second), () -> {});
+        Arrangement.relate(new IndexedEdges(first), new IndexedEdges(second));
     return switch (name) {
       case "Intersects" -> matrix.isIntersects();
       case "Contains" -> matrix.isContains();

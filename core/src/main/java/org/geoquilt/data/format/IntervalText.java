@@ -22,6 +22,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.geoquilt.data.type.CalendarUnit;
 import org.geoquilt.data.type.Interval;
+import org.geoquilt.data.type.Numerics;
 import org.geoquilt.data.type.Times;
 import org.geoquilt.data.type.Type;
 
@@ -113,12 +114,20 @@ final class IntervalText {
   private static Interval amount(String number, CalendarUnit named) {
     Interval unit = named.length();
     if (unit.micros() != 0) {
-      return micros(new BigDecimal(number).multiply(BigDecimal.valueOf(unit.micros())));
+      return micros(decimal(number).multiply(BigDecimal.valueOf(unit.micros())));
     }
     double count = Double.parseDouble(number);
     return unit.months() >= 12
         ? new Interval(1, 0, 0).times(Math.rint(count * unit.months()))
         : unit.times(count);
+  }
+
+  /** Within a numeric's limits, which bound the time that arithmetic on it takes. */
+  private static BigDecimal decimal(String number) {
+    if (number.length() > Numerics.MAX_SCALE) {
+      throw new NumberFormatException("too long");
+    }
+    return Numerics.checked(new BigDecimal(number));
   }
 
   /** Not through a double, which would lose microseconds after 285 years. */

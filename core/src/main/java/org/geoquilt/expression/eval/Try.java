@@ -6,7 +6,6 @@ import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.ir.Expr;
-import org.geoquilt.runtime.Checkpoint;
 
 /**
  * Trino's {@code TRY}: gives for each row either its operand's value or the error that it raises,
@@ -47,7 +46,6 @@ public final class Try extends Evaluator {
     }
     Object[] results = new Object[count];
     for (int i = 0; i < count; i++) {
-      Checkpoint.pass();
       results[i] = evaluate(batch.take(new int[] {rows == null ? i : rows[i]})).get(0);
     }
     return Vector.of(type, results);

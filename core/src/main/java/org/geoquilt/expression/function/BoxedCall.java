@@ -12,7 +12,6 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.expression.ir.Expr;
-import org.geoquilt.runtime.Checkpoint;
 import org.geoquilt.runtime.HeapGuard;
 
 /**
@@ -32,16 +31,12 @@ public final class BoxedCall extends Evaluator {
   private final boolean strict;
   private final Arguments row;
 
-  /** One row of shapes may take long; other rows pass a checkpoint in sixteens. */
-  private final int stepMask;
-
   private BoxedCall(Expr.Call call, List<Evaluator> arguments, Body body, boolean strict) {
     this.call = call;
     this.arguments = arguments.toArray(Evaluator[]::new);
     this.body = body;
     this.strict = strict;
     this.row = new Arguments(call.argumentTypes(), new Object[arguments.size()]);
-    this.stepMask = row.types().stream().anyMatch(Type::isSpatial) ? 0 : 15;
   }
 
   /** The result is NULL, without a call, if any argument is. */
@@ -62,9 +57,6 @@ public final class BoxedCall extends Evaluator {
     HeapGuard guard = new HeapGuard();
     try {
       for (int i = 0; i < results.length; i++) {
-        if ((i & stepMask) == 0) {
-          Checkpoint.pass();
-        }
         results[i] = load(columns, i) ? box(body.apply(row)) : null;
         if (makesObjects) {
           guard.took(HeapSize.ofValue(results[i]));

@@ -13,6 +13,7 @@ import org.geoquilt.cluster.dispatch.QueryScope;
 import org.geoquilt.data.codec.RecordCodec;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.operator.memory.MemoryBudget;
+import org.geoquilt.runtime.Checkpoint;
 import org.geoquilt.storage.TableSegments;
 import org.geoquilt.tiling.Layout;
 
@@ -62,6 +63,7 @@ public final class GatewayScope extends QueryScope {
 
   @Override
   public void checkpoint() {
+    Checkpoint.reached();
     throwIfCancelled();
   }
 

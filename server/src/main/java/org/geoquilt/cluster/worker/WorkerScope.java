@@ -20,6 +20,7 @@ import org.geoquilt.cluster.health.ClusterDirectory;
 import org.geoquilt.data.codec.RecordCodec;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.operator.memory.MemoryBudget;
+import org.geoquilt.runtime.Checkpoint;
 import org.geoquilt.storage.TableSegments;
 import org.geoquilt.storage.store.PartRef;
 import org.geoquilt.storage.store.SegmentRefs;
@@ -107,6 +108,7 @@ final class WorkerScope extends QueryScope {
 
   @Override
   public void checkpoint() {
+    Checkpoint.reached();
     handle.checkpoint();
     throwIfCancelled();
     if (handle.cpuNanos() - reportedCpuNanos >= REPORT_CPU_NANOS) {
@@ -189,6 +191,6 @@ final class WorkerScope extends QueryScope {
 
   @Override
   public <T> T idle(Supplier<T> wait) {
-    return handle.idle(wait);
+    return Checkpoint.suspended(() -> handle.idle(wait));
   }
 }

@@ -13,26 +13,18 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
-import org.geoquilt.data.vector.HeapSize;
 import org.geoquilt.expression.function.Arguments;
 import org.geoquilt.expression.function.BoxedCall;
 import org.geoquilt.expression.function.FunctionRegistry;
-import org.geoquilt.expression.function.spatial.algorithm.InterruptibleNoder;
-import org.geoquilt.expression.function.spatial.algorithm.InterruptiblePredicate;
 import org.geoquilt.expression.function.spatial.algorithm.Overlays;
 import org.geoquilt.expression.function.spatial.algorithm.ShapeTransformer;
 import org.geoquilt.geometry.Geodesy;
-import org.geoquilt.runtime.Checkpoint;
-import org.geoquilt.runtime.HeapGuard;
-import org.locationtech.jts.algorithm.Angle;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.LineString;
 import org.locationtech.jts.geom.Point;
 import org.locationtech.jts.geom.Puntal;
 import org.locationtech.jts.geom.util.LinearComponentExtracter;
-import org.locationtech.jts.noding.MCIndexNoder;
-import org.locationtech.jts.operation.buffer.BufferCurveSetBuilder;
 import org.locationtech.jts.operation.buffer.BufferOp;
 import org.locationtech.jts.operation.buffer.BufferParameters;
 import org.locationtech.jts.operation.distance.IndexedFacetDistance;
@@ -49,11 +41,6 @@ public final class BufferFunctions {
 
   /** JTS smooths its input by 1% of the distance. */
   private static final double SMOOTHING = 0.02;
-
-  /** The rim of a shape this small cannot cross itself often enough to matter. */
-  private static final int FEW_VERTICES = 200;
-
-  private static final long BYTES_PER_RIM_VERTEX = 80;
 
   private BufferFunctions() {}
 
@@ -94,7 +81,8 @@ public final class BufferFunctions {
     if (!Double.isFinite(distance * distance)) {
       throw Arguments.invalid("ST_Buffer: the distance must be finite, and so must its square");
     }
-    Geometry buffer = inRoom(shape, options.contains("side=right") ? -distance : distance, style);
+    Geometry buffer =
+        BufferOp.bufferOp(shape, options.contains("side=right") ? -distance : distance, style);
     boolean round =
         style.getEndCapStyle() == BufferParameters.CAP_ROUND
             && style.getJoinStyle() == BufferParameters.JOIN_ROUND
@@ -105,49 +93,18 @@ public final class BufferFunctions {
         : buffer;
   }
 
-  /** JTS's buffer cannot be watched, so the rim of a large shape is first noded here. */
-  private static Geometry inRoom(Geometry shape, double distance, BufferParameters style) {
-    try (HeapGuard guard = new HeapGuard()) {
-      long rimVertices =
-          2L * shape.getNumPoints() + 4L * style.getQuadrantSegments() * mostTurns(shape);
-      InterruptibleNoder crossings =
-          new InterruptibleNoder(guard, BYTES_PER_RIM_VERTEX * rimVertices);
-      if (shape.getNumPoints() > FEW_VERTICES) {
-        new MCIndexNoder(crossings)
-            .computeNodes(
-                new BufferCurveSetBuilder(shape, distance, shape.getPrecisionModel(), style)
-                    .getCurves());
-      }
-      return BufferOp.bufferOp(shape, distance, style);
-    }
-  }
-
-  /** How many whole circles the arcs of a rim add up to, at most. */
-  private static long mostTurns(Geometry shape) {
-    if (shape.getNumPoints() <= FEW_VERTICES || shape instanceof Puntal) {
-      return shape.getNumPoints();
-    }
-    Coordinate[] path = shape.getCoordinates();
-    double radians = 0;
-    for (int at = 2; at < path.length; at++) {
-      radians += Math.PI - Angle.angleBetween(path[at - 2], path[at - 1], path[at]);
-    }
-    return shape.getNumGeometries() + (long) (radians / Angle.PI_TIMES_2);
-  }
-
   /** Whether the buffer holds the shape, and its rim comes no nearer than its chords explain. */
   private static boolean surrounds(
       Geometry buffer, Geometry shape, double distance, BufferParameters style) {
     double widestChord = 1.5 * (Math.PI / 2) / style.getQuadrantSegments();
     double nearest = distance * (Math.cos(widestChord / 2) - SMOOTHING);
     Geometry solid = shape.getFactory().buildGeometry(Geodesy.simpleParts(shape));
-    return RelateNG.relate(buffer, solid, new InterruptiblePredicate(RelatePredicate.covers()))
+    return RelateNG.relate(buffer, solid, RelatePredicate.covers())
         && IndexedFacetDistance.distance(buffer, solid) >= nearest;
   }
 
   private static Geometry byEdges(Geometry shape, double distance, BufferParameters style) {
     List<Geometry> pieces = new ArrayList<>();
-    HeapGuard guard = new HeapGuard();
     for (Geometry part : Geodesy.simpleParts(shape)) {
       if (!(part instanceof LineString)) {
         pieces.add(BufferOp.bufferOp(part, part instanceof Point ? distance : 0, style));
@@ -159,8 +116,6 @@ public final class BufferFunctions {
         LineString edge =
             shape.getFactory().createLineString(Arrays.copyOfRange(path, end - 1, end + 1));
         pieces.add(BufferOp.bufferOp(edge, distance, style));
-        guard.took(HeapSize.ofValue(pieces.getLast()));
-        Checkpoint.pass();
       }
     }
     return Overlays.union(pieces, shape.getFactory());

@@ -19,7 +19,6 @@ import org.geoquilt.expression.function.spatial.algorithm.ShapeBuilders;
 import org.geoquilt.expression.function.spatial.algorithm.ShapeChecks;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Geodesy;
-import org.geoquilt.runtime.Checkpoint;
 import org.locationtech.jts.algorithm.distance.DistanceToPoint;
 import org.locationtech.jts.algorithm.distance.PointPairDistance;
 import org.locationtech.jts.geom.Coordinate;
@@ -147,11 +146,9 @@ public final class GeometryMeasures {
         : Math.max(farthestVertex(one, other), farthestVertex(other, one));
   }
 
-  /** JTS's own loop compares every vertex with every edge, and cannot be stopped. */
   private static double farthestVertex(Geometry shape, Geometry from) {
     double farthest = 0;
     for (Coordinate vertex : shape.getCoordinates()) {
-      Checkpoint.pass();
       PointPairDistance nearest = new PointPairDistance();
       DistanceToPoint.computeDistance(from, vertex, nearest);
       farthest = Math.max(farthest, nearest.getDistance());

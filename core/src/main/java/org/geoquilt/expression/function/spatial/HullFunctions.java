@@ -19,7 +19,6 @@ import org.geoquilt.expression.function.FunctionRegistry;
 import org.geoquilt.expression.function.RecordFields;
 import org.geoquilt.expression.function.spatial.algorithm.PreparedPair;
 import org.geoquilt.geometry.Box;
-import org.geoquilt.runtime.Checkpoint;
 import org.geoquilt.runtime.HeapGuard;
 import org.locationtech.jts.algorithm.MinimumBoundingCircle;
 import org.locationtech.jts.algorithm.MinimumDiameter;
@@ -201,7 +200,6 @@ public final class HullFunctions {
     Coordinate[] targets = row.shape(1).convexHull().getCoordinates();
     Coordinate[] longest = null;
     for (Coordinate from : row.shape(0).convexHull().getCoordinates()) {
-      Checkpoint.pass();
       for (Coordinate to : targets) {
         if (longest == null || from.distance(to) > longest[0].distance(longest[1])) {
           longest = new Coordinate[] {from, to};

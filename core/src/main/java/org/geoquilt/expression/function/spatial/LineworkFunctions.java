@@ -28,7 +28,6 @@ import org.geoquilt.expression.function.spatial.algorithm.ShapeBuilders;
 import org.geoquilt.expression.function.spatial.algorithm.ShapeChecks;
 import org.geoquilt.expression.function.spatial.algorithm.Snapping;
 import org.geoquilt.geometry.Geodesy;
-import org.geoquilt.runtime.Checkpoint;
 import org.locationtech.jts.algorithm.locate.IndexedPointInAreaLocator;
 import org.locationtech.jts.algorithm.locate.SimplePointInAreaLocator;
 import org.locationtech.jts.geom.Coordinate;
@@ -173,7 +172,6 @@ public final class LineworkFunctions {
         faces.stream()
             .filter(
                 face -> {
-                  Checkpoint.pass();
                   Point inside = face.getInteriorPoint();
                   return shells.stream()
                               .filter(
@@ -225,7 +223,6 @@ public final class LineworkFunctions {
   private static List<Geometry> cutAt(LineString line, Geometry points) {
     List<Geometry> pieces = List.of(line);
     for (Coordinate place : points.getCoordinates()) {
-      Checkpoint.pass();
       pieces =
           pieces.stream().flatMap(piece -> LinearReferencing.split(piece, place).stream()).toList();
     }

@@ -18,7 +18,6 @@ import org.geoquilt.expression.function.BoxedCall;
 import org.geoquilt.expression.function.FunctionRegistry;
 import org.geoquilt.expression.function.LastValueCache;
 import org.geoquilt.expression.function.text.regex.Regex;
-import org.geoquilt.runtime.Checkpoint;
 import org.geoquilt.runtime.HeapGuard;
 
 /** LIKE, SIMILAR TO and regular expressions, which all run on {@link Regex} in linear time. */
@@ -156,7 +155,7 @@ public final class PatternFunctions {
   }
 
   private static Regex regex(String pattern, String flags) {
-    return new Regex(pattern, flags, Checkpoint::pass);
+    return new Regex(pattern, flags);
   }
 
   /** The parenthesised groups, or else the whole match. */
@@ -219,7 +218,6 @@ public final class PatternFunctions {
       expand(row.text(2), match, out);
       // The builder doubles, and is copied at the end.
       guard.took(3L * (out.length() - before));
-      Checkpoint.pass();
       copied = match.end();
     }
     return out.append(text, copied, text.length()).toString();

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.expression.function.Arguments;
-import org.geoquilt.runtime.Checkpoint;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.index.strtree.STRtree;
@@ -71,7 +70,6 @@ public final class Dbscan {
   }
 
   private List<Integer> neighbours(Geometry shape) {
-    Checkpoint.pass();
     Envelope reach = shape.getEnvelopeInternal();
     reach.expandBy(distance);
     List<?> candidates = index.query(reach);

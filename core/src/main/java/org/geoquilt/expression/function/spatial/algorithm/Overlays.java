@@ -4,28 +4,15 @@ import java.util.Collection;
 import java.util.List;
 import org.geoquilt.data.type.GeometryType;
 import org.geoquilt.geometry.Geodesy;
-import org.geoquilt.runtime.Checkpoint;
-import org.geoquilt.runtime.HeapGuard;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryFactory;
-import org.locationtech.jts.geom.TopologyException;
-import org.locationtech.jts.noding.MCIndexNoder;
-import org.locationtech.jts.noding.Noder;
-import org.locationtech.jts.noding.ValidatingNoder;
 import org.locationtech.jts.operation.overlayng.OverlayNG;
 import org.locationtech.jts.operation.overlayng.OverlayNGRobust;
 import org.locationtech.jts.operation.union.UnaryUnionOp;
 import org.locationtech.jts.operation.union.UnionStrategy;
-import org.locationtech.jts.util.AssertionFailedException;
 
-/**
- * Intersection, union and difference by overlay: the results of {@link OverlayNGRobust}, under the
- * watch of {@link InterruptibleNoder}.
- */
+/** Intersection, union and difference by overlay: the results of {@link OverlayNGRobust}. */
 public final class Overlays {
-  /** The copies that noding makes, and a share of a monotone chain. */
-  private static final long BYTES_PER_VERTEX = 100;
-
   private static final UnionStrategy PAIRWISE =
       new UnionStrategy() {
         @Override
@@ -43,19 +30,7 @@ public final class Overlays {
 
   /** The operation is one of {@link OverlayNG}'s. */
   public static Geometry overlay(Geometry one, Geometry other, int operation) {
-    Checkpoint.pass();
-    long vertices = (long) one.getNumPoints() + other.getNumPoints();
-    try (HeapGuard guard = new HeapGuard()) {
-      Noder noder =
-          new ValidatingNoder(
-              new MCIndexNoder(new InterruptibleNoder(guard, BYTES_PER_VERTEX * vertices)));
-      try {
-        return OverlayNG.overlay(one, other, operation, one.getPrecisionModel(), noder);
-      } catch (TopologyException | AssertionFailedException _) {
-        // Rounding defeated the plain way. Snapping needs about as much memory.
-        return OverlayNGRobust.overlay(one, other, operation);
-      }
-    }
+    return OverlayNGRobust.overlay(one, other, operation);
   }
 
   public static Geometry union(Geometry shape) {

@@ -14,7 +14,6 @@ import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.GeodesicShape;
 import org.geoquilt.geometry.Geodesy;
 import org.geoquilt.geometry.IndexedEdges;
-import org.geoquilt.runtime.Checkpoint;
 import org.geoquilt.runtime.HeapGuard;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Dimension;
@@ -42,13 +41,10 @@ public final class PreparedPair {
 
   private static final long INDEX_BYTES_PER_VERTEX = 150;
 
-  private static final long BYTES_PER_CUT = 200;
-  private static final int CUTS_A_STEP = 256;
   private static final int MOST_VERTICES_KEPT = 250_000;
 
   private final IdentityHashMap<Geometry, Side> large = new IdentityHashMap<>();
   private long largeVertices;
-  private int cuts;
   private Side first;
   private Side second;
 
@@ -167,27 +163,16 @@ public final class PreparedPair {
       requireRoomToIndex(larger.shape);
     }
     if (!larger.repeated) {
-      return RelateNG.relate(
-          first.relatable(), second.relatable(), new InterruptiblePredicate(predicate.get()));
+      return RelateNG.relate(first.relatable(), second.relatable(), predicate.get());
     }
     return larger
         .topology()
         .evaluate(
-            opposite(larger).relatable(),
-            new InterruptiblePredicate((larger.equals(first) ? predicate : converse).get()));
+            opposite(larger).relatable(), (larger.equals(first) ? predicate : converse).get());
   }
 
   public IntersectionMatrix matrix() {
-    HeapGuard guard = new HeapGuard();
-    return Arrangement.relate(
-        first.edges(),
-        second.edges(),
-        () -> {
-          guard.took(BYTES_PER_CUT);
-          if (++cuts % CUTS_A_STEP == 0) {
-            Checkpoint.pass();
-          }
-        });
+    return Arrangement.relate(first.edges(), second.edges());
   }
 
   /** The dimensions are the matrix's, to which an empty part or a line of no length adds none. */

@@ -6,7 +6,6 @@ import java.util.function.IntToDoubleFunction;
 import java.util.stream.Stream;
 import org.geoquilt.data.type.Dimensions;
 import org.geoquilt.data.type.Geometries;
-import org.geoquilt.runtime.Checkpoint;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.CoordinateSequence;
 import org.locationtech.jts.geom.Geometry;
@@ -85,7 +84,6 @@ public final class Snapping {
 
   /** The first of the nearest, if it is within the tolerance; otherwise -1. */
   private int nearest(int count, IntToDoubleFunction distance) {
-    Checkpoint.pass();
     int found = -1;
     double least = tolerance;
     for (int i = 0; i < count; i++) {

@@ -13,7 +13,6 @@ import org.geoquilt.expression.function.text.regex.RegexNode.OneOf;
  */
 final class NfaSimulation {
   static final int NONE = -1;
-  private static final int WORK_BETWEEN_CHECKPOINTS = 1 << 16;
 
   /** A sparse set of states, each with an origin, in the order in which they were added. */
   private static final class Threads {
@@ -42,7 +41,6 @@ final class NfaSimulation {
   }
 
   private final Nfa nfa;
-  private final Runnable checkpoint;
   private Threads current;
   private Threads previous;
   private Arc[] arcs;
@@ -51,11 +49,10 @@ final class NfaSimulation {
   private int goal;
   private String text;
   private int position;
-  private int work;
+  private long work;
 
-  NfaSimulation(Nfa nfa, Runnable checkpoint) {
+  NfaSimulation(Nfa nfa) {
     this.nfa = nfa;
-    this.checkpoint = checkpoint;
     this.current = new Threads(nfa.states());
     this.previous = new Threads(nfa.states());
   }
@@ -121,10 +118,10 @@ final class NfaSimulation {
       }
     }
     work += previous.size;
-    if (work > WORK_BETWEEN_CHECKPOINTS) {
-      work = 0;
-      checkpoint.run();
-    }
+  }
+
+  long work() {
+    return work;
   }
 
   /** Adds a state, and all that can be reached from it without consuming anything. */

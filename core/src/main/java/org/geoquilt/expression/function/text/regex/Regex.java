@@ -24,15 +24,19 @@ public final class Regex {
    * Compiles a pattern.
    *
    * @param flags PostgreSQL's option letters, without g
-   * @param checkpoint run now and then during a long match
    */
-  public Regex(String pattern, String flags, Runnable checkpoint) {
+  public Regex(String pattern, String flags) {
     RegexParser parser = new RegexParser(pattern, flags);
     Nfa nfa = new Nfa();
     this.whole = new RegexCompiler(nfa).compile(parser.parse(), nfa.newSubgraph());
     this.firstCharacters = nfa.firstCharacters(whole.graph());
-    this.simulation = new NfaSimulation(nfa, checkpoint);
+    this.simulation = new NfaSimulation(nfa);
     this.groups = new int[2 * (parser.groups() + 1)];
+  }
+
+  /** How many steps of single threads all its searches have taken. */
+  long work() {
+    return simulation.work();
   }
 
   /** Puts the cursor before the first match in a text. */

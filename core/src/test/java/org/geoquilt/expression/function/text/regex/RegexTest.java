@@ -3,7 +3,6 @@ package org.geoquilt.expression.function.text.regex;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -42,22 +41,21 @@ class RegexTest {
   @Test
   void workGrowsInProportionToTheText() {
     for (String pattern : new String[] {"(a|a*b)*", "(a*)*b", "(a+?)*(a*a*)$"}) {
-      assertThat(checkpoints(pattern, 400_000)).isBetween(1, 5 * checkpoints(pattern, 100_000));
+      assertThat(work(pattern, 400_000)).isBetween(1L, 5 * work(pattern, 100_000));
     }
   }
 
-  private static int checkpoints(String pattern, int length) {
-    AtomicInteger passed = new AtomicInteger();
-    Regex regex = new Regex(pattern, "", passed::incrementAndGet).in("a".repeat(length));
+  private static long work(String pattern, int length) {
+    Regex regex = new Regex(pattern, "").in("a".repeat(length));
     if (regex.find()) {
       assertThat(regex.group(1)).isNotNull();
     }
-    return passed.get();
+    return regex.work();
   }
 
   /** As regexp_matches with the flag g. */
   static String matches(String text, String pattern, String flags) {
-    Regex regex = new Regex(pattern, flags, () -> {}).in(text);
+    Regex regex = new Regex(pattern, flags).in(text);
     StringBuilder matches = new StringBuilder();
     while (regex.find()) {
       int groups = regex.groupCount();

@@ -1,0 +1,132 @@
+package org.geoquilt.runtime;
+
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+
+/**
+ * One thread's work under a {@link Checkpoint}, and where a poll may interrupt it.
+ *
+ * <p>A poll does nothing while the thread holds a monitor, initialises a class or closes something.
+ * That also keeps shared structures whole: whatever threads share is either built under a lock, or
+ * published when it is complete. All else dies with the query. Nor does it interrupt a value's
+ * method that was called from outside a computation, as the key ranges are by a commit.
+ */
+final class Computation {
+  /** Code that must expect an error anywhere, since any expression may raise one. */
+  private static final Pattern COMPUTING =
+      Pattern.compile(
+          "org\\.geoquilt\\.(expression|operator|scan|join|optimizer|sql)\\."
+              + "|org\\.locationtech\\.jts\\.operation\\.");
+
+  /** Any other code of ours, but for the values that everybody uses. */
+  private static final Pattern STATEFUL =
+      Pattern.compile("org\\.geoquilt\\.(?!(runtime|geometry|data|crs|plan)\\.)");
+
+  private static final long NOT_READ = -1;
+
+  /** Loaded only when a poll is first answered. */
+  private static final class Jvm {
+    static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+  }
+
+  final Thread thread = Thread.currentThread();
+  private final Runnable checkpoint;
+
+  /** Since it last passed. The watchdog counts and the thread resets; a lost update is harmless. */
+  private volatile int ticks;
+
+  private volatile boolean suspended;
+  private boolean polledLast;
+  private long allocatedAtFirstPoll = NOT_READ;
+
+  Computation(Runnable checkpoint) {
+    this.checkpoint = checkpoint;
+  }
+
+  /** For the watchdog: counts a tick unless the thread waits by choice, and returns the count. */
+  @SuppressWarnings("NonAtomicVolatileUpdate")
+  int tick() {
+    Thread.State state = thread.getState();
+    boolean busy = state == Thread.State.RUNNABLE || state == Thread.State.BLOCKED;
+    return busy && !suspended ? ++ticks : 0;
+  }
+
+  <T> T suspended(Supplier<T> work) {
+    boolean before = suspended;
+    suspended = true;
+    try {
+      return work.get();
+    } finally {
+      suspended = before;
+    }
+  }
+
+  void reached() {
+    if (ticks != 0) {
+      ticks = 0;
+    }
+    if (!polledLast) {
+      allocatedAtFirstPoll = NOT_READ;
+    }
+  }
+
+  void pass() {
+    reached();
+    checkpoint.run();
+  }
+
+  void answerPoll() {
+    Watchdog.answered(thread);
+    if (suspended || ticks == 0 || !isAtSafePoint()) {
+      return;
+    }
+    polledLast = true;
+    try {
+      suspended(
+          () -> {
+            checkpoint.run();
+            guardHeap();
+            return null;
+          });
+    } finally {
+      polledLast = false;
+      // It is still inside the same long call, so it is asked again at the next tick.
+      ticks = Watchdog.OVERDUE_TICKS - 1;
+    }
+  }
+
+  /** What it has allocated in this one call is the most that it can hold outside any budget. */
+  private void guardHeap() {
+    long allocated = Jvm.THREADS.getCurrentThreadAllocatedBytes();
+    if (allocatedAtFirstPoll == NOT_READ) {
+      allocatedAtFirstPoll = allocated;
+    }
+    // A virtual thread has no counter.
+    HeapGuard.mayHold(allocated < 0 ? Integer.MAX_VALUE : allocated - allocatedAtFirstPoll);
+  }
+
+  private boolean isAtSafePoint() {
+    if (thread.isVirtual()) {
+      return isInterruptible(thread.getStackTrace());
+    }
+    ThreadInfo info = Jvm.THREADS.getThreadInfo(new long[] {thread.threadId()}, true, false)[0];
+    return info.getLockedMonitors().length == 0 && isInterruptible(info.getStackTrace());
+  }
+
+  private static boolean isInterruptible(StackTraceElement[] stack) {
+    boolean computes = false;
+    for (StackTraceElement frame : stack) {
+      String owner = frame.getClassName();
+      computes = computes || COMPUTING.matcher(owner).lookingAt();
+      if (frame.getMethodName().equals("<clinit>")
+          || frame.getMethodName().equals("close")
+          || (!computes && STATEFUL.matcher(owner).lookingAt())) {
+        return false;
+      }
+    }
+    return computes;
+  }
+}

@@ -1,0 +1,82 @@
+package org.geoquilt.runtime;
+
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Stand-ins for the JDK's searches of text, whose time is the product of two lengths or worse, and
+ * which cannot be woven. They give the same answers, and poll. Woven code calls each of them in
+ * place of the method of the same name on its first argument.
+ */
+public final class InterruptibleText {
+  /** Up to this length, the JDK's own method takes linear time or little. */
+  private static final int SHORT = 32;
+
+  private record PolledText(CharSequence text) implements CharSequence {
+    @Override
+    public char charAt(int index) {
+      Checkpoint.poll();
+      return text.charAt(index);
+    }
+
+    @Override
+    public int length() {
+      return text.length();
+    }
+
+    @Override
+    public CharSequence subSequence(int start, int end) {
+      return text.subSequence(start, end);
+    }
+
+    @Override
+    public String toString() {
+      return text.toString();
+    }
+  }
+
+  private InterruptibleText() {}
+
+  public static int indexOf(String text, String sought) {
+    return indexOf(text, sought, 0);
+  }
+
+  public static int indexOf(String text, String sought, int from) {
+    if (sought.length() <= SHORT) {
+      return text.indexOf(sought, from);
+    }
+    String start = sought.substring(0, SHORT);
+    int last = text.length() - sought.length();
+    for (int at = text.indexOf(start, from);
+        at >= 0 && at <= last;
+        at = text.indexOf(start, at + 1)) {
+      if (text.startsWith(sought, at)) {
+        return at;
+      }
+      Checkpoint.poll();
+    }
+    return -1;
+  }
+
+  public static boolean contains(String text, CharSequence sought) {
+    return indexOf(text, sought.toString()) >= 0;
+  }
+
+  public static String replace(String text, CharSequence old, CharSequence replacement) {
+    if (old.length() <= SHORT) {
+      return text.replace(old, replacement);
+    }
+    String sought = old.toString();
+    StringBuilder replaced = new StringBuilder();
+    int from = 0;
+    for (int at = indexOf(text, sought); at >= 0; at = indexOf(text, sought, from)) {
+      replaced.append(text, from, at).append(replacement);
+      from = at + sought.length();
+    }
+    return replaced.append(text, from, text.length()).toString();
+  }
+
+  public static Matcher matcher(Pattern pattern, CharSequence text) {
+    return pattern.matcher(text.length() <= SHORT ? text : new PolledText(text));
+  }
+}
