@@ -153,11 +153,17 @@
         <artifactId>scram-common</artifactId>
         <version>3.4</version>
       </dependency>
+      <!-- A dependency of others, which ask for a release of 2011. -->
+      <dependency>
+        <groupId>org.apache.commons</groupId>
+        <artifactId>commons-lang3</artifactId>
+        <version>3.21.0</version>
+      </dependency>
       <!-- Only to issue certificates; no node loads it. -->
       <dependency>
         <groupId>org.bouncycastle</groupId>
         <artifactId>bcpkix-jdk18on</artifactId>
-        <version>1.82</version>
+        <version>1.87</version>
         <!-- It asks for a range of these, which would be looked up at every build. -->
         <exclusions>
           <exclusion>
@@ -169,12 +175,12 @@
       <dependency>
         <groupId>org.bouncycastle</groupId>
         <artifactId>bcprov-jdk18on</artifactId>
-        <version>1.82</version>
+        <version>1.87</version>
       </dependency>
       <dependency>
         <groupId>org.bouncycastle</groupId>
         <artifactId>bcutil-jdk18on</artifactId>
-        <version>1.82</version>
+        <version>1.87</version>
         <exclusions>
           <exclusion>
             <groupId>*</groupId>

@@ -77,10 +77,20 @@ class Cluster:
     def running(self, node):
         return node in self.processes and self.processes[node].poll() is None
 
+    def pids(self, node):
+        """Its own, and for a coordinator its gateway's."""
+        pids = [self.processes[node].pid]
+        if node in COORDINATORS:
+            with contextlib.suppress(OSError, ValueError):
+                child = int((self.disk(node) / "gateway/pid").read_text())
+                pids += [child] if os.getpgid(child) == pids[0] else []
+        return pids
+
     def spilled_bytes(self, node):
         """The size of the nameless files that it has open in its `spill` directory."""
-        files = scratch_files(self.processes[node].pid)
-        return sum(size for _, name, size in files if name.startswith(f"{self.disk(node)}/spill/"))
+        files = [file for pid in self.pids(node) for file in scratch_files(pid)]
+        spills = (f"{self.disk(node)}/spill/", f"{self.disk(node)}/gateway/spill/")
+        return sum(size for _, name, size in files if name.startswith(spills))
 
     def bytes_read(self, node):
         """By its system calls, whether from the disk or from the kernel's cache."""

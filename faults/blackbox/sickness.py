@@ -120,7 +120,7 @@ class Sickness(Director):
     def _rot(self, nodes):
         self._require(self.cluster.large, "--large")
         self.history.tell("fault", name="rot_scratch", node=nodes[0] if len(nodes) == 1 else "all")
-        pids = [str(self.cluster.processes[node].pid) for node in nodes]
+        pids = [str(pid) for node in nodes for pid in self.cluster.pids(node)]
         command = [sys.executable, "-I", scratch.__file__, f"{self.clients.world.seed} {self.played}", *pids]
         with self._period("rot") as rot, self._asking("spilled_tracks"), self._asking("exported_tracks"):
             with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as flipper:

@@ -24,7 +24,6 @@ public record Member(
   public enum Role {
     WORKER,
     GATEWAY,
-    /** It is a gateway too. */
     COORDINATOR
   }
 

@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.geoquilt.rpc.PlainHttpServer.Page;
 
 /** The pages of every kind of node, and the metrics that all of them have. */
@@ -18,6 +20,9 @@ public final class Monitor {
       Objects.requireNonNullElse(
           Monitor.class.getPackage().getImplementationVersion(), "unreleased");
 
+  private static final Pattern NAME = Pattern.compile(Metrics.PREFIX + "(\\w+)");
+
+  private volatile Function<String, Page> gateway;
   private final Metrics metrics = new Metrics();
   private final Supplier<Optional<String>> whyNotReady;
 
@@ -47,7 +52,32 @@ public final class Monitor {
     return metrics;
   }
 
+  /** From now on it answers for another process too, whose pages the function gives. */
+  public void include(Function<String, Page> pages) {
+    gateway = pages;
+  }
+
+  /** It is ready only if both are, and of the metrics that both have, the gateway's are renamed. */
   public Page page(String path) {
+    Page own = ownPage(path);
+    if (gateway == null || own.status() != 200 || path.equals("/health")) {
+      return own;
+    }
+    Page other = gateway.apply(path);
+    if (path.equals("/ready")) {
+      return other;
+    }
+    String more =
+        NAME.matcher(other.status() == 200 ? other.body() : "")
+            .replaceAll(
+                name ->
+                    own.body().contains("# TYPE " + name.group() + " ")
+                        ? Metrics.PREFIX + "gateway_$1"
+                        : "$0");
+    return new Page(200, own.type(), own.body() + more);
+  }
+
+  private Page ownPage(String path) {
     return switch (path) {
       case "/health" -> Page.line(200, "alive");
       case "/ready" ->

@@ -1,12 +1,12 @@
 package org.geoquilt.node;
 
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
+import org.geoquilt.cluster.controller.ControlClient;
 import org.geoquilt.cluster.controller.ControlSettings;
 import org.geoquilt.cluster.controller.Controller;
 import org.geoquilt.metadata.Catalog;
@@ -15,9 +15,11 @@ import org.geoquilt.metadata.zookeeper.Ensemble;
 import org.geoquilt.metadata.zookeeper.ZooKeeperStore;
 import org.geoquilt.monitoring.ClusterMetrics;
 import org.geoquilt.security.ScramVerifier;
-import org.geoquilt.session.state.GatewayServices;
 
-/** A gateway that also keeps a copy of the catalog, and stands for election as the controller. */
+/**
+ * A node that keeps a copy of the catalog, and stands for election as the controller. It runs no
+ * user's SQL, so no statement can take its heap or stall ZooKeeper's threads.
+ */
 public final class Coordinator {
 
   /**
@@ -25,8 +27,6 @@ public final class Coordinator {
    *
    * @param number its place in the ensemble, from 1
    * @param ensemble empty if ZooKeeper runs elsewhere
-   * @param clients where its gateway listens
-   * @param console where browsers connect, if anywhere
    * @param gracePeriod how long a worker may be down before its tiles are rebuilt on others
    * @param forceRecover whether to go on with this copy of the catalog, even if commits are lost
    * @param firstPassword asked for if the catalog has no users; empty to leave that to another
@@ -34,8 +34,6 @@ public final class Coordinator {
   public record Options(
       int number,
       Optional<Ensemble> ensemble,
-      InetSocketAddress clients,
-      Optional<InetSocketAddress> console,
       Duration gracePeriod,
       boolean forceRecover,
       Optional<Supplier<String>> firstPassword) {}
@@ -47,8 +45,17 @@ public final class Coordinator {
     return "coordinator-" + number;
   }
 
-  /** Returns when it serves, which may be never if too few of the others run. */
-  public static void start(Node node, Options options) {
+  /** Of the gateway that a coordinator runs beside itself. */
+  public static String gatewayName(int number) {
+    return name(number) + "-gateway";
+  }
+
+  /**
+   * Returns when it serves, which may be never if too few of the others run.
+   *
+   * @param awaitGateway returns when the gateway beside it serves, if there is one
+   */
+  public static void start(Node node, Options options, Runnable awaitGateway) {
     options
         .ensemble
         .map(ensemble -> new QuorumRejoin(node, ensemble, options.number))
@@ -75,7 +82,7 @@ public final class Coordinator {
           }
         });
     Membership membership = new Membership(node);
-    GatewayServices services = Gateway.serve(node, options.clients, options.console);
+
     Controller controller =
         node.own(
             Controller.start(
@@ -84,9 +91,11 @@ public final class Coordinator {
                 node.server(),
                 node.routes(),
                 new ControlSettings(node.catalog()::minTiles, options.gracePeriod)));
-    new ClusterMetrics(node.catalog(), services.control(), controller::isLeading)
+    new ClusterMetrics(
+            node.catalog(), new ControlClient(node.catalog(), node.client()), controller::isLeading)
         .addTo(node.metrics());
     options.ensemble.ifPresent(ensemble -> awaitVote(node, ensemble.server(options.number)));
+    awaitGateway.run();
     membership.join(Member.Role.COORDINATOR, ThreadLocalRandom.current().nextLong());
   }
 

@@ -14,6 +14,7 @@ import org.geoquilt.cluster.write.LoadFactory;
 import org.geoquilt.console.Console;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.Member;
+import org.geoquilt.metadata.zookeeper.ZooKeeperStore;
 import org.geoquilt.monitoring.GatewayMetrics;
 import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.pgwire.PgServer;
@@ -32,19 +33,41 @@ public final class Gateway {
   /** How long a right outlives its revocation, for work that asks the catalog nothing. */
   private static final Duration USERS_PAUSE = Duration.ofMillis(500);
 
+  /** Of its disk, which may hold a copy of the catalog, it leaves an eighth free, up to this. */
+  private static final long MOST_SPARED_BYTES = 512 << 20;
+
   private Gateway() {}
 
   /** Returns when it serves, which may be never if the catalog cannot be reached. */
   public static void start(
       Node node, InetSocketAddress clients, Optional<InetSocketAddress> console) {
     node.connect();
+    join(node, clients, console);
+  }
+
+  /** The same, beside a coordinator whose ZooKeeper server is the first of the node's list. */
+  public static void startBeside(
+      Node node, InetSocketAddress clients, Optional<InetSocketAddress> console) {
+    NodeOptions options = node.options();
+    node.connect(
+        new ZooKeeperStore(
+            options.catalog(), true, ZooKeeperStore.USUAL_TIMEOUT, options.certificates()),
+        _ -> {});
+    join(node, clients, console);
+  }
+
+  private static void join(
+      Node node, InetSocketAddress clients, Optional<InetSocketAddress> console) {
     Membership membership = new Membership(node);
+    node.volume()
+        .disk()
+        .spare(Math.min(MOST_SPARED_BYTES, node.path(".").toFile().getTotalSpace() / 8));
+    node.server().serve(GatewayProcess.MONITOR, asked -> node.monitor().page(asked.path()));
     serve(node, clients, console);
     membership.join(Member.Role.GATEWAY, ThreadLocalRandom.current().nextLong());
   }
 
-  /** Starts a gateway's services on a node that has connected. */
-  static GatewayServices serve(
+  private static void serve(
       Node node, InetSocketAddress clients, Optional<InetSocketAddress> console) {
     Thread.ofPlatform()
         .daemon()
@@ -75,10 +98,9 @@ public final class Gateway {
     driver.reportTo(metrics::queryEnded);
     GatewayServices services = new GatewayServices(catalog, driver, loads, control, metrics);
     Optional<Certificates.ServerTls> tls =
-        node.options().certificates().map(Certificates::serverTls);
+        node.options().certificates().filter(own -> !own.plain()).map(Certificates::serverTls);
     serveClients(node, clients, tls, services);
     console.ifPresent(address -> serveConsole(node, address, tls, services));
-    return services;
   }
 
   private static void serveClients(

@@ -51,7 +51,7 @@ final class Membership {
     NodeOptions options = node.options();
     Registration self =
         new Registration(
-            options.name(), role, options.advertised().toString(), options.host(), incarnation);
+            options.name(), role, node.address().toString(), options.host(), incarnation);
     node.retryUntil(
         () -> {
           catalog.members().join(self);

@@ -1,5 +1,6 @@
 package org.geoquilt.node;
 
+import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -128,6 +129,18 @@ public final class Node implements AutoCloseable {
     return new PeerRoutes(client, catalog.members()::workersUp);
   }
 
+  /** Where the others reach it, also if it was told to take any port. */
+  HostAndPort address() {
+    HostAndPort advertised = options.advertised();
+    return advertised.getPort() == 0
+        ? HostAndPort.fromParts(advertised.getHost(), server.port())
+        : advertised;
+  }
+
+  Monitor monitor() {
+    return monitor;
+  }
+
   Metrics metrics() {
     return monitor.metrics();
   }
@@ -243,7 +256,7 @@ public final class Node implements AutoCloseable {
   }
 
   /** Whether the node still runs after the pause. */
-  private boolean pause(Duration time) {
+  boolean pause(Duration time) {
     return !Uninterruptibles.awaitUninterruptibly(closed, time);
   }
 

@@ -13,7 +13,7 @@ import org.geoquilt.security.Certificates;
  * @param advertised where they reach it
  * @param host a label that nodes share if they may fail together
  * @param catalog ZooKeeper's servers, as {@code host:port,host:port}
- * @param certificates with them it speaks nothing but TLS, and without them none
+ * @param certificates without them it takes anybody for a member
  */
 public record NodeOptions(
     String name,

@@ -11,7 +11,6 @@ import io.grpc.Status;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import io.grpc.netty.shaded.io.netty.channel.ConnectTimeoutException;
-import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
@@ -38,6 +37,7 @@ public final class RpcClient implements AutoCloseable {
 
   private final Function<String, Optional<String>> addresses;
   private final Optional<SslContext> tls;
+  private final Optional<String> secret;
   private final Map<String, PeerChannel> connections = new ConcurrentHashMap<>();
 
   private record PeerChannel(String address, InetSocketAddress resolved, ManagedChannel channel) {}
@@ -46,7 +46,8 @@ public final class RpcClient implements AutoCloseable {
   public RpcClient(
       Function<String, Optional<String>> addresses, Optional<Certificates> certificates) {
     this.addresses = addresses;
-    tls = certificates.map(RpcTls::forClient);
+    tls = certificates.filter(own -> !own.plain()).map(RpcTls::forClient);
+    secret = certificates.filter(Certificates::plain).map(Certificates::secret);
   }
 
   /** Waits for the answer, at most for the time limit. */
@@ -113,7 +114,7 @@ public final class RpcClient implements AutoCloseable {
         peer,
         _ -> {
           InetSocketAddress resolved = resolve(address);
-          return new PeerChannel(address, resolved, connect(resolved));
+          return new PeerChannel(address, resolved, connect(peer, resolved));
         });
   }
 
@@ -161,13 +162,13 @@ public final class RpcClient implements AutoCloseable {
     }
   }
 
-  private ManagedChannel connect(InetSocketAddress address) {
+  private ManagedChannel connect(String peer, InetSocketAddress address) {
     NettyChannelBuilder builder = NettyChannelBuilder.forAddress(address);
     tls.ifPresentOrElse(
         context -> builder.sslContext(context).overrideAuthority(Certificates.MEMBER_NAME),
         builder::usePlaintext);
     return builder
-        .channelType(NioSocketChannel.class)
+        .channelFactory(PeerHandshake.connections(secret, peer))
         .eventLoopGroup(WireFormat.EVENT_LOOPS)
         .directExecutor()
         .disableRetry()

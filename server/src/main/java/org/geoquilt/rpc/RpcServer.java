@@ -10,7 +10,6 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.Status;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
-import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -49,8 +48,11 @@ public final class RpcServer implements AutoCloseable {
         };
     server =
         NettyServerBuilder.forAddress(address)
-            .sslContext(certificates.map(RpcTls::forServer).orElse(null))
-            .channelType(NioServerSocketChannel.class)
+            .sslContext(
+                certificates.filter(own -> !own.plain()).map(RpcTls::forServer).orElse(null))
+            .channelFactory(
+                PeerHandshake.listeners(
+                    certificates.filter(Certificates::plain).map(Certificates::secret), name))
             .bossEventLoopGroup(WireFormat.EVENT_LOOPS)
             .workerEventLoopGroup(WireFormat.EVENT_LOOPS)
             .directExecutor()

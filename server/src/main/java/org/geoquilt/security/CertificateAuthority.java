@@ -16,6 +16,7 @@ import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -42,7 +43,7 @@ public record CertificateAuthority(Path directory) {
   /** The longest that all browsers accept. */
   public static final int DEFAULT_DAYS = 825;
 
-  private static final Duration OWN_LIFE = Duration.ofDays(20 * 365);
+  public static final Duration OWN_LIFE = Duration.ofDays(20 * 365);
 
   /** For machines whose clocks are behind. */
   private static final Duration BACKDATING = Duration.ofDays(7);
@@ -74,6 +75,9 @@ public record CertificateAuthority(Path directory) {
       PrivateKey signer = PemReader.loadPrivateKey(file().toFile(), Optional.empty());
       Secrets.save(
           issued.member(), pem(keys) + sign(member(own, keys.getPublic(), names, life), signer));
+      Secrets.save(
+          issued.secretFile(),
+          HexFormat.of().formatHex(Secrets.sign(Files.readString(file()), "calls")));
       Files.writeString(issued.authority(), pem("CERTIFICATE", own.getEncoded()));
       return issued;
     } catch (GeneralSecurityException | OperatorCreationException failure) {

@@ -11,8 +11,13 @@ import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import org.apache.zookeeper.util.PemReader;
 
-/** The files by which one machine proves that it belongs to a cluster, and knows who else does. */
-public record Certificates(Path directory) {
+/**
+ * The files by which one machine proves that it belongs to a cluster, and knows who else does.
+ *
+ * @param plain whether only ZooKeeper's connections are TLS. Those for calls then begin with a
+ *     proof of the {@linkplain #secret secret}, and clients need no TLS
+ */
+public record Certificates(Path directory, boolean plain) {
   /** Every member's certificate has this name, so a node may change its address. */
   public static final String MEMBER_NAME = "member.geoquilt.invalid";
 
@@ -28,6 +33,27 @@ public record Certificates(Path directory) {
 
   public Certificates {
     directory = directory.toAbsolutePath();
+  }
+
+  public Certificates(Path directory) {
+    this(directory, false);
+  }
+
+  Path secretFile() {
+    return directory.resolve("secret");
+  }
+
+  /** The same on all machines of a cluster. */
+  public String secret() {
+    try {
+      String secret = Files.readString(secretFile()).strip();
+      if (secret.isEmpty()) {
+        throw new IOException(secretFile() + " is empty");
+      }
+      return secret;
+    } catch (IOException failure) {
+      throw unusable(failure);
+    }
   }
 
   /** The certificate of the cluster's authority. It is no secret, and clients need it too. */

@@ -33,7 +33,10 @@ class MonitorTest {
       cluster.kill("worker-3");
       await(() -> get(coordinator, "/metrics").contains("{role=\"worker\",state=\"down\"} 1"));
 
-      String metrics = get(coordinator, "/metrics") + get(worker, "/metrics");
+      String metrics =
+          get(coordinator, "/metrics")
+              + get(monitor(cluster.gateway(1)), "/metrics")
+              + get(worker, "/metrics");
       assertThat(metrics)
           .contains(
               "geoquilt_errors_total{sqlstate=\"22012\"} 1",

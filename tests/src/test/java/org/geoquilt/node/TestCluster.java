@@ -5,7 +5,6 @@ import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -45,6 +44,7 @@ public final class TestCluster implements AutoCloseable {
   private final Ensemble ensemble;
   private final int firstGatewayPort;
   private final Map<String, Node> running = new ConcurrentHashMap<>();
+  private final Map<String, Node> gateways = new ConcurrentHashMap<>();
   private final Map<String, FaultyDisk> disks = new ConcurrentHashMap<>();
   private final Catalog catalog;
 
@@ -102,40 +102,69 @@ public final class TestCluster implements AutoCloseable {
     int number = Integer.parseInt(name.substring(name.indexOf('-') + 1));
     boolean worker = name.startsWith("worker-");
     int port = worker ? FreePorts.take(1) : ensemble.address(number).getPort();
-    Node node =
-        new Node(
-            new NodeOptions(
-                name,
-                directory(name),
-                FreePorts.onLoopback(port),
-                HostAndPort.fromParts(LOOPBACK, port),
-                "localhost",
-                ensemble.servers(),
-                Optional.empty()),
-            peer -> diversions.getOrDefault(List.of(name, peer.name()), peer.address()),
-            disk(name));
+    Node node = newNode(name, name, directory(name), port, ensemble.servers());
     running.put(name, node);
-    return CompletableFuture.runAsync(
-        worker ? () -> Worker.start(node) : () -> startCoordinator(node, number, forceRecover),
-        task -> Thread.ofPlatform().daemon().start(task));
+    if (worker) {
+      return inBackground(() -> Worker.start(node));
+    }
+    Node gateway =
+        newNode(
+            name,
+            Coordinator.gatewayName(number),
+            node.path(GatewayProcess.DIRECTORY),
+            FreePorts.take(1),
+            ensemble.serversFrom(number));
+    gateways.put(name, node.own(gateway));
+    CompletableFuture<Void> serving =
+        inBackground(
+            () ->
+                Gateway.startBeside(
+                    gateway,
+                    FreePorts.onLoopback(port(number)),
+                    Optional.of(FreePorts.onLoopback(consolePort(number)))));
+    return inBackground(() -> startCoordinator(node, number, forceRecover, serving::join));
   }
 
-  private void startCoordinator(Node node, int number, boolean forceRecover) {
-    InetSocketAddress clients = FreePorts.onLoopback(port(number));
+  private static CompletableFuture<Void> inBackground(Runnable start) {
+    return CompletableFuture.runAsync(start, task -> Thread.ofPlatform().daemon().start(task));
+  }
+
+  /** A gateway shares its coordinator's machine, and so its disk and its links. */
+  private Node newNode(String machine, String name, Path home, int port, String servers) {
+    return new Node(
+        new NodeOptions(
+            name,
+            home,
+            FreePorts.onLoopback(port),
+            HostAndPort.fromParts(LOOPBACK, port),
+            "localhost",
+            servers,
+            Optional.empty()),
+        peer -> diversions.getOrDefault(List.of(machine, peer.name()), peer.address()),
+        disk(machine));
+  }
+
+  /** The one that starts and stops with a coordinator. */
+  public Node gateway(int coordinator) {
+    return gateways.get(Coordinator.name(coordinator));
+  }
+
+  private void startCoordinator(
+      Node node, int number, boolean forceRecover, Runnable awaitGateway) {
     Coordinator.start(
         node,
         new Coordinator.Options(
             number,
             Optional.of(ensemble),
-            clients,
-            Optional.of(FreePorts.onLoopback(consolePort(number))),
             ControlSettings.DEFAULT_GRACE_PERIOD,
             forceRecover,
-            Optional.of(() -> PASSWORD)));
+            Optional.of(() -> PASSWORD)),
+        awaitGateway);
   }
 
   /** Cuts the node's calls at once, and then stops it. Its directory stays. */
   public void kill(String name) {
+    Optional.ofNullable(gateways.remove(name)).ifPresent(Node::close);
     running.remove(name).close();
   }
 

@@ -26,30 +26,41 @@ public record ClusterKeys(Path directory) {
     return directory.resolve("env");
   }
 
-  private CertificateAuthority authority() {
-    return new CertificateAuthority(directory.resolve("certificates"));
+  private CertificateAuthority authority(boolean tls) {
+    return new CertificateAuthority(directory.resolve(tls ? "certificates" : "membership"));
   }
 
-  /** Present if the cluster uses TLS. */
+  boolean usesTls() {
+    return Files.exists(authority(true).directory());
+  }
+
+  /**
+   * How the nodes know each other. None only in a directory that release 0.1 was the last to start.
+   */
   public Optional<Certificates> certificates() {
-    return Optional.of(authority().of("localhost"))
-        .filter(_ -> Files.exists(authority().directory()));
+    Certificates own =
+        new Certificates(authority(usesTls()).of("localhost").directory(), !usesTls());
+    return Optional.of(own).filter(_ -> usesTls() || Files.exists(own.authority()));
   }
 
-  /** From now on the cluster uses TLS. If it did, its certificate is renewed. */
-  void issueCertificates() throws IOException {
-    authority()
+  /** With TLS, the cluster uses it from now on; if it did, its certificate is renewed. */
+  void issueCertificates(boolean tls) throws IOException {
+    authority(tls)
         .issue(
             List.of("localhost", ClusterTopology.LOOPBACK),
-            Duration.ofDays(CertificateAuthority.DEFAULT_DAYS));
+            tls
+                ? Duration.ofDays(CertificateAuthority.DEFAULT_DAYS)
+                : CertificateAuthority.OWN_LIFE);
   }
 
   /** What leads libpq to the gateways, as the administrator. */
   public Map<String, String> variables(ClusterTopology shape) throws IOException {
     Map<String, String> variables = new TreeMap<>(shape.variables());
     variables.put("PGPASSWORD", Secrets.passwordIn(passwordFile()));
-    variables.put("PGSSLMODE", certificates().isPresent() ? "verify-full" : "prefer");
-    certificates().ifPresent(own -> variables.put("PGSSLROOTCERT", own.authority().toString()));
+    variables.put("PGSSLMODE", usesTls() ? "verify-full" : "prefer");
+    certificates()
+        .filter(_ -> usesTls())
+        .ifPresent(own -> variables.put("PGSSLROOTCERT", own.authority().toString()));
     return variables;
   }
 
@@ -72,7 +83,7 @@ public record ClusterKeys(Path directory) {
   public String describeConsole(ClusterTopology shape) {
     return "%s://%s/  (as %s, with the password in %s)"
         .formatted(
-            certificates().isPresent() ? "https" : "http",
+            usesTls() ? "https" : "http",
             shape.consoleAddress(),
             Accounts.FIRST_ADMINISTRATOR,
             passwordFile());

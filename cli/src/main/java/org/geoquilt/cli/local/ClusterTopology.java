@@ -25,9 +25,11 @@ import org.geoquilt.security.Accounts;
  * The nodes of a cluster on one machine, and their ports. Ports are chosen once, upwards from a
  * little above the gateways' and past any that are taken, and then kept.
  *
- * @param port the first gateway's
+ * @param port where the first gateway takes clients
+ * @param gatewayPorts where the gateways take calls; none yet in a directory of release 0.1
  */
-public record ClusterTopology(int port, Ensemble ensemble, List<Integer> workerPorts) {
+public record ClusterTopology(
+    int port, Ensemble ensemble, List<Integer> workerPorts, List<Integer> gatewayPorts) {
   static final String LOOPBACK = "127.0.0.1";
 
   private static final String SECOND_LOOPBACK = "127.0.0.2";
@@ -51,7 +53,7 @@ public record ClusterTopology(int port, Ensemble ensemble, List<Integer> workerP
       addresses.add(HostAndPort.fromParts(LOOPBACK, first));
       next = first + Ensemble.PORTS;
     }
-    return new ClusterTopology(port, new Ensemble(addresses), List.of());
+    return new ClusterTopology(port, new Ensemble(addresses), List.of(), List.of());
   }
 
   private static int consoleOffset(int coordinators) {
@@ -67,14 +69,42 @@ public record ClusterTopology(int port, Ensemble ensemble, List<Integer> workerP
     return LOOPBACK + ":" + consolePort();
   }
 
-  /** With at least so many workers. */
+  /** With at least so many workers, and a gateway for each coordinator. */
   ClusterTopology grownTo(int workers, IntPredicate free) {
     List<Integer> ports = new ArrayList<>(workerPorts);
     int afterCoordinators = ensemble.addresses().getLast().getPort() + Ensemble.PORTS;
     while (ports.size() < workers) {
-      ports.add(firstFree(ports.isEmpty() ? afterCoordinators : ports.getLast() + 1, 1, free));
+      ports.add(
+          firstFree(
+              ports.isEmpty() ? afterCoordinators : ports.getLast() + 1,
+              1,
+              free.and(this::isUnassigned)));
     }
-    return new ClusterTopology(port, ensemble, ports);
+    List<Integer> gateways = new ArrayList<>(gatewayPorts);
+    while (gateways.size() < ensemble.size()) {
+      gateways.add(
+          firstFree(
+              port,
+              1,
+              each ->
+                  isUnassigned(each)
+                      && !ports.contains(each)
+                      && !gateways.contains(each)
+                      && free.test(each)));
+    }
+    return new ClusterTopology(port, ensemble, ports, gateways);
+  }
+
+  private boolean isUnassigned(int other) {
+    return !isAmong(other, port, ensemble.size())
+        && !isAmong(other, consolePort(), ensemble.size())
+        && !gatewayPorts.contains(other)
+        && ensemble.addresses().stream()
+            .noneMatch(first -> isAmong(other, first.getPort(), Ensemble.PORTS));
+  }
+
+  private static boolean isAmong(int port, int first, int count) {
+    return port >= first && port < first + count;
   }
 
   private static int firstFree(int from, int count, IntPredicate free) {
@@ -92,19 +122,35 @@ public record ClusterTopology(int port, Ensemble ensemble, List<Integer> workerP
     return IntStream.rangeClosed(1, workerPorts.size()).mapToObj(k -> "worker-" + k).toList();
   }
 
+  public List<String> gateways() {
+    return IntStream.rangeClosed(1, gatewayPorts.size()).mapToObj(k -> "gateway-" + k).toList();
+  }
+
   public List<String> nodes() {
-    return Stream.concat(coordinators().stream(), workers().stream()).toList();
+    return Stream.of(coordinators(), gateways(), workers()).flatMap(List::stream).toList();
   }
 
   /** The command that runs a node, without its directory. */
   List<String> arguments(String node) {
     int coordinator = coordinators().indexOf(node);
-    String own =
-        coordinator >= 0
-            ? "coordinator --number %d --port %d --console-port %d"
-                .formatted(coordinator + 1, port + coordinator, consolePort() + coordinator)
-            : "worker --name %s --bind %s:%d"
-                .formatted(node, LOOPBACK, workerPorts.get(workers().indexOf(node)));
+    int gateway = gateways().indexOf(node);
+    String own;
+    if (coordinator >= 0) {
+      own = "coordinator --number %d --port 0".formatted(coordinator + 1);
+    } else if (gateway >= 0) {
+      own =
+          "gateway --name %s --bind %s:%d --port %d --console-port %d"
+              .formatted(
+                  node,
+                  LOOPBACK,
+                  gatewayPorts.get(gateway),
+                  port + gateway,
+                  consolePort() + gateway);
+    } else {
+      own =
+          "worker --name %s --bind %s:%d"
+              .formatted(node, LOOPBACK, workerPorts.get(workers().indexOf(node)));
+    }
     return List.of(
         (own + " --monitor " + monitor(node) + " --coordinators " + ensemble).split(" "));
   }
@@ -112,9 +158,12 @@ public record ClusterTopology(int port, Ensemble ensemble, List<Integer> workerP
   /** The node's own port, on another address: a thousand workers then need no more ports. */
   public HostAndPort monitor(String node) {
     int coordinator = coordinators().indexOf(node);
+    int gateway = gateways().indexOf(node);
+    if (coordinator >= 0) {
+      return HostAndPort.fromParts(SECOND_LOOPBACK, ensemble.address(coordinator + 1).getPort());
+    }
     return HostAndPort.fromParts(
-        SECOND_LOOPBACK,
-        coordinator >= 0 ? port + coordinator : workerPorts.get(workers().indexOf(node)));
+        SECOND_LOOPBACK, gateway >= 0 ? port + gateway : workerPorts.get(workers().indexOf(node)));
   }
 
   /** Those that lead libpq to the gateways. */
@@ -131,8 +180,8 @@ public record ClusterTopology(int port, Ensemble ensemble, List<Integer> workerP
   }
 
   String toProperties() {
-    return "format=1%nport=%d%ncoordinators=%s%nworkers=%s%n"
-        .formatted(port, ensemble, commas(workerPorts));
+    return "format=1%nport=%d%ncoordinators=%s%nworkers=%s%ngateways=%s%n"
+        .formatted(port, ensemble, commas(workerPorts), commas(gatewayPorts));
   }
 
   private static String commas(List<Integer> numbers) {
@@ -155,6 +204,14 @@ public record ClusterTopology(int port, Ensemble ensemble, List<Integer> workerP
         new ClusterTopology(
             Integer.parseInt(saved.getProperty("port")),
             Ensemble.parse(saved.getProperty("coordinators")),
-            Arrays.stream(saved.getProperty("workers").split(",")).map(Integer::valueOf).toList()));
+            numbers(saved.getProperty("workers")),
+            numbers(saved.getProperty("gateways", ""))));
+  }
+
+  private static List<Integer> numbers(String commas) {
+    return Arrays.stream(commas.split(","))
+        .filter(each -> !each.isEmpty())
+        .map(Integer::valueOf)
+        .toList();
   }
 }

@@ -120,8 +120,8 @@ public final class LocalCluster {
     if (request.only != null && !shape.nodes().contains(request.only)) {
       throw new IllegalArgumentException("the cluster has no node called " + request.only);
     }
-    if (request.tls) {
-      secure();
+    if (request.tls || keys().certificates().isEmpty()) {
+      secure(request.tls);
     }
     if (!shape.equals(old)) {
       Secrets.save(directory.resolve("cluster.properties"), shape.toProperties());
@@ -130,12 +130,14 @@ public final class LocalCluster {
     return shape;
   }
 
-  private void secure() throws IOException {
+  private void secure(boolean tls) throws IOException {
     if (processes.running().isEmpty()) {
-      keys().issueCertificates();
-    } else if (keys().certificates().isEmpty()) {
+      keys().issueCertificates(tls);
+    } else if (!keys().usesTls()) {
       throw new IllegalStateException(
-          "stop the cluster first: all nodes must change to TLS together");
+          "stop the cluster first: all nodes must "
+              + (tls ? "change to TLS" : "begin to authenticate each other")
+              + " together");
     }
   }
 
@@ -159,8 +161,7 @@ public final class LocalCluster {
   private void launch(ClusterTopology shape, Request request, StartupWatch startup)
       throws IOException, InterruptedException {
     Machine machine = Machine.current();
-    List<String> gateway =
-        machine.coordinator(shape.ensemble().size(), shape.workerPorts().size()).gatewayOptions();
+    JvmSize gateway = machine.coordinator(shape.ensemble().size(), shape.workerPorts().size());
     List<String> worker = workerOptions(machine, shape.workerPorts().size(), request);
     if (request.forceRecover) {
       processes.stop(Optional.ofNullable(processes.running().get(request.only)).stream().toList());
@@ -174,11 +175,14 @@ public final class LocalCluster {
         processes.stop(List.of(running.remove(node)), NodeCommand.LONGEST_USUAL_STOP);
       }
       if (!running.containsKey(node)) {
-        startup.awaitAllBut(shape.ensemble().size() + 2 * machine.processors());
-        boolean coordinator = shape.coordinators().contains(node);
+        startup.awaitAllBut(2 * (shape.ensemble().size() + machine.processors()));
         List<String> arguments = arguments(shape, node, request);
-        if (coordinator || shape.workerPorts().size() < DenseWorkers.LEAST_WORKERS) {
-          startup.add(node, processes.start(node, coordinator ? gateway : worker, arguments));
+        if (shape.coordinators().contains(node)) {
+          startup.add(node, processes.start(node, gateway.coordinatorOptions(), arguments));
+        } else if (shape.gateways().contains(node)) {
+          startup.add(node, processes.start(node, gateway.gatewayOptions(), arguments));
+        } else if (shape.workerPorts().size() < DenseWorkers.LEAST_WORKERS) {
+          startup.add(node, processes.start(node, worker, arguments));
         } else {
           new DenseWorkers(processes, startup, worker).start(node, arguments, request.only == null);
         }
@@ -206,6 +210,9 @@ public final class LocalCluster {
     keys()
         .certificates()
         .ifPresent(own -> arguments.addAll(List.of("--certificates", own.directory().toString())));
+    if (!keys().usesTls()) {
+      arguments.add("--plain");
+    }
     if (request.forceRecover) {
       arguments.add("--force-recover");
     }
@@ -248,12 +255,12 @@ public final class LocalCluster {
         new ZooKeeperStore(shape.ensemble().servers(), patience, keys().certificates()));
   }
 
-  /** Stops the workers and then the coordinators, and says how many ran. */
+  /** Stops the gateways and the workers, and then the coordinators, and says how many ran. */
   public int down() throws InterruptedException {
     Map<String, ProcessHandle> running = processes.running();
     processes.stop(
         running.keySet().stream()
-            .filter(node -> node.startsWith("worker-"))
+            .filter(node -> !node.startsWith("coordinator-"))
             .map(running::get)
             .toList());
     processes.stop(running.values());

@@ -74,8 +74,9 @@ public final class ScratchFile implements AutoCloseable {
       DiskFile opened = open();
       int entry = allocate(length, checksum(content.duplicate()));
       long position = extent(entry).position;
-      if ((position + length) / GROWTH_BYTES > position / GROWTH_BYTES) {
-        requireRoom(position + length);
+      if ((position == 0 && volume.disk().sparedBytes > 0)
+          || (position + length) / GROWTH_BYTES > position / GROWTH_BYTES) {
+        requireRoom(position + length, length);
       }
       opened.write(position, content);
       return entry;
@@ -115,10 +116,11 @@ public final class ScratchFile implements AutoCloseable {
    * A large file must leave more free than a small one. So a query that is too large fails before
    * the others do, and without filling the disk.
    */
-  private void requireRoom(long ownBytes) throws IOException {
+  private void requireRoom(long ownBytes, int unwritten) throws IOException {
     long reserved =
         Math.min(MOST_RESERVED_BYTES, ownBytes / 4 + volume.disk().temporaryBytes.get() / 16);
-    if (volume.disk().timed(volume.path().toFile()::getUsableSpace) < reserved) {
+    if (volume.disk().timed(volume.path().toFile()::getUsableSpace) - unwritten
+        < Math.max(reserved, volume.disk().sparedBytes)) {
       throw new IOException("No space left for scratch files");
     }
   }

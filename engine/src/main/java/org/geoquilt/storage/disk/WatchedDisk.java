@@ -69,6 +69,8 @@ public final class WatchedDisk {
   /** In scratch files and unfinished segments, which give their room back when they fail. */
   public final AtomicLong temporaryBytes = new AtomicLong();
 
+  volatile long sparedBytes;
+
   private final DiskFile.Opener opener;
   private final Set<Timer> timers = ConcurrentHashMap.newKeySet();
   private final Set<Path> undeleted = ConcurrentHashMap.newKeySet();
@@ -207,5 +209,10 @@ public final class WatchedDisk {
 
   void deleteOverdue() {
     undeleted.forEach(this::delete);
+  }
+
+  /** From now on, scratch files leave so many bytes of the disk free, however small they are. */
+  public void spare(long bytes) {
+    sparedBytes = bytes;
   }
 }

@@ -110,17 +110,17 @@ public final class CachedClusterDirectory implements ClusterDirectory {
 
   @Override
   public Set<String> liveWorkers() {
-    return readsMembers ? live(true) : ReplicaSelector.workersOf(layout());
+    return readsMembers ? live(Member.Role.WORKER) : ReplicaSelector.workersOf(layout());
   }
 
   @Override
   public Set<String> liveGateways() {
-    return live(false);
+    return live(Member.Role.GATEWAY);
   }
 
-  private Set<String> live(boolean workers) {
+  private Set<String> live(Member.Role role) {
     return members.within(MEMBERS_WAIT).stream()
-        .filter(member -> member.up() && (member.role() == Member.Role.WORKER) == workers)
+        .filter(member -> member.up() && member.role() == role)
         .map(Member::name)
         .collect(Collectors.toSet());
   }

@@ -13,7 +13,18 @@ public final class CertificatesOption {
       description = "This machine's, from `geoquilt certificates`. With them, everything is TLS.")
   Path directory;
 
+  @Option(
+      names = "--plain",
+      description =
+          "With --certificates: authenticate nodes, but encrypt only the catalog's connections.")
+  boolean plain;
+
   public Optional<Certificates> certificates() {
-    return Optional.ofNullable(directory).map(Certificates::new).map(Certificates::verified);
+    if (plain && directory == null) {
+      throw new IllegalArgumentException("--plain needs --certificates");
+    }
+    return Optional.ofNullable(directory)
+        .map(own -> new Certificates(own, plain))
+        .map(Certificates::verified);
   }
 }

@@ -5,11 +5,16 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.geoquilt.cluster.controller.ControlSettings;
 import org.geoquilt.node.Coordinator;
+import org.geoquilt.node.GatewayProcess;
 import org.geoquilt.node.Node;
+import org.geoquilt.node.NodeOptions;
 import org.geoquilt.security.Accounts;
 import org.geoquilt.security.Secrets;
 import picocli.CommandLine.Command;
@@ -21,7 +26,8 @@ import picocli.CommandLine.Option;
     name = "coordinator",
     description = {
       "Run one coordinator in the foreground.",
-      "It takes the port of its entry in --coordinators, and the next three."
+      "It takes the port of its entry in --coordinators, and the next three.",
+      "Unless --port is 0, it runs a gateway as a child process, whose heap is --memory."
     })
 public final class CoordinatorCommand extends NodeCommand {
   @Option(
@@ -32,6 +38,11 @@ public final class CoordinatorCommand extends NodeCommand {
   int number;
 
   @Mixin ClientPorts ports;
+
+  @Option(
+      names = "--gateway-port",
+      description = "Where its gateway listens for other nodes, or 0 for any free port.")
+  int gatewayPort;
 
   @Option(names = "--min-tiles", description = "Cut space into at least this many tiles.")
   Integer minTiles;
@@ -71,26 +82,59 @@ public final class CoordinatorCommand extends NodeCommand {
 
   @Override
   List<String> jvmOptions(JvmSize size) {
-    return size.gatewayOptions();
+    return size.coordinatorOptions();
   }
 
   @Override
   void start(Node node) {
+    Runnable awaitGateway =
+        ports.port == 0
+            ? () -> {}
+            : new GatewayProcess(node, Coordinator.gatewayName(number), gateway(node))
+                ::awaitServing;
     Coordinator.start(
         node,
         new Coordinator.Options(
             number,
             Optional.ofNullable(coordinators),
-            ports.clients(node),
-            ports.console(node),
             Duration.ofSeconds(repairAfter),
             forceRecover,
             passwordFile != null || number == 1
                 ? Optional.of(this::firstPassword)
-                : Optional.empty()));
+                : Optional.empty()),
+        awaitGateway);
     if (minTiles != null) {
       node.catalog().setMinTiles(minTiles);
     }
+  }
+
+  private ProcessBuilder gateway(Node node) {
+    NodeOptions own = node.options();
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(size().gatewayOptions());
+    Stream.of(
+            NodeMain.class.getName(),
+            "gateway",
+            "--supervised",
+            "--name=" + Coordinator.gatewayName(number),
+            "--dir=" + node.path(GatewayProcess.DIRECTORY),
+            "--zookeeper=" + (coordinators == null ? zooKeeper : coordinators.serversFrom(number)),
+            "--bind="
+                + HostAndPort.fromParts(own.bind().getAddress().getHostAddress(), gatewayPort),
+            "--advertise=" + HostAndPort.fromParts(own.advertised().getHost(), gatewayPort),
+            "--host-label=" + own.host(),
+            "--grace=" + grace,
+            "--port=" + ports.port,
+            ports.consolePort == null ? null : "--console-port=" + ports.consolePort,
+            tls.directory == null ? null : "--certificates=" + tls.directory,
+            tls.plain ? "--plain" : null,
+            insecure ? "--insecure" : null)
+        .filter(Objects::nonNull)
+        .forEach(command::add);
+    ProcessBuilder builder = new ProcessBuilder(command);
+    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    return builder;
   }
 
   private String firstPassword() {

@@ -1,6 +1,10 @@
 package org.geoquilt.node.command;
 
 import com.google.common.net.HostAndPort;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.geoquilt.node.Gateway;
 import org.geoquilt.node.Node;
@@ -14,6 +18,10 @@ public final class GatewayCommand extends NodeCommand {
   String name;
 
   @Mixin ClientPorts ports;
+
+  /** It is the child of a coordinator, whose ZooKeeper server is listed first. */
+  @Option(names = "--supervised", hidden = true)
+  boolean supervised;
 
   @Override
   String name() {
@@ -32,6 +40,30 @@ public final class GatewayCommand extends NodeCommand {
 
   @Override
   void start(Node node) {
-    Gateway.start(node, ports.clients(node), ports.console(node));
+    offerToOomKiller();
+    if (supervised) {
+      Thread.ofPlatform().daemon().name("parent").start(GatewayCommand::dieWithParent);
+      Gateway.startBeside(node, ports.clients(node), ports.console(node));
+    } else {
+      Gateway.start(node, ports.clients(node), ports.console(node));
+    }
+  }
+
+  /** On a machine that runs out of memory, Linux then takes this process before a coordinator. */
+  private static void offerToOomKiller() {
+    try {
+      Files.writeString(Path.of("/proc/self/oom_score_adj"), "500");
+    } catch (IOException _) {
+      // Another system, or a score that is higher already.
+    }
+  }
+
+  private static void dieWithParent() {
+    try {
+      System.in.transferTo(OutputStream.nullOutputStream());
+    } catch (IOException _) {
+      // The pipe is gone either way.
+    }
+    Runtime.getRuntime().halt(1);
   }
 }

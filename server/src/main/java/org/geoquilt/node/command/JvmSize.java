@@ -66,6 +66,16 @@ public record JvmSize(MemorySize heap, int threads, MemorySize share) {
     return options;
   }
 
+  /**
+   * Beside a gateway of this size. It holds the catalog and the controller's samples, and no rows.
+   */
+  public List<String> coordinatorOptions() {
+    MemorySize own = new MemorySize(Math.clamp(heap.mebibytes() / 2, 384, 4096));
+    List<String> options = new JvmSize(own, threads, share).options("G1");
+    options.addAll(List.of("-Xms64m", "-XX:MaxGCPauseMillis=50"));
+    return options;
+  }
+
   private List<String> options(String collector) {
     List<String> options = new ArrayList<>(COMMON);
     options.add("-XX:+Use" + collector + "GC");

@@ -18,7 +18,9 @@ public record Machine(int processors, long memory, long threadLimit) {
   /** What an idle node really takes, in MiB, with some room for its first queries. */
   private static final long WORKER_MEMORY = 100;
 
-  private static final long COORDINATOR_MEMORY = 400;
+  /** With its gateway, as are the threads. */
+  private static final long COORDINATOR_MEMORY = 550;
+
   private static final long WORKER_THREADS = 25;
   private static final long COORDINATOR_THREADS = 150;
 

@@ -14,6 +14,8 @@ import java.util.concurrent.Callable;
 import org.geoquilt.metadata.zookeeper.Ensemble;
 import org.geoquilt.node.Node;
 import org.geoquilt.node.NodeOptions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -100,19 +102,36 @@ public abstract class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws UnknownHostException {
     if (printJvmOptions) {
-      jvmOptions(Machine.current().whole().overridden(memory, threads))
-          .forEach(System.out::println);
+      jvmOptions(size()).forEach(System.out::println);
       return 0;
     }
     Node node = new Node(options());
     AsyncLog log = new AsyncLog(System.err).start();
     System.setErr(new PrintStream(log, true, UTF_8));
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, log)));
+    reportProtection();
     if (monitor != null) {
       node.serveMonitor(new InetSocketAddress(monitor.getHost(), monitor.getPort()));
     }
     start(node);
     return node.awaitStop().isPresent() ? 1 : 0;
+  }
+
+  JvmSize size() {
+    return Machine.current().whole().overridden(memory, threads);
+  }
+
+  private void reportProtection() {
+    Logger log = LoggerFactory.getLogger(NodeCommand.class);
+    if (tls.directory == null) {
+      log.warn(
+          "Nodes do not authenticate each other: {} can read and change all data, without a password. Give every node --certificates.",
+          insecure ? "whoever reaches their ports" : "any account on this machine");
+    } else if (tls.plain) {
+      log.info("Nodes authenticate each other. Only the catalog's connections are encrypted.");
+    } else {
+      log.info("Nodes authenticate each other, and all connections are encrypted.");
+    }
   }
 
   private NodeOptions options() throws UnknownHostException {

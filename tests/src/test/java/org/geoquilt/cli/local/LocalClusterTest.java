@@ -44,7 +44,8 @@ class LocalClusterTest {
         analyst.copy("numbers", "1\n2\n3\n");
       }
       Map<String, ProcessHandle> first = cluster.processes().running();
-      assertThat(first).containsOnlyKeys("coordinator-1", "worker-1", "worker-2", "worker-3");
+      assertThat(first)
+          .containsOnlyKeys("coordinator-1", "gateway-1", "worker-1", "worker-2", "worker-3");
       assertThat(Files.readString(directory.resolve("worker-2/pid")).strip())
           .isEqualTo(Long.toString(first.get("worker-2").pid()));
       assertThat(cluster.keys().environmentFile())
@@ -62,7 +63,7 @@ class LocalClusterTest {
       try (SqlClient analyst = connect()) {
         assertThat(analyst.run("SELECT sum(n) FROM numbers")).containsExactly("6");
       }
-      assertThat(cluster.down()).isEqualTo(5);
+      assertThat(cluster.down()).isEqualTo(6);
       assertThat(cluster.processes().running()).isEmpty();
     } finally {
       cluster.down();
@@ -82,7 +83,7 @@ class LocalClusterTest {
   void aMachineKnowsHowManyWorkersFit() {
     assertThat(new Machine(32, 125 << 10, 32_768).objection(3, 1000)).isEmpty();
     assertThat(new Machine(4, 8 << 10, 32_768).objection(3, 1000).orElseThrow())
-        .contains("of memory", "At most 69 workers fit");
+        .contains("of memory", "At most 65 workers fit");
     assertThat(new Machine(32, 125 << 10, 4096).objection(3, 1000).orElseThrow())
         .contains("threads");
   }
