@@ -64,7 +64,7 @@ public final class GatewayProcess implements AutoCloseable {
           return;
         }
         int status = process.onExit().join().exitValue();
-        LOG.warn("{} has exited with status {}", name, status);
+        LOG.info("{} has exited with status {}", name, status);
       } catch (IOException e) {
         LOG.error("cannot start {}", name, e);
       }

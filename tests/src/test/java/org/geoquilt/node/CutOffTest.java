@@ -6,6 +6,7 @@ import static org.geoquilt.node.TestCluster.await;
 import com.google.common.net.HostAndPort;
 import java.net.InetSocketAddress;
 import java.sql.DriverManager;
+import java.util.List;
 import java.util.Optional;
 import org.geoquilt.metadata.Member;
 import org.geoquilt.session.SqlClient;
@@ -48,7 +49,14 @@ class CutOffTest {
         proxy.cut();
         writer.run("INSERT INTO numbers VALUES (1)");
         assertThat(reader.failure(COUNT)).isEqualTo("58000");
-        await(() -> cluster.catalog().members().all().stream().filter(Member::up).count() == 4);
+        await(
+            () ->
+                cluster.catalog().members().all().stream()
+                    .filter(member -> !member.up())
+                    .map(Member::name)
+                    .sorted()
+                    .toList()
+                    .equals(List.of("gateway-1", "worker-4")));
 
         proxy.heal();
         await(() -> cluster.catalog().members().all().stream().allMatch(Member::up));
