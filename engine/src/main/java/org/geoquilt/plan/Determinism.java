@@ -53,6 +53,22 @@ public final class Determinism {
         || (isRepeatableStep(plan) && plan.inputs().stream().allMatch(Determinism::isRepeatable));
   }
 
+  /**
+   * Whether a task's plan is repeatable, and its rows for some keys are moreover the same however
+   * those are divided among tasks. A partial aggregate's are not.
+   */
+  public static boolean isRowWise(Plan task) {
+    return hasRowWiseSteps(task) && isRepeatable(task);
+  }
+
+  private static boolean hasRowWiseSteps(Plan plan) {
+    return switch (plan) {
+      case Scan _, Values _, Filter _, Project _, Generate _, Join _, SpatialJoin _, Union _ ->
+          plan.inputs().stream().allMatch(Determinism::hasRowWiseSteps);
+      default -> false;
+    };
+  }
+
   private static boolean isRepeatableStep(Plan step) {
     return switch (step) {
       // Pre-aggregated rows differ, but the groups that they are added to do not.

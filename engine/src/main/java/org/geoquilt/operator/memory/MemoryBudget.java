@@ -73,6 +73,11 @@ public final class MemoryBudget {
     return reserved.get();
   }
 
+  /** Whether over half the node's budget is reserved, so that what can do without should. */
+  public boolean isTight() {
+    return node != null ? node.isTight() : reserved() > limit / 2;
+  }
+
   /** The most that has been reserved at once. */
   public long peak() {
     return peak.get();

@@ -1,11 +1,9 @@
 package org.geoquilt.cluster.dispatch;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
@@ -13,7 +11,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.geoquilt.cluster.health.ClusterHealth;
-import org.geoquilt.data.codec.RecordCodec;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.error.SqlException;
@@ -29,6 +26,9 @@ import org.geoquilt.tiling.routing.ReplicaSelector.Division;
  * attempt, and never both. Accepting an attempt therefore stops every other that shares a key with
  * it, and keys that are left in no attempt are sent out again. All decisions are made by the thread
  * that reads the rows; only {@link #cancel} is for other threads.
+ *
+ * <p>Where the plan allows, a reader that has no rows follows an attempt that still runs. That too
+ * stops its rivals. If it is not accepted in the end, the {@link ResultStream} makes up for it.
  */
 final class Dispatch implements BatchSource {
   private static final long TICK_NANOS = Duration.ofMillis(50).toNanos();
@@ -46,8 +46,8 @@ final class Dispatch implements BatchSource {
   private final KeyRouting routing;
   private final Backpressure backpressure = new Backpressure(BUFFER_AHEAD_BYTES);
   private final Set<TaskAttempt> running = ConcurrentHashMap.newKeySet();
-  private final BlockingQueue<TaskAttempt> ended = new LinkedBlockingQueue<>();
-  private final Queue<AttemptBuffer> accepted = new ArrayDeque<>();
+  private final BlockingQueue<TaskAttempt> news = new LinkedBlockingQueue<>();
+  private final ResultStream result;
   private final Set<TaskAttempt> hedges = new HashSet<>();
   private int completed;
   private long slowestAcceptedNanos;
@@ -65,6 +65,7 @@ final class Dispatch implements BatchSource {
     this.scope = scope;
     this.dispatcher = scope.dispatcher();
     this.template = template;
+    this.result = new ResultStream(scope);
     this.routing = scope.newRouting(template.narrow());
   }
 
@@ -91,28 +92,39 @@ final class Dispatch implements BatchSource {
   public Batch next() {
     while (true) {
       scope.checkpoint();
-      TaskAttempt attempt = ended.poll();
-      if (attempt != null) {
+      for (TaskAttempt attempt = news.poll(); attempt != null; attempt = news.poll()) {
         settle(attempt);
-      } else if (!accepted.isEmpty()) {
-        byte[] encoded = accepted.element().take();
-        if (encoded != null) {
-          Batch batch = RecordCodec.of(Batch.class).decode(encoded);
-          scope.received(batch.size(), encoded.length);
-          return batch;
-        }
-        accepted.remove().close();
+      }
+      Batch batch = result.poll();
+      if (batch != null) {
+        return batch;
       } else if (running.isEmpty()) {
+        if (template.delivery() == TaskTemplate.Delivery.AT_ONCE) {
+          result.requireAllReplayed();
+        }
         return null;
-      } else {
-        awaitEnding();
+      } else if (!template.streams() || !followAnother()) {
+        awaitNews();
       }
     }
   }
 
-  private void awaitEnding() {
+  /** Returns whether any running attempt has rows. */
+  private boolean followAnother() {
+    for (TaskAttempt attempt : running) {
+      if (attempt.rows.hasUnread()) {
+        if (result.follow(attempt.rows)) {
+          stopRivals(attempt);
+        }
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void awaitNews() {
     backpressure.readerWaits(true);
-    TaskAttempt attempt = scope.await(() -> ended.poll(TICK_NANOS, TimeUnit.NANOSECONDS));
+    TaskAttempt attempt = scope.await(() -> news.poll(TICK_NANOS, TimeUnit.NANOSECONDS));
     backpressure.readerWaits(false);
     if (attempt != null) {
       settle(attempt);
@@ -125,7 +137,12 @@ final class Dispatch implements BatchSource {
   }
 
   private void settle(TaskAttempt attempt) {
-    if (!running.remove(attempt)) {
+    if (!attempt.hasEnded() || !running.remove(attempt)) {
+      return;
+    }
+    if (attempt.isSuspended()) {
+      giveUp(attempt);
+      launch(attempt.worker, attempt.ranges);
       return;
     }
     switch (attempt.outcome()) {
@@ -136,9 +153,9 @@ final class Dispatch implements BatchSource {
       }
       case TaskReply.Unable(String reason) -> retry(attempt, attempt.ranges, reason);
       case TaskReply.Failed(SqlState state, String message, String hint) -> {
-        attempt.close();
         SqlException error = new SqlException(state, message, hint, null);
         if (!attempt.mayFareBetterElsewhere(state)) {
+          attempt.close();
           throw error;
         }
         taskFailure = error;
@@ -148,28 +165,39 @@ final class Dispatch implements BatchSource {
   }
 
   private void accept(TaskAttempt winner) {
-    accepted.add(winner.rows);
+    result.accept(winner.rows);
     completed++;
     slowestAcceptedNanos = Math.max(slowestAcceptedNanos, winner.elapsedNanos());
     if (bulkNanos == HedgingPolicy.NOT_YET && HedgingPolicy.areTail(running.size(), completed)) {
       bulkNanos = slowestAcceptedNanos;
     }
+    stopRivals(winner);
+  }
+
+  private void stopRivals(TaskAttempt winner) {
     if (hedges.isEmpty()) {
       return;
     }
     KeyRanges dropped = KeyRanges.NONE;
     for (TaskAttempt rival : List.copyOf(running)) {
-      if (rival.ranges.intersects(winner.ranges)) {
+      if (!rival.equals(winner) && rival.ranges.intersects(winner.ranges)) {
         running.remove(rival);
-        rival.close();
+        giveUp(rival);
         dropped = dropped.union(rival.ranges);
       }
     }
     resend(dropped.minus(winner.ranges));
   }
 
+  private void giveUp(TaskAttempt attempt) {
+    try (attempt) {
+      attempt.cancel();
+      result.giveUp(attempt.rows);
+    }
+  }
+
   private void retry(TaskAttempt attempt, KeyRanges failedKeys, String reason) {
-    attempt.close();
+    giveUp(attempt);
     scope.noteRetry(attempt.worker, reason);
     routing.exclude(attempt.worker, failedKeys, reason);
     resend(attempt.ranges);
@@ -287,8 +315,9 @@ final class Dispatch implements BatchSource {
   }
 
   private TaskAttempt launch(String worker, KeyRanges ranges) {
-    TaskAttempt attempt = new TaskAttempt(scope, backpressure, worker, ranges);
-    attempt.start(scope.task(template, ranges), ended::add);
+    TaskAttempt attempt =
+        new TaskAttempt(scope, backpressure, template.streams(), worker, ranges, news::add);
+    attempt.start(scope.task(template, ranges));
     running.add(attempt);
     scope.meter().addTask();
     scope.throwIfCancelled();
@@ -304,8 +333,7 @@ final class Dispatch implements BatchSource {
   public void close() {
     running.forEach(TaskAttempt::close);
     running.clear();
-    accepted.forEach(AttemptBuffer::close);
-    accepted.clear();
+    result.close();
     scope.forget(this);
   }
 }

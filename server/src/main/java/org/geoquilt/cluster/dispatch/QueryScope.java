@@ -95,6 +95,13 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
   /** See {@link Task#queryCpuNanos}. */
   protected abstract long queryCpuNanos();
 
+  /**
+   * Whether nobody has asked for rows for so long that the tasks should stop until somebody does.
+   */
+  protected boolean isUnattended() {
+    return false;
+  }
+
   /** Hears of each batch that a task of this scope contributed. */
   public void received(int rows, int bytes) {}
 
@@ -140,7 +147,10 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
                 RecordCodec.of(Plan.class).encode(plan),
                 tables,
                 isNarrow(ranges),
-                queryCpuNanos()));
+                queryCpuNanos(),
+                origin.depth == 0
+                    ? TaskTemplate.Delivery.of(plan)
+                    : TaskTemplate.Delivery.WHEN_COMPLETE));
     dispatches.add(dispatch);
     start.accept(dispatch);
     return dispatch;

@@ -2,6 +2,7 @@ package org.geoquilt.cluster.dispatch;
 
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -10,27 +11,44 @@ import org.geoquilt.rpc.OutgoingCall;
 import org.geoquilt.rpc.RpcException;
 
 /**
- * One task sent to one worker. Its rows are buffered as fast as they come, so that a slow client
- * holds up a worker only when the answer is very large.
+ * One task sent to one worker. Its rows are buffered until it is too far ahead of their reader, and
+ * then its task waits, without a core. If the client stays away, the attempt is <em>suspended</em>:
+ * it ends, and so holds nothing on the worker.
  */
 final class TaskAttempt implements AutoCloseable {
+  /** How far an attempt whose rows are handed on at once may be ahead of their reader. */
+  static final int STREAM_AHEAD_BYTES = 512 << 10;
+
   final String worker;
   final KeyRanges ranges;
   final AttemptBuffer rows;
 
   private final QueryScope scope;
   private final Backpressure backpressure;
+  private final boolean streams;
+  private final Consumer<TaskAttempt> whenNews;
   private final QueryProgress.Share share;
   private final long started = System.nanoTime();
   private final AtomicInteger arrivals = new AtomicInteger();
   private volatile OutgoingCall<Task, TaskReply> call;
   private volatile long lastArrival = started;
   private volatile boolean cancelled;
+  private volatile boolean ended;
+  private volatile boolean suspended;
   private volatile boolean failedHere;
   private volatile boolean workerIsDegraded;
   private volatile TaskReply.Outcome outcome;
 
-  TaskAttempt(QueryScope scope, Backpressure backpressure, String worker, KeyRanges ranges) {
+  /** The listener hears when it {@link #hasEnded}, and if it streams, when rows have come. */
+  TaskAttempt(
+      QueryScope scope,
+      Backpressure backpressure,
+      boolean streams,
+      String worker,
+      KeyRanges ranges,
+      Consumer<TaskAttempt> whenNews) {
+    this.streams = streams;
+    this.whenNews = whenNews;
     this.scope = scope;
     this.backpressure = backpressure;
     this.share = scope.progress().add();
@@ -39,31 +57,44 @@ final class TaskAttempt implements AutoCloseable {
     this.rows = new AttemptBuffer(scope.memory(), backpressure);
   }
 
-  /** Sends the task. Whatever happens, the attempt is then handed over once, when it has ended. */
-  void start(Task task, Consumer<TaskAttempt> whenEnded) {
+  /** Sends the task. Whatever happens, the attempt then ends. */
+  void start(Task task) {
     try {
-      call = scope.dispatcher().rpc().open(worker, Task.RUN, task, own -> arrived(own, whenEnded));
+      call = scope.dispatcher().rpc().open(worker, Task.RUN, task, this::arrived);
     } catch (RpcException | SqlException e) {
       // The worker's address is unknown, or the catalog could not be asked for it.
       outcome = unreachable(e);
-      whenEnded.accept(this);
+      announceEnd();
     }
   }
 
   /** On the event loop. Most tasks send one reply and end, and those need no thread here. */
-  private void arrived(OutgoingCall<Task, TaskReply> own, Consumer<TaskAttempt> whenEnded) {
+  private void arrived(OutgoingCall<Task, TaskReply> own) {
     int count = arrivals.incrementAndGet();
     lastArrival = System.nanoTime();
     call = own;
     if (count <= 2 && own.hasEnded()) {
-      whenEnded.accept(this);
+      announceEnd();
     } else if (count == 2) {
       Thread.startVirtualThread(
           () -> {
             outcome = receive();
-            whenEnded.accept(this);
+            announceEnd();
           });
     }
+  }
+
+  private void announceEnd() {
+    ended = true;
+    whenNews.accept(this);
+  }
+
+  boolean hasEnded() {
+    return ended;
+  }
+
+  boolean isSuspended() {
+    return suspended;
   }
 
   long elapsedNanos() {
@@ -75,7 +106,7 @@ final class TaskAttempt implements AutoCloseable {
     return System.nanoTime() - lastArrival;
   }
 
-  /** Once the attempt has been handed over. */
+  /** Once the attempt has ended. */
   TaskReply.Outcome outcome() {
     if (outcome == null) {
       outcome = receive();
@@ -92,7 +123,10 @@ final class TaskAttempt implements AutoCloseable {
         if (reply.ending() != null) {
           return end(reply.ending());
         }
-        backpressure.awaitRoom(this, () -> cancelled || call.hasEnded());
+        awaitRoom();
+        if (scope.isUnattended() && !call.hasEnded()) {
+          return suspend();
+        }
       }
       return new TaskReply.Unable("it stopped without saying why");
     } catch (RpcException e) {
@@ -109,10 +143,29 @@ final class TaskAttempt implements AutoCloseable {
     }
   }
 
+  private void awaitRoom() throws InterruptedException {
+    BooleanSupplier reason = () -> cancelled || call.hasEnded() || scope.isUnattended();
+    if (streams) {
+      rows.awaitReader(STREAM_AHEAD_BYTES, reason);
+    } else {
+      backpressure.awaitRoom(this, reason);
+    }
+  }
+
+  private TaskReply.Outcome suspend() {
+    suspended = true;
+    cancel();
+    rows.closeIfUntouched();
+    return new TaskReply.Unable("its client stopped reading");
+  }
+
   private void keep(List<byte[]> batches) throws InterruptedException {
     try {
       for (byte[] batch : batches) {
         rows.add(batch);
+      }
+      if (streams && !batches.isEmpty()) {
+        whenNews.accept(this);
       }
     } catch (SqlException e) {
       failedHere = true;

@@ -2,6 +2,7 @@ package org.geoquilt.cluster.gateway;
 
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -24,8 +25,17 @@ public final class GatewayScope extends QueryScope {
 
   private static final ThreadMXBean CPU_CLOCK = ManagementFactory.getThreadMXBean();
 
+  private static final long LEAST_PATIENCE = Duration.ofSeconds(2).toNanos();
+  private static final long MOST_PATIENCE = Duration.ofMinutes(5).toNanos();
+  private static final long ATTENDED = Long.MAX_VALUE;
+
   private final Snapshot snapshot;
   private final Map<Long, byte[]> encodedTables = new HashMap<>();
+
+  private final long created = System.nanoTime();
+
+  /** The age of the query when its client last got rows, unless that is waiting for more. */
+  private volatile long leftAtAge = ATTENDED;
 
   // Guarded by this.
   private long receivedRows;
@@ -44,11 +54,23 @@ public final class GatewayScope extends QueryScope {
   /** Does some of the query's work on this thread, and counts what that used of the gateway. */
   <T> T metered(Supplier<T> work) {
     long before = CPU_CLOCK.getCurrentThreadCpuTime();
+    leftAtAge = ATTENDED;
     try {
       return work.get();
     } finally {
+      leftAtAge = System.nanoTime() - created;
       meter().addWork(node(), CPU_CLOCK.getCurrentThreadCpuTime() - before, memory());
     }
+  }
+
+  /**
+   * Ski rental: tasks wait for a client about as long as it could take to do their work again. So
+   * the patience doubles each time that a client comes back too late.
+   */
+  @Override
+  protected boolean isUnattended() {
+    long left = leftAtAge;
+    return System.nanoTime() - created - left > Math.clamp(left, LEAST_PATIENCE, MOST_PATIENCE);
   }
 
   @Override

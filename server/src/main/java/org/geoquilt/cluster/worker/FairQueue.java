@@ -269,7 +269,7 @@ final class FairQueue<T> {
         }
       }
     }
-    boolean full = started >= STARTED_PER_CORE * cores || (started > 0 && isMemoryTight());
+    boolean full = started >= STARTED_PER_CORE * cores || (started > 0 && memory.isTight());
     return full ? firstAdmitted : first;
   }
 
@@ -285,15 +285,11 @@ final class FairQueue<T> {
     List<Entry<T>> own =
         ready.stream().filter(each -> each.user.equals(user) && each.query.isLong).toList();
     Entry<T> largest =
-        isMemoryTight() ? Collections.max(own, Comparator.comparingLong(this::reserved)) : null;
+        memory.isTight() ? Collections.max(own, Comparator.comparingLong(this::reserved)) : null;
     return own.stream()
         .filter(each -> largest == null || each.query.equals(largest.query) || !isLarge(each))
         .min(Comparator.comparingDouble(each -> each.query.pass))
         .orElseThrow();
-  }
-
-  private boolean isMemoryTight() {
-    return memory.reserved() > memory.limit() / 2;
   }
 
   private boolean isLarge(Entry<T> entry) {

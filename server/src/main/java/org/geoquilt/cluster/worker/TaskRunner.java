@@ -1,8 +1,6 @@
 package org.geoquilt.cluster.worker;
 
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
-import java.util.List;
 import org.geoquilt.cluster.dispatch.TaskReply;
 import org.geoquilt.data.codec.RecordCodec;
 import org.geoquilt.data.vector.Batch;
@@ -20,15 +18,10 @@ import org.slf4j.LoggerFactory;
 final class TaskRunner {
   private static final Logger LOG = LoggerFactory.getLogger(TaskRunner.class);
 
-  /** Rows are sent once there are this many bytes of them, and otherwise with the ending. */
-  private static final int MESSAGE_BYTES = 256 << 10;
-
   /** A larger batch is cut up, unless it is one row, since a caller receives from many at once. */
   private static final int MAX_BATCH_BYTES = 2 << 20;
 
   private final WorkerScope scope;
-  private final List<byte[]> unsent = new ArrayList<>();
-  private long unsentBytes;
 
   TaskRunner(WorkerScope scope) {
     this.scope = scope;
@@ -39,14 +32,9 @@ final class TaskRunner {
       return Checkpoint.during(
           scope::checkpoint, () -> compute(RecordCodec.of(Plan.class).decode(plan)));
     } catch (RuntimeException | Error e) {
-      unsent.clear();
+      scope.drainUnsent();
       return outcomeOf(e);
     }
-  }
-
-  /** The rows that go with the ending. */
-  List<byte[]> lastBatches() {
-    return unsent;
   }
 
   private TaskReply.Outcome compute(Plan plan) {
@@ -71,13 +59,7 @@ final class TaskRunner {
       }
       return;
     }
-    unsent.add(encoded);
-    unsentBytes += encoded.length;
-    if (unsentBytes >= MESSAGE_BYTES) {
-      scope.send(unsent);
-      unsent.clear();
-      unsentBytes = 0;
-    }
+    scope.send(encoded);
   }
 
   /** Tells this worker's own troubles, which another replica may not have, from the query's. */

@@ -172,7 +172,7 @@ public final class TaskService {
     } else if (failure == SqlState.OUT_OF_MEMORY && scheduler.isStalled()) {
       outcome = new TaskReply.Unable("tasks that wait for its disk hold its memory");
     }
-    finish(task, scope, call, run.lastBatches(), outcome);
+    finish(task, scope, call, scope.drainUnsent(), outcome);
   }
 
   private void finish(

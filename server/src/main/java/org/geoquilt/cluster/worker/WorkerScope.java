@@ -43,6 +43,9 @@ final class WorkerScope extends QueryScope {
   /** A long task says this often what it has used, so that running queries show their cost. */
   private static final long REPORT_CPU_NANOS = Duration.ofMillis(250).toNanos();
 
+  /** Rows are sent once there are this many bytes of them, and otherwise with the next message. */
+  private static final int MESSAGE_BYTES = 256 << 10;
+
   private final Task task;
   private final Consumer<TaskReply> caller;
   private final TaskScheduler.TaskHandle handle;
@@ -50,6 +53,8 @@ final class WorkerScope extends QueryScope {
   private final Map<Long, Table> tables = new HashMap<>();
   private final Map<Long, TableSegments> views = new HashMap<>();
   private final List<DoubleSupplier> scans = new ArrayList<>();
+  private final List<byte[]> unsent = new ArrayList<>();
+  private long unsentBytes;
   private Snapshot snapshot;
   private long reportedCpuNanos;
 
@@ -112,13 +117,31 @@ final class WorkerScope extends QueryScope {
     handle.checkpoint();
     throwIfCancelled();
     if (handle.cpuNanos() - reportedCpuNanos >= REPORT_CPU_NANOS) {
-      send(List.of());
+      flush();
     }
   }
 
-  /** Sends rows to the caller, once it has room for them. */
-  void send(List<byte[]> batches) {
-    TaskReply reply = new TaskReply(batches, unreportedUsage(), fractionDone(), null);
+  /** Sends an encoded batch to the caller, now or later. It may wait until that has room. */
+  void send(byte[] batch) {
+    unsent.add(batch);
+    unsentBytes += batch.length;
+    if (unsentBytes >= MESSAGE_BYTES) {
+      flush();
+    }
+  }
+
+  /** Takes the batches that have not been sent. */
+  List<byte[]> drainUnsent() {
+    List<byte[]> batches = List.copyOf(unsent);
+    unsent.clear();
+    unsentBytes = 0;
+    return batches;
+  }
+
+  private void flush() {
+    ResourceUsage usage = unreportedUsage();
+    double done = fractionDone();
+    TaskReply reply = new TaskReply(drainUnsent(), usage, done, null);
     await(
         () -> {
           caller.accept(reply);

@@ -16,6 +16,9 @@ import java.util.stream.LongStream;
 import org.geoquilt.cluster.gateway.GatewayScope;
 import org.geoquilt.geometry.Cell;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.Sort;
+import org.geoquilt.plan.SortKey;
 import org.geoquilt.rpc.IncomingCall;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
@@ -100,6 +103,18 @@ class TailStealingTest {
   /** One seems well when the other's keys are stolen, and so is given some of them. */
   @Test
   void aThiefThatHangsIsReplacedToo() {
+    hangAfterStealing(TailStealingTest::sendRows);
+    assertEveryTileOnce(new Sort(PLAN, SortKey.ascending(List.of(0)), CELLS.size()));
+  }
+
+  /** Rows may be handed on at once here, so the thief's signs of life have none. */
+  @Test
+  void aThiefThatHangsIsReplacedThoughItsRowsWereRead() {
+    hangAfterStealing((_, call) -> ScriptedWorkers.send(new long[0], call));
+    assertEveryTileOnce();
+  }
+
+  private void hangAfterStealing(ScriptedWorkers.Script signOfLife) {
     CountDownLatch stolen = new CountDownLatch(1);
     answerEverywhere();
     workers.scripts.put(name(0), workers::hang);
@@ -110,12 +125,11 @@ class TailStealingTest {
             stolen.countDown();
           }
           for (int sent = 0; sent < 100 && stolen.getCount() > 0; sent++) {
-            sendRows(task, call);
+            signOfLife.run(task, call);
             LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
           }
           workers.hang(task, call);
         });
-    assertEveryTileOnce();
   }
 
   /** It decides whether a grouping is merged at the gateway or exchanged among all workers. */
@@ -128,8 +142,12 @@ class TailStealingTest {
   }
 
   private void assertEveryTileOnce() {
+    assertEveryTileOnce(PLAN);
+  }
+
+  private void assertEveryTileOnce(Plan plan) {
     try (GatewayScope query = workers.newQuery()) {
-      assertThat(DispatchTest.rows(query.delegate(KeyRanges.ALL, PLAN)))
+      assertThat(DispatchTest.rows(query.delegate(KeyRanges.ALL, plan)))
           .isEqualTo(LongStream.range(0, CELLS.size()).boxed().toList());
     }
   }
