@@ -9,7 +9,6 @@ import java.util.function.Consumer;
 import org.geoquilt.data.codec.RecordCodec;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.runtime.HeapGuard;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,13 +25,9 @@ public final class IncomingCall<Q, A> {
   private final Mailbox mailbox = new Mailbox(CALLER);
   private final CompletableFuture<Void> cancellation = new CompletableFuture<>();
 
-  /** Kept for a large request until it has come; otherwise null. */
-  private final HeapGuard room;
-
   private boolean answering;
 
-  IncomingCall(RpcMethod<Q, A> method, ServerCall<byte[], byte[]> call, HeapGuard room) {
-    this.room = room;
+  IncomingCall(RpcMethod<Q, A> method, ServerCall<byte[], byte[]> call) {
     this.method = method;
     this.call = call;
   }
@@ -41,18 +36,14 @@ public final class IncomingCall<Q, A> {
     call.request(Mailbox.CAPACITY);
     return new ServerCall.Listener<>() {
       @Override
-      public void onMessage(byte[] message) {
-        if (room != null) {
-          freeRoom();
-          // The caller takes these headers as its receipt.
-          beginAnswers();
+      public void onMessage(byte[] chunk) {
+        if (mailbox.deliver(chunk) == Mailbox.UNFINISHED) {
+          call.request(1);
         }
-        mailbox.deliver(message);
       }
 
       @Override
       public void onComplete() {
-        freeRoom();
         // A thread that the handler gave up waiting for may still want to send.
         mailbox.fail(new RpcException(CALLER, "it has ended", null));
       }
@@ -70,17 +61,10 @@ public final class IncomingCall<Q, A> {
 
       @Override
       public void onCancel() {
-        freeRoom();
         mailbox.fail(new RpcException(CALLER, "cancelled", null));
         cancellation.complete(null);
       }
     };
-  }
-
-  private void freeRoom() {
-    if (room != null) {
-      room.close();
-    }
   }
 
   /** The next request of a client-streaming call, or null once the caller has finished. */
@@ -97,15 +81,22 @@ public final class IncomingCall<Q, A> {
   public void send(A answer) {
     byte[] message = RecordCodec.of(method.answer()).encode(answer);
     beginAnswers();
-    mailbox.awaitRoom(call::isReady, message);
-    synchronized (this) {
-      call.sendMessage(message);
+    for (int at = 0; at < Chunks.count(message); at++) {
+      byte[] chunk = Chunks.get(message, at);
+      mailbox.awaitRoom(call::isReady, chunk);
+      if (at == 0) {
+        NetworkBuffers.awaitRoom(chunk.length);
+      }
+      synchronized (this) {
+        call.sendMessage(chunk);
+      }
     }
   }
 
   /**
    * Sends the last answer of a call that is {@linkplain RpcServer#serveDetached detached}, and ends
-   * it. It does not wait. The event loop does the sending, and so needs only one write.
+   * it. It does not wait, so the answer should be small. The event loop does the sending, and so
+   * needs only one write.
    */
   public void finish(A answer) {
     byte[] message = RecordCodec.of(method.answer()).encode(answer);
@@ -115,7 +106,9 @@ public final class IncomingCall<Q, A> {
                 _ -> {
                   beginAnswers();
                   mailbox.awaitRoom(() -> true, message);
-                  call.sendMessage(message);
+                  for (int at = 0; at < Chunks.count(message); at++) {
+                    call.sendMessage(Chunks.get(message, at));
+                  }
                 }));
   }
 

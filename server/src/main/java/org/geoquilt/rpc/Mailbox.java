@@ -6,6 +6,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 
 /**
  * A bounded queue with credit-based flow control: where the event loop meets the thread at one end
@@ -14,6 +16,7 @@ import java.util.function.BooleanSupplier;
  */
 final class Mailbox {
   static final int CAPACITY = 2;
+  static final int UNFINISHED = -1;
 
   final AtomicLong bytesSent = new AtomicLong();
   final AtomicLong bytesReceived = new AtomicLong();
@@ -21,6 +24,7 @@ final class Mailbox {
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition changed = lock.newCondition();
   private final Queue<byte[]> messages = new ArrayDeque<>();
+  private final Chunks chunks = new Chunks();
   private final String peer;
   private boolean inputEnded;
   private volatile RuntimeException failure;
@@ -29,9 +33,58 @@ final class Mailbox {
     this.peer = peer;
   }
 
-  void deliver(byte[] message) {
-    bytesReceived.addAndGet(message.length);
-    change(() -> messages.add(message));
+  /**
+   * Takes a chunk on the event loop, and returns the length of the message that it ends, or {@link
+   * #UNFINISHED}. A message that does not fit fails the call.
+   */
+  int deliver(byte[] chunk) {
+    bytesReceived.addAndGet(chunk.length);
+    try {
+      byte[] message = failure == null ? chunks.add(chunk) : null;
+      if (message != null) {
+        change(() -> addUnlessFailed(message));
+        return message.length;
+      }
+    } catch (SqlException noRoom) {
+      fail(noRoom);
+    } catch (OutOfMemoryError _) {
+      chunks.clear();
+      fail(new SqlException(SqlState.OUT_OF_MEMORY, "out of memory for a message from " + peer));
+    }
+    if (failure != null) {
+      chunks.clear();
+    }
+    return UNFINISHED;
+  }
+
+  /** No message may follow one that was dropped. */
+  private void addUnlessFailed(byte[] message) {
+    if (failure == null) {
+      messages.add(message);
+    }
+  }
+
+  boolean hasFailed() {
+    return failure != null;
+  }
+
+  /** Fails at once, and drops what has not been taken. */
+  void abandon(RuntimeException cause) {
+    change(
+        () -> {
+          failure = failure == null ? cause : failure;
+          messages.clear();
+        });
+  }
+
+  /** The size of the messages that have not been taken. */
+  long heldBytes() {
+    lock.lock();
+    try {
+      return messages.stream().mapToLong(message -> message.length).sum();
+    } finally {
+      lock.unlock();
+    }
   }
 
   void endInput() {
@@ -90,7 +143,9 @@ final class Mailbox {
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      throw new RpcException(peer, "interrupted", e);
+      // For good, since half a message may have gone.
+      failure = failure == null ? new RpcException(peer, "interrupted", e) : failure;
+      throw failure;
     }
   }
 

@@ -18,6 +18,16 @@ public final class OutgoingCall<Q, A> implements AutoCloseable {
   private volatile boolean ended;
   private boolean closed;
 
+  private final UnreadCalls.Call backlog = this::giveUp;
+  private volatile boolean hasHadLargeAnswer;
+
+  /** A request of many chunks, until the last of them has been sent. */
+  private volatile byte[] unsent;
+
+  private int chunksSent;
+  private boolean sending;
+  private volatile Runnable whenSent = () -> {};
+
   OutgoingCall(String peer, RpcMethod<Q, A> method, ClientCall<byte[], byte[]> call) {
     this.peer = peer;
     this.method = method;
@@ -29,28 +39,36 @@ public final class OutgoingCall<Q, A> implements AutoCloseable {
     Metadata headers = new Metadata();
     headers.put(WireFormat.ADDRESSEE, peer);
     headers.put(WireFormat.VERSION, WireFormat.versionOf(method));
-    Runnable delivered = LargeRequests.announce(requestBytes, headers);
+    if (requestBytes >= Chunks.BYTES) {
+      whenSent = LargeRequests.admit(requestBytes);
+    }
     call.start(
         new ClientCall.Listener<>() {
           @Override
-          public void onHeaders(Metadata answered) {
-            delivered.run();
-          }
-
-          @Override
-          public void onMessage(byte[] message) {
-            mailbox.deliver(message);
-            onArrival.accept(OutgoingCall.this);
+          public void onMessage(byte[] chunk) {
+            int bytes = mailbox.deliver(chunk);
+            if (bytes != Mailbox.UNFINISHED) {
+              noteUnread(bytes);
+              onArrival.accept(OutgoingCall.this);
+            } else if (mailbox.hasFailed()) {
+              close();
+            } else {
+              call.request(1);
+            }
           }
 
           @Override
           public void onReady() {
             mailbox.wake();
+            if (unsent != null) {
+              sendChunks();
+            }
           }
 
           @Override
           public void onClose(Status status, Metadata trailers) {
-            delivered.run();
+            unsent = null;
+            whenSent.run();
             onEnd.accept(status);
             if (!status.isOk()) {
               mailbox.fail(WireFormat.failureOf(peer, status, trailers));
@@ -67,15 +85,63 @@ public final class OutgoingCall<Q, A> implements AutoCloseable {
   /** Sends the only request, without waiting for the connection. */
   synchronized void sendOnly(byte[] request) {
     mailbox.bytesSent.addAndGet(request.length);
-    call.sendMessage(request);
-    call.halfClose();
+    if (request.length < Chunks.BYTES) {
+      call.sendMessage(request);
+      call.halfClose();
+    } else if (!ended) {
+      unsent = request;
+      sendChunks();
+    }
+  }
+
+  /** As many as the connection takes now. Sending one may call this again. */
+  private synchronized void sendChunks() {
+    if (sending) {
+      return;
+    }
+    sending = true;
+    try {
+      for (byte[] request = unsent;
+          request != null && !closed && call.isReady();
+          request = unsent) {
+        call.sendMessage(Chunks.get(request, chunksSent++));
+        if (chunksSent == Chunks.count(request)) {
+          unsent = null;
+          call.halfClose();
+          whenSent.run();
+        }
+      }
+    } finally {
+      sending = false;
+    }
+  }
+
+  private void noteUnread(int bytes) {
+    if (bytes >= NetworkBuffers.LARGE_BYTES) {
+      // Before this one is listed, so that a single answer of any size can be read.
+      NetworkBuffers.shed();
+      hasHadLargeAnswer = true;
+      updateBacklog(false);
+    }
+  }
+
+  private synchronized void updateBacklog(boolean justRead) {
+    NetworkBuffers.UNREAD.update(backlog, closed ? 0 : mailbox.heldBytes(), justRead);
+  }
+
+  private void giveUp() {
+    mailbox.abandon(NetworkBuffers.full());
+    close();
   }
 
   /** Sends the next request of a client-streaming call, once the peer has room for it. */
   public void send(Q request) {
     byte[] message = RecordCodec.of(method.request()).encode(request);
-    mailbox.awaitRoom(() -> ended || call.isReady(), message);
-    unlessClosed(() -> call.sendMessage(message));
+    for (int at = 0; at < Chunks.count(message); at++) {
+      byte[] chunk = Chunks.get(message, at);
+      mailbox.awaitRoom(() -> ended || call.isReady(), chunk);
+      unlessClosed(() -> call.sendMessage(chunk));
+    }
   }
 
   /** Ends the requests of a client-streaming call, and waits for its answer. */
@@ -97,6 +163,9 @@ public final class OutgoingCall<Q, A> implements AutoCloseable {
     byte[] message = mailbox.take();
     if (message == null) {
       return null;
+    }
+    if (hasHadLargeAnswer) {
+      updateBacklog(true);
     }
     if (!ended) {
       call.request(1);
@@ -131,5 +200,8 @@ public final class OutgoingCall<Q, A> implements AutoCloseable {
       call.cancel("cancelled by the caller", null);
     }
     closed = true;
+    if (hasHadLargeAnswer) {
+      updateBacklog(true);
+    }
   }
 }

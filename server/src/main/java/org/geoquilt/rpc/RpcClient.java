@@ -93,10 +93,13 @@ public final class RpcClient implements AutoCloseable {
       CallOptions options,
       int requestBytes,
       Consumer<OutgoingCall<Q, A>> onArrival) {
+    NetworkBuffers.awaitRoom(requestBytes);
     PeerChannel connection = connectionTo(peer);
     OutgoingCall<Q, A> call =
         new OutgoingCall<>(
-            peer, method, connection.channel.newCall(WireFormat.describe(method), options));
+            peer,
+            method,
+            connection.channel.newCall(WireFormat.describe(method, requestBytes), options));
     call.start(requestBytes, status -> reconsider(peer, connection, status), onArrival);
     return call;
   }
@@ -174,7 +177,8 @@ public final class RpcClient implements AutoCloseable {
         .disableRetry()
         .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
         .flowControlWindow(WireFormat.WINDOW_BYTES)
-        .maxInboundMessageSize(WireFormat.MAX_MESSAGE_BYTES)
+        .maxInboundMessageSize(Chunks.BYTES)
+        .withOption(ChannelOption.ALLOCATOR, NetworkBuffers.ALLOCATOR)
         .idleTimeout(IDLE_MINUTES, MINUTES)
         .keepAliveTime(WireFormat.PING_INTERVAL.toSeconds(), SECONDS)
         .keepAliveTimeout(WireFormat.PING_TIMEOUT.toSeconds(), SECONDS)

@@ -10,6 +10,7 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.Status;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -21,7 +22,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.geoquilt.error.SqlException;
 import org.geoquilt.security.Certificates;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,7 +58,8 @@ public final class RpcServer implements AutoCloseable {
             .directExecutor()
             .fallbackHandlerRegistry(registry)
             .flowControlWindow(WireFormat.WINDOW_BYTES)
-            .maxInboundMessageSize(WireFormat.MAX_MESSAGE_BYTES)
+            .maxInboundMessageSize(Chunks.BYTES)
+            .withChildOption(ChannelOption.ALLOCATOR, NetworkBuffers.ALLOCATOR)
             .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
             .keepAliveTime(2 * WireFormat.PING_INTERVAL.toSeconds(), SECONDS)
             .keepAliveTimeout(2 * WireFormat.PING_TIMEOUT.toSeconds(), SECONDS)
@@ -120,14 +121,10 @@ public final class RpcServer implements AutoCloseable {
             call.close(Status.UNAVAILABLE.withDescription(refusal), new Metadata());
             return new ServerCall.Listener<>() {};
           }
-          try {
-            return start.apply(new IncomingCall<>(method, call, LargeRequests.admit(headers)));
-          } catch (SqlException noRoom) {
-            call.close(Status.ABORTED, WireFormat.trailersOf(noRoom));
-            return new ServerCall.Listener<>() {};
-          }
+          return start.apply(new IncomingCall<>(method, call));
         };
-    methods.put(method.name(), ServerMethodDefinition.create(WireFormat.describe(method), starter));
+    methods.put(
+        method.name(), ServerMethodDefinition.create(WireFormat.describe(method, 0), starter));
   }
 
   /** Null if the call is meant for this node, and in a version that it speaks. */

@@ -16,16 +16,15 @@ import org.geoquilt.data.codec.RecordCodec;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 
-/** What clients and servers agree on. To gRPC, every method streams byte arrays. */
+/** What clients and servers agree on. To gRPC, every method streams {@link Chunks}. */
 final class WireFormat {
   /** The least that gRPC allows. */
   static final Duration PING_INTERVAL = Duration.ofSeconds(10);
 
   static final Duration PING_TIMEOUT = Duration.ofSeconds(5);
-  static final int MAX_MESSAGE_BYTES = 1 << 30;
 
   /** Bytes in flight on one stream. It is fixed, so that memory does not grow with latency. */
-  static final int WINDOW_BYTES = 1 << 20;
+  static final int WINDOW_BYTES = 1 << 19;
 
   /** The node that the caller means, since an address may have passed to another. */
   static final Metadata.Key<String> ADDRESSEE =
@@ -39,7 +38,7 @@ final class WireFormat {
    * Raise it when two releases must not work together though their records have the same shape:
    * when a key, a hash or a function's result changes.
    */
-  private static final int PROTOCOL = 2;
+  private static final int PROTOCOL = 3;
 
   /** Shared by all the process's connections: one daemon thread for every eight processors. */
   static final EventLoopGroup EVENT_LOOPS =
@@ -94,10 +93,10 @@ final class WireFormat {
         + Integer.toHexString(RecordCodec.of(method.answer()).fingerprint());
   }
 
-  static MethodDescriptor<byte[], byte[]> describe(RpcMethod<?, ?> method) {
+  static MethodDescriptor<byte[], byte[]> describe(RpcMethod<?, ?> method, int requestBytes) {
     // Told that there is one request, gRPC sends it with the headers and the end, in one write.
     MethodDescriptor.MethodType type =
-        method instanceof RpcMethod.ClientStreaming
+        method instanceof RpcMethod.ClientStreaming || requestBytes >= Chunks.BYTES
             ? MethodDescriptor.MethodType.BIDI_STREAMING
             : MethodDescriptor.MethodType.SERVER_STREAMING;
     return MethodDescriptor.newBuilder(new Bytes(), new Bytes())

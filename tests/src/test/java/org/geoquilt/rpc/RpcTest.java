@@ -9,7 +9,9 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -80,6 +82,48 @@ class RpcTest {
                 assertThat(error).hasMessage("full");
                 assertThat(error.hint()).isEqualTo("Free some.");
               });
+    }
+  }
+
+  @Test
+  void messagesOfAnySizeCrossInChunks() {
+    var echo = new RpcMethod.ServerStreaming<>("test/Echo", Block.class, Block.class);
+    server.serveDetached(
+        echo,
+        (block, call) ->
+            Thread.startVirtualThread(
+                () -> {
+                  call.send(block);
+                  call.finish(block);
+                }));
+    server.serve(UPLOAD, call -> new Count(call.next().bytes.length + call.next().bytes.length));
+    // One of these is encoded as exactly a chunk.
+    for (int size : new int[] {-5, -4, -3, -2, -1, 0, 6 * Chunks.BYTES}) {
+      byte[] bytes = new byte[Chunks.BYTES + size];
+      new Random(size).nextBytes(bytes);
+      try (OutgoingCall<Block, Block> call = client.open("peer", echo, new Block(bytes));
+          OutgoingCall<Block, Count> upload = client.open("peer", UPLOAD)) {
+        assertThat(Arrays.mismatch(call.next().bytes, bytes)).isEqualTo(-1);
+        assertThat(Arrays.mismatch(call.next().bytes, bytes)).isEqualTo(-1);
+        assertThat(call.next()).isNull();
+        upload.send(new Block(bytes));
+        upload.send(BLOCK);
+        assertThat(upload.finish().value).isEqualTo(bytes.length + BLOCK.bytes.length);
+      }
+    }
+  }
+
+  @Test
+  void aCallThatIsGivenUpFailsThoughAllOfItHadArrived() {
+    server.serve(DOWNLOAD, (_, call) -> call.send(BLOCK));
+    Semaphore arrivals = new Semaphore(0);
+    try (OutgoingCall<Count, Block> call =
+        client.open("peer", DOWNLOAD, new Count(0), _ -> arrivals.release())) {
+      arrivals.acquireUninterruptibly(2);
+      while (NetworkBuffers.UNREAD.bytes() > 0) {
+        NetworkBuffers.UNREAD.giveUpOldest(Duration.ZERO);
+      }
+      assertThatThrownBy(call::next).hasMessageContaining("network buffers are full");
     }
   }
 

@@ -14,6 +14,7 @@ public record JvmSize(MemorySize heap, int threads, MemorySize share) {
   private static final long BESIDE_HEAP = 192;
 
   private static final long LEAST_BUFFERS = 16;
+  private static final long LEAST_NETWORK = 64;
 
   /** A worker with no more heap than this is one of hundreds on its machine. */
   private static final long CROWDED_HEAP = 256;
@@ -24,6 +25,8 @@ public record JvmSize(MemorySize heap, int threads, MemorySize share) {
           "--sun-misc-unsafe-memory-access=allow",
           "-XX:+UseCompactObjectHeaders",
           "-XX:-UsePerfData",
+          // Or each thread would keep a copy of the largest block that it has read or written.
+          "-Djdk.nio.maxCachedBufferSize=65536",
           // Less inlining: much less to compile, and code that is no slower. See
           // journal/warm-up.md.
           "-XX:FreqInlineSize=100",
@@ -41,6 +44,7 @@ public record JvmSize(MemorySize heap, int threads, MemorySize share) {
   /** A worker's objects die with their task, so the simplest collectors are also the cheapest. */
   public List<String> workerOptions() {
     List<String> options = options(threads <= 2 ? "Serial" : "Parallel");
+    options.add(networkCap(4));
     options.add("-D" + BufferPool.SIZE_PROPERTY + "=" + buffers().mebibytes());
     if (heap.mebibytes() <= CROWDED_HEAP) {
       options.addAll(List.of("-Xms16m", "-XX:ReservedCodeCacheSize=48m"));
@@ -55,14 +59,27 @@ public record JvmSize(MemorySize heap, int threads, MemorySize share) {
    * kernel's cache has the rest, and is the pool's second level.
    */
   MemorySize buffers() {
-    long left = share.mebibytes() - heap.mebibytes() - BESIDE_HEAP;
-    return new MemorySize(Math.max(LEAST_BUFFERS, Math.min(heap.mebibytes(), left / 2)));
+    return new MemorySize(Math.max(LEAST_BUFFERS, Math.min(heap.mebibytes(), left() / 2)));
+  }
+
+  /**
+   * Network buffers get one of so many parts of what the JVM leaves, and no more than the heap. In
+   * a crowd nothing is left, and like the heap it is a limit that few can reach at once.
+   */
+  private String networkCap(int parts) {
+    long wanted = left() > 0 ? Math.max(LEAST_NETWORK, left() / parts) : Long.MAX_VALUE;
+    long mebibytes = Math.min(heap.mebibytes(), wanted);
+    return "-XX:MaxDirectMemorySize=" + mebibytes + "m";
+  }
+
+  private long left() {
+    return share.mebibytes() - heap.mebibytes() - BESIDE_HEAP;
   }
 
   /** A long pause here stalls every query, and ZooKeeper takes it for a crash. */
   public List<String> gatewayOptions() {
     List<String> options = options("G1");
-    options.addAll(List.of(startingHeap(), "-XX:MaxGCPauseMillis=50"));
+    options.addAll(List.of(startingHeap(), networkCap(2), "-XX:MaxGCPauseMillis=50"));
     return options;
   }
 
