@@ -11,14 +11,11 @@ import java.util.concurrent.locks.LockSupport;
  * computations that have not passed their checkpoint for a while, and asks them to. It counts its
  * own ticks and not the time, so a pause of the whole process makes nobody late.
  */
-public final class Watchdog {
+final class Watchdog {
   /** At least one whole tick. */
   static final int OVERDUE_TICKS = 2;
 
   private static final Duration TICK = Duration.ofMillis(20);
-
-  /** A computation that has not answered for five seconds is in code that does not poll. */
-  private static final int WEDGED_TICKS = 250;
 
   /** With nothing to watch for so long, it sleeps until there is. */
   private static final int IDLE_TICKS = 50;
@@ -33,14 +30,8 @@ public final class Watchdog {
       Thread.ofPlatform().daemon().name("watchdog").start(Watchdog::run);
 
   private static volatile boolean asleep;
-  private static volatile boolean wedged;
 
   private Watchdog() {}
-
-  /** Whether some computation keeps its core, and can be neither stopped nor made to give way. */
-  public static boolean isWedged() {
-    return wedged;
-  }
 
   static void watch(Computation computation) {
     WATCHED.add(computation);
@@ -103,6 +94,5 @@ public final class Watchdog {
       }
     }
     Checkpoint.polling = most >= OVERDUE_TICKS;
-    wedged = most >= WEDGED_TICKS;
   }
 }

@@ -41,11 +41,13 @@ import org.slf4j.LoggerFactory;
  */
 public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+  private static final String WEDGED = "wedged: a task can be neither stopped nor made to give way";
 
   private final NodeOptions options;
   private final NodeDirectory directory;
   private final Volume volume;
   private volatile Optional<String> sickness = Optional.empty();
+  private volatile boolean wedged;
   private final RpcServer server;
   private final Deque<AutoCloseable> owned = new ConcurrentLinkedDeque<>();
   private final CountDownLatch closed = new CountDownLatch(1);
@@ -110,6 +112,14 @@ public final class Node implements AutoCloseable {
     }
   }
 
+  /** Says whether a task has stopped passing its checkpoints. For one thread. */
+  void reportWedged(boolean latest) {
+    if (latest != wedged) {
+      wedged = latest;
+      LOG.warn("{} is {}", name(), latest ? WEDGED : "no longer wedged");
+    }
+  }
+
   public RpcServer server() {
     return server;
   }
@@ -161,7 +171,7 @@ public final class Node implements AutoCloseable {
       return Optional.of(status);
     }
     return catalog.isConnected()
-        ? sickness.map(why -> "sick: " + why)
+        ? sickness.map(why -> "sick: " + why).or(() -> Optional.of(WEDGED).filter(_ -> wedged))
         : Optional.of("cut off from the catalog");
   }
 

@@ -40,6 +40,7 @@ public final class Worker {
     tasks.serveOn(node.server());
     measure(node.metrics(), store, tasks);
     checkDisk(node, tasks);
+    node.repeat("inspect", TaskService.INSPECTION_PAUSE, () -> node.reportWedged(tasks.inspect()));
     IndexPrebuilder prebuilder =
         new IndexPrebuilder(node.name(), store, memory.cache(), node.catalog()::latest);
     node.own(

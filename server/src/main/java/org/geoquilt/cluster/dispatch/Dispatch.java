@@ -44,6 +44,7 @@ final class Dispatch implements BatchSource {
   private final Dispatcher dispatcher;
   private final TaskTemplate template;
   private final KeyRouting routing;
+  private final CrashLimit crashLimit;
   private final Backpressure backpressure = new Backpressure(BUFFER_AHEAD_BYTES);
   private final Set<TaskAttempt> running = ConcurrentHashMap.newKeySet();
   private final BlockingQueue<TaskAttempt> news = new LinkedBlockingQueue<>();
@@ -66,6 +67,7 @@ final class Dispatch implements BatchSource {
     this.dispatcher = scope.dispatcher();
     this.template = template;
     this.result = new ResultStream(scope);
+    this.crashLimit = new CrashLimit(scope);
     this.routing = scope.newRouting(template.narrow());
   }
 
@@ -151,7 +153,12 @@ final class Dispatch implements BatchSource {
         routing.follow(scope.await(dispatcher.directory()::refreshLayout));
         retry(attempt, ranges, "it lacks rows of this snapshot");
       }
-      case TaskReply.Unable(String reason) -> retry(attempt, attempt.ranges, reason);
+      case TaskReply.Unable(String reason) -> {
+        if (attempt.wasLostWhileRunning()) {
+          crashLimit.afterLoss(attempt);
+        }
+        retry(attempt, attempt.ranges, reason);
+      }
       case TaskReply.Failed(SqlState state, String message, String hint) -> {
         SqlException error = new SqlException(state, message, hint, null);
         if (!attempt.mayFareBetterElsewhere(state)) {

@@ -36,6 +36,7 @@ final class TaskAttempt implements AutoCloseable {
   private volatile boolean ended;
   private volatile boolean suspended;
   private volatile boolean failedHere;
+  private volatile boolean lostWhileRunning;
   private volatile boolean workerIsDegraded;
   private volatile TaskReply.Outcome outcome;
 
@@ -62,8 +63,12 @@ final class TaskAttempt implements AutoCloseable {
     try {
       call = scope.dispatcher().rpc().open(worker, Task.RUN, task, this::arrived);
     } catch (RpcException | SqlException e) {
-      // The worker's address is unknown, or the catalog could not be asked for it.
-      outcome = unreachable(e);
+      // Unless this node has no room for it, the worker's address is unknown, or the catalog could
+      // not be asked for it.
+      outcome =
+          e instanceof SqlException noRoom && noRoom.state() == SqlState.OUT_OF_MEMORY
+              ? new TaskReply.Failed(noRoom.state(), noRoom.getMessage(), noRoom.hint())
+              : unreachable(e);
       announceEnd();
     }
   }
@@ -130,6 +135,7 @@ final class TaskAttempt implements AutoCloseable {
       }
       return new TaskReply.Unable("it stopped without saying why");
     } catch (RpcException e) {
+      lostWhileRunning = !cancelled && call.bytesReceived() > 0;
       return unreachable(e);
     } catch (SqlException e) {
       return new TaskReply.Failed(e.state(), e.getMessage(), e.hint());
@@ -171,6 +177,11 @@ final class TaskAttempt implements AutoCloseable {
       failedHere = true;
       throw e;
     }
+  }
+
+  /** Whether its worker went away after showing that it had begun. */
+  boolean wasLostWhileRunning() {
+    return lostWhileRunning;
   }
 
   /** Whether another replica might not fail so. A disk in trouble may cause any error. */

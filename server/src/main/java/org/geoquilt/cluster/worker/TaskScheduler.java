@@ -40,7 +40,8 @@ final class TaskScheduler {
 
   // Guarded by this. While a core is free, nothing is ready.
   private final FairQueue<TaskHandle> ready;
-  private int running;
+  private final List<TaskHandle> running = new ArrayList<>();
+  private int overrunning;
   private DiskHealth disk = DiskHealth.SOUND;
 
   TaskScheduler(int cores, MemoryBudget memory) {
@@ -71,6 +72,9 @@ final class TaskScheduler {
     // Guarded by the scheduler.
     private FairQueue.Entry<TaskHandle> entry;
 
+    /** How many inspections in a row have found it on a core, with no checkpoint between them. */
+    private int inspections;
+
     /** Queues the task, unless its user has too many here. */
     boolean submit(TaskClaim claim, Runnable task) {
       body = task;
@@ -97,7 +101,7 @@ final class TaskScheduler {
         if (!ready.isDue(entry)) {
           return;
         }
-        running--;
+        running.remove(this);
         next = requeue();
       }
       if (!equals(next)) {
@@ -108,7 +112,7 @@ final class TaskScheduler {
     /** Runs something that waits, without a core, then waits for a core again. */
     <T> T idle(Supplier<T> wait) {
       account();
-      wake(leaveCore());
+      wake(leaveCore(this));
       try {
         return wait.get();
       } finally {
@@ -154,6 +158,7 @@ final class TaskScheduler {
       long cpuNow = CPU_CLOCK.getCurrentThreadCpuTime();
       cpuSpeed.record(now - wallMark, cpuNow - cpuMark, now);
       synchronized (TaskScheduler.this) {
+        inspections = 0;
         ready.charge(entry, now - wallMark, cpuNow - cpuMark, now);
       }
       cpuNanos += cpuNow - cpuMark;
@@ -175,7 +180,7 @@ final class TaskScheduler {
       account();
       synchronized (TaskScheduler.this) {
         ready.leave(entry);
-        return leaveCore();
+        return leaveCore(this);
       }
     }
   }
@@ -189,9 +194,35 @@ final class TaskScheduler {
    * other. So many more run, and those that need no disk get through.
    */
   void follow(DiskHealth latest) {
-    List<TaskHandle> started = new ArrayList<>();
     synchronized (this) {
       disk = latest;
+    }
+    fillFreeCores();
+  }
+
+  /**
+   * Takes the cores back from the tasks that have passed no checkpoint since the last inspection.
+   * They run on beside the others, at the operating system's mercy.
+   *
+   * @return for how many inspections in a row the worst of them has kept its core
+   */
+  int inspect() {
+    int worst = 0;
+    synchronized (this) {
+      overrunning = 0;
+      for (TaskHandle handle : running) {
+        overrunning += handle.inspections > 0 ? 1 : 0;
+        worst = Math.max(worst, handle.inspections++);
+      }
+      overrunning = Math.min(overrunning, STALLED_PER_CORE * cores);
+    }
+    fillFreeCores();
+    return worst;
+  }
+
+  private void fillFreeCores() {
+    List<TaskHandle> started = new ArrayList<>();
+    synchronized (this) {
       for (TaskHandle next = fillFreeCore(); next != null; next = fillFreeCore()) {
         started.add(next);
       }
@@ -204,18 +235,19 @@ final class TaskScheduler {
   }
 
   private int runningLimit() {
-    return disk.stalled() ? STALLED_PER_CORE * cores : cores;
+    return disk.stalled() ? STALLED_PER_CORE * cores : cores + overrunning;
   }
 
   WorkerLoad load() {
     double slowness = cpuSpeed.slowness(System.nanoTime());
     synchronized (this) {
-      return new WorkerLoad((double) (running + ready.size()) / cores, slowness, disk.isDegraded());
+      return new WorkerLoad(
+          (double) (running.size() + ready.size()) / cores, slowness, disk.isDegraded());
     }
   }
 
   synchronized boolean isFull() {
-    return running >= cores;
+    return running.size() >= cores;
   }
 
   /** The CPU time of all tasks so far. */
@@ -223,19 +255,19 @@ final class TaskScheduler {
     return cpuSpeed.totalCpuNanos();
   }
 
-  private synchronized TaskHandle leaveCore() {
-    running--;
+  private synchronized TaskHandle leaveCore(TaskHandle handle) {
+    running.remove(handle);
     return fillFreeCore();
   }
 
   /** The task that now has a core, which the caller must wake, or null. */
   private TaskHandle fillFreeCore() {
     FairQueue.Entry<TaskHandle> next =
-        running < runningLimit() ? ready.poll(System.nanoTime()) : null;
+        running.size() < runningLimit() ? ready.poll(System.nanoTime()) : null;
     if (next == null) {
       return null;
     }
-    running++;
+    running.add(next.task);
     return next.task;
   }
 

@@ -19,6 +19,7 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.operator.memory.MemoryBudget;
+import org.geoquilt.operator.memory.MemoryReservation;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.rpc.IncomingCall;
 import org.geoquilt.rpc.OutgoingCall;
@@ -34,6 +35,13 @@ public final class TaskService {
 
   /** The rows that a task reads, and the queue that it waits in and is accounted to. */
   private record Environment(SegmentStore store, TaskScheduler scheduler) {}
+
+  public static final Duration INSPECTION_PAUSE = Duration.ofMillis(500);
+
+  private static final int WEDGED_INSPECTIONS = 10;
+
+  /** A smaller plan is not worth counting, since there is a limit on tasks. */
+  private static final int LARGE_PLAN_BYTES = 16 << 10;
 
   /** In place of a query's id. */
   private static final long WARM_UP = -1;
@@ -77,6 +85,14 @@ public final class TaskService {
   /** Tells those who send tasks, with every answer, whether they had better go elsewhere. */
   public void follow(DiskHealth disk) {
     scheduler.follow(disk);
+  }
+
+  /**
+   * To be called every {@link #INSPECTION_PAUSE}: lets others past a task that does not give way,
+   * and says whether one has been wedged for seconds.
+   */
+  public boolean inspect() {
+    return scheduler.inspect() >= WEDGED_INSPECTIONS;
   }
 
   /** Whether every core has a task. */
@@ -145,7 +161,22 @@ public final class TaskService {
             task.narrow(),
             task.depth() > 0,
             scope.memory()::reserved);
-    if (!handle.submit(claim, () -> run(task, handle, scope, call))) {
+    MemoryReservation plan = scope.memory().reserve("a task's plan");
+    try {
+      // Its bytes, and what they decode to.
+      plan.resize(task.plan().length < LARGE_PLAN_BYTES ? 0 : 2L * task.plan().length);
+    } catch (SqlException noRoom) {
+      scope.close();
+      finish(
+          task,
+          scope,
+          call,
+          List.of(),
+          new TaskReply.Failed(noRoom.state(), noRoom.getMessage(), noRoom.hint()));
+      return;
+    }
+    if (!handle.submit(claim, () -> run(task, handle, scope, call, plan))) {
+      plan.close();
       scope.close();
       finish(task, scope, call, List.of(), new TaskReply.Unable("it has too many tasks"));
       return;
@@ -161,9 +192,13 @@ public final class TaskService {
       Task task,
       TaskScheduler.TaskHandle handle,
       WorkerScope scope,
-      IncomingCall<Task, TaskReply> call) {
+      IncomingCall<Task, TaskReply> call,
+      MemoryReservation plan) {
     TaskRunner run = new TaskRunner(scope);
-    TaskReply.Outcome outcome = run.run(task.plan());
+    TaskReply.Outcome outcome;
+    try (plan) {
+      outcome = run.run(task.plan());
+    }
     handle.account();
     SqlState failure = outcome instanceof TaskReply.Failed failed ? failed.state() : null;
     if (failure == SqlState.DISK_FULL) {

@@ -10,7 +10,9 @@ import static org.geoquilt.cluster.dispatch.ScriptedWorkers.end;
 import static org.geoquilt.cluster.dispatch.ScriptedWorkers.name;
 import static org.geoquilt.cluster.dispatch.ScriptedWorkers.sendRows;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -25,10 +27,13 @@ import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.rpc.RpcException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DispatchTest {
   private static final List<Long> EVERY_TILE = LongStream.range(0, CELLS.size()).boxed().toList();
@@ -101,6 +106,71 @@ class DispatchTest {
     assertThat(error.state()).isEqualTo(SqlState.UNAVAILABLE);
     assertThat(error).hasMessageMatching("tile (00|11|22|33)/2 of \"points\" has no reachable.*");
     assertThat(error.hint()).contains("worker-0, worker-1, worker-2");
+  }
+
+  /** With its rows sent, each of these dies of the first task that it gets. */
+  private void dieOfTheTask(Runnable afterEachDeath, String... victims) {
+    for (String victim : victims) {
+      workers.scripts.put(
+          victim,
+          (task, call) -> {
+            Thread.startVirtualThread(
+                () -> {
+                  workers.hanging.acquireUninterruptibly();
+                  Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
+                  workers.kill(victim);
+                  afterEachDeath.run();
+                });
+            workers.hang(task, call);
+          });
+    }
+  }
+
+  @Test
+  void aTaskThatKillsItsWorkersIsKeptFromTheLastReplica() throws InterruptedException {
+    workers.layout = ScriptedWorkers.layout(_ -> List.of(name(0), name(1), name(2)));
+    query = workers.newQuery();
+    Semaphore deaths = new Semaphore(0);
+    dieOfTheTask(deaths::release, name(0), name(1), name(2));
+    BatchSource rows = query.delegate(KeyRanges.of(List.of(CELLS.getFirst())), PLAN);
+    Thread.startVirtualThread(
+        () -> {
+          deaths.acquireUninterruptibly(2);
+          Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(400));
+          query.cancel(new SqlException(SqlState.QUERY_CANCELED, "it still waits"));
+        });
+    assertThat(catchThrowableOfType(SqlException.class, () -> rows(rows)))
+        .hasMessage("it still waits");
+    assertThat(workers.tasksReceived).hasValue(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {CrashLimit.MOST_LOSSES - 1, CrashLimit.MOST_LOSSES})
+  void aQueryOutlivesDeathsInTurnButNotForEver(int deaths) {
+    workers.layout = ScriptedWorkers.layout(_ -> List.of(name(0), name(1), name(2)));
+    query = workers.newQuery();
+    for (int worker = 0; worker < 3; worker++) {
+      String victim = name(worker);
+      workers.scripts.put(
+          victim,
+          (task, call) -> {
+            if (workers.tasksReceived.get() > deaths) {
+              workers.answer(task, call);
+              return;
+            }
+            sendRows(task.ranges(), call);
+            // To its caller, that is a worker that went away and is back at once.
+            throw new RpcException(victim, "died", null);
+          });
+    }
+    BatchSource rows = query.delegate(KeyRanges.of(List.of(CELLS.getFirst())), PLAN);
+    if (deaths < CrashLimit.MOST_LOSSES) {
+      assertThat(rows(rows)).containsExactly(0L);
+    } else {
+      assertThat(catchThrowableOfType(SqlException.class, () -> rows(rows)).state())
+          .isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
+      assertThat(workers.tasksReceived).hasValue(deaths);
+    }
   }
 
   @Test

@@ -70,6 +70,20 @@ class TaskSchedulerTest {
   }
 
   @Test
+  void aWedgedTaskIsFoundAndLosesItsCore() {
+    Semaphore wedge = new Semaphore(0);
+    CompletableFuture<Void> wedged = start(0, _ -> wedge.acquireUninterruptibly());
+    CompletableFuture<Void> behind = start(0, _ -> {});
+    assertThat(scheduler.inspect()).isZero();
+    assertThat(behind).isNotDone();
+    assertThat(scheduler.inspect()).isOne();
+    behind.join();
+    assertThat(scheduler.inspect()).isEqualTo(2);
+    wedge.release();
+    wedged.join();
+  }
+
+  @Test
   void aSmallTaskPassesALargeOneOfAnOlderQuery() {
     AtomicBoolean smallIsDone = new AtomicBoolean();
     TaskScheduler.TaskHandle handle = scheduler.newHandle();
