@@ -124,7 +124,8 @@ public final class RpcServer implements AutoCloseable {
           return start.apply(new IncomingCall<>(method, call));
         };
     methods.put(
-        method.name(), ServerMethodDefinition.create(WireFormat.describe(method, 0), starter));
+        method.name(),
+        ServerMethodDefinition.create(WireFormat.describe(method, Integer.MAX_VALUE), starter));
   }
 
   /** Null if the call is meant for this node, and in a version that it speaks. */

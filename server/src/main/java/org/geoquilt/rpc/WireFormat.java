@@ -93,6 +93,7 @@ final class WireFormat {
         + Integer.toHexString(RecordCodec.of(method.answer()).fingerprint());
   }
 
+  /** For requests of up to so many bytes. */
   static MethodDescriptor<byte[], byte[]> describe(RpcMethod<?, ?> method, int requestBytes) {
     // Told that there is one request, gRPC sends it with the headers and the end, in one write.
     MethodDescriptor.MethodType type =
