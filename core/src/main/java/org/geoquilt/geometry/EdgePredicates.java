@@ -1,7 +1,5 @@
 package org.geoquilt.geometry;
 
-import org.locationtech.jts.algorithm.CGAlgorithmsDD;
-
 /**
  * Exact predicates on one edge, given as the offset of its first x in an array of x, y, x, y.
  *
@@ -18,8 +16,7 @@ final class EdgePredicates {
 
   /** 1 if the point is left of the edge's direction, -1 if right, 0 if on its line. */
   private static int orientation(double[] xy, int edge, double x, double y) {
-    return CGAlgorithmsDD.orientationIndex(
-        xy[edge], xy[edge + 1], xy[edge + 2], xy[edge + 3], x, y);
+    return ExactOrientation.of(xy[edge], xy[edge + 1], xy[edge + 2], xy[edge + 3], x, y);
   }
 
   /** Whether the edge's box meets the closed box. */
