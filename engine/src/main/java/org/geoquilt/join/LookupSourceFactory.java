@@ -1,26 +1,34 @@
 package org.geoquilt.join;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.data.vector.HeapSize;
 import org.geoquilt.expression.ExpressionCompiler;
 import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.join.exchange.PulledPages;
 import org.geoquilt.join.probe.BatchIndex;
+import org.geoquilt.join.probe.ComputedSideIndex;
 import org.geoquilt.join.probe.FilteredSegmentIndex;
 import org.geoquilt.join.probe.LookupSource;
 import org.geoquilt.join.probe.Refinement;
 import org.geoquilt.join.probe.SideIndex;
+import org.geoquilt.join.probe.SidePages;
 import org.geoquilt.join.probe.SridCheck;
 import org.geoquilt.operator.Projection;
 import org.geoquilt.operator.memory.MemoryReservation;
 import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.JoinSide;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.SpatialExchange;
 import org.geoquilt.plan.SpatialPredicate.Reach;
+import org.geoquilt.plan.Values;
 import org.geoquilt.scan.SegmentScan;
 
 /**
@@ -28,28 +36,37 @@ import org.geoquilt.scan.SegmentScan;
  * subjoin, so this and {@link SpatialJoinOperator} recurse as the plan does.
  */
 public final class LookupSourceFactory {
+  /** Of a broadcast: the rows, their copy in one batch, and the index. */
+  private static final int COPIES = 3;
+
   private final JoinEdge edge;
   private final JoinContext task;
   private final List<SideIndex> indexes = new ArrayList<>();
   private final List<SpatialJoinOperator> subjoin = new ArrayList<>();
+  private final MemoryReservation memory;
+  private SidePages pages = SidePages.NONE;
 
   private LookupSourceFactory(JoinEdge edge, JoinContext task) {
     this.edge = edge;
     this.task = task;
+    memory = reserve();
   }
 
   /** The caller closes it. */
   public static LookupSource open(JoinEdge edge, JoinContext task) {
-    return new LookupSourceFactory(edge, task).open();
+    LookupSourceFactory factory = new LookupSourceFactory(edge, task);
+    try {
+      return factory.open();
+    } catch (RuntimeException failure) {
+      factory.release();
+      throw failure;
+    }
   }
 
   private LookupSource open() {
     Reach reach = edge.predicate().reach();
     return switch (edge.side()) {
-      case JoinSide.BroadcastSide broadcast -> {
-        BatchIndex geometries = open(broadcast, reach);
-        yield source(geometries.srids(), geometries.extent(), KeyRanges.ALL);
-      }
+      case JoinSide.BroadcastSide computed -> open(computed, reach);
       case JoinSide.IndexedSide indexed -> {
         open(indexed, reach);
         KeyRanges held = task.table(indexed.scan().table()).view.held();
@@ -61,6 +78,7 @@ public final class LookupSourceFactory {
   private LookupSource source(Set<Integer> srids, Box extent, KeyRanges held) {
     return new LookupSource(
         indexes,
+        pages,
         new Refinement(edge.predicate()),
         !edge.kind().outputsRight() && edge.residual().equals(Expr.TRUE),
         new SridCheck(edge.predicate().reach(), srids),
@@ -69,17 +87,32 @@ public final class LookupSourceFactory {
         this::release);
   }
 
-  private BatchIndex open(JoinSide.BroadcastSide broadcast, Reach reach) {
-    MemoryReservation memory = reserve();
-    try {
-      BroadcastSideIndex index =
-          new BroadcastSideIndex(broadcast, reach, task.opener.apply(broadcast.rows()), memory);
-      indexes.add(index);
-      return index.geometries();
-    } catch (RuntimeException failure) {
-      memory.close();
-      throw failure;
+  private LookupSource open(JoinSide.BroadcastSide side, Reach reach) {
+    SpatialExchange.Pull pull = side.rows() instanceof SpatialExchange.Pull leaf ? leaf : null;
+    Batch rows = hold(pull == null ? side.rows() : new Values(pull.types(), pull.sent()));
+    BatchIndex geometries = ComputedSideIndex.index(side.operand(), reach, rows);
+    indexes.add(new ComputedSideIndex(geometries, new Projection(side.outputs()).apply(rows)));
+    Set<Integer> srids = new HashSet<>(geometries.srids());
+    Box extent = geometries.extent();
+    if (pull != null) {
+      pages = new PulledPages(pull, side.outputs(), task.context);
+      for (SpatialExchange.Kept file : pull.kept()) {
+        srids.addAll(file.srids());
+        extent = extent.union(file.cover().bounds());
+      }
     }
+    return source(srids, extent, KeyRanges.ALL);
+  }
+
+  private Batch hold(Plan plan) {
+    List<Batch> batches = new ArrayList<>();
+    try (BatchSource source = task.opener.apply(plan)) {
+      for (Batch batch = source.next(); batch != null; batch = source.next()) {
+        memory.add(COPIES * HeapSize.of(batch));
+        batches.add(batch);
+      }
+    }
+    return Batch.concat(plan.types(), batches);
   }
 
   private void open(JoinSide.IndexedSide indexed, Reach reach) {
@@ -122,5 +155,7 @@ public final class LookupSourceFactory {
   private void release() {
     subjoin.forEach(SpatialJoinOperator::close);
     indexes.forEach(SideIndex::close);
+    pages.close();
+    memory.close();
   }
 }

@@ -1,6 +1,7 @@
 package org.geoquilt.join;
 
 import com.google.common.collect.Iterators;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
@@ -19,10 +20,12 @@ import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.SpatialForm;
 import org.geoquilt.join.index.PairList;
 import org.geoquilt.join.probe.BatchIndex;
+import org.geoquilt.join.probe.EnvelopeExpansion;
 import org.geoquilt.join.probe.FactorizedRows;
 import org.geoquilt.join.probe.JoinIndexLookup;
 import org.geoquilt.join.probe.LookupSource;
 import org.geoquilt.join.probe.Matches;
+import org.geoquilt.join.probe.PointProbes;
 import org.geoquilt.join.probe.PointSearch;
 import org.geoquilt.join.probe.ShapeSearch;
 import org.geoquilt.join.probe.ShapeSearch.Scope;
@@ -90,6 +93,7 @@ final class ProbeDispatcher {
     return switch (ProbeStrategy.choose(edge, side.get(), stored, context.ranges())) {
       case POINT_JOIN_INDEX -> lookUpPoints(stored);
       case POINT_SEARCH -> searchPoints(stored);
+      case COMPUTED_POINT_SEARCH -> searchComputed(probes);
       case SHAPE_JOIN_INDEX -> onceForEachRow(stored, this::lookUpShapes);
       case BROADCAST_SEARCH, REFERENCE_POINT_SEARCH, LOCAL_THEN_REMOTE -> {
         Vector distances = distance == null ? null : distance.evaluate(batch);
@@ -137,7 +141,38 @@ final class ProbeDispatcher {
   }
 
   private Iterator<CandidatePairs> searchPoints(StoredColumn points) {
-    return expand(new PointSearch(side.get(), points, context::checkpoint).find());
+    return expand(
+        new PointSearch(side.get(), new PointProbes.Stored(points), context::checkpoint).find());
+  }
+
+  /** Points whose keys are held here have all their matches here, as stored ones do. */
+  private Iterator<CandidatePairs> searchComputed(Vector probes) {
+    PointProbes.Computed points = PointProbes.Computed.of(probes);
+    if (points == null
+        || !EnvelopeExpansion.isFaithful(edge.predicate().reach(), points.bounds())) {
+      return search(probes, null);
+    }
+    KeyRanges held = side.get().held();
+    IntArrayList here = new IntArrayList();
+    IntArrayList elsewhere = new IntArrayList();
+    boolean allHere = held.contains(points.span());
+    for (int probe = 0; probe < points.size() && !allHere; probe++) {
+      (held.contains(points.key(probe)) ? here : elsewhere).add(probe);
+    }
+    PointProbes.Computed local = allHere ? points : points.take(here.toIntArray());
+    int[] remote = RowNumbers.take(points.positions(), elsewhere.toIntArray());
+    // Remote probes go first, so that their responses come while the rest is searched.
+    Iterator<CandidatePairs> others =
+        remote.length == 0
+            ? Collections.emptyIterator()
+            : renumber(search(probes.take(remote), null), remote);
+    return local.size() == 0
+        ? others
+        : Iterators.concat(
+            renumber(
+                expand(new PointSearch(side.get(), local, context::checkpoint).find()),
+                local.positions()),
+            others);
   }
 
   private JoinIndexLookup lookup(StoredColumn probes) {

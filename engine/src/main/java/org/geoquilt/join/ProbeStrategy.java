@@ -22,6 +22,9 @@ enum ProbeStrategy {
   /** Stored points, whose matches are all held here, are searched for each shape near them. */
   POINT_SEARCH,
 
+  /** The same for computed points whose keys are held here; the rest go {@link #bySearch}. */
+  COMPUTED_POINT_SEARCH,
+
   /** Stored shapes within what is held here use join indexes; the rest go {@link #bySearch}. */
   SHAPE_JOIN_INDEX,
 
@@ -43,7 +46,11 @@ enum ProbeStrategy {
   static ProbeStrategy choose(
       JoinEdge edge, LookupSource side, StoredColumn probes, KeyRanges ranges) {
     if (probes == null) {
-      return bySearch(edge);
+      boolean atPoints =
+          edge.side() instanceof JoinSide.BroadcastSide || edge.findsIndexedMatchesAtPoints();
+      return atPoints && edge.probe().distance() == null && !edge.atReferencePoint()
+          ? COMPUTED_POINT_SEARCH
+          : bySearch(edge);
     }
     if (areLocalPoints(edge, side, probes, ranges)) {
       return JoinIndexes.decideForPoints(edge, side, probes.segment)

@@ -48,8 +48,9 @@ public final class Determinism {
    * differ.
    */
   public static boolean isRepeatable(Plan plan) {
-    // A broadcast is computed once.
+    // A broadcast is computed once, and only repeatable rows get a spatial exchange.
     return plan instanceof Broadcast
+        || plan instanceof SpatialShuffle
         || (isRepeatableStep(plan) && plan.inputs().stream().allMatch(Determinism::isRepeatable));
   }
 

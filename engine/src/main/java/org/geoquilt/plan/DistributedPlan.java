@@ -5,7 +5,14 @@ package org.geoquilt.plan;
  * planning never meets one. Each has at most one input.
  */
 public sealed interface DistributedPlan extends Plan
-    permits Broadcast, FinalAggregate, Gather, PartialAggregate, Shuffle, Exchange.Step {
+    permits Broadcast,
+        FinalAggregate,
+        Gather,
+        PartialAggregate,
+        Shuffle,
+        Exchange.Step,
+        SpatialShuffle,
+        SpatialExchange.Step {
   /** One line for EXPLAIN. */
   String describe();
 }

@@ -19,6 +19,8 @@ public final class ReferencedTables {
       tables.add(scan.table());
     } else if (plan instanceof Exchange.Pull pull) {
       collect(pull.exchange().source(), tables);
+    } else if (plan instanceof SpatialExchange.Pull pull) {
+      collect(pull.exchange().source(), tables);
     } else if (plan instanceof SpatialJoin join) {
       collect(join.edge(), tables);
     } else if (plan instanceof NearestSearch search) {

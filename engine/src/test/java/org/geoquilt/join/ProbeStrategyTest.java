@@ -12,6 +12,7 @@ import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.join.probe.LookupSource;
 import org.geoquilt.join.probe.Refinement;
+import org.geoquilt.join.probe.SidePages;
 import org.geoquilt.join.probe.SridCheck;
 import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.JoinKind;
@@ -97,7 +98,8 @@ class ProbeStrategyTest {
     SridCheck srids = new SridCheck(Reach.INTERSECTION, segment.srids());
     Refinement refinement = new Refinement(edge.predicate());
     LookupSource side =
-        new LookupSource(List.of(), refinement, false, srids, Box.EVERYWHERE, held, () -> {});
+        new LookupSource(
+            List.of(), SidePages.NONE, refinement, false, srids, Box.EVERYWHERE, held, () -> {});
     return ProbeStrategy.choose(edge, side, column, held);
   }
 

@@ -73,14 +73,21 @@ class RandomJoinsTest {
   void everyJoinGivesTheRowsThatNestedLoopsDo() {
     LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
         .parallel()
-        .forEach(seed -> new Trial(seed).run(_ -> {}));
+        .forEach(seed -> new Trial(seed, false).run(_ -> {}));
   }
 
   @Test
   void soItDoesWhileDerivedDataIsEvicted() {
     LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS / 5)
         .parallel()
-        .forEach(seed -> new Trial(seed).run(ScatteredCluster::evictAtRandom));
+        .forEach(seed -> new Trial(seed, false).run(ScatteredCluster::evictAtRandom));
+  }
+
+  @Test
+  void soItDoesWhenComputedShapesAreExchanged() {
+    LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS / 3)
+        .parallel()
+        .forEach(seed -> new Trial(seed, true).run(ScatteredCluster::exchangeFewRows));
   }
 
   /** A plan, and its rows. */
@@ -88,11 +95,13 @@ class RandomJoinsTest {
 
   private static final class Trial {
     private final long seed;
+    private final boolean computesShapes;
     private final Random random;
     private final AwkwardShapes shapes;
     private final List<RandomTable> tables;
 
-    Trial(long seed) {
+    Trial(long seed, boolean computesShapes) {
+      this.computesShapes = computesShapes;
       this.seed = seed;
       random = new Random(seed * 0x9E3779B97F4A7C15L);
       shapes = new AwkwardShapes(random);
@@ -238,15 +247,25 @@ class RandomJoinsTest {
               .toList());
     }
 
-    private Expr spatial(Expr first, Expr second, List<Type> types) {
+    private Expr spatial(Expr one, Expr second, List<Type> types) {
       String predicate = PREDICATES.get(random.nextInt(PREDICATES.size()));
-      Expr other = random.nextInt(12) == 0 ? call("st_envelope", second) : second;
+      Expr first = computed(one);
+      Expr other = random.nextInt(12) == 0 ? call("st_envelope", second) : computed(second);
       if (!predicate.equals("st_dwithin")) {
         return call(predicate, first, other);
       }
       Expr units = random.nextBoolean() ? any(types, 0, RandomTable.N) : Expressions.number("1");
       return call(
           predicate, first, other, call("*", units, new Expr.Constant(shapes.unit(), Type.DOUBLE)));
+    }
+
+    /** Now and then, a shape that the planner cannot take for a stored one. */
+    private Expr computed(Expr shape) {
+      return switch (computesShapes ? random.nextInt(6) : -1) {
+        case 0, 1 -> call("st_reverse", shape);
+        case 2 -> call("st_flipcoordinates", shape);
+        default -> shape;
+      };
     }
 
     /** That column of any table whose columns start at or after {@code from}. */

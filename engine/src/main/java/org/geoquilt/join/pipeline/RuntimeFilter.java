@@ -45,6 +45,7 @@ final class RuntimeFilter implements BlockFilter {
   @Override
   public void narrow(SegmentScan scan, BitSet groups) {
     List<JoinIndex.Lookup> indexes = join.pointIndexes(scan.geometry(new int[0]));
+    PackedRTree runs = SegmentIndex.of(scan.segment).runs;
     BitSet unmatched = (BitSet) groups.clone();
     for (int ordinal = 0; ordinal < nearRows.size(); ordinal++) {
       NearRows near = nearRows.get(ordinal);
@@ -54,7 +55,12 @@ final class RuntimeFilter implements BlockFilter {
         unindexed.andNot(indexed.all);
         unmatched.andNot(indexed.matching);
       }
-      unmatched.andNot(near.meeting(SegmentIndex.of(scan.segment).runs, unindexed));
+      unmatched.andNot(near.meeting(runs, unindexed));
+    }
+    List<Box> paged =
+        join.side().pages().boxesNear(box -> runs.touches(box) && ranges.intersects(box));
+    if (!paged.isEmpty()) {
+      runs.clearGroupsMeeting(PackedRTree.over(paged.toArray(Box[]::new)), unmatched);
     }
     groups.andNot(unmatched);
   }

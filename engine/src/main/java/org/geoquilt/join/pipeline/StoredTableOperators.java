@@ -4,6 +4,7 @@ import java.util.function.Function;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.join.JoinContext;
 import org.geoquilt.join.LookupSourceFactory;
+import org.geoquilt.join.exchange.SpatialExchangeOperators;
 import org.geoquilt.join.nearest.NearestJoinOperator;
 import org.geoquilt.join.remote.RemoteProbeHandler;
 import org.geoquilt.operator.TaskContext;
@@ -11,6 +12,7 @@ import org.geoquilt.plan.NearestSearch;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.RemoteProbe;
 import org.geoquilt.plan.Scan;
+import org.geoquilt.plan.SpatialExchange;
 import org.geoquilt.plan.SpatialJoin;
 
 /** The operator factory for the plan nodes that read stored tables. */
@@ -28,6 +30,7 @@ public final class StoredTableOperators {
     return switch (plan) {
       case Scan _, SpatialJoin _ -> new JoinPipeline(plan, task);
       case NearestSearch search -> new NearestJoinOperator(search, task);
+      case SpatialExchange.Step step -> new SpatialExchangeOperators(context, opener).open(step);
       case RemoteProbe request ->
           new RemoteProbeHandler(
               request, () -> LookupSourceFactory.open(request.edge(), task), task::table, context);

@@ -123,7 +123,7 @@ public final class JoinIndexLookup {
       return found;
     }
     return probes.segment.onlyPoints()
-        ? PointSearch.keepOwn(probes, found)
+        ? PointSearch.keepOwn(new PointProbes.Stored(probes), found)
         : found.keep(pair -> isOwn(geometries, found.probes()[pair], found.rows()[pair]));
   }
 

@@ -1,6 +1,9 @@
 package org.geoquilt.join.probe;
 
+import com.google.common.collect.Iterators;
+import java.util.Iterator;
 import java.util.List;
+import java.util.function.Predicate;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.KeyRanges;
 
@@ -9,6 +12,7 @@ import org.geoquilt.geometry.KeyRanges;
  * probes.
  *
  * @param indexes one for a broadcast side; for an indexed side, one for each segment held here
+ * @param pages the rest of a computed side, if it went through a spatial exchange
  * @param firstMatchSuffices whether a probe's first match decides its fate, as in a semi-join
  * @param extent holds the envelope of every row of the side, here or elsewhere
  * @param held the keys at which this node has all of the side
@@ -16,6 +20,7 @@ import org.geoquilt.geometry.KeyRanges;
  */
 public record LookupSource(
     List<SideIndex> indexes,
+    SidePages pages,
     Refinement refinement,
     boolean firstMatchSuffices,
     SridCheck srids,
@@ -23,6 +28,11 @@ public record LookupSource(
     KeyRanges held,
     Runnable release)
     implements AutoCloseable {
+  /** The indexes, and then the pages that {@link SidePages#near} gives. */
+  Iterator<SideIndex> near(Predicate<Box> test, boolean fragmentsSuffice) {
+    return Iterators.concat(indexes.iterator(), pages.near(test, fragmentsSuffice));
+  }
+
   @Override
   public void close() {
     release.run();

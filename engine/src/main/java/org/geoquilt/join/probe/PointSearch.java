@@ -14,21 +14,21 @@ import org.geoquilt.geometry.PreparedShape;
 import org.geoquilt.scan.StoredColumn;
 
 /**
- * A point-in-polygon join, for any shapes: a tree over a batch of stored points, searched with each
- * shape near them. Every shape that a point can touch is present at the point's key, so this asks
- * nobody, and no point moves.
+ * A point-in-polygon join, for any shapes: a tree over a batch of points, searched with each shape
+ * near them. Every shape that a point can touch is present at the point's key, so this asks nobody,
+ * and no point moves.
  */
 public final class PointSearch {
   private final LookupSource source;
   private final Runnable checkpoint;
-  private final StoredColumn probes;
+  private final PointProbes probes;
   private final Supplier<PointTree> tree;
 
-  public PointSearch(LookupSource source, StoredColumn probes, Runnable checkpoint) {
+  public PointSearch(LookupSource source, PointProbes probes, Runnable checkpoint) {
     this.source = source;
     this.checkpoint = checkpoint;
     this.probes = probes;
-    tree = Suppliers.memoize(probes::points);
+    tree = Suppliers.memoize(probes::tree);
   }
 
   public static boolean areWithin(StoredColumn points, KeyRanges ranges) {
@@ -38,7 +38,9 @@ public final class PointSearch {
   }
 
   public Iterator<Matches> find() {
-    return Iterators.concat(Iterators.transform(source.indexes().iterator(), this::find));
+    boolean settled = source.refinement().wherePointMustBeInArea(true) != null;
+    return Iterators.concat(
+        Iterators.transform(source.near(box -> tree.get().mayTouch(box), settled), this::find));
   }
 
   /** The pairs with a window that has all the points in its interior; otherwise null. */
@@ -49,7 +51,7 @@ public final class PointSearch {
         || where == Where.BOUNDARY) {
       return null;
     }
-    Box bounds = probes.boundsOfPoints();
+    Box bounds = probes.bounds();
     PreparedShape window =
         bounds == null || !windows.reach(0).contains(bounds) ? null : windows.shape(0);
     return window != null && window.encloses(bounds)
@@ -66,7 +68,7 @@ public final class PointSearch {
     int[] rows = side.resolve(side.geometries().search(points::mayTouch));
     CandidateFilter filter =
         new CandidateFilter(
-            source.refinement(), new CandidateFilter.Probes(probes::take, _ -> null), side);
+            source.refinement(), new CandidateFilter.Probes(probes::geometry, _ -> null), side);
     Iterator<Matches> found =
         filter.collect(rows, row -> filter.addProbePoints(points, row), checkpoint);
     return side.scan() == null || side.scan().isAllOfItsPart
@@ -77,14 +79,13 @@ public final class PointSearch {
   /**
    * A shape may be in several segments here; the one that speaks for the point's key reports it.
    */
-  static Matches keepOwn(StoredColumn points, Matches found) {
+  static Matches keepOwn(PointProbes points, Matches found) {
     KeyRanges ranges = found.side().scan().ranges;
     if (ranges.contains(points.span())) {
       return found;
     } else if (!ranges.intersects(points.span())) {
       return found.take(new int[0]);
     }
-    return found.keep(
-        pair -> ranges.contains(points.segment.homeKey(points.rows[found.probes()[pair]])));
+    return found.keep(pair -> ranges.contains(points.key(found.probes()[pair])));
   }
 }

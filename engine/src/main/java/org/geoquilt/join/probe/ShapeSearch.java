@@ -89,7 +89,7 @@ public final class ShapeSearch {
     Iterator<Matches> found =
         Iterators.concat(
             Iterators.transform(
-                source.indexes().iterator(),
+                source.near(probes::mayTouch, false),
                 side ->
                     side.scan() != null && side.scan().segment.onlyPoints()
                         ? amongPoints(side)

@@ -25,6 +25,7 @@ import org.geoquilt.plan.Partitioning;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.Shuffle;
+import org.geoquilt.plan.SpatialShuffle;
 import org.geoquilt.plan.Values;
 
 /**
@@ -104,6 +105,7 @@ public final class AdaptiveStageRunner extends ConcatenatedSource {
     return switch (plan) {
       case Gather _ -> plan;
       case Broadcast broadcast -> collect(broadcast.input(), Pruning.NO_KEYS);
+      case SpatialShuffle side -> exchange(side);
       case Shuffle shuffle ->
           shuffle(prepare(shuffle.input(), pruning), shuffle.partitioning(), pruning);
       case Join join when join.right() instanceof Broadcast build -> join(join, build, pruning);
@@ -142,6 +144,18 @@ public final class AdaptiveStageRunner extends ConcatenatedSource {
             () ->
                 joined.apply(
                     exchange(left, pruning, keys.left()), exchange(right, ofRight, keys.right())));
+  }
+
+  private Plan exchange(SpatialShuffle side) {
+    Gather stage = asStage(side.input());
+    Plan source = prepare(stage.task(), stage.pruning());
+    return site(source) == Site.GATEWAY
+        ? collect(source, stage.pruning())
+        : SpatialExchanges.write(
+            side,
+            asTask(source),
+            context.workers(),
+            task -> runTasks(task, site(source), stage.pruning()));
   }
 
   private Values collect(Plan plan, Pruning pruning) {

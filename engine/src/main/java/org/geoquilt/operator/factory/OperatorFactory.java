@@ -35,6 +35,7 @@ import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Sort;
 import org.geoquilt.plan.SpatialJoin;
+import org.geoquilt.plan.SpatialShuffle;
 import org.geoquilt.plan.Union;
 import org.geoquilt.plan.Values;
 import org.geoquilt.plan.Window;
@@ -95,7 +96,8 @@ public final class OperatorFactory {
 
   /** Spatial joins that follow each other are opened together, so all of them must be ready. */
   private static boolean needsBroadcast(Plan plan) {
-    return plan.inputs().stream().anyMatch(Broadcast.class::isInstance)
+    return plan.inputs().stream()
+            .anyMatch(input -> input instanceof Broadcast || input instanceof SpatialShuffle)
         || (plan instanceof SpatialJoin join
             && join.input() instanceof SpatialJoin
             && needsBroadcast(join.input()));

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
@@ -54,6 +55,11 @@ public final class ShuffleFiles implements AutoCloseable {
 
     private Lease(ShuffleFile output) {
       this.output = output;
+    }
+
+    /** For an exchange that has streams of its own in place of partitions. */
+    public SpillFile file() {
+      return output.file;
     }
 
     /** One partition's rows. Closing them closes the lease. */
@@ -108,6 +114,15 @@ public final class ShuffleFiles implements AutoCloseable {
         lease.close();
       }
     }
+  }
+
+  /** The shuffle file, if this node has it complete. */
+  public synchronized Optional<Lease> leaseIfHere(String exchange, KeyRanges ranges) {
+    Key key = new Key(exchange, ranges);
+    ShuffleFile output = outputs.get(key);
+    return output == null || output.file == null
+        ? Optional.empty()
+        : Optional.of(new Lease(enter(key)));
   }
 
   private static void tryToFill(

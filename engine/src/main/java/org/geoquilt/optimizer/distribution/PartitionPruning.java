@@ -1,16 +1,20 @@
 package org.geoquilt.optimizer.distribution;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.type.Column;
+import org.geoquilt.data.vector.Batch;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Cell;
 import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.KeyRanges;
-import org.geoquilt.join.BroadcastSideIndex;
 import org.geoquilt.join.probe.BatchIndex;
+import org.geoquilt.join.probe.ComputedSideIndex;
 import org.geoquilt.join.probe.EnvelopeExpansion;
 import org.geoquilt.join.probe.SridCheck;
 import org.geoquilt.plan.Broadcast;
@@ -20,8 +24,10 @@ import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.JoinSide;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Scan;
+import org.geoquilt.plan.SpatialExchange;
 import org.geoquilt.plan.SpatialJoin;
 import org.geoquilt.plan.SpatialPredicate.Reach;
+import org.geoquilt.plan.SpatialShuffle;
 import org.geoquilt.plan.Values;
 
 /**
@@ -58,7 +64,7 @@ public final class PartitionPruning {
       edges.add(edge);
       source = input;
     }
-    if (source instanceof Broadcast) {
+    if (source instanceof Broadcast || source instanceof SpatialShuffle) {
       return Pruning.NO_KEYS;
     }
     if (!(source instanceof Scan scan)) {
@@ -87,17 +93,32 @@ public final class PartitionPruning {
       return Pruning.ALL_KEYS;
     }
     Plan rows = side.rows() instanceof Broadcast broadcast ? broadcast.input() : side.rows();
-    if (!(rows instanceof Values values && values.rows().size() <= MOST_WINDOWS)) {
-      return new Pruning(KeyRanges.ALL, !(rows instanceof Values));
+    List<SpatialExchange.Kept> kept =
+        rows instanceof SpatialExchange.Pull pull ? pull.kept() : List.of();
+    Batch sent =
+        switch (rows) {
+          case Values values -> values.rows();
+          case SpatialExchange.Pull pull -> pull.sent();
+          default -> null;
+        };
+    if (sent == null || sent.size() + kept.size() > MOST_WINDOWS) {
+      return new Pruning(KeyRanges.ALL, sent == null);
     }
-    BatchIndex windows = BroadcastSideIndex.index(side.operand(), reach, values.rows());
-    if (!new SridCheck(reach, windows.srids()).accepts(probes.srids())) {
+    BatchIndex index = ComputedSideIndex.index(side.operand(), reach, sent);
+    Set<Integer> srids = new HashSet<>(index.srids());
+    List<Box> windows = new ArrayList<>();
+    IntStream.range(0, index.size()).mapToObj(index::reach).forEach(windows::add);
+    for (SpatialExchange.Kept file : kept) {
+      srids.addAll(file.srids());
+      windows.addAll(file.cover().boxes());
+    }
+    if (!new SridCheck(reach, srids).accepts(probes.srids())) {
       return Pruning.ALL_KEYS;
     }
     List<Cell> cells = new ArrayList<>();
-    for (int window = 0; window < windows.size(); window++) {
-      Box box = windows.reach(window).widen(probes.span(), probes.span());
-      cells.addAll(Cell.covering(box.intersection(probes.extent()), DETAIL));
+    for (Box window : windows) {
+      Box box = window.widen(probes.span(), probes.span());
+      cells.addAll(Cell.covering(box.intersection(probes.extent()), kept.isEmpty() ? DETAIL : 1));
     }
     return new Pruning(KeyRanges.of(cells), false);
   }

@@ -171,7 +171,7 @@ public record PlanPrinter(Snapshot snapshot) {
           case REFERENCE_POINT -> "only pairs with giants; a tile reports the pairs that it owns";
           case REMOTE_PROBE ->
               "only rows of the first input whose search reaches another worker's tiles";
-          case BROADCAST -> "the second input, to every task";
+          case BROADCAST -> "the second input, to the tasks that need it";
         };
     return List.of(
         "Strategy: " + strategy.name().toLowerCase(Locale.ROOT).replace('_', ' '),

@@ -29,6 +29,8 @@ import org.geoquilt.operator.memory.ShuffleFiles;
 import org.geoquilt.optimizer.adaptive.BroadcastSubjoin;
 import org.geoquilt.plan.Gather;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.SpatialExchange;
+import org.geoquilt.plan.SpatialShuffle;
 import org.geoquilt.storage.TableSegments;
 import org.geoquilt.storage.TableSegments.Split;
 import org.geoquilt.storage.disk.Volume;
@@ -42,12 +44,14 @@ public final class ScatteredCluster {
   private static final RecordCodec<Plan> PLANS = RecordCodec.of(Plan.class);
   private static final RecordCodec<Batch> BATCHES = RecordCodec.of(Batch.class);
 
+  private static final int LOSES_FILES_ONCE_IN = 20;
+
   private final Random random;
   private final Snapshot snapshot;
   private final List<Worker> workers = new ArrayList<>();
   private final List<Cell> tiles = new ArrayList<>();
 
-  private record Worker(KeyRanges held, Map<Long, TableSegments> tables) {}
+  private record Worker(KeyRanges held, Map<Long, TableSegments> tables, ShuffleFiles files) {}
 
   /** The budget of each task on a worker from now on. */
   public long taskBytes = 1L << 30;
@@ -55,6 +59,7 @@ public final class ScatteredCluster {
   /** The workers share it, as they share segments. */
   public DerivedDataCache cache = new DerivedDataCache(1L << 30, 0, Duration.ofMinutes(1));
 
+  private boolean exchangesFewRows;
   private Runnable atCheckpoints = () -> {};
 
   public ScatteredCluster(Random random, Snapshot snapshot, List<RandomTable> tables) {
@@ -91,7 +96,7 @@ public final class ScatteredCluster {
           table.id,
           new TableSegments(held, splits(table.parts, held), splits(table.tombstones, held)));
     }
-    return new Worker(held, views);
+    return new Worker(held, views, new ShuffleFiles());
   }
 
   /** As around moves: a part may be in several segments, which may cover more than is held. */
@@ -119,7 +124,33 @@ public final class ScatteredCluster {
 
   /** Runs a distributed plan from a gateway, which holds nothing. */
   public BatchSource run(Plan plan) {
-    return gateway().open(plan);
+    return gateway()
+        .open(exchangesFewRows ? withLowLimits(plan) : plan)
+        .followedBy(this::dropFiles);
+  }
+
+  /** From now on, even a few rows go through a spatial exchange, and small shapes as fragments. */
+  public void exchangeFewRows() {
+    exchangesFewRows = true;
+  }
+
+  private Plan withLowLimits(Plan plan) {
+    Plan lowered = plan.mapInputs(this::withLowLimits);
+    return lowered instanceof SpatialShuffle side
+        ? new SpatialShuffle(
+            side.input(),
+            side.operand(),
+            side.reach(),
+            side.giantVertices() == SpatialExchange.NO_GIANTS
+                ? SpatialExchange.NO_GIANTS
+                : random.nextInt(3, 12),
+            random.nextInt(3) * 2000L)
+        : lowered;
+  }
+
+  private Batch dropFiles() {
+    workers.forEach(worker -> worker.files.close());
+    return null;
   }
 
   /** From now on, little fits in the cache, and every index may go at any checkpoint. */
@@ -135,7 +166,7 @@ public final class ScatteredCluster {
   }
 
   public Task gateway() {
-    return new Task(new Worker(KeyRanges.NONE, Map.of()), KeyRanges.NONE);
+    return new Task(new Worker(KeyRanges.NONE, Map.of(), new ShuffleFiles()), KeyRanges.NONE);
   }
 
   private List<Task> tasks(KeyRanges ranges) {
@@ -236,7 +267,10 @@ public final class ScatteredCluster {
 
     @Override
     public ShuffleFiles shuffleFiles() {
-      throw new UnsupportedOperationException("nothing here is large enough to shuffle");
+      if (random.nextInt(LOSES_FILES_ONCE_IN) == 0) {
+        worker.files.close();
+      }
+      return worker.files;
     }
 
     @Override
