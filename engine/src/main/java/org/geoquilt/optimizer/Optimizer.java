@@ -12,6 +12,7 @@ import org.geoquilt.optimizer.cost.CardinalityEstimator;
 import org.geoquilt.optimizer.distribution.ExchangePlanner;
 import org.geoquilt.optimizer.distribution.PartitionPruning;
 import org.geoquilt.optimizer.explain.PlanPrinter;
+import org.geoquilt.optimizer.holistic.HolisticRewrites;
 import org.geoquilt.optimizer.joinorder.JoinReorderer;
 import org.geoquilt.optimizer.rule.ColumnPruning;
 import org.geoquilt.optimizer.rule.EagerAggregation;
@@ -35,7 +36,8 @@ public final class Optimizer {
     Plan filtered = new ImpliedConditions(estimates).rewrite(PredicatePushdown.apply(logical));
     Plan oneSided = new OuterJoinRewrite(estimates).rewrite(filtered);
     Plan ordered = new JoinReorderer(estimates).order(ColumnPruning.apply(oneSided));
-    return distribute(EagerAggregation.rewrite(ordered, estimates), snapshot);
+    return distribute(
+        EagerAggregation.rewrite(HolisticRewrites.rewrite(ordered), estimates), snapshot);
   }
 
   private static Plan distribute(Plan plan, Snapshot snapshot) {

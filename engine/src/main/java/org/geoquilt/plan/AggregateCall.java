@@ -18,6 +18,12 @@ public record AggregateCall(
     int filter,
     List<SortKey> order,
     Type type) {
+  /** A shape with the convex hull of what {@code st_collect} gives. Only the optimiser calls it. */
+  public static final String HULL_OF_COLLECTION = "hull_of_collection";
+
+  /** The same for {@code st_union}. */
+  public static final String HULL_OF_UNION = "hull_of_union";
+
   static String describe(int keyCount, List<AggregateCall> calls) {
     String keys = keyCount == 0 ? "" : " by " + keyCount + (keyCount == 1 ? " key" : " keys");
     String names =

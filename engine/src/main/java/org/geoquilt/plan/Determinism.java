@@ -72,11 +72,13 @@ public final class Determinism {
 
   private static boolean isRepeatableStep(Plan step) {
     return switch (step) {
-      // Pre-aggregated rows differ, but the groups that they are added to do not.
+      // Pre-aggregated rows differ, but the groups that they are added to do not. So it is with the
+      // rows that a group limit need not have kept.
       case Values _,
           PreAggregate _,
           Union _,
           Generate _,
+          GroupLimit _,
           Shuffle _,
           PartialAggregate _,
           Aggregate _,
@@ -90,9 +92,12 @@ public final class Determinism {
               && canMove(edge.probe())
               && isRepeatable(edge.side().asPlan())
               && (!(edge.side() instanceof JoinSide.BroadcastSide side) || canMove(side.operand()));
+      // Merged rows are put in order, if it shows.
       case FinalAggregate groups ->
-          groups.calls().stream()
-              .allMatch(call -> AggregateSignature.isOrderInsensitive(call.function()));
+          groups.calls().stream().noneMatch(call -> call.function().equals("any_value"));
+      case Window window ->
+          !window.tieBreaks().isEmpty()
+              || window.calls().stream().allMatch(WindowCall::treatsPeersAlike);
       default -> false;
     };
   }

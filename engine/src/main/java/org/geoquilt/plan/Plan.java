@@ -14,6 +14,7 @@ public sealed interface Plan
         Filter,
         PreAggregate,
         Generate,
+        GroupLimit,
         Join,
         Limit,
         NearestJoin,

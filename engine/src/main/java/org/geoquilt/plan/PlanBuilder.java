@@ -69,8 +69,18 @@ public final class PlanBuilder {
 
   /** Appends each row's number within its partition, from 1. */
   public static Plan numbered(Plan input, List<Integer> partition, List<SortKey> order) {
+    return numbered(input, partition, order, List.of());
+  }
+
+  /** The same, with the {@link Window#tieBreaks} that make the numbers repeatable. */
+  public static Plan numbered(
+      Plan input, List<Integer> partition, List<SortKey> order, List<SortKey> tieBreaks) {
     return new Window(
-        input, partition, order, List.of(new WindowCall(call("row_number", Type.BIGINT))));
+        input,
+        partition,
+        order,
+        tieBreaks,
+        List.of(new WindowCall(call("row_number", Type.BIGINT))));
   }
 
   public static AggregateCall call(String function, Type type, Integer... arguments) {

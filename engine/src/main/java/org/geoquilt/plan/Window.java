@@ -8,7 +8,7 @@ import org.geoquilt.data.type.Type;
 /**
  * Each row, followed by one column for each call. The rows come out in no promised order.
  *
- * @param tieBreaks the order among peers, which remain peers
+ * @param tieBreaks the order among peers, which remain peers. It is total, or else empty
  */
 public record Window(
     Plan input,

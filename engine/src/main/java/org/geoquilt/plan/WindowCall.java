@@ -27,4 +27,12 @@ public record WindowCall(AggregateCall function, Unit unit, long start, long end
   public WindowCall(AggregateCall function) {
     this(function, Unit.GROUPS, UNBOUNDED_PRECEDING, 0);
   }
+
+  /** Whether each row's result is sure to be the same in whatever order peers come. */
+  public boolean treatsPeersAlike() {
+    return switch (function.function()) {
+      case "rank", "dense_rank", "percent_rank", "cume_dist" -> true;
+      default -> unit != Unit.ROWS && AggregateSignature.isOrderInsensitive(function.function());
+    };
+  }
 }

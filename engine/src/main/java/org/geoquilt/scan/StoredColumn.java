@@ -6,6 +6,7 @@ import org.geoquilt.data.vector.DoubleVector;
 import org.geoquilt.data.vector.LazyVector;
 import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.ObjectVector;
+import org.geoquilt.data.vector.PointColumn;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.geometry.Box;
@@ -144,6 +145,23 @@ public final class StoredColumn extends LazyVector {
     double[][] ordinates = new double[2][rows.length];
     segment.readPoints(rows, ordinates[0], ordinates[1]);
     return new DoubleVector(ordinates[axis]);
+  }
+
+  @Override
+  public PointColumn asPoints() {
+    if (!isPoints() || segment.srids().size() != 1 || boundsOfPoints() == null) {
+      return null;
+    }
+    for (int row : rows) {
+      if (segment.shapeBytes(row) > 0) {
+        return null;
+      }
+    }
+    PointColumn points =
+        new PointColumn(
+            new double[rows.length], new double[rows.length], segment.srids().iterator().next());
+    segment.readPoints(rows, points.x(), points.y());
+    return points;
   }
 
   @Override

@@ -81,7 +81,8 @@ public interface Segment {
   MemorySegment wkb(int row);
 
   /**
-   * The length of the geometry that is stored for a row that is not a point, without reading it.
+   * The length of the geometry that is stored for a row, without reading it; 0 for a point that has
+   * only x and y.
    */
   long shapeBytes(int row);
 

@@ -21,6 +21,11 @@ public abstract non-sealed class LazyVector implements Vector {
     return null;
   }
 
+  /** Such points, without an object for each; null if they are not all plain, and of one SRID. */
+  public PointColumn asPoints() {
+    return null;
+  }
+
   public final boolean isLoaded() {
     return loaded != null;
   }

@@ -18,7 +18,8 @@ import org.geoquilt.plan.SortKey;
 
 /** Gives an accumulator the rows that its call wants: past its FILTER and, for most, not NULL. */
 public final class AccumulatorInput {
-  private static final Set<String> SEE_NULLS = Set.of("array_agg");
+  private static final Set<String> SEE_NULLS =
+      Set.of("array_agg", AggregateCall.HULL_OF_COLLECTION, AggregateCall.HULL_OF_UNION);
 
   private final List<Integer> columns;
   private final Evaluator filter;
@@ -26,7 +27,7 @@ public final class AccumulatorInput {
   /** A row is skipped if any of this many first arguments is NULL. */
   private final int strictArguments;
 
-  /** Distinct values are found faster from a dictionary; all else needs the values themselves. */
+  /** Distinct values are found faster from a dictionary, and a hull from stored coordinates. */
   private final boolean flattens;
 
   public AccumulatorInput(AggregateCall call) {
@@ -35,13 +36,19 @@ public final class AccumulatorInput {
         call.filter() < 0
             ? null
             : ExpressionCompiler.compile(new Expr.Input(call.filter(), Type.BOOLEAN));
-    int strict = CollectedResults.of(call) == null ? call.arguments().size() : 1;
+    int strict =
+        CollectedResults.of(call) == null && !ValueCounts.computes(call)
+            ? call.arguments().size()
+            : 1;
     strictArguments = SEE_NULLS.contains(call.function()) ? 0 : strict;
-    flattens = !call.distinct();
+    flattens = !call.distinct() && !ValueCounts.computes(call) && !HullAccumulator.computes(call);
   }
 
   /** The input columns that a call's accumulator takes: its arguments, then those to order by. */
   static List<Integer> columns(AggregateCall call) {
+    if (ValueCounts.computes(call)) {
+      return call.arguments();
+    }
     Stream<Integer> ordering = call.order().stream().map(SortKey::column);
     return Stream.concat(call.arguments().stream(), ordering).toList();
   }

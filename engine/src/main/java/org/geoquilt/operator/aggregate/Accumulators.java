@@ -28,6 +28,11 @@ public final class Accumulators {
   public static Accumulator of(
       AggregateCall call, List<Type> rowTypes, boolean unordered, Runnable checkpoint) {
     List<Type> types = AccumulatorInput.columns(call).stream().map(rowTypes::get).toList();
+    if (ValueCounts.computes(call)) {
+      return new ValueCounts(call, types.getFirst(), checkpoint);
+    } else if (HullAccumulator.computes(call)) {
+      return new HullAccumulator(call, types, unordered, checkpoint);
+    }
     Function<Batch, Object> collected = CollectedResults.of(call);
     if (collected != null) {
       return new CollectingAccumulator(call, types, unordered, collected, checkpoint);

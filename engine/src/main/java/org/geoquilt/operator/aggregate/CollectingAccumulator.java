@@ -2,7 +2,6 @@ package org.geoquilt.operator.aggregate;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
@@ -59,7 +58,7 @@ final class CollectingAccumulator implements Accumulator {
   }
 
   /** The order asked for; then, where arrival may not decide, that of the arguments. */
-  private static List<SortKey> sortKeys(AggregateCall call, boolean unordered) {
+  static List<SortKey> sortKeys(AggregateCall call, boolean unordered) {
     int argumentCount = call.arguments().size();
     List<SortKey> keys = new ArrayList<>();
     for (SortKey key : call.order()) {
@@ -91,15 +90,11 @@ final class CollectingAccumulator implements Accumulator {
 
   @Override
   public void merge(int[] groups, List<Vector> states) {
-    for (int state = 0; state < groups.length; state++) {
-      List<Vector> columns = new ArrayList<>();
-      for (int i = 0; i < types.size(); i++) {
-        columns.add(PackedValues.unpack(types.get(i), (byte[]) states.get(i).get(state)));
-      }
-      int[] sameGroup = new int[columns.getFirst().size()];
-      Arrays.fill(sameGroup, groups[state]);
-      add(sameGroup, columns);
-    }
+    List<PackedValues.Unpacked> columns =
+        IntStream.range(0, types.size())
+            .mapToObj(i -> PackedValues.unpack(types.get(i), states.get(i), groups))
+            .toList();
+    add(columns.getFirst().groups(), columns.stream().map(PackedValues.Unpacked::values).toList());
   }
 
   private Batch rowsOf(int group) {

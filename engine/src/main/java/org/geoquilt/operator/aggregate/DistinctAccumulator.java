@@ -1,6 +1,5 @@
 package org.geoquilt.operator.aggregate;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.geoquilt.data.type.Type;
@@ -57,12 +56,8 @@ final class DistinctAccumulator implements Accumulator {
 
   @Override
   public void merge(int[] groups, List<Vector> states) {
-    for (int row = 0; row < groups.length; row++) {
-      Vector more = PackedValues.unpack(type, (byte[]) states.getFirst().get(row));
-      int[] sameGroup = new int[more.size()];
-      Arrays.fill(sameGroup, groups[row]);
-      add(sameGroup, List.of(more));
-    }
+    PackedValues.Unpacked more = PackedValues.unpack(type, states.getFirst(), groups);
+    add(more.groups(), List.of(more.values()));
   }
 
   @Override

@@ -6,6 +6,7 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.DoubleVector;
 import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.Vector;
+import org.geoquilt.operator.key.OrderedBits;
 
 /** The least or the greatest of numbers, times or booleans. NaN is the greatest number. */
 final class MinMaxAccumulator extends LongAccumulator {
@@ -28,16 +29,11 @@ final class MinMaxAccumulator extends LongAccumulator {
     Vector flat = arguments.getFirst().flat();
     if (flat instanceof DoubleVector doubles) {
       long[] ranks = new long[groups.length];
-      Arrays.setAll(ranks, row -> flip(Double.doubleToLongBits(doubles.values()[row])));
+      Arrays.setAll(ranks, row -> OrderedBits.flip(Double.doubleToLongBits(doubles.values()[row])));
       accumulate(groups, ranks);
     } else {
       accumulate(groups, ((LongVector) flat).values());
     }
-  }
-
-  /** Turns the bits of a double into a long that sorts as the double does, and back. */
-  private static long flip(long bits) {
-    return bits < 0 ? bits ^ Long.MAX_VALUE : bits;
   }
 
   @Override
@@ -71,7 +67,7 @@ final class MinMaxAccumulator extends LongAccumulator {
       return best;
     }
     double[] doubles = new double[to - from];
-    Arrays.setAll(doubles, i -> Double.longBitsToDouble(flip(best.values()[i])));
+    Arrays.setAll(doubles, i -> Double.longBitsToDouble(OrderedBits.flip(best.values()[i])));
     return new DoubleVector(doubles, best.nulls());
   }
 }

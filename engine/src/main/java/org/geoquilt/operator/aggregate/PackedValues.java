@@ -1,10 +1,15 @@
 package org.geoquilt.operator.aggregate;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.geoquilt.data.codec.ValueCodec;
 import org.geoquilt.data.format.BinaryFormat;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.DoubleVector;
 import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.Vector;
 
@@ -12,12 +17,13 @@ import org.geoquilt.data.vector.Vector;
  * Many values of one type as one bytea, for a state that is a collection.
  *
  * <pre>
- * packed  = varint(count) (integer* | value*)
+ * packed  = varint(count) (integer* | double* | value*)
  * integer = varint(zigzag)                      the whole of a vector of longs without NULL
+ * double  = 8 bytes                             likewise
  * value   = varint(0) | varint(length + 1) binary-form
  * </pre>
  *
- * The count's lowest bit says which: it is doubled, plus one for integers.
+ * The count's lowest bit says which: it is doubled, plus one for integers or doubles.
  */
 final class PackedValues {
   private static final int MAX_VARINT_BYTES = 10;
@@ -26,9 +32,13 @@ final class PackedValues {
 
   static byte[] pack(Type type, Vector flat) {
     ByteBuffer out =
-        flat instanceof LongVector longs && AccumulatorInput.notNull(longs) == null
-            ? packIntegers(longs.values())
-            : packValues(type, flat);
+        switch (flat) {
+          case LongVector longs when AccumulatorInput.notNull(flat) == null ->
+              packIntegers(longs.values());
+          case DoubleVector doubles when AccumulatorInput.notNull(flat) == null ->
+              packDoubles(doubles.values());
+          default -> packValues(type, flat);
+        };
     byte[] packed = new byte[out.position()];
     out.get(0, packed);
     return packed;
@@ -41,6 +51,29 @@ final class PackedValues {
       writeVarint(out, (value << 1) ^ (value >> 63));
     }
     return out;
+  }
+
+  private static ByteBuffer packDoubles(double[] values) {
+    ByteBuffer out = ByteBuffer.allocate(MAX_VARINT_BYTES + Double.BYTES * values.length);
+    writeVarint(out, 2L * values.length + 1);
+    out.asDoubleBuffer().put(values);
+    return out.position(out.position() + Double.BYTES * values.length);
+  }
+
+  /** The values of many states, one after the other, and the group that each belongs to. */
+  record Unpacked(Vector values, int[] groups) {}
+
+  static Unpacked unpack(Type type, Vector states, int[] groups) {
+    List<Batch> parts = new ArrayList<>();
+    IntArrayList groupOfValue = new IntArrayList();
+    for (int row = 0; row < groups.length; row++) {
+      Vector values = unpack(type, (byte[]) states.get(row));
+      parts.add(new Batch(values.size(), List.of(values)));
+      for (int i = 0; i < values.size(); i++) {
+        groupOfValue.add(groups[row]);
+      }
+    }
+    return new Unpacked(Batch.concat(List.of(type), parts).column(0), groupOfValue.toIntArray());
   }
 
   private static ByteBuffer packValues(Type type, Vector flat) {
@@ -63,7 +96,11 @@ final class PackedValues {
     ByteBuffer in = ByteBuffer.wrap(packed);
     long header = readVarint(in);
     int count = (int) (header / 2);
-    if (header % 2 == 1) {
+    if (header % 2 == 1 && type.storage() == Type.Storage.DOUBLE) {
+      double[] values = new double[count];
+      in.asDoubleBuffer().get(values);
+      return new DoubleVector(values);
+    } else if (header % 2 == 1) {
       long[] values = new long[count];
       for (int row = 0; row < count; row++) {
         long zigzag = readVarint(in);

@@ -4,7 +4,7 @@ import java.util.Arrays;
 import org.geoquilt.data.type.Type;
 
 /** Codes pairs of codes. While both kinds are few, a grid answers without hashing. */
-final class PairCoder {
+public final class PairCoder {
   private static final int MAX_GRID_BITS = 17;
 
   private final LongCoder pairs = new LongCoder(Type.Storage.LONG);
@@ -25,7 +25,7 @@ final class PairCoder {
   }
 
   /** Codes each row's pair. Every first code is below one count, and every second below another. */
-  int[] encode(int[] firsts, int firstCount, int[] seconds, int secondCount) {
+  public int[] encode(int[] firsts, int firstCount, int[] seconds, int secondCount) {
     fitGrid(bitsFor(firstCount), bitsFor(secondCount));
     int[] codes = new int[firsts.length];
     int[] cells = grid;
@@ -56,19 +56,19 @@ final class PairCoder {
     }
   }
 
-  int[] firsts(int[] codes) {
+  public int[] firsts(int[] codes) {
     return Arrays.stream(codes).map(code -> (int) (pairs.value(code) >> Integer.SIZE)).toArray();
   }
 
-  int[] seconds(int[] codes) {
+  public int[] seconds(int[] codes) {
     return Arrays.stream(codes).map(code -> (int) pairs.value(code)).toArray();
   }
 
-  int size() {
+  public int size() {
     return pairs.size();
   }
 
-  long bytes() {
+  public long bytes() {
     return pairs.bytes() + (grid == null ? 0 : (long) Integer.BYTES * grid.length);
   }
 

@@ -1,7 +1,6 @@
 package org.geoquilt.operator.key;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.List;
 import org.geoquilt.data.order.ValueOrder;
@@ -9,7 +8,6 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.DoubleVector;
 import org.geoquilt.data.vector.LongVector;
-import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.plan.SortKey;
 
@@ -56,26 +54,21 @@ public final class RowComparator {
 
   /** The numbers of the rows, in order. Ties keep theirs. */
   public int[] sort(Batch rows, Runnable checkpoint) {
-    int[] sorted = RowNumbers.range(0, rows.size());
-    int[] comparisons = {0};
-    IntArrays.mergeSort(
-        sorted,
-        (a, b) -> {
-          if (++comparisons[0] % (1 << 16) == 0) {
-            checkpoint.run();
-          }
-          return compare(rows, a, rows, b);
-        });
-    return sorted;
+    return RadixSort.sort(List.of(keys), types, rows, checkpoint);
   }
 
-  /** The rows, of a batch that need not be flat, that come strictly before a given one. */
-  public int[] before(Batch rows, Batch bound, int rowOfBound) {
+  /** The same rows, fit to be compared. Their other columns stay unread. */
+  public Batch withFlatKeys(Batch rows) {
     List<Vector> columns = new ArrayList<>(rows.columns());
     for (SortKey key : keys) {
       columns.set(key.column(), columns.get(key.column()).flat());
     }
-    Batch comparable = new Batch(rows.size(), columns);
+    return new Batch(rows.size(), columns);
+  }
+
+  /** The rows, of a batch that need not be flat, that come strictly before a given one. */
+  public int[] before(Batch rows, Batch bound, int rowOfBound) {
+    Batch comparable = withFlatKeys(rows);
     IntArrayList earlier = new IntArrayList();
     for (int row = 0; row < rows.size(); row++) {
       if (compare(comparable, row, bound, rowOfBound) < 0) {

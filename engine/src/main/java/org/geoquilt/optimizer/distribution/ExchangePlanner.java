@@ -5,6 +5,7 @@ import org.geoquilt.plan.DistributedPlan;
 import org.geoquilt.plan.Fence;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Generate;
+import org.geoquilt.plan.GroupLimit;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.Limit;
 import org.geoquilt.plan.NearestJoin;
@@ -43,7 +44,7 @@ public final class ExchangePlanner {
       case Values _ -> Placed.atGateway(plan);
       case Fence fence -> place(fence.input());
       case Project project -> project(project);
-      case Filter _, Generate _ ->
+      case Filter _, Generate _, GroupLimit _ ->
           place(plan.inputs().getFirst()).then(rows -> plan.mapInputs(_ -> rows));
       case Aggregate aggregate -> AggregatePlacement.place(aggregate);
       case Sort sort -> SortPlacement.place(sort);

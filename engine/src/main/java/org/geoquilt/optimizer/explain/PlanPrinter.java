@@ -19,6 +19,7 @@ import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.FinalAggregate;
 import org.geoquilt.plan.Gather;
 import org.geoquilt.plan.Generate;
+import org.geoquilt.plan.GroupLimit;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.JoinKind;
@@ -87,6 +88,13 @@ public record PlanPrinter(Snapshot snapshot) {
               + (limit.offset() == 0 ? "" : " offset " + limit.offset());
       case DistributedPlan step -> step.describe();
       case PreAggregate _ -> "Pre-aggregate the points that have the same matches";
+      case GroupLimit limit ->
+          "First %d of each group, by %s"
+              .formatted(
+                  limit.count(),
+                  limit.order().stream()
+                      .map(key -> key(key, names))
+                      .collect(Collectors.joining(", ")));
       case Union _ -> "Union all";
       case Window _,
           Fence _,

@@ -8,8 +8,8 @@ import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Project;
 
 /** A plan's columns, in terms of the first step below it that is not a repeatable projection. */
-record ProjectionChain(Plan input, List<Expr> columns) {
-  static ProjectionChain of(Plan plan) {
+public record ProjectionChain(Plan input, List<Expr> columns) {
+  public static ProjectionChain of(Plan plan) {
     List<Expr> columns = PlanBuilder.columns(plan);
     while (plan instanceof Project(Plan input, List<Expr> below) && Determinism.canMerge(plan)) {
       columns = columns.stream().map(column -> PlanBuilder.through(below, column)).toList();

@@ -1,5 +1,6 @@
 package org.geoquilt.sql.decorrelation;
 
+import com.google.common.math.LongMath;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -215,13 +216,13 @@ public record LateralDecorrelator(JoinKind kind, Plan outer, Correlation correla
     List<SortKey> order = PlanBuilder.shiftOrder(keys, PlanBuilder.width(all.plan()));
     Plan numbered =
         PlanBuilder.numbered(PlanBuilder.append(all.plan(), all.columns()), keyed.key(), order);
-    Expr place =
-        Expressions.call("-", PlanBuilder.lastColumn(numbered), PlanBuilder.bigint(limit.offset()));
+    Expr place = PlanBuilder.lastColumn(numbered);
+    long last = LongMath.saturatedAdd(limit.offset(), limit.count());
     Expr within =
         Expressions.call(
             "and",
-            Expressions.call(">", place, PlanBuilder.bigint(0)),
-            Expressions.call("<=", place, PlanBuilder.bigint(limit.count())));
+            Expressions.call(">", place, PlanBuilder.bigint(limit.offset())),
+            Expressions.call("<=", place, PlanBuilder.bigint(last)));
     return new JoinedSubquery(new Filter(numbered, within), all.columns(), all.marker());
   }
 }

@@ -112,9 +112,7 @@ record SortTranslator(RelationTranslator relations, LogicalSort node) {
         keys().stream().map(key -> key.on(column.applyAsInt(key.column()))).toList();
     Plan numbered =
         PlanBuilder.numbered(
-            rows,
-            distinctOn().stream().map(column::applyAsInt).toList(),
-            PlanBuilder.concat(order, tieBreaks));
+            rows, distinctOn().stream().map(column::applyAsInt).toList(), order, tieBreaks);
     return new Filter(
         numbered, Expressions.call("=", PlanBuilder.lastColumn(numbered), PlanBuilder.bigint(1)));
   }
