@@ -38,6 +38,11 @@ public final class PreparedShape {
         Box.of(geometry));
   }
 
+  /** As one fragment whatever its size, which is quick to make. Not for a collection. */
+  public static PreparedShape uncut(Geometry geometry) {
+    return of(List.of(EdgeChains.of(geometry)), Box.of(geometry));
+  }
+
   public static PreparedShape of(List<Fragment> stored, Box box) {
     return new PreparedShape(
         stored.size() == 1

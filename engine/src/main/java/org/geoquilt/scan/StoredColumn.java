@@ -1,6 +1,7 @@
 package org.geoquilt.scan;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.IntFunction;
 import org.geoquilt.data.vector.DictionaryVector;
 import org.geoquilt.data.vector.DoubleVector;
 import org.geoquilt.data.vector.LazyVector;
@@ -186,7 +187,16 @@ public final class StoredColumn extends LazyVector {
     if (column == Scan.ROW_ID) {
       return loadRowIds();
     }
-    return isTiled() && !segment.onlyPoints() ? loadShapes() : segment.read(column, rows);
+    return hasShapes() ? loadShapes(row -> table.whole(segment, row)) : segment.read(column, rows);
+  }
+
+  @Override
+  public Vector withGiantsDeferred() {
+    return hasShapes() ? loadShapes(row -> table.deferred(segment, row)) : this;
+  }
+
+  private boolean hasShapes() {
+    return isTiled() && !segment.onlyPoints();
   }
 
   private Vector loadRowIds() {
@@ -200,7 +210,7 @@ public final class StoredColumn extends LazyVector {
   }
 
   /** Decodes each shape once, however often a join has repeated it. */
-  private Vector loadShapes() {
+  private Vector loadShapes(IntFunction<Object> giant) {
     DistinctRows distinct = DistinctRows.of(rows);
     int[] ordinary = distinct.values().clone();
     IntArrayList giants = new IntArrayList();
@@ -211,7 +221,7 @@ public final class StoredColumn extends LazyVector {
       }
     }
     Object[] shapes = ((ObjectVector) segment.read(column, ordinary).flat()).values();
-    giants.forEach(i -> shapes[i] = table.whole(segment, distinct.values()[i]));
+    giants.forEach(i -> shapes[i] = giant.apply(distinct.values()[i]));
     return new DictionaryVector(new ObjectVector(shapes), distinct.positions());
   }
 }

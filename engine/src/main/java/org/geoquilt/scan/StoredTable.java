@@ -22,6 +22,8 @@ import org.geoquilt.geometry.PreparedFragment;
 import org.geoquilt.geometry.PreparedShape;
 import org.geoquilt.geometry.SpatialForm;
 import org.geoquilt.operator.TaskContext;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.storage.Segment;
 import org.geoquilt.storage.TableSegments;
@@ -38,6 +40,7 @@ public final class StoredTable {
 
   private final TaskContext context;
   private final Long2ObjectMap<PreparedShape> giants = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectMap<StoredGiant> deferred = new Long2ObjectOpenHashMap<>();
 
   /** So that a giant for which the cache has no room is not fetched again for every pair. */
   private final Map<WholeGiant, SoftReference<?>> wholeGiants = new ConcurrentHashMap<>();
@@ -118,8 +121,11 @@ public final class StoredTable {
         PreparedShape::heapBytes);
   }
 
-  private <V> V giant(
-      Segment segment, int row, Class<V> form, Supplier<V> make, ToLongFunction<V> bytes) {
+  StoredGiant deferred(Segment segment, int row) {
+    return deferred.computeIfAbsent(segment.rowId(row), _ -> new StoredGiant(this, segment, row));
+  }
+
+  <V> V giant(Segment segment, int row, Class<V> form, Supplier<V> make, ToLongFunction<V> bytes) {
     WholeGiant key = new WholeGiant(segment.rowId(row), form);
     SoftReference<?> used = wholeGiants.get(key);
     V value = used == null ? null : form.cast(used.get());
@@ -135,10 +141,15 @@ public final class StoredTable {
   }
 
   private Geometry fetch(Segment segment, int row) {
+    return (Geometry)
+        (segment.coverage().contains(segment.homeKey(row))
+            ? segment.read(segment.tiledColumn(), new int[] {row}).get(0)
+            : atHome(segment, row, List.of(new Expr.Input(0, Type.GEOMETRY))).getFirst());
+  }
+
+  /** Has a holder of a giant's home compute some values, of which the giant is the one input. */
+  List<Object> atHome(Segment segment, int row, List<Expr> values) {
     long home = segment.homeKey(row);
-    if (segment.coverage().contains(home)) {
-      return (Geometry) segment.read(segment.tiledColumn(), new int[] {row}).get(0);
-    }
     Expr isIt =
         Expressions.call(
             "=",
@@ -146,10 +157,11 @@ public final class StoredTable {
             new Expr.Constant(segment.rowId(row), Type.BIGINT));
     List<Integer> columns = List.of(segment.tiledColumn(), Scan.ROW_ID);
     Scan scan = new Scan(id, "", columns, List.of(Type.GEOMETRY, Type.BIGINT), isIt);
-    try (BatchSource rows = context.delegate(KeyRanges.of(home, home + 1), scan)) {
+    Plan question = new Project(scan, values);
+    try (BatchSource rows = context.delegate(KeyRanges.of(home, home + 1), question)) {
       for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
         if (batch.size() > 0) {
-          return (Geometry) batch.column(0).get(0);
+          return batch.columns().stream().map(column -> column.get(0)).toList();
         }
       }
     }

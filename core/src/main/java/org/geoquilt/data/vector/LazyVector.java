@@ -26,6 +26,11 @@ public abstract non-sealed class LazyVector implements Vector {
     return null;
   }
 
+  /** The values, but with a {@code GiantShape} in place of any shape that is dear to fetch. */
+  public Vector withGiantsDeferred() {
+    return this;
+  }
+
   public final boolean isLoaded() {
     return loaded != null;
   }

@@ -20,11 +20,15 @@ import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.GeometryType;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
+import org.geoquilt.expression.eval.DeferredGiants;
+import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.expression.function.Arguments;
+import org.geoquilt.expression.function.BoxedCall;
 import org.geoquilt.expression.function.FunctionRegistry;
 import org.geoquilt.expression.function.RecordFields;
 import org.geoquilt.expression.function.Validity;
 import org.geoquilt.expression.function.spatial.algorithm.Boundaries;
+import org.geoquilt.expression.function.spatial.algorithm.IndexedGiant;
 import org.geoquilt.expression.function.spatial.algorithm.LineAssembly;
 import org.geoquilt.expression.function.spatial.algorithm.MakeValid;
 import org.geoquilt.expression.function.spatial.algorithm.Overlays;
@@ -32,6 +36,7 @@ import org.geoquilt.expression.function.spatial.algorithm.PreparedPair;
 import org.geoquilt.expression.function.spatial.algorithm.ShapeBuilders;
 import org.geoquilt.expression.function.spatial.algorithm.ShapeChecks;
 import org.geoquilt.expression.function.spatial.algorithm.ShapeTransformer;
+import org.geoquilt.expression.function.spatial.algorithm.WindowedOverlay;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.GeodesicCentroid;
 import org.geoquilt.geometry.Geodesy;
@@ -85,8 +90,13 @@ public final class GeometryProcessing {
   }
 
   private static void defineOverlays(FunctionRegistry registry) {
-    binary(registry, "st_intersection", Overlays::intersection);
-    binary(registry, "st_difference", Overlays::difference);
+    windowed(registry, "st_intersection", OverlayNG.INTERSECTION, Overlays::intersection);
+    windowed(registry, "st_difference", OverlayNG.DIFFERENCE, Overlays::difference);
+    // What a worker asks of a giant's home.
+    registry
+        .define("window_clip", GEOMETRY, Type.BOX2D)
+        .returns(
+            GEOMETRY, row -> new IndexedGiant(row.shape(0)).within((Box) row.get(1)).orElse(null));
     registry
         .define("st_union", GEOMETRY_ARRAY)
         .returns(
@@ -145,6 +155,22 @@ public final class GeometryProcessing {
         .remembers(
             GEOMETRY,
             PreparedPair.bodies((_, row) -> KEEP_Z.apply(row.shape(0), row.shape(1), function)));
+  }
+
+  private static void windowed(
+      FunctionRegistry registry, String name, int operation, BinaryOperator<Geometry> function) {
+    registry
+        .define(name, GEOMETRY, GEOMETRY)
+        .compiles(
+            GEOMETRY,
+            (call, arguments) -> {
+              WindowedOverlay overlay =
+                  new WindowedOverlay(operation, (a, b) -> KEEP_Z.apply(a, b, function));
+              return BoxedCall.strict(
+                  call,
+                  arguments.stream().<Evaluator>map(DeferredGiants::new).toList(),
+                  row -> overlay.apply(row.get(0), row.get(1)));
+            });
   }
 
   private static Geometry noPoint(Geometry like) {

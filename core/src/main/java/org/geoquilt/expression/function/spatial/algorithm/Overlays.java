@@ -1,11 +1,22 @@
 package org.geoquilt.expression.function.spatial.algorithm;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import org.geoquilt.data.type.Dimensions;
+import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.GeometryType;
+import org.geoquilt.geometry.AreaRelation;
 import org.geoquilt.geometry.Geodesy;
+import org.geoquilt.geometry.PreparedShape;
+import org.locationtech.jts.algorithm.Orientation;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.CoordinateArrays;
+import org.locationtech.jts.geom.CoordinateSequence;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryFactory;
+import org.locationtech.jts.geom.Polygon;
+import org.locationtech.jts.geom.Polygonal;
 import org.locationtech.jts.operation.overlayng.OverlayNG;
 import org.locationtech.jts.operation.overlayng.OverlayNGRobust;
 import org.locationtech.jts.operation.union.UnaryUnionOp;
@@ -30,7 +41,43 @@ public final class Overlays {
 
   /** The operation is one of {@link OverlayNG}'s. */
   public static Geometry overlay(Geometry one, Geometry other, int operation) {
+    if (operation == OverlayNG.INTERSECTION && isWellInside(one, other)) {
+      return asOverlaid((Polygon) one);
+    } else if (operation == OverlayNG.INTERSECTION && isWellInside(other, one)) {
+      return asOverlaid((Polygon) other);
+    }
     return OverlayNGRobust.overlay(one, other, operation);
+  }
+
+  /** Containment first: whether the one is a valid, flat polygon in the interior of an area. */
+  private static boolean isWellInside(Geometry inner, Geometry outer) {
+    return inner instanceof Polygon
+        && outer instanceof Polygonal
+        && outer.getEnvelopeInternal().covers(inner.getEnvelopeInternal())
+        && Dimensions.of(inner) == Dimensions.XY
+        && Dimensions.of(outer) == Dimensions.XY
+        && AreaRelation.of(PreparedShape.uncut(inner), PreparedShape.uncut(outer))
+            == AreaRelation.INSIDE
+        && inner.isValid();
+  }
+
+  /**
+   * As an overlay writes it: the shell clockwise and the holes not, each from its second vertex.
+   */
+  private static Polygon asOverlaid(Polygon polygon) {
+    List<CoordinateSequence> rings = new ArrayList<>();
+    for (CoordinateSequence ring : Geometries.rings(polygon)) {
+      Coordinate[] vertices =
+          CoordinateArrays.removeRepeatedPoints(ring.toCoordinateArray()).clone();
+      if (Orientation.isCCW(vertices) == rings.isEmpty()) {
+        CoordinateArrays.reverse(vertices);
+      }
+      if (vertices.length > 0) {
+        CoordinateArrays.scroll(vertices, 1, /* ensureRing= */ true);
+        rings.add(polygon.getFactory().getCoordinateSequenceFactory().create(vertices));
+      }
+    }
+    return Geometries.polygon(polygon.getFactory(), rings);
   }
 
   public static Geometry union(Geometry shape) {

@@ -1,0 +1,46 @@
+package org.geoquilt.expression.function.spatial.algorithm;
+
+import java.util.Optional;
+import org.geoquilt.data.type.Dimensions;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.GiantShape;
+import org.geoquilt.geometry.PreparedShape;
+import org.geoquilt.geometry.WindowClip;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.Polygonal;
+
+/** A giant that is at hand whole. It is cut into fragments once it has been clipped a few times. */
+public final class IndexedGiant implements GiantShape {
+  private static final int CLIPS_BEFORE_INDEXING = 8;
+
+  private final Geometry whole;
+  private PreparedShape edges;
+  private int clips;
+
+  public IndexedGiant(Geometry whole) {
+    this.whole = whole;
+  }
+
+  @Override
+  public Box box() {
+    return Box.of(whole);
+  }
+
+  @Override
+  public Geometry whole() {
+    return whole;
+  }
+
+  @Override
+  public Optional<Geometry> within(Box window) {
+    if (!(whole instanceof Polygonal) || Dimensions.of(whole) != Dimensions.XY) {
+      return Optional.empty();
+    }
+    if (edges == null) {
+      edges = PreparedShape.uncut(whole);
+    } else if (++clips == CLIPS_BEFORE_INDEXING) {
+      edges = PreparedShape.of(whole);
+    }
+    return new WindowClip(edges, window).clipped(whole.getFactory());
+  }
+}

@@ -1,0 +1,17 @@
+package org.geoquilt.geometry;
+
+import java.util.Optional;
+import org.locationtech.jts.geom.Geometry;
+
+/** A giant that an overlay may need only in part, and that need not be at hand whole. */
+public interface GiantShape {
+  Box box();
+
+  Geometry whole();
+
+  /**
+   * What {@link WindowClip} makes of it, with its SRID. Empty if it is not an area without Z and M,
+   * or cannot be clipped there.
+   */
+  Optional<Geometry> within(Box window);
+}
