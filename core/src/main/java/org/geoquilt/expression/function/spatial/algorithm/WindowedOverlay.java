@@ -1,7 +1,6 @@
 package org.geoquilt.expression.function.spatial.algorithm;
 
 import java.util.IdentityHashMap;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.BinaryOperator;
 import org.geoquilt.data.type.Dimensions;
@@ -26,7 +25,7 @@ public final class WindowedOverlay {
 
   private final int operation;
   private final BinaryOperator<Geometry> ofWholes;
-  private final Map<Geometry, GiantShape> indexed = new IdentityHashMap<>();
+  private final IdentityHashMap<Geometry, GiantShape> indexed = new IdentityHashMap<>();
   private long indexedVertices;
 
   /**
