@@ -3,6 +3,7 @@ package org.geoquilt.error;
 /** The PostgreSQL error codes that Geoquilt reports, in the order of their codes. */
 public enum SqlState {
   SUCCESS("00000"),
+  WARNING("01000"),
   TRANSACTION_RESOLUTION_UNKNOWN("08007"),
   PROTOCOL_VIOLATION("08P01"),
   FEATURE_NOT_SUPPORTED("0A000"),
@@ -70,6 +71,7 @@ public enum SqlState {
   DISK_FULL("53100"),
   OUT_OF_MEMORY("53200"),
   TOO_MANY_CONNECTIONS("53300"),
+  CONFIGURATION_LIMIT_EXCEEDED("53400"),
   PROGRAM_LIMIT_EXCEEDED("54000"),
   STATEMENT_TOO_COMPLEX("54001"),
   NOT_IN_PREREQUISITE_STATE("55000"),

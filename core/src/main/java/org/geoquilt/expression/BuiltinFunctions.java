@@ -3,6 +3,7 @@ package org.geoquilt.expression;
 import org.geoquilt.expression.function.FunctionRegistry;
 import org.geoquilt.expression.function.RaiseError;
 import org.geoquilt.expression.function.RecordFields;
+import org.geoquilt.expression.function.SessionCallback;
 import org.geoquilt.expression.function.array.ArrayFunctions;
 import org.geoquilt.expression.function.comparison.ComparisonOperators;
 import org.geoquilt.expression.function.json.JsonConstructors;
@@ -48,6 +49,7 @@ public final class BuiltinFunctions {
     FunctionRegistry registry = new FunctionRegistry();
     ComparisonOperators.defineIn(registry);
     RaiseError.defineIn(registry);
+    SessionCallback.defineIn(registry);
     RecordFields.defineIn(registry);
 
     ArithmeticOperators.defineIn(registry);

@@ -1,5 +1,6 @@
 package org.geoquilt.console;
 
+import com.google.common.primitives.Longs;
 import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -37,7 +38,7 @@ public final class Console implements AutoCloseable {
     this.guard = guard;
     this.services = services;
     this.sessions = new ConsoleSessions(services);
-    this.logins = new HttpAuthenticator(services.catalog());
+    this.logins = new HttpAuthenticator(services.catalog(), services.logins());
   }
 
   /**
@@ -83,10 +84,13 @@ public final class Console implements AutoCloseable {
     }
     HttpListener.leaveLobby();
     if (request.path().equals("/api/login")) {
-      request.answer(logins.logIn(request.authorization()));
+      request.answer(logins.logIn(request.authorization(), request.peer().getAddress()));
     } else {
       admit(
-          request, new AccessControl(services.catalog(), logins.identify(request.authorization())));
+          request,
+          new AccessControl(
+              services.catalog(),
+              logins.identify(request.authorization(), request.peer().getAddress())));
     }
   }
 
@@ -97,7 +101,7 @@ public final class Console implements AutoCloseable {
       return;
     }
     try (ConsoleSession session =
-        sessions.open(access, request.find("id").orElseGet(Secrets::random))) {
+        sessions.open(access, request.peer(), request.find("id").orElseGet(Secrets::random))) {
       PlatformThread.run("console", () -> serve(request, access, session));
     }
   }
@@ -108,12 +112,22 @@ public final class Console implements AutoCloseable {
       case "GET /api/tables" -> request.answer(overview(access));
       case "GET /api/system" -> request.answer(systemTable(request, access));
       case "GET /api/tile" -> tile(request, access, session);
-      case "POST /api/run" -> run(request, session);
-      case "POST /api/plan" -> request.answer(session.plan(request.text()));
-      case "POST /api/download" -> Download.send(session, request);
+      case "POST /api/stop" -> request.answer(stop(request, access));
+      case "POST /api/run" -> run(request, session.admitted());
+      case "POST /api/plan" -> request.answer(session.admitted().plan(request.text()));
+      case "POST /api/download" -> Download.send(session.admitted(), request);
 
       default -> Assets.serve(request);
     }
+  }
+
+  private boolean stop(ConsoleRequest request, AccessControl access) {
+    Long id = Longs.tryParse(request.parameter("query"));
+    if (id == null) {
+      throw ConsoleRequest.invalid("the parameter query must be an integer");
+    }
+    access.refresh();
+    return services.driver().stop(id, access.name(), access.holds(Role.ADMINISTRATOR));
   }
 
   private Overview overview(AccessControl access) {

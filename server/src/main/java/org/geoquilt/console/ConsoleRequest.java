@@ -9,6 +9,7 @@ import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
+import java.net.InetSocketAddress;
 import java.net.URLDecoder;
 import java.util.Arrays;
 import java.util.Objects;
@@ -29,6 +30,10 @@ record ConsoleRequest(HttpExchange exchange) {
 
   String method() {
     return exchange.getRequestMethod();
+  }
+
+  InetSocketAddress peer() {
+    return exchange.getRemoteAddress();
   }
 
   String path() {

@@ -1,5 +1,6 @@
 package org.geoquilt.console;
 
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,9 +33,10 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
   private final Runnable whenClosed;
   private final List<String> notices = new ArrayList<>();
 
-  ConsoleSession(GatewayServices services, AccessControl access, Runnable whenClosed) {
+  ConsoleSession(
+      GatewayServices services, AccessControl access, InetSocketAddress peer, Runnable whenClosed) {
     this.activity = services.activity();
-    this.session = new Session(services, access, STARTUP, this);
+    this.session = new Session(services, access, STARTUP, peer, this);
     this.whenClosed = whenClosed;
     session.beginWork();
   }
@@ -100,6 +102,17 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
     }
     session.endImplicitTransaction();
     return List.copyOf(notices);
+  }
+
+  /** Before the user's own SQL. The page's polls and map tiles do not count as connections. */
+  ConsoleSession admitted() {
+    session.admit();
+    return this;
+  }
+
+  @Override
+  public void terminated() {
+    // Its work has been stopped, and it ends with its request.
   }
 
   void cancel() {

@@ -1,5 +1,6 @@
 package org.geoquilt.console;
 
+import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
 import org.geoquilt.error.SqlException;
@@ -23,7 +24,7 @@ final class ConsoleSessions {
     this.services = services;
   }
 
-  synchronized ConsoleSession open(AccessControl access, String id) {
+  synchronized ConsoleSession open(AccessControl access, InetSocketAddress peer, String id) {
     Key key = new Key(access.name(), id);
     long own = open.keySet().stream().filter(other -> other.user.equals(key.user)).count();
     if (open.size() >= MAX_VISITS || own >= MAX_VISITS_OF_A_USER) {
@@ -32,7 +33,7 @@ final class ConsoleSessions {
     } else if (open.containsKey(key)) {
       throw ConsoleRequest.invalid("the id is in use");
     }
-    ConsoleSession session = new ConsoleSession(services, access, () -> forget(key));
+    ConsoleSession session = new ConsoleSession(services, access, peer, () -> forget(key));
     open.put(key, session);
     return session;
   }

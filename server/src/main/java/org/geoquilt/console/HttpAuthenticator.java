@@ -3,6 +3,7 @@ package org.geoquilt.console;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.net.InetAddress;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.time.Instant;
@@ -14,6 +15,7 @@ import java.util.regex.Pattern;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.Catalog;
+import org.geoquilt.security.LoginThrottle;
 import org.geoquilt.security.Secrets;
 import org.geoquilt.security.User;
 import org.geoquilt.session.access.AccessControl;
@@ -32,41 +34,46 @@ final class HttpAuthenticator {
   private static final String BASIC = "Basic ";
 
   private final Catalog catalog;
+  private final LoginThrottle throttle;
   private final String key = Secrets.random();
 
   /** Passwords are checked one at a time, so that guessing cannot take the processors. */
   private final Semaphore turn = new Semaphore(1, true);
 
-  HttpAuthenticator(Catalog catalog) {
+  HttpAuthenticator(Catalog catalog, LoginThrottle throttle) {
+    this.throttle = throttle;
     this.catalog = catalog;
   }
 
   /** The sender, by the request's Authorization header, which may be null. */
-  User identify(String authorization) {
+  User identify(String authorization, InetAddress from) {
     String given = Objects.toString(authorization, "");
     try {
       return given.startsWith(BASIC)
-          ? byPassword(decode(Base64.getDecoder(), given.substring(BASIC.length())))
+          ? byPassword(decode(Base64.getDecoder(), given.substring(BASIC.length())), from)
           : byToken(given);
     } catch (IllegalArgumentException _) {
       throw unknown();
     }
   }
 
-  private User byPassword(String credentials) {
+  private User byPassword(String credentials, InetAddress from) {
     String[] parts = credentials.split(":", 2);
     User user = AccessControl.claimedBy(catalog, parts[0]);
     if (!Uninterruptibles.tryAcquireUninterruptibly(turn, TURN_LIMIT)) {
       throw new SqlException(SqlState.TOO_MANY_CONNECTIONS, "too many are logging in; try again");
     }
+    boolean proved;
     try {
-      if (parts.length < 2 || !user.verifier().matches(parts[1])) {
-        throw AccessControl.refusal(parts[0]);
-      }
-      return user;
+      proved = parts.length == 2 && user.verifier().matches(parts[1]);
     } finally {
       turn.release();
     }
+    throttle.settle(from, parts[0], proved);
+    if (!proved) {
+      throw AccessControl.refusal(parts[0]);
+    }
+    return user;
   }
 
   private User byToken(String given) {
@@ -84,11 +91,11 @@ final class HttpAuthenticator {
   }
 
   /** What the page sends as Authorization from now on. A token cannot be traded for a later one. */
-  String logIn(String authorization) {
+  String logIn(String authorization, InetAddress from) {
     if (authorization == null || !authorization.startsWith(BASIC)) {
       throw unknown();
     }
-    return token(identify(authorization), Instant.now().plus(TOKEN_LIFE).getEpochSecond());
+    return token(identify(authorization, from), Instant.now().plus(TOKEN_LIFE).getEpochSecond());
   }
 
   private String token(User user, long ends) {

@@ -1,9 +1,14 @@
 package org.geoquilt.metadata;
 
 import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.metadata.proto.CatalogProto;
 import org.geoquilt.security.Accounts;
+import org.geoquilt.security.RoleSettings;
 import org.geoquilt.security.ScramVerifier;
 import org.geoquilt.security.User;
 
@@ -16,17 +21,47 @@ final class AccountMessages {
         .setStamp(stamp)
         .setSecret(accounts.secret())
         .addAllUsers(Lists.transform(accounts.users(), AccountMessages::message))
+        .addAllSettings(messages(accounts.settings()))
         .build();
   }
 
   static Accounts accounts(CatalogProto.Accounts accounts) {
+    Map<String, Map<String, String>> settings = new HashMap<>();
+    for (CatalogProto.Accounts.Setting each : accounts.getSettingsList()) {
+      settings
+          .computeIfAbsent(each.getRole(), _ -> new HashMap<>())
+          .put(each.getName(), each.getValue());
+    }
     return new Accounts(
-        accounts.getSecret(), Lists.transform(accounts.getUsersList(), AccountMessages::user));
+        accounts.getSecret(),
+        Lists.transform(accounts.getUsersList(), AccountMessages::user),
+        new RoleSettings(settings));
+  }
+
+  private static List<CatalogProto.Accounts.Setting> messages(RoleSettings settings) {
+    List<CatalogProto.Accounts.Setting> messages = new ArrayList<>();
+    settings
+        .byRole()
+        .forEach(
+            (role, values) ->
+                values.forEach(
+                    (name, value) ->
+                        messages.add(
+                            CatalogProto.Accounts.Setting.newBuilder()
+                                .setRole(role)
+                                .setName(name)
+                                .setValue(value)
+                                .build())));
+    return messages;
   }
 
   private static CatalogProto.User message(User user) {
     ScramVerifier verifier = user.verifier();
-    return CatalogProto.User.newBuilder()
+    CatalogProto.User.Builder message = CatalogProto.User.newBuilder();
+    if (user.connectionLimit() != User.NO_LIMIT) {
+      message.setConnectionLimit(user.connectionLimit());
+    }
+    return message
         .setName(user.name())
         .setVerifier(
             CatalogProto.User.Verifier.newBuilder()
@@ -49,7 +84,8 @@ final class AccountMessages {
             verifier.getStoredKey(),
             verifier.getServerKey()),
         user.getMayLogIn(),
-        Lists.transform(user.getRolesList(), AccountMessages::role));
+        Lists.transform(user.getRolesList(), AccountMessages::role),
+        user.hasConnectionLimit() ? user.getConnectionLimit() : User.NO_LIMIT);
   }
 
   private static CatalogProto.User.Role message(Role role) {

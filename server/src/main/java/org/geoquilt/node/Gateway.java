@@ -19,6 +19,8 @@ import org.geoquilt.monitoring.GatewayMetrics;
 import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.pgwire.PgServer;
 import org.geoquilt.security.Certificates;
+import org.geoquilt.security.LoginThrottle;
+import org.geoquilt.session.activity.Backends;
 import org.geoquilt.session.state.GatewayServices;
 import org.geoquilt.sql.planner.PlannerWarmUp;
 import org.slf4j.Logger;
@@ -96,7 +98,11 @@ public final class Gateway {
         new LoadFactory(catalog, node.client(), control, node.volume().resolve("scratch"));
     GatewayMetrics metrics = new GatewayMetrics(node.metrics());
     driver.reportTo(metrics::queryEnded);
-    GatewayServices services = new GatewayServices(catalog, driver, loads, control, metrics);
+    Backends backends = new Backends(node.name(), node.client(), driver::otherGateways);
+    backends.serveOn(node.server());
+    GatewayServices services =
+        new GatewayServices(
+            catalog, driver, loads, control, metrics, backends, new LoginThrottle());
     Optional<Certificates.ServerTls> tls =
         node.options().certificates().filter(own -> !own.plain()).map(Certificates::serverTls);
     serveClients(node, clients, tls, services);

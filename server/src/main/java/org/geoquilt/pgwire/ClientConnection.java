@@ -3,6 +3,7 @@ package org.geoquilt.pgwire;
 import com.google.common.util.concurrent.RateLimiter;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.net.Socket;
 import java.time.Duration;
@@ -125,7 +126,8 @@ final class ClientConnection implements AutoCloseable {
     try {
       AccessControl access =
           ScramLogin.perform(
-              services.catalog(),
+              services,
+              plain.getInetAddress(),
               user,
               front.map(Certificates.ServerTls::hash).orElse(""),
               input,
@@ -149,7 +151,15 @@ final class ClientConnection implements AutoCloseable {
 
   private void converse(AccessControl access, Map<String, String> parameters) throws IOException {
     try (ProtocolHandler handler =
-        new ProtocolHandler(services, access, parameters, socket.getInputStream(), writer)) {
+        new ProtocolHandler(
+            services,
+            access,
+            parameters,
+            (InetSocketAddress) plain.getRemoteSocketAddress(),
+            socket.getInputStream(),
+            writer,
+            this::closeSoon)) {
+      handler.session().admit();
       CancelKey key = sessions.add(access, handler);
       try {
         writer.welcome(key);
@@ -175,12 +185,16 @@ final class ClientConnection implements AutoCloseable {
     evicted = true;
     try {
       plain.shutdownInput();
-      var _ =
-          ForkJoinPool.commonPool()
-              .schedule(this::close, LAST_WORDS_LIMIT.toMillis(), TimeUnit.MILLISECONDS);
+      closeSoon();
     } catch (IOException _) {
       close();
     }
+  }
+
+  private void closeSoon() {
+    var _ =
+        ForkJoinPool.commonPool()
+            .schedule(this::close, LAST_WORDS_LIMIT.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   /** Beneath TLS, whose goodbye would wait for a client that does not read. */

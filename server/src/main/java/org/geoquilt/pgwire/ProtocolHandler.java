@@ -1,9 +1,11 @@
 package org.geoquilt.pgwire;
 
 import java.io.DataInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
@@ -37,6 +39,7 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
   private final DataInputStream input;
   private final MessageWriter writer;
   private final Session session;
+  private final Runnable hangUpSoon;
   private final StatementObserver activity;
   private final ExtendedQueries extended;
 
@@ -52,11 +55,14 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
       GatewayServices services,
       AccessControl access,
       Map<String, String> parameters,
+      InetSocketAddress peer,
       InputStream socket,
-      MessageWriter writer) {
+      MessageWriter writer,
+      Runnable hangUpSoon) {
     this.writer = writer;
+    this.hangUpSoon = hangUpSoon;
     this.activity = services.activity();
-    this.session = new Session(services, access, parameters, this);
+    this.session = new Session(services, access, parameters, peer, this);
     this.reader = new MessageReader(socket, session::disconnect);
     this.input = new DataInputStream(reader);
     this.extended = new ExtendedQueries(session, input, writer);
@@ -70,6 +76,9 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
     try {
       answerAll();
       leaveIdleness();
+    } catch (EOFException cutShort) {
+      session.throwIfTerminated();
+      throw cutShort;
     } catch (SocketTimeoutException _) {
       throw new SqlException(
           idle ? SqlState.IDLE_SESSION_TIMEOUT : SqlState.IDLE_IN_TRANSACTION_TIMEOUT,
@@ -106,6 +115,7 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
   }
 
   private synchronized void leaveIdleness() {
+    session.throwIfTerminated();
     if (idle && dismissed) {
       throw new SqlException(
           SqlState.ADMIN_SHUTDOWN,
@@ -127,6 +137,7 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
     } catch (UncheckedIOException broken) {
       throw broken.getCause();
     } catch (RuntimeException | StackOverflowError | OutOfMemoryError failure) {
+      session.throwIfTerminated();
       SqlException error = ClientErrors.explain(failure, activity);
       if (error.state() == SqlState.INVALID_AUTHORIZATION) {
         throw error;
@@ -209,6 +220,13 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
     }
     bePatient();
     writer.ready(session.takeChangedSettings(), session.status());
+  }
+
+  /** A client that does not read would keep the session's thread in a write. */
+  @Override
+  public void terminated() {
+    hangUpSoon.run();
+    reader.end();
   }
 
   @Override

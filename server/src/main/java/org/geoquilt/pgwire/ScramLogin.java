@@ -2,12 +2,15 @@ package org.geoquilt.pgwire;
 
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.ProtocolException;
+import java.util.Optional;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.security.PreAuthConnections;
 import org.geoquilt.security.ScramExchange;
 import org.geoquilt.security.User;
 import org.geoquilt.session.access.AccessControl;
+import org.geoquilt.session.state.GatewayServices;
 
 /**
  * SASL with SCRAM-SHA-256: has a client prove its user's password, which itself never crosses the
@@ -19,20 +22,23 @@ final class ScramLogin {
 
   /** Throws 28P01 unless it does. The channel is as {@link ScramExchange} takes it. */
   static AccessControl perform(
-      Catalog catalog,
+      GatewayServices services,
+      InetAddress address,
       String name,
       String channel,
       DataInputStream input,
       MessageWriter writer,
       PreAuthConnections.PendingLogin stay)
       throws IOException {
+    Catalog catalog = services.catalog();
     writer.offerMechanisms(ScramExchange.mechanisms(channel));
     FrontendMessage first = response(input);
     User user = stay.untimed(() -> AccessControl.claimedBy(catalog, name));
     ScramExchange exchange = new ScramExchange(user.verifier(), channel);
     writer.challenge(exchange.challenge(first.string(), first.sizedString()));
-    writer.proof(
-        exchange.conclude(response(input).rest()).orElseThrow(() -> AccessControl.refusal(name)));
+    Optional<String> proof = exchange.conclude(response(input).rest());
+    services.logins().settle(address, name, proof.isPresent());
+    writer.proof(proof.orElseThrow(() -> AccessControl.refusal(name)));
     return new AccessControl(catalog, user);
   }
 

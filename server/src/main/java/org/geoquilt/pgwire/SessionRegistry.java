@@ -28,8 +28,8 @@ final class SessionRegistry {
   private record Entry(String user, ProtocolHandler handler) {}
 
   /**
-   * Throws 53300 if there is no room. Both halves of the key are random, since it is all that a
-   * cancel request shows.
+   * Throws 53300 if there is no room. The key is all that a cancel request shows, and its second
+   * half is secret.
    */
   synchronized CancelKey add(AccessControl access, ProtocolHandler handler) {
     boolean full =
@@ -40,7 +40,7 @@ final class SessionRegistry {
     if (full) {
       throw new SqlException(SqlState.TOO_MANY_CONNECTIONS, "sorry, too many clients already");
     }
-    CancelKey key = new CancelKey(random.nextInt(1, Integer.MAX_VALUE), random.nextInt());
+    CancelKey key = new CancelKey(handler.session().pid(), random.nextInt());
     open.put(key, new Entry(access.name(), handler));
     users.add(access.name());
     return key;

@@ -18,10 +18,16 @@ import java.net.SocketException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.geoquilt.data.codec.RecordCodec;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.security.Certificates;
 
 /**
@@ -58,6 +64,36 @@ public final class RpcClient implements AutoCloseable {
       call.sendOnly(message);
       return call.onlyAnswer();
     }
+  }
+
+  /**
+   * Asks all the peers at once, and returns the answers of those that could be reached in time. If
+   * one refuses for lack of a right, so does this.
+   */
+  public <Q, A> Map<String, A> callAll(
+      Set<String> peers, RpcMethod.Unary<Q, A> method, Q request, Duration limit) {
+    Map<String, A> answers = new ConcurrentHashMap<>();
+    AtomicReference<SqlException> refusal = new AtomicReference<>();
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (String peer : peers) {
+        threads.execute(
+            () -> {
+              try {
+                answers.put(peer, call(peer, method, request, limit));
+              } catch (RpcException _) {
+                // It is left out.
+              } catch (SqlException e) {
+                if (e.state() == SqlState.INSUFFICIENT_PRIVILEGE) {
+                  refusal.set(e);
+                }
+              }
+            });
+      }
+    }
+    if (refusal.get() != null) {
+      throw refusal.get();
+    }
+    return answers;
   }
 
   /** Starts a call whose answers are read with {@link OutgoingCall#next}. */

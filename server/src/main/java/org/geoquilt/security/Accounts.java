@@ -15,7 +15,7 @@ import org.geoquilt.error.SqlState;
  *
  * @param secret from which those who are not users get their verifiers
  */
-public record Accounts(String secret, List<User> users) {
+public record Accounts(String secret, List<User> users, RoleSettings settings) {
   /** The user that a new cluster has. */
   public static final String FIRST_ADMINISTRATOR = "geoquilt";
 
@@ -29,7 +29,7 @@ public record Accounts(String secret, List<User> users) {
   }
 
   public static Accounts none() {
-    return new Accounts(Secrets.random(), List.of());
+    return new Accounts(Secrets.random(), List.of(), RoleSettings.NONE);
   }
 
   public Optional<User> find(String name) {
@@ -66,26 +66,37 @@ public record Accounts(String secret, List<User> users) {
           SqlState.PROGRAM_LIMIT_EXCEEDED, "there are " + MAX_USERS + " users already");
     }
     User user = new User(name, ScramVerifier.unmatchable(secret, name), false, List.of());
-    return new Accounts(secret, Stream.concat(users.stream(), Stream.of(user)).toList());
+    return new Accounts(secret, Stream.concat(users.stream(), Stream.of(user)).toList(), settings);
   }
 
   public Accounts change(String name, UnaryOperator<User> change) {
     User old = named(name);
     return new Accounts(
-        secret, users.stream().map(user -> user.equals(old) ? change.apply(user) : user).toList());
+        secret,
+        users.stream().map(user -> user.equals(old) ? change.apply(user) : user).toList(),
+        settings);
   }
 
   public Accounts drop(String name) {
     User old = named(name);
-    return new Accounts(secret, users.stream().filter(user -> !user.equals(old)).toList());
+    return new Accounts(
+        secret,
+        users.stream().filter(user -> !user.equals(old)).toList(),
+        settings.without(name, _ -> true));
+  }
+
+  public Accounts withSettings(RoleSettings changed) {
+    return new Accounts(secret, users, changed);
   }
 
   /** With the first administrator as in a new cluster, whatever has become of that user. */
   public Accounts readmit(ScramVerifier verifier) {
     Accounts present = find(FIRST_ADMINISTRATOR).isPresent() ? this : create(FIRST_ADMINISTRATOR);
-    return present.change(
-        FIRST_ADMINISTRATOR,
-        user -> new User(user.name(), verifier, true, List.of(Role.ADMINISTRATOR)));
+    return present
+        .withSettings(settings.without(FIRST_ADMINISTRATOR, _ -> true))
+        .change(
+            FIRST_ADMINISTRATOR,
+            user -> new User(user.name(), verifier, true, List.of(Role.ADMINISTRATOR)));
   }
 
   public boolean hasAdministrator() {

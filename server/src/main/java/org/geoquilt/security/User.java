@@ -8,10 +8,22 @@ import org.geoquilt.catalog.Role;
  * A person or a program.
  *
  * @param roles those that were granted, without those that they include
+ * @param connectionLimit at all gateways together
  */
-public record User(String name, ScramVerifier verifier, boolean mayLogIn, List<Role> roles) {
+public record User(
+    String name, ScramVerifier verifier, boolean mayLogIn, List<Role> roles, int connectionLimit) {
+  public static final int NO_LIMIT = -1;
+
   public User {
     roles = roles.stream().distinct().sorted().toList();
+  }
+
+  public User(String name, ScramVerifier verifier, boolean mayLogIn, List<Role> roles) {
+    this(name, verifier, mayLogIn, roles, NO_LIMIT);
+  }
+
+  public User withConnectionLimit(int limit) {
+    return new User(name, verifier, mayLogIn, roles, limit);
   }
 
   public boolean holds(Role role) {
@@ -19,20 +31,28 @@ public record User(String name, ScramVerifier verifier, boolean mayLogIn, List<R
   }
 
   public User withVerifier(ScramVerifier other) {
-    return new User(name, other, mayLogIn, roles);
+    return new User(name, other, mayLogIn, roles, connectionLimit);
   }
 
   public User withLogin(boolean allowed) {
-    return new User(name, verifier, allowed, roles);
+    return new User(name, verifier, allowed, roles, connectionLimit);
   }
 
   public User granted(List<Role> more) {
     return new User(
-        name, verifier, mayLogIn, Stream.concat(roles.stream(), more.stream()).toList());
+        name,
+        verifier,
+        mayLogIn,
+        Stream.concat(roles.stream(), more.stream()).toList(),
+        connectionLimit);
   }
 
   public User revoked(List<Role> lost) {
     return new User(
-        name, verifier, mayLogIn, roles.stream().filter(role -> !lost.contains(role)).toList());
+        name,
+        verifier,
+        mayLogIn,
+        roles.stream().filter(role -> !lost.contains(role)).toList(),
+        connectionLimit);
   }
 }

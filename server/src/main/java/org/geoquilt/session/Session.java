@@ -1,9 +1,10 @@
 package org.geoquilt.session;
 
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import org.geoquilt.catalog.Role;
+import org.geoquilt.cluster.gateway.QueryRequest;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
@@ -14,6 +15,8 @@ import org.geoquilt.metadata.LoadRecord;
 import org.geoquilt.runtime.Checkpoint;
 import org.geoquilt.session.access.AccessControl;
 import org.geoquilt.session.access.RequiredRoles;
+import org.geoquilt.session.activity.Backend;
+import org.geoquilt.session.activity.SignalFunctions;
 import org.geoquilt.session.ddl.DdlStatements;
 import org.geoquilt.session.dml.DmlStatements;
 import org.geoquilt.session.dml.DuplicateKeys;
@@ -42,7 +45,7 @@ import org.geoquilt.sql.statement.Statement;
  * {@link #fail} after any error, and {@link #endImplicitTransaction} after the statements that
  * arrived together.
  */
-public final class Session implements AutoCloseable {
+public final class Session implements Backend.Target, AutoCloseable {
   private final GatewayServices services;
   private final AccessControl access;
   private final Runnable stopListening;
@@ -55,21 +58,63 @@ public final class Session implements AutoCloseable {
   private final TemporaryTables temporaryTables = new TemporaryTables();
   private TransactionStatus status = TransactionStatus.IDLE;
   private Transaction transaction;
+  private final Backend backend;
+  private final SignalFunctions signals;
+  private volatile boolean admitted;
+  private volatile boolean terminated;
 
   /** The startup parameters are {@code database} and any settings. */
   public Session(
       GatewayServices services,
       AccessControl access,
       Map<String, String> startup,
+      InetSocketAddress peer,
       SessionListener client) {
     this.services = services;
     this.client = client;
     this.access = access;
     this.memory = new SessionMemory(access.name());
     this.cursors = new Cursors(memory);
-    this.settings = new Settings(startup, access.name(), access.holds(Role.ADMINISTRATOR));
+    this.settings = new Settings(startup, access);
     this.procedures = new Procedures(services, settings, cancellation::check);
+    String application = settings.get(Setting.APPLICATION_NAME);
+    this.backend =
+        services.backends().add(access.name(), settings.database(), application, peer, this);
+    this.signals = new SignalFunctions(services.backends(), backend, access, cancellation::check);
     this.stopListening = services.catalog().users().listen(this::reviewAccess);
+  }
+
+  /** Counts it as one of its user's connections, or throws 53300. Its listener must be ready. */
+  public void admit() {
+    admitted = true;
+    services.backends().admit(backend, access.connectionLimit());
+    if (terminated) {
+      client.terminated();
+    }
+  }
+
+  public int pid() {
+    return backend.pid();
+  }
+
+  @Override
+  public void terminate() {
+    terminated = true;
+    cancellation.disconnect(termination());
+    if (admitted) {
+      client.terminated();
+    }
+  }
+
+  public void throwIfTerminated() {
+    if (terminated) {
+      throw termination();
+    }
+  }
+
+  private static SqlException termination() {
+    return new SqlException(
+        SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command");
   }
 
   /** Stops a statement that runs while its right is taken away. */
@@ -97,7 +142,7 @@ public final class Session implements AutoCloseable {
   /** Starts the clock of {@code statement_timeout}, again if it is running. */
   public void beginWork() {
     access.relax();
-    cancellation.begin(settings.duration(Setting.STATEMENT_TIMEOUT));
+    cancellation.begin(settings.duration(Setting.STATEMENT_TIMEOUT), access.timeLimit());
   }
 
   /** How long to wait for a client that is idle, or else in a statement or transaction. */
@@ -107,15 +152,18 @@ public final class Session implements AutoCloseable {
 
   public void endWork() {
     cancellation.end();
+    backend.waiting(status.activity(), transaction != null, settings.get(Setting.APPLICATION_NAME));
   }
 
   /** Called after each batch. It throws if the work was cancelled, or is no longer allowed. */
   public void checkpoint() {
+    signals.takeWarnings(text -> warn(SqlState.WARNING, text));
     cancellation.check();
     access.check();
   }
 
   /** Cancels the work in progress, if there is any. */
+  @Override
   public void cancel() {
     cancellation.cancel(
         new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request"));
@@ -123,7 +171,7 @@ public final class Session implements AutoCloseable {
 
   /** Cancels the work in progress and all that follows. */
   public void disconnect() {
-    cancellation.disconnect();
+    cancellation.disconnect(new SqlException(SqlState.QUERY_CANCELED, "connection to client lost"));
   }
 
   /** The parameters and rows of a command; declared types that are UNKNOWN are inferred. */
@@ -160,6 +208,7 @@ public final class Session implements AutoCloseable {
 
   /** Throws unless the user may run the command, or go on with it. */
   public void authorize(Command command) {
+    backend.running(command.text());
     access.require(RequiredRoles.neededFor(command.statement(), access.name()));
   }
 
@@ -203,8 +252,12 @@ public final class Session implements AutoCloseable {
       case Statement.SetModes set -> done("SET", () -> set.modes().forEach(this::set));
       case Statement.Call call ->
           done("CALL", () -> procedures.call(call, context, status != TransactionStatus.IDLE));
-      case Statement.UserManagement change ->
-          new StatementResult.Done(transaction.userChanges().add(change));
+      case Statement.UserManagement change -> {
+        if (change instanceof Statement.SetForRole(_, Statement.Set set)) {
+          Settings.checkForRole(set.name(), set.value());
+        }
+        yield new StatementResult.Done(transaction.userChanges().add(change));
+      }
       case Statement.Deallocate one -> done("DEALLOCATE", () -> client.deallocate(one.name()));
       case Statement.DiscardAll _ -> done("DISCARD ALL", this::discardAll);
       case Statement.NoOp idle -> done(idle.tag(), () -> idle.tables().forEach(context::table));
@@ -229,7 +282,15 @@ public final class Session implements AutoCloseable {
       transaction = new Transaction(services, settings, access);
     }
     return new StatementContext(
-        services, settings, cancellation, transaction, temporaryTables, command.text(), parameters);
+        services,
+        settings,
+        cancellation,
+        transaction,
+        temporaryTables,
+        signals,
+        statement,
+        command.text(),
+        parameters);
   }
 
   private void set(Statement.Set set) {
@@ -286,12 +347,9 @@ public final class Session implements AutoCloseable {
         if (ending.changesRows()) {
           cancellation.check();
         }
-        DuplicateKeys keys =
-            new DuplicateKeys(
-                services.driver(),
-                cancellation,
-                access.name(),
-                settings.get(Setting.APPLICATION_NAME));
+        String application = settings.get(Setting.APPLICATION_NAME);
+        var asking = new QueryRequest.Client(access.principal(), pid(), application);
+        DuplicateKeys keys = new DuplicateKeys(services.driver(), cancellation, asking);
         ending.commit(label, keys).filter(Load.Outcome::repeated).ifPresent(_ -> noteRepeat(label));
       }
       cursors.endTransaction(true);
@@ -328,7 +386,9 @@ public final class Session implements AutoCloseable {
 
   @Override
   public void close() {
-    try (memory) {
+    try (memory;
+        signals) {
+      services.backends().remove(backend);
       stopListening.run();
       cursors.close(null);
       abort();

@@ -2,7 +2,7 @@ package org.geoquilt.session;
 
 import org.geoquilt.session.statement.Notice;
 
-/** What a session tells the protocol that carries it, always on the thread that called it. */
+/** What a session tells the protocol that carries it, on the thread that called it unless noted. */
 public interface SessionListener {
   void notice(Notice notice);
 
@@ -11,4 +11,7 @@ public interface SessionListener {
 
   /** The transaction is about to end, and every result that is still open must be closed. */
   void transactionEnded();
+
+  /** The session must end. It comes on any thread, and must not block. */
+  void terminated();
 }

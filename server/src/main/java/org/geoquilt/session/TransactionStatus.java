@@ -6,5 +6,14 @@ public enum TransactionStatus {
   IDLE,
   IN_BLOCK,
   /** In a block that an error has aborted, which accepts nothing but its end. */
-  FAILED
+  FAILED;
+
+  /** As {@code pg_stat_activity} shows a session that waits for its client. */
+  String activity() {
+    return switch (this) {
+      case IDLE -> "idle";
+      case IN_BLOCK -> "idle in transaction";
+      case FAILED -> "idle in transaction (aborted)";
+    };
+  }
 }

@@ -19,6 +19,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BackupTest {
   private static final String CONTENT =
@@ -70,6 +72,11 @@ class BackupTest {
     atTarget = new SqlClient(target.connect());
     atSource.run("SET geoquilt.load_label = 'before'; " + CONTENT);
     atSource.run("CREATE USER ann PASSWORD 'secret' IN ROLE reader; CREATE ROLE locked");
+    atSource.run(
+        """
+        ALTER ROLE ann CONNECTION LIMIT 7; ALTER ROLE ann SET search_path = mine, public;
+        ALTER ROLE reader SET temp_file_limit = '1GB'; ALTER ROLE ALL SET geoquilt.time_limit = '1h'
+        """);
   }
 
   @AfterAll
@@ -143,6 +150,46 @@ class BackupTest {
         .filteredOn(Manifest.Definition::broken)
         .map(Manifest.Definition::name)
         .containsExactly("pq", "outer_one");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      table   | t        | CREATE TABLE t (); DROP TABLE other
+      table   | t        | CREATE TABLE t AS TABLE system.definitions
+      table   | t        | CREATE MATERIALIZED VIEW t AS TABLE system.definitions
+      table   | t        | CREATE TABLE IF NOT EXISTS t ()
+      table   | t        | CREATE TABLE other ()
+      table   | t        | CREATE USER t PASSWORD 'x' IN ROLE administrator
+      table   | t        | COMMIT
+      view    | v        | CREATE OR REPLACE VIEW v AS SELECT 1
+      view    | v        | CALL system.drain('worker-1')
+      user    | mallory  | ALTER USER geoquilt PASSWORD 'mine'
+      user    | mallory  | GRANT administrator TO mallory
+      setting | mallory  | ALTER ROLE CURRENT_USER SET geoquilt.time_limit = 1
+      """)
+  void aForgedManifestRunsNothingButItsDefinitions(
+      String kind, String name, String sql, @TempDir Path forged) throws Exception {
+    new Manifest(1, "", List.of(new Manifest.Definition(kind, name, sql)), List.of(), List.of())
+        .writeTo(forged);
+    try (Connection connection = target.connect()) {
+      assertThatThrownBy(new Restore(connection, forged)::run)
+          .hasMessageContaining("not just the definition");
+    }
+    requireNoTables();
+  }
+
+  @Test
+  void aForgedManifestTouchesNoTableButItsOwn(@TempDir Path forged) throws Exception {
+    Manifest.Definition counter =
+        new Manifest.Definition("counter", "other", "CALL system.advance('other', '9')");
+    new Manifest(1, "", List.of(counter), List.of(), List.of()).writeTo(forged);
+    try (Connection connection = target.connect()) {
+      assertThatThrownBy(new Restore(connection, forged)::run).hasMessageContaining("is damaged");
+    }
   }
 
   @Test

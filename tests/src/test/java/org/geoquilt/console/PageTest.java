@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.concurrent.CompletableFuture;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.node.TestCluster;
+import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -202,6 +205,29 @@ class PageTest {
         """,
         sqlEnding,
         state);
+  }
+
+  @Test
+  void listsFiltersAndStopsAnotherUsersQuery() throws SQLException {
+    try (SqlClient administrator = new SqlClient(cluster.connect())) {
+      administrator.run("CREATE USER greedy PASSWORD 'x' IN ROLE reader");
+    }
+    String url = "jdbc:postgresql://127.0.0.1:" + cluster.port(1) + "/geoquilt";
+    try (SqlClient greedy = new SqlClient(DriverManager.getConnection(url, "greedy", "x"))) {
+      CompletableFuture<String> end =
+          CompletableFuture.supplyAsync(() -> greedy.failure(SampleTables.ENDLESS));
+      browser.click("[value=cluster]");
+      browser.awaitText("#queries", "geoquilt");
+      browser.type("#query-filter", "Greedy running");
+      browser.await("document.querySelectorAll('#queries tbody tr').length === 1");
+      browser.awaitText("#queries", "greedy");
+      browser.click("#queries button.stop");
+      assertThat(end.join()).isEqualTo("57014");
+      browser.awaitText("#query-remark", "Stopped a query of greedy");
+      browser.evaluate("document.querySelector('#query-filter').value = ''");
+      browser.type("#query-filter", "greedy");
+      browser.awaitText("#queries", "cancelled");
+    }
   }
 
   @Test

@@ -57,7 +57,7 @@ public record Manifest(
     return tables.stream().mapToLong(Rows::count).sum();
   }
 
-  void writeTo(Path directory) throws IOException {
+  public void writeTo(Path directory) throws IOException {
     JsonNode content = toJson();
     ObjectNode file = JSON.createObjectNode().put("format", FORMAT).put("sha256", digest(content));
     try (AtomicFile unpublished = new AtomicFile(directory.resolve(FILE))) {
@@ -116,7 +116,9 @@ public record Manifest(
     Manifest manifest = read(directory.resolve(FILE));
     for (Rows rows : manifest.tables) {
       Path file = directory.resolve(rows.file);
-      if (!Files.isRegularFile(file) || !digest(file).equals(rows.sha256)) {
+      if (rows.file.contains("/")
+          || !Files.isRegularFile(file)
+          || !digest(file).equals(rows.sha256)) {
         throw damaged(file);
       }
     }

@@ -25,7 +25,7 @@ final class SpilledIndexBlocks {
   private volatile boolean open = true;
 
   SpilledIndexBlocks(int blocks, MemoryBudget budget) {
-    file = budget.newScratchFile();
+    file = budget.newCacheFile();
     entries = new AtomicIntegerArray(IntStream.range(0, blocks).map(_ -> ABSENT).toArray());
   }
 

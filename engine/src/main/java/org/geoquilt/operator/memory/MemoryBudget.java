@@ -2,6 +2,8 @@ package org.geoquilt.operator.memory;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.geoquilt.storage.disk.ScratchFile;
 import org.geoquilt.storage.disk.Volume;
@@ -14,6 +16,12 @@ public final class MemoryBudget {
   /** The rest of a node's budget is for queries that need little. */
   private static final double SHARE_OF_LARGE_QUERIES = 0.9;
 
+  /** And the rest of it is for other users. */
+  private static final double SHARE_OF_A_USER = 0.95;
+
+  private final Map<String, UserShare> users;
+  private final UserShare user;
+  private final Quota quota;
   private final MemoryBudget node;
   private final long limit;
   private final Volume spillDirectory;
@@ -23,7 +31,15 @@ public final class MemoryBudget {
   private final AtomicLong spilled = new AtomicLong();
 
   private MemoryBudget(
-      MemoryBudget node, long limit, Volume spillDirectory, DerivedDataCache cache) {
+      MemoryBudget node,
+      UserShare user,
+      Quota quota,
+      long limit,
+      Volume spillDirectory,
+      DerivedDataCache cache) {
+    users = node == null ? new ConcurrentHashMap<>() : node.users;
+    this.user = user;
+    this.quota = quota;
     this.node = node;
     this.limit = limit;
     this.spillDirectory = spillDirectory;
@@ -47,12 +63,27 @@ public final class MemoryBudget {
   }
 
   public static MemoryBudget ofNode(long bytes, Volume spillDirectory, DerivedDataCache cache) {
-    return new MemoryBudget(null, bytes, spillDirectory, cache);
+    return new MemoryBudget(null, new UserShare(), Quota.UNLIMITED, bytes, spillDirectory, cache);
   }
 
   /** The budget of one query, for all its tasks on this node. It always leaves some to others. */
   public MemoryBudget forQuery() {
-    return new MemoryBudget(this, limit / 4 * 3, spillDirectory, cache);
+    return forQuery(new UserShare(), Quota.UNLIMITED);
+  }
+
+  /** The same, within what this user's other queries leave of the quota. */
+  public MemoryBudget forQuery(String name, Quota allowed) {
+    return forQuery(users.computeIfAbsent(name, _ -> new UserShare()), allowed);
+  }
+
+  private MemoryBudget forQuery(UserShare share, Quota allowed) {
+    return new MemoryBudget(
+        this,
+        share,
+        allowed,
+        Math.min(limit / 4 * 3, allowed.memoryBytes()),
+        spillDirectory,
+        cache);
   }
 
   /** An empty reservation. The purpose, such as "a hash join", appears in the error. */
@@ -90,14 +121,24 @@ public final class MemoryBudget {
 
   /** An empty file, for what does not fit. The caller closes it. */
   public ScratchFile newScratchFile() {
-    return new ScratchFile(spillDirectory, spilled::addAndGet);
+    return new ScratchFile(
+        spillDirectory,
+        bytes -> {
+          user.resizeFiles(bytes, quota, spillDirectory);
+          spilled.addAndGet(Math.max(0, bytes));
+        });
+  }
+
+  /** One for the node's cache, which outlives the query and is no user's. */
+  public ScratchFile newCacheFile() {
+    return new ScratchFile(spillDirectory, bytes -> spilled.addAndGet(Math.max(0, bytes)));
   }
 
   /** Takes bytes unless that would fill more than a share of this budget, or of the node's. */
   boolean take(long bytes, double share) {
     long total = reserved.addAndGet(bytes);
     double ofNode = total <= limit / 32 ? share : Math.min(share, SHARE_OF_LARGE_QUERIES);
-    if (total <= limit * share && (node == null || node.take(bytes, ofNode))) {
+    if (total <= limit * share && (node == null || takeFromNode(bytes, share, ofNode))) {
       if (total > peak.get()) {
         peak.accumulateAndGet(total, Math::max);
       }
@@ -107,9 +148,28 @@ public final class MemoryBudget {
     return false;
   }
 
+  private boolean takeFromNode(long bytes, double ofQuota, double ofNode) {
+    if (!user.take(bytes, Math.min(quota.memoryBytes() * ofQuota, node.limit * SHARE_OF_A_USER))) {
+      return false;
+    } else if (node.take(bytes, ofNode)) {
+      return true;
+    }
+    user.giveBack(bytes);
+    return false;
+  }
+
+  /** What limits it, for an error message. */
+  String describeLimit() {
+    return limit == quota.memoryBytes()
+        ? "geoquilt.memory_limit allows this user's queries %d kB together on a node"
+            .formatted(limit >> 10)
+        : "a query may have at most %d MiB on this node".formatted(limit >> 20);
+  }
+
   void giveBack(long bytes) {
     reserved.addAndGet(-bytes);
     if (node != null) {
+      user.giveBack(bytes);
       node.giveBack(bytes);
     }
   }

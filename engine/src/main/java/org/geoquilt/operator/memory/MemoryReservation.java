@@ -26,8 +26,8 @@ public final class MemoryReservation implements AutoCloseable {
     if (!resize(total, 1)) {
       throw new SqlException(
           SqlState.OUT_OF_MEMORY,
-          "out of memory: %s needs %d MiB, and a query may have at most %d MiB on this node"
-              .formatted(purpose, Math.ceilDiv(total, 1 << 20), budget.limit() >> 20),
+          "out of memory: %s needs %d MiB, and %s"
+              .formatted(purpose, Math.ceilDiv(total, 1 << 20), budget.describeLimit()),
           "Narrow the query, run it when the node is less busy, or give the node more memory.",
           null);
     }

@@ -24,6 +24,7 @@ final class SessionGrammar {
     }
     boolean phrase = tokens.at("time", "zone") || tokens.atAny("names", "schema", "role");
     String name = settingName(tokens);
+    tokens.refuse("from", "current");
     if (!tokens.acceptAny("to", "=") && !phrase) {
       throw tokens.unexpected();
     }
@@ -119,7 +120,9 @@ final class SessionGrammar {
         tokens.accept("(", ")")
             ? List.of()
             : tokens.bracketed(() -> tokens.list(() -> argument(tokens)));
-    return new Statement.Call(procedure, arguments);
+    return procedure.equals(RestoredDefinition.PROCEDURE) && arguments.size() == 3
+        ? new RestoredDefinition(arguments.get(0), arguments.get(1)).parse(arguments.get(2))
+        : new Statement.Call(procedure, arguments);
   }
 
   private static String argument(Tokens tokens) {

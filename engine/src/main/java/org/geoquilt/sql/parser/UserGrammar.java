@@ -41,7 +41,14 @@ final class UserGrammar {
 
   private static Statement define(boolean isNew, Tokens tokens) {
     boolean isUser = tokens.next().is("user");
+    if (!isNew && tokens.accept("all")) {
+      return setting(null, tokens);
+    }
     String name = isNew ? tokens.name() : user(tokens);
+    if (!isNew && (tokens.atAny("set", "reset") || tokens.at("in", "database"))) {
+      return setting(name, tokens);
+    }
+    Integer connections = null;
     tokens.accept("with");
     Boolean login = isNew ? isUser : null;
     String password = null;
@@ -51,6 +58,8 @@ final class UserGrammar {
         password = tokens.accept("null") ? "" : tokens.expect(Kind.STRING);
       } else if (tokens.atAny("login", "nologin")) {
         login = tokens.next().is("login");
+      } else if (tokens.accept("connection", "limit")) {
+        connections = connectionLimit(tokens);
       } else if (isNew && tokens.accept("in", "role")) {
         roles = roles(tokens);
       } else if (!tokens.acceptAny(GIVEN)) {
@@ -58,7 +67,28 @@ final class UserGrammar {
             "the option " + tokens.expect(Kind.WORD).toUpperCase(Locale.ROOT) + " of a user");
       }
     }
-    return new Statement.DefineUser(name, isNew, password, login, roles);
+    return new Statement.DefineUser(name, isNew, password, login, roles, connections);
+  }
+
+  private static int connectionLimit(Tokens tokens) {
+    long limit = tokens.accept("-") ? -tokens.count() : tokens.count();
+    if (limit < -1 || limit > Integer.MAX_VALUE) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE, "invalid connection limit: " + limit);
+    }
+    return (int) limit;
+  }
+
+  private static Statement setting(String role, Tokens tokens) {
+    if (tokens.accept("in", "database")) {
+      tokens.name(); // There is one, which answers to any name.
+    }
+    if ((tokens.atAny("reset") ? SessionGrammar.reset(tokens) : SessionGrammar.set(tokens))
+            instanceof Statement.Set change
+        && !change.local()) {
+      return new Statement.SetForRole(role, change);
+    }
+    throw SqlException.unsupported("this form of SET for a role");
   }
 
   private static List<Role> roles(Tokens tokens) {

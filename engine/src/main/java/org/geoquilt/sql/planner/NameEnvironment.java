@@ -28,6 +28,12 @@ public interface NameEnvironment {
   Optional<Expr> call(String function, List<Expr> arguments);
 
   /**
+   * Throws if the function changes or signals a session. It is asked of every call in a view or a
+   * table's rule, which somebody else may have written.
+   */
+  default void requireNoEffect(String function) {}
+
+  /**
    * Runs a plan at {@link #snapshot}. A recursive query needs the rows of each step for the next.
    */
   default BatchSource run(Plan plan) {

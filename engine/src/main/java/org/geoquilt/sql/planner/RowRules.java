@@ -28,7 +28,8 @@ public final class RowRules {
   private record Violation(String constraint, Evaluator test) {}
 
   /** Fails if one of the table's expressions is not valid. */
-  public RowRules(Table table, NameEnvironment environment) {
+  public RowRules(Table table, NameEnvironment session) {
+    NameEnvironment environment = new RuleEnvironment(session, false);
     this.table = table;
     if (table.copiedColumns().isEmpty() && !table.columns().isEmpty()) {
       throw SqlException.unsupported("a table whose columns are all generated");
@@ -40,8 +41,7 @@ public final class RowRules {
                 position(column),
                 value(column, QueryPlanner.expression(value, List.of(), environment)));
         case TableRule.Generated(String column, String value) ->
-            generated.put(
-                position(column), value(column, generationExpression(value, environment)));
+            generated.put(position(column), value(column, generationExpression(value, session)));
         case TableRule.Check(String name, String condition) ->
             violations.add(
                 new Violation(
@@ -58,7 +58,7 @@ public final class RowRules {
   /** Generated columns are computed side by side, so one would find no value in another. */
   private Expr generationExpression(String sql, NameEnvironment environment) {
     Expr formula =
-        QueryPlanner.expression(sql, table.columns(), new ImmutableEnvironment(environment));
+        QueryPlanner.expression(sql, table.columns(), new RuleEnvironment(environment, true));
     if (Expressions.isVolatile(formula)) {
       throw notImmutable();
     }
@@ -69,8 +69,13 @@ public final class RowRules {
     return formula;
   }
 
-  /** An alteration and a restore compute generated columns again, and must get the same values. */
-  private record ImmutableEnvironment(NameEnvironment session) implements NameEnvironment {
+  /**
+   * A rule has no effect on the session of whoever writes a row.
+   *
+   * @param immutable for a generated column, which an alteration and a restore compute again
+   */
+  private record RuleEnvironment(NameEnvironment session, boolean immutable)
+      implements NameEnvironment {
     @Override
     public Snapshot snapshot() {
       return session.snapshot();
@@ -83,10 +88,12 @@ public final class RowRules {
 
     @Override
     public Optional<Expr> call(String function, List<Expr> arguments) {
-      if (session.call(function, arguments).isPresent()) {
+      session.requireNoEffect(function);
+      Optional<Expr> call = session.call(function, arguments);
+      if (immutable && call.isPresent()) {
         throw notImmutable();
       }
-      return Optional.empty();
+      return call;
     }
   }
 

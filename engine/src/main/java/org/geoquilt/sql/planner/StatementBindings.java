@@ -184,6 +184,9 @@ final class StatementBindings implements Bindings {
 
   @Override
   public Optional<Expr> call(String function, List<Expr> arguments) {
+    if (viewDepth > 0) {
+      environment.requireNoEffect(function);
+    }
     return environment.call(function, arguments);
   }
 

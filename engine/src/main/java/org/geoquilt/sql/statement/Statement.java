@@ -171,14 +171,28 @@ public sealed interface Statement {
    * @param password null to leave it as it is, and empty for {@code PASSWORD NULL}
    * @param login null to leave it as it is
    * @param roles granted besides
+   * @param connectionLimit null to leave it as it is
    */
-  record DefineUser(String name, boolean isNew, String password, Boolean login, List<Role> roles)
+  record DefineUser(
+      String name,
+      boolean isNew,
+      String password,
+      Boolean login,
+      List<Role> roles,
+      Integer connectionLimit)
       implements UserManagement {
     @Override
     public String toString() {
       return "the definition of " + name;
     }
   }
+
+  /**
+   * ALTER ROLE ... SET or RESET.
+   *
+   * @param role null for ALL
+   */
+  record SetForRole(String role, Set change) implements UserManagement {}
 
   record DropUsers(List<String> names, boolean ifExists) implements UserManagement {}
 

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.zip.CRC32C;
 import org.geoquilt.error.SqlException;
@@ -41,6 +42,7 @@ public final class ScratchFile implements AutoCloseable {
 
   private final Volume volume;
   private final LongConsumer whenGrowing;
+  private final AtomicLong announced = new AtomicLong();
   private final LongArrayList ends = new LongArrayList();
   private final IntArrayList checksums = new IntArrayList();
   private final Object opening = new Object();
@@ -51,7 +53,10 @@ public final class ScratchFile implements AutoCloseable {
     this(volume, _ -> {});
   }
 
-  /** One that tells the listener the size of each entry, before it is written. */
+  /**
+   * One that tells the listener the size of each entry, which it may refuse by throwing, and at the
+   * end minus their sum.
+   */
   public ScratchFile(Volume volume, LongConsumer whenGrowing) {
     this.whenGrowing = whenGrowing;
     this.volume = volume;
@@ -70,6 +75,10 @@ public final class ScratchFile implements AutoCloseable {
   public int append(ByteBuffer content) {
     int length = content.remaining();
     whenGrowing.accept(length);
+    announced.addAndGet(length);
+    if (closed) {
+      retract();
+    }
     try {
       DiskFile opened = open();
       int entry = allocate(length, checksum(content.duplicate()));
@@ -176,7 +185,12 @@ public final class ScratchFile implements AutoCloseable {
       volume.disk().temporaryBytes.addAndGet(closed ? 0 : -bytes());
       closed = true;
     }
+    retract();
     closeFile();
+  }
+
+  private void retract() {
+    whenGrowing.accept(-announced.getAndSet(0));
   }
 
   private void closeFile() {

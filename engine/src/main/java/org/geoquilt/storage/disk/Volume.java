@@ -1,5 +1,7 @@
 package org.geoquilt.storage.disk;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** A directory, which need not exist yet, and the disk through which its files are reached. */
@@ -14,5 +16,16 @@ public record Volume(WatchedDisk disk, Path path) {
 
   public Volume resolve(String name) {
     return new Volume(disk, path.resolve(name));
+  }
+
+  /**
+   * What may still be written. Until the directory exists, nothing is known to stand in the way.
+   */
+  public long freeBytes() {
+    try {
+      return disk.timed(() -> Files.exists(path) ? path.toFile().getUsableSpace() : Long.MAX_VALUE);
+    } catch (IOException e) {
+      throw DiskErrors.of("look at the disk", path, e);
+    }
   }
 }

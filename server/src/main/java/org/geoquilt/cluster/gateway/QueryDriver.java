@@ -7,15 +7,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.geoquilt.cluster.dispatch.Dispatcher;
-import org.geoquilt.cluster.dispatch.Principal;
 import org.geoquilt.cluster.health.ClusterDirectory;
 import org.geoquilt.cluster.health.WorkerLoad;
 import org.geoquilt.cluster.health.WorkerStatus;
@@ -25,7 +21,6 @@ import org.geoquilt.optimizer.Optimizer;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.rpc.EmptyMessage;
 import org.geoquilt.rpc.RpcClient;
-import org.geoquilt.rpc.RpcException;
 import org.geoquilt.rpc.RpcMethod;
 import org.geoquilt.rpc.RpcServer;
 
@@ -53,6 +48,7 @@ public final class QueryDriver {
   /** Lets the other gateways list this one's queries. */
   public void serveOn(RpcServer server) {
     server.serve(QueryLog.READ, _ -> log.read());
+    server.serve(QueryLog.STOP, log::stop);
   }
 
   /** Tells the observer, too, of each query that ends. */
@@ -65,7 +61,11 @@ public final class QueryDriver {
     long id = lastId.incrementAndGet();
     GatewayScope scope =
         new GatewayScope(
-            dispatcher, id, new Principal(request.user()), request.snapshot(), memory.forQuery());
+            dispatcher,
+            id,
+            request.client().principal(),
+            request.snapshot(),
+            request.client().principal().budgetOn(memory));
     Query query =
         new RunningQuery(id, request, scope.metered(() -> plan(request)), scope, whenEnded);
     log.started(id, query);
@@ -96,9 +96,7 @@ public final class QueryDriver {
 
   /** The running queries and the last 1,000 of all reachable gateways, oldest first. */
   public List<QueryStatus> queries() {
-    Set<String> others = new HashSet<>(dispatcher.directory().liveGateways());
-    others.remove(dispatcher.node());
-    List<QueryLog.Page> pages = new ArrayList<>(askAll(others, QueryLog.READ).values());
+    List<QueryLog.Page> pages = new ArrayList<>(askAll(otherGateways(), QueryLog.READ).values());
     pages.add(log.read());
     return QueryLog.merge(pages);
   }
@@ -109,23 +107,28 @@ public final class QueryDriver {
         .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().cpuNanos() / 1e6));
   }
 
-  /** Asks all the nodes at once, and returns the answers of those that gave one. */
+  /** Stops a query at any gateway, be it an idle cursor's, and says whether it was running. */
+  public boolean stop(long id, String user, boolean administrator) {
+    QueryLog.Stop request = new QueryLog.Stop(id, user, administrator);
+    return log.stop(request).found()
+        || dispatcher
+            .rpc()
+            .callAll(otherGateways(), QueryLog.STOP, request, ANSWER_LIMIT)
+            .values()
+            .stream()
+            .anyMatch(QueryLog.Stopped::found);
+  }
+
+  /** The gateways that are up, but for this one. */
+  public Set<String> otherGateways() {
+    Set<String> others = new HashSet<>(dispatcher.directory().liveGateways());
+    others.remove(dispatcher.node());
+    return others;
+  }
+
+  /** A system table must be readable when nodes are down, which is when it is needed. */
   private <A> Map<String, A> askAll(Set<String> nodes, RpcMethod.Unary<EmptyMessage, A> method) {
-    Map<String, A> answers = new ConcurrentHashMap<>();
-    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      for (String node : nodes) {
-        threads.execute(
-            () -> {
-              try {
-                answers.put(
-                    node, dispatcher.rpc().call(node, method, new EmptyMessage(), ANSWER_LIMIT));
-              } catch (RpcException _) {
-                // A system table must be readable when nodes are down, which is when it is needed.
-              }
-            });
-      }
-    }
-    return answers;
+    return dispatcher.rpc().callAll(nodes, method, new EmptyMessage(), ANSWER_LIMIT);
   }
 
   /** What EXPLAIN ANALYZE adds. */

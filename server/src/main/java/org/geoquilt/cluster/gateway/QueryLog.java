@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.stream.Stream;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.rpc.EmptyMessage;
 import org.geoquilt.rpc.RpcMethod;
 
@@ -24,6 +26,14 @@ final class QueryLog {
   static final RpcMethod.Unary<EmptyMessage, Page> READ =
       new RpcMethod.Unary<>("query/ReadLog", EmptyMessage.class, Page.class);
 
+  /** A user may stop their own queries, and an administrator all. */
+  record Stop(long id, String user, boolean administrator) {}
+
+  record Stopped(boolean found) {}
+
+  static final RpcMethod.Unary<Stop, Stopped> STOP =
+      new RpcMethod.Unary<>("query/Stop", Stop.class, Stopped.class);
+
   private final Map<Long, Query> running = new HashMap<>();
   private final Queue<QueryStatus> ended = new ArrayDeque<>();
 
@@ -37,6 +47,22 @@ final class QueryLog {
     if (ended.size() > KEPT) {
       ended.remove();
     }
+  }
+
+  Stopped stop(Stop request) {
+    Query query;
+    synchronized (this) {
+      query = running.get(request.id);
+    }
+    if (query == null) {
+      return new Stopped(false);
+    } else if (!request.administrator && !query.status().user().equals(request.user)) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE, "only an administrator may stop another user's query");
+    }
+    query.cancel(
+        new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request"));
+    return new Stopped(true);
   }
 
   synchronized Page read() {

@@ -1,6 +1,7 @@
 package org.geoquilt.cluster.gateway;
 
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.cluster.dispatch.Principal;
 import org.geoquilt.plan.Plan;
 
 /**
@@ -10,5 +11,11 @@ import org.geoquilt.plan.Plan;
  * @param snapshot which the caller keeps pinned until it has closed the query
  * @param sql the statement's text, for {@code system.queries}
  */
-public record QueryRequest(
-    Plan plan, Snapshot snapshot, String user, String applicationName, String sql) {}
+public record QueryRequest(Plan plan, Snapshot snapshot, Client client, String sql) {
+  /** The session that asks. */
+  public record Client(Principal principal, int pid, String applicationName) {}
+
+  public String user() {
+    return client.principal().user();
+  }
+}

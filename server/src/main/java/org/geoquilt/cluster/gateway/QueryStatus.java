@@ -18,6 +18,7 @@ package org.geoquilt.cluster.gateway;
 public record QueryStatus(
     long id,
     String user,
+    int pid,
     String applicationName,
     String sql,
     State state,

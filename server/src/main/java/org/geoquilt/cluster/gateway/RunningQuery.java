@@ -46,6 +46,9 @@ final class RunningQuery implements Query {
   private BatchSource rows;
   private volatile QueryStatus finalStatus;
 
+  /** An idle cursor's query ends only at its next fetch, but is shown as stopped at once. */
+  private volatile boolean cancelled;
+
   RunningQuery(
       long id,
       QueryRequest request,
@@ -133,6 +136,7 @@ final class RunningQuery implements Query {
 
   @Override
   public void cancel(SqlException reason) {
+    cancelled = true;
     scope.cancel(reason);
   }
 
@@ -151,7 +155,7 @@ final class RunningQuery implements Query {
   @Override
   public QueryStatus status() {
     QueryStatus ended = finalStatus;
-    return ended != null ? ended : statusAs(State.RUNNING);
+    return ended != null ? ended : cancelled ? statusAs(State.CANCELLED) : statusAs(State.RUNNING);
   }
 
   @Override
@@ -182,7 +186,8 @@ final class RunningQuery implements Query {
     return new QueryStatus(
         id,
         request.user(),
-        request.applicationName(),
+        request.client().pid(),
+        request.client().applicationName(),
         sql.substring(0, Math.min(sql.length(), MAX_SQL_CHARACTERS)),
         state,
         request.snapshot().version(),

@@ -151,7 +151,7 @@ public final class TaskService {
             call::send,
             handle,
             environment.store.newRefs(),
-            acquireMemory(task.query()));
+            acquireMemory(task.query(), task.principal()));
     TaskClaim claim =
         new TaskClaim(
             task.principal().user(),
@@ -221,12 +221,12 @@ public final class TaskService {
     call.finish(new TaskReply(batches, scope.unreportedUsage(), 1, ending));
   }
 
-  private MemoryBudget acquireMemory(long query) {
+  private MemoryBudget acquireMemory(long query, Principal principal) {
     return queryMemory.compute(
             query,
             (_, held) ->
                 held == null
-                    ? new QueryMemory(memory.forQuery(), 1)
+                    ? new QueryMemory(principal.budgetOn(memory), 1)
                     : new QueryMemory(held.memory, held.tasks + 1))
         .memory;
   }

@@ -1,12 +1,17 @@
 package org.geoquilt.session.access;
 
+import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import org.geoquilt.catalog.Role;
+import org.geoquilt.cluster.dispatch.Principal;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.SnapshotPin;
+import org.geoquilt.operator.memory.Quota;
 import org.geoquilt.security.Accounts;
+import org.geoquilt.security.Ceiling;
 import org.geoquilt.security.ScramVerifier;
 import org.geoquilt.security.User;
 
@@ -58,6 +63,42 @@ public final class AccessControl {
     return userIn(catalog.users().known()).holds(role);
   }
 
+  /** As it is now: a change holds for open connections too. */
+  public String ceiling(Ceiling ceiling) {
+    Accounts accounts = catalog.users().known();
+    return accounts.settings().byRole().isEmpty()
+        ? ceiling.none()
+        : accounts
+            .find(name)
+            .map(user -> accounts.settings().valueOf(ceiling, user))
+            .orElse(ceiling.none());
+  }
+
+  /** Zero for none. */
+  public Duration timeLimit() {
+    long millis = Ceiling.TIME.parse(ceiling(Ceiling.TIME));
+    return millis == Long.MAX_VALUE ? Duration.ZERO : Duration.ofMillis(millis);
+  }
+
+  public Principal principal() {
+    return new Principal(
+        name,
+        new Quota(
+            Ceiling.MEMORY.parse(ceiling(Ceiling.MEMORY)),
+            Ceiling.TEMPORARY_FILES.parse(ceiling(Ceiling.TEMPORARY_FILES))));
+  }
+
+  /** The parameters that a new session of this user starts with. */
+  public Map<String, String> defaults() {
+    return catalog.users().known().settings().defaultsOf(name);
+  }
+
+  /** As in PostgreSQL, an administrator has none. */
+  public int connectionLimit() {
+    User user = userIn(catalog.users().known());
+    return user.holds(Role.ADMINISTRATOR) ? User.NO_LIMIT : user.connectionLimit();
+  }
+
   /** Begins work that needs this role, if any. It throws unless the user holds it. */
   public void require(Optional<Role> role) {
     needed = Optional.empty();
@@ -102,6 +143,12 @@ public final class AccessControl {
       pin.close();
       throw refused;
     }
+  }
+
+  /** The same check if the catalog answers, for what must work even when it does not. */
+  public void refresh() {
+    catalog.users().refreshIfPossible();
+    check();
   }
 
   /** The same check, before an effect that takes no snapshot. */

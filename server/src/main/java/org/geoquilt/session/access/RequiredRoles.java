@@ -3,6 +3,7 @@ package org.geoquilt.session.access;
 import java.util.Optional;
 import java.util.Set;
 import org.geoquilt.catalog.Role;
+import org.geoquilt.security.Ceiling;
 import org.geoquilt.sql.statement.Statement;
 
 /** Which role each statement needs, whatever protocol it came by. */
@@ -31,6 +32,7 @@ public final class RequiredRoles {
           case Statement.Call call ->
               PROCEDURES_OF_LOADS.contains(call.procedure()) ? Role.LOADER : Role.ADMINISTRATOR;
           case Statement.DefineUser define when setsOnlyOwnPassword(define, user) -> null;
+          case Statement.SetForRole set when setsOwnDefault(set, user) -> null;
           case Statement.UserManagement _ -> Role.ADMINISTRATOR;
           case Statement.Begin _,
               Statement.Commit _,
@@ -49,6 +51,12 @@ public final class RequiredRoles {
   private static boolean setsOnlyOwnPassword(Statement.DefineUser define, String user) {
     return !define.isNew()
         && define.login() == null
+        && define.connectionLimit() == null
         && (define.name().isEmpty() || define.name().equals(user));
+  }
+
+  private static boolean setsOwnDefault(Statement.SetForRole set, String user) {
+    return ("".equals(set.role()) || user.equals(set.role()))
+        && Ceiling.named(set.change().name()).isEmpty();
   }
 }

@@ -9,6 +9,8 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.UserStore;
 import org.geoquilt.security.Accounts;
+import org.geoquilt.security.Ceiling;
+import org.geoquilt.security.RoleSettings;
 import org.geoquilt.security.ScramVerifier;
 import org.geoquilt.security.Secrets;
 import org.geoquilt.security.User;
@@ -46,6 +48,7 @@ public final class UserChanges {
     needsAdministrator |= RequiredRoles.neededFor(statement, access.name()).isPresent();
     return switch (statement) {
       case Statement.DefineUser define -> define(define);
+      case Statement.SetForRole set -> set(set);
       case Statement.DropUsers drop -> {
         drop.names()
             .forEach(
@@ -74,6 +77,9 @@ public final class UserChanges {
     if (define.login() != null) {
       change(name, user -> user.withLogin(define.login()));
     }
+    if (define.connectionLimit() != null) {
+      change(name, user -> user.withConnectionLimit(define.connectionLimit()));
+    }
     if (define.password() != null) {
       ScramVerifier verifier =
           define.password().isEmpty()
@@ -82,6 +88,36 @@ public final class UserChanges {
       change(name, user -> user.withVerifier(verifier));
     }
     return define.isNew() ? "CREATE ROLE" : "ALTER ROLE";
+  }
+
+  private String set(Statement.SetForRole set) {
+    String role =
+        set.role() == null ? RoleSettings.ALL : set.role().isEmpty() ? access.name() : set.role();
+    String name = set.change().name();
+    String value = set.change().value();
+    if (value != null && role.equals(Role.ADMINISTRATOR.sqlName())) {
+      throw SqlException.unsupported(
+          "a parameter for all administrators", "Set it for each of them.");
+    }
+    note(
+        all -> {
+          if (set.role() != null && Role.named(role).isEmpty()) {
+            all.named(role);
+          }
+          boolean mayLift =
+              all.find(access.name()).filter(user -> user.holds(Role.ADMINISTRATOR)).isPresent();
+          return all.withSettings(
+              value != null
+                  ? all.settings().with(role, name, value)
+                  : all.settings()
+                      .without(
+                          role,
+                          each ->
+                              name.equals("all")
+                                  ? mayLift || Ceiling.named(each).isEmpty()
+                                  : each.equals(name)));
+        });
+    return "ALTER ROLE";
   }
 
   private void change(String name, UnaryOperator<User> change) {

@@ -30,7 +30,7 @@ import org.geoquilt.session.state.Cancellation;
  * query like any other.
  */
 public record DuplicateKeys(
-    QueryDriver driver, Cancellation cancellation, String user, String application)
+    QueryDriver driver, Cancellation cancellation, QueryRequest.Client client)
     implements Load.KeySearch {
   /** Whether these rows have a key that is more than a number yet to be given. */
   static boolean arePossible(Table table, Batch rows) {
@@ -53,7 +53,7 @@ public record DuplicateKeys(
     for (TableRule.Key key : table.rules(TableRule.Key.class)) {
       Plan plan = firstDuplicate(table, key);
       String text = "-- search for duplicates in " + key.name();
-      try (Query query = driver.start(new QueryRequest(plan, snapshot, user, application, text))) {
+      try (Query query = driver.start(new QueryRequest(plan, snapshot, client, text))) {
         Runnable stopListening = cancellation.listen(query::cancel);
         try {
           for (Batch rows = query.next(); rows != null; rows = query.next()) {

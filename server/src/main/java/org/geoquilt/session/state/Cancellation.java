@@ -34,13 +34,20 @@ public final class Cancellation {
   private Future<?> timeout;
   private volatile SqlException reason;
 
-  /** A statement, or a step of one, begins. Zero means that it has no time limit. */
-  public synchronized void begin(Duration limit) {
+  /**
+   * A statement, or a step of one, begins. Zero means that there is no such limit.
+   *
+   * @param ceiling the user's, which holds whatever the session has set
+   */
+  public synchronized void begin(Duration timeLimit, Duration ceiling) {
+    boolean capped = !ceiling.isZero() && (timeLimit.isZero() || ceiling.compareTo(timeLimit) < 0);
+    Duration limit = capped ? ceiling : timeLimit;
     stopTimer();
     working = true;
     long current = ++statement;
     if (!limit.isZero()) {
-      timeout = TIMER.schedule(() -> expire(current), limit.toMillis(), TimeUnit.MILLISECONDS);
+      timeout =
+          TIMER.schedule(() -> expire(current, capped), limit.toMillis(), TimeUnit.MILLISECONDS);
     }
   }
 
@@ -59,9 +66,10 @@ public final class Cancellation {
     }
   }
 
-  public synchronized void disconnect() {
+  /** Stops the work in progress and all that follows. */
+  public synchronized void disconnect(SqlException why) {
     disconnected = true;
-    stop(new SqlException(SqlState.QUERY_CANCELED, "connection to client lost"));
+    stop(why);
   }
 
   /** Throws if the work should stop. */
@@ -81,15 +89,43 @@ public final class Cancellation {
     return () -> forget(listener);
   }
 
+  /**
+   * The same, and also once the time has passed, unless it is zero: a cursor outlives its
+   * statement.
+   */
+  public Runnable listen(Consumer<SqlException> listener, Duration ceiling) {
+    Runnable removal = listen(listener);
+    if (ceiling.isZero()) {
+      return removal;
+    }
+    Future<?> expiry =
+        TIMER.schedule(
+            () -> listener.accept(overCeiling()), ceiling.toMillis(), TimeUnit.MILLISECONDS);
+    return () -> {
+      expiry.cancel(false);
+      removal.run();
+    };
+  }
+
+  private static SqlException overCeiling() {
+    return new SqlException(
+        SqlState.QUERY_CANCELED,
+        "canceling statement due to geoquilt.time_limit",
+        "An administrator has set it for this role. A cursor's time counts from its declaration.",
+        null);
+  }
+
   private synchronized void forget(Consumer<SqlException> listener) {
     listeners.remove(listener);
   }
 
-  private synchronized void expire(long expired) {
+  private synchronized void expire(long expired, boolean capped) {
     if (working && expired == statement) {
       stop(
-          new SqlException(
-              SqlState.QUERY_CANCELED, "canceling statement due to statement timeout"));
+          capped
+              ? overCeiling()
+              : new SqlException(
+                  SqlState.QUERY_CANCELED, "canceling statement due to statement timeout"));
     }
   }
 

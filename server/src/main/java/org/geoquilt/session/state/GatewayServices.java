@@ -4,6 +4,8 @@ import org.geoquilt.cluster.controller.ControlClient;
 import org.geoquilt.cluster.gateway.QueryDriver;
 import org.geoquilt.cluster.write.LoadFactory;
 import org.geoquilt.metadata.Catalog;
+import org.geoquilt.security.LoginThrottle;
+import org.geoquilt.session.activity.Backends;
 
 /** The parts of a gateway that all its sessions share. */
 public record GatewayServices(
@@ -11,4 +13,6 @@ public record GatewayServices(
     QueryDriver driver,
     LoadFactory loader,
     ControlClient control,
-    StatementObserver activity) {}
+    StatementObserver activity,
+    Backends backends,
+    LoginThrottle logins) {}

@@ -10,6 +10,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.security.Ceiling;
 
 /**
  * A run-time parameter. One that would change answers in a way that Geoquilt cannot follow refuses
@@ -101,6 +102,13 @@ public record Setting(
     Setting known = KNOWN.get(isMode(name) ? "default_" + key(name) : key(name));
     if (known != null) {
       return known;
+    }
+    if (Ceiling.named(name).isPresent()) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied to set parameter \"" + key(name) + "\"",
+          "An administrator sets it with ALTER ROLE.",
+          null);
     }
     if (key(name).startsWith("geoquilt.") || !IGNORED.matcher(key(name)).matches()) {
       throw unrecognized(name);

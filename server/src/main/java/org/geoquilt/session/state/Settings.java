@@ -3,11 +3,15 @@ package org.geoquilt.session.state;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.geoquilt.catalog.Role;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.security.Ceiling;
+import org.geoquilt.session.access.AccessControl;
 
 /**
  * A session's run-time parameters. As in PostgreSQL, a transaction that aborts takes its changes
@@ -23,12 +27,15 @@ public final class Settings {
   private Map<String, String> current;
   private Map<String, String> committed;
   private String database;
+  private final AccessControl access;
 
-  public Settings(Map<String, String> startup, String user, boolean isAdministrator) {
+  public Settings(Map<String, String> startup, AccessControl access) {
+    this.access = access;
     Setting.KNOWN.forEach((key, setting) -> initial.put(key, setting.initial()));
+    access.defaults().forEach(this::initialize);
     startup.forEach(this::initialize);
-    initial.put(Setting.USER, user);
-    initial.put(Setting.SUPERUSER, isAdministrator ? "on" : "off");
+    initial.put(Setting.USER, access.name());
+    initial.put(Setting.SUPERUSER, access.holds(Role.ADMINISTRATOR) ? "on" : "off");
     current = Map.copyOf(initial);
     committed = current;
   }
@@ -51,6 +58,10 @@ public final class Settings {
   }
 
   public String get(String name) {
+    Optional<Ceiling> ceiling = Ceiling.named(name);
+    if (ceiling.isPresent()) {
+      return access.ceiling(ceiling.get());
+    }
     String key = Setting.key(name);
     String value =
         local.getOrDefault(key, Setting.isMode(key) ? get("default_" + key) : current.get(key));
@@ -127,7 +138,27 @@ public final class Settings {
   public SortedMap<String, String> all() {
     SortedMap<String, String> all = new TreeMap<>();
     current.keySet().forEach(key -> all.put(Setting.named(key).name(), get(key)));
+    for (Ceiling ceiling : Ceiling.values()) {
+      all.put(ceiling.setting(), access.ceiling(ceiling));
+    }
     return all;
+  }
+
+  /**
+   * Throws unless ALTER ROLE may store this, so that no stored value can keep a user from logging
+   * in.
+   */
+  public static void checkForRole(String name, String value) {
+    Optional<Ceiling> ceiling = Ceiling.named(name);
+    if (value == null) {
+      return;
+    } else if (ceiling.isPresent()) {
+      ceiling.get().parse(value);
+    } else if (Setting.key(name).equals(Setting.LOAD_LABEL)) {
+      throw SqlException.unsupported("one load label for all of a role's sessions");
+    } else {
+      Setting.named(name).accept(value);
+    }
   }
 
   /** The reported parameters whose values the client has not been told yet. */

@@ -17,11 +17,13 @@ import org.geoquilt.data.type.Column;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.metadata.SnapshotPin;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Scan;
-import org.geoquilt.security.User;
+import org.geoquilt.security.Accounts;
+import org.geoquilt.session.activity.SignalFunctions;
 import org.geoquilt.session.state.Cancellation;
 import org.geoquilt.session.state.GatewayServices;
 import org.geoquilt.session.state.Setting;
@@ -29,6 +31,7 @@ import org.geoquilt.session.state.Settings;
 import org.geoquilt.session.state.TemporaryTables;
 import org.geoquilt.session.state.Transaction;
 import org.geoquilt.session.system.PgSettings;
+import org.geoquilt.session.system.PgStatActivity;
 import org.geoquilt.session.system.SchemaDump;
 import org.geoquilt.session.system.SessionFunctions;
 import org.geoquilt.session.system.SystemCatalog;
@@ -51,13 +54,16 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   private static final Snapshot NO_TABLES = new Snapshot(0, List.of(), Layout.UNPLACED);
 
   /** The system tables that show an administrator more than others. */
-  private static final Set<String> PRIVILEGED = Set.of("system.definitions", "system.queries");
+  private static final Set<String> PRIVILEGED =
+      Set.of("system.definitions", "system.queries", "pg_catalog.pg_stat_activity");
 
   private final GatewayServices services;
   private final Settings settings;
   private final Cancellation cancellation;
   private final Transaction transaction;
   private final TemporaryTables temporaryTables;
+  private final SignalFunctions signals;
+  private final boolean defining;
   private final String text;
   private final List<Expr.Constant> parameters;
   private SnapshotPin pin;
@@ -70,6 +76,8 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
       Cancellation cancellation,
       Transaction transaction,
       TemporaryTables temporaryTables,
+      SignalFunctions signals,
+      Statement statement,
       String text,
       List<Expr.Constant> parameters) {
     this.services = services;
@@ -77,6 +85,8 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     this.cancellation = cancellation;
     this.transaction = transaction;
     this.temporaryTables = temporaryTables;
+    this.signals = signals;
+    this.defining = statement instanceof Statement.Definition;
     this.text = text;
     this.parameters = parameters;
   }
@@ -128,9 +138,24 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
 
   @Override
   public Optional<Expr> call(String function, List<Expr> arguments) {
+    if (defining) {
+      requireNoEffect(function);
+    }
     return new SessionFunctions(settings, transaction)
         .call(function, arguments)
+        .or(() -> signals.call(function, arguments))
         .or(() -> database().call(function, arguments));
+  }
+
+  @Override
+  public void requireNoEffect(String function) {
+    if (function.equals("set_config") || SignalFunctions.isOne(function)) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          function + " cannot be called in a definition",
+          "It would act in the session, and with the rights, of whoever uses the view or table.",
+          null);
+    }
   }
 
   private SystemCatalog database() {
@@ -138,11 +163,12 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
       List<SystemView> own =
           new ArrayList<>(new SystemTables(services, transaction.access()).views());
       own.add(PgSettings.view(settings));
+      own.add(new PgStatActivity(services, transaction.access()).view());
       own.addAll(
           new SchemaDump(
                   this::snapshot,
                   services.catalog().sequences(),
-                  this::visibleUsers,
+                  this::visibleAccounts,
                   this::columnsOf)
               .views());
       database =
@@ -161,10 +187,9 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     return Planner.describe(parsed, this, List.of()).columns();
   }
 
-  private List<User> visibleUsers() {
-    return transaction.access().holds(Role.ADMINISTRATOR)
-        ? services.catalog().users().known().users()
-        : List.of();
+  private Optional<Accounts> visibleAccounts() {
+    return Optional.of(services.catalog().users().known())
+        .filter(_ -> transaction.access().holds(Role.ADMINISTRATOR));
   }
 
   public PlannedQuery plan(Statement.Plannable statement) {
@@ -209,8 +234,15 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     if (transaction.hasOwnSnapshot() && scans(plan)) {
       snapshot = transaction.contents();
     }
+    signals.requireExact(plan);
     return new QueryRequest(
-        plan, snapshot, transaction.access().name(), settings.get(Setting.APPLICATION_NAME), text);
+        plan,
+        snapshot,
+        new QueryRequest.Client(
+            transaction.access().principal(),
+            signals.pid(),
+            settings.get(Setting.APPLICATION_NAME)),
+        text);
   }
 
   private static boolean scans(Plan plan) {
@@ -221,13 +253,16 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   public BatchSource run(Plan plan) {
     cancellation.check();
     Query query = services.driver().start(request(plan));
-    return new PinnedQuery(query, null, cancellation.listen(query::cancel));
+    return new PinnedQuery(
+        query, null, cancellation.listen(query::cancel, transaction.access().timeLimit()));
   }
 
   /** The plan's rows. They take over this context's pin, and so may outlive it. */
   public Query start(Plan plan) {
     Query query = services.driver().start(request(plan));
-    Query running = new PinnedQuery(query, pin, cancellation.listen(query::cancel));
+    Query running =
+        new PinnedQuery(
+            query, pin, cancellation.listen(query::cancel, transaction.access().timeLimit()));
     pin = null;
     return running;
   }

@@ -20,13 +20,36 @@ record RoleViews(Accounts accounts) {
             "pg_roles",
             """
             oid oid, rolname name, rolsuper bool, rolinherit bool=t, rolcreaterole bool=f,
-            rolcreatedb bool=f, rolcanlogin bool, rolreplication bool=f, rolconnlimit int4=-1,
-            rolpassword text=********, rolvaliduntil timestamptz=null, rolbypassrls bool=f
+            rolcreatedb bool=f, rolcanlogin bool, rolreplication bool=f, rolconnlimit int4,
+            rolpassword text=********, rolvaliduntil timestamptz=null, rolbypassrls bool=f,
+            rolconfig _text
             """,
             () ->
                 Stream.concat(
                     accounts.users().stream().map(this::user),
                     Stream.of(Role.values()).map(this::role))),
+        new SystemView(
+            "pg_catalog",
+            "pg_user",
+            """
+            usename name, usesysid oid, usecreatedb bool=f, usesuper bool, userepl bool=f,
+            usebypassrls bool=f, passwd text=********, valuntil timestamptz=null, useconfig _text
+            """,
+            () ->
+                accounts.users().stream()
+                    .filter(User::mayLogIn)
+                    .map(
+                        user ->
+                            row(
+                                user.name(),
+                                oid(user),
+                                user.holds(Role.ADMINISTRATOR),
+                                configuration(user.name())))),
+        new SystemView(
+            "pg_catalog",
+            "pg_db_role_setting",
+            "setdatabase oid=0, setrole oid, setconfig _text",
+            () -> accounts.settings().byRole().keySet().stream().map(this::settings)),
         new SystemView(
             "pg_catalog",
             "pg_auth_members",
@@ -38,14 +61,35 @@ record RoleViews(Accounts accounts) {
   }
 
   private Object[] user(User user) {
-    return row(oid(user), user.name(), user.holds(Role.ADMINISTRATOR), user.mayLogIn());
+    return row(
+        oid(user),
+        user.name(),
+        user.holds(Role.ADMINISTRATOR),
+        user.mayLogIn(),
+        user.connectionLimit(),
+        configuration(user.name()));
   }
 
   private Object[] role(Role role) {
-    return row(oid(role), role.sqlName(), false, false);
+    return row(
+        oid(role), role.sqlName(), false, false, User.NO_LIMIT, configuration(role.sqlName()));
   }
 
-  private int oid(User user) {
+  private Object[] settings(String role) {
+    int oid =
+        Role.named(role).map(this::oid).or(() -> accounts.find(role).map(this::oid)).orElse(0);
+    return row(oid, configuration(role));
+  }
+
+  private List<String> configuration(String role) {
+    List<String> all =
+        accounts.settings().of(role).entrySet().stream()
+            .map(each -> each.getKey() + "=" + each.getValue())
+            .toList();
+    return all.isEmpty() ? null : all;
+  }
+
+  int oid(User user) {
     return FIRST_OID + accounts.users().indexOf(user);
   }
 

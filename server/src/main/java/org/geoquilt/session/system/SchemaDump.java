@@ -22,6 +22,8 @@ import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.Sequences;
+import org.geoquilt.security.Accounts;
+import org.geoquilt.security.RoleSettings;
 import org.geoquilt.security.User;
 
 /**
@@ -29,16 +31,16 @@ import org.geoquilt.security.User;
  * a backup needs besides rows. Whatever a table's definition can say must be written here, or a
  * restore would lose it.
  *
- * @param users those whose verifiers the reader may see
+ * @param accounts present if the reader may see verifiers
  * @param planning gives the columns of a query, or throws
  */
 public record SchemaDump(
     Supplier<Snapshot> snapshot,
     Sequences sequences,
-    Supplier<List<User>> users,
+    Supplier<Optional<Accounts>> accounts,
     Function<String, List<Column>> planning) {
-  /** The class of SQLSTATEs that blame the statement. */
-  private static final String RULE_VIOLATION = "42";
+  /** The classes of SQLSTATEs that blame the statement, and not the moment. */
+  private static final Set<String> OWN_FAULTS = Set.of("0A", "21", "22", "3F", "42", "54", "55");
 
   public List<SystemView> views() {
     return List.of(
@@ -64,8 +66,29 @@ public record SchemaDump(
         rows.add(row(rows.size(), "counter", table.name(), advance(table)));
       }
     }
-    users.get().forEach(user -> rows.add(row(rows.size(), "user", user.name(), create(user))));
+    accounts.get().ifPresent(all -> addRoles(all, rows));
     return rows.stream();
+  }
+
+  private static void addRoles(Accounts accounts, List<Object[]> rows) {
+    accounts.users().forEach(user -> rows.add(row(rows.size(), "user", user.name(), create(user))));
+    for (String role : accounts.settings().byRole().keySet()) {
+      String alter = "ALTER ROLE " + (role.equals(RoleSettings.ALL) ? "ALL" : name(role));
+      accounts
+          .settings()
+          .of(role)
+          .forEach(
+              (key, value) -> {
+                String parameter =
+                    Stream.of(key.split("\\.", -1)).map(Quoting::name).collect(joining("."));
+                rows.add(
+                    row(
+                        rows.size(),
+                        "setting",
+                        role,
+                        alter + " SET " + parameter + " TO " + literal(value)));
+              });
+    }
   }
 
   /** A view may name what is gone in ways that nothing guards, such as a cast to regclass. */
@@ -73,7 +96,7 @@ public record SchemaDump(
     try {
       return types(planning.apply(view.query())).equals(types(table.columns()));
     } catch (SqlException e) {
-      if (!e.state().code().startsWith(RULE_VIOLATION)) {
+      if (!OWN_FAULTS.contains(e.state().code().substring(0, 2))) {
         throw e;
       }
       return false;
@@ -172,10 +195,13 @@ public record SchemaDump(
 
   private static String create(User user) {
     String roles = user.roles().stream().map(Role::sqlName).collect(joining(", "));
-    return "CREATE USER %s %s PASSWORD %s%s"
+    return "CREATE USER %s %s%s PASSWORD %s%s"
         .formatted(
             name(user.name()),
             user.mayLogIn() ? "LOGIN" : "NOLOGIN",
+            user.connectionLimit() == User.NO_LIMIT
+                ? ""
+                : " CONNECTION LIMIT " + user.connectionLimit(),
             literal(user.verifier().text()),
             roles.isEmpty() ? "" : " IN ROLE " + roles);
   }

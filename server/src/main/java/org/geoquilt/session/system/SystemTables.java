@@ -54,7 +54,7 @@ public record SystemTables(GatewayServices services, AccessControl access) {
             id int8, application_name text, sql text, state text, snapshot int8, elapsed_ms float8,
             cpu_ms float8, workers int4, busiest_worker_cpu_ms float8, exchanged_bytes int8,
             retries int4, gateway_cpu_ms float8, busiest_node_bytes int8, peak_memory_bytes int8,
-            spilled_bytes int8
+            spilled_bytes int8, user_name text, pid int4
             """,
             () -> services.driver().queries().stream().map(this::query)),
         new SystemView(
@@ -170,7 +170,9 @@ public record SystemTables(GatewayServices services, AccessControl access) {
         query.gatewayCpuMillis(),
         query.busiestNodeBytes(),
         query.peakMemoryBytes(),
-        query.spilledBytes());
+        query.spilledBytes(),
+        query.user(),
+        query.pid());
   }
 
   private static String word(Enum<?> state) {

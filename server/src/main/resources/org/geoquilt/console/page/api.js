@@ -58,6 +58,9 @@ export const download = async (id, sql, format) =>
 /** If this fails, so does the request that it was meant for, which reports it. */
 export const cancel = (id) => call("cancel", { id }, "").catch(() => {});
 
+/** Stops a query of system.queries, at whichever gateway. False if it had ended. */
+export const stop = async (query) => (await call("stop", { query }, "")).json();
+
 /** The events of a run, up to and including Done. */
 export async function* run(id, sql) {
   const reader = (await call("run", { id }, sql)).body.pipeThrough(new TextDecoderStream()).getReader();

@@ -6,6 +6,7 @@ import { bytes, compact, count, duration, naturally, plural } from "./format.js"
 import * as quilt from "./quilt.js";
 
 const LATEST = 8;
+const LATEST_FILTERED = 50;
 const WATCHED_MILLIS = 1500;
 const UNWATCHED_MILLIS = 10_000;
 
@@ -58,21 +59,51 @@ function showWorkers(workers, coordinators) {
   byId("coordinators").textContent = `placed by ${leader}; ${up} of ${coordinators.length} coordinators up`;
 }
 
+const ENDED = ["finished", "failed", "cancelled"];
+
+/** Each word must occur somewhere in it. */
+function matches(query, words) {
+  const text = [query.user_name, query.state, query.application_name, query.sql].join("\n").toLowerCase();
+  return words.every((word) => text.includes(word));
+}
+
+function stopButton(query) {
+  const remark = (text) => (byId("query-remark").textContent = text);
+  const onclick = (event) => {
+    event.stopPropagation();
+    api.stop(query.id)
+      .then((found) => remark(found ? `Stopped a query of ${query.user_name}.` : "It had ended."))
+      .catch((error) => remark(error.message))
+      .finally(refresh);
+  };
+  const onkeydown = (event) => event.stopPropagation();
+  return element("button", { className: "stop", value: query.id, onclick, onkeydown }, "Stop");
+}
+
 function showQueries(queries, inspect) {
-  const running = queries.filter((query) => query.state === "running");
-  const ended = queries
-    .filter((query) => query.state !== "running" && query.application_name !== "console map")
-    .slice(-LATEST)
+  byId("query-filter").oninput = () => showQueries(queries, inspect);
+  const words = byId("query-filter").value.toLowerCase().split(/\s+/).filter(Boolean);
+  const wanted = queries.filter((query) => matches(query, words));
+  const running = wanted.filter((query) => !ENDED.includes(query.state));
+  const ended = wanted
+    .filter((query) => ENDED.includes(query.state) && query.application_name !== "console map")
+    .slice(words.length > 0 ? -LATEST_FILTERED : -LATEST)
     .reverse();
   const rows = [...running, ...ended].map((query) =>
     row([
       state(query.state),
+      cell("", query.user_name),
       element("td", { className: "sql", title: `${query.application_name}\n${query.sql}` }, query.sql),
       number(query.elapsed_ms, duration),
-      number(query.cpu_ms, duration),
+      number(query.cpu_ms + query.gateway_cpu_ms, duration),
+      number(query.peak_memory_bytes, bytes),
       number(query.exchanged_bytes, bytes),
+      cell("", ...(ENDED.includes(query.state) ? [] : [stopButton(query)])),
     ], () => inspect(query)));
-  update("queries", table(["state", "SQL", "time", "CPU", "exchanged"], rows));
+  // A button that is replaced between the press and the release gets no click.
+  if (!byId("queries").matches(":active")) {
+    update("queries", table(["state", "user", "SQL", "time", "CPU", "memory", "exchanged", ""], rows));
+  }
 }
 
 function showLoads(loads) {

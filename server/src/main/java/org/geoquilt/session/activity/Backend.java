@@ -1,0 +1,89 @@
+package org.geoquilt.session.activity;
+
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+
+/** One session as the others see it. Its own thread reports, and any may read or signal it. */
+public final class Backend {
+  private static final String ACTIVE = "active";
+
+  /** As PostgreSQL's {@code track_activity_query_size}, but with room for a spatial query. */
+  private static final int MAX_QUERY_CHARACTERS = 4096;
+
+  /** How a session is stopped. Neither method may block. */
+  public interface Target {
+    void cancel();
+
+    void terminate();
+  }
+
+  private final BackendStatus identity;
+  private final Target target;
+  private volatile BackendStatus.Work work;
+
+  /** Whether it counts against its user's connection limit. */
+  volatile boolean counted;
+
+  Backend(BackendStatus identity, Target target) {
+    this.identity = identity;
+    this.target = target;
+    work = identity.work();
+  }
+
+  static long now() {
+    return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+  }
+
+  public int pid() {
+    return identity.pid();
+  }
+
+  String user() {
+    return identity.user();
+  }
+
+  Target target() {
+    return target;
+  }
+
+  /** A statement begins, or goes on. */
+  public void running(String sql) {
+    BackendStatus.Work last = work;
+    String query = sql.substring(0, Math.min(sql.length(), MAX_QUERY_CHARACTERS));
+    if (!last.state().equals(ACTIVE) || !last.query().equals(query)) {
+      long now = now();
+      work =
+          new BackendStatus.Work(
+              last.applicationName(),
+              ACTIVE,
+              query,
+              last.transactionStarted() == 0 ? now : last.transactionStarted(),
+              now,
+              now);
+    }
+  }
+
+  /** It waits for its client, in a state such as {@code idle in transaction}. */
+  public void waiting(String state, boolean inTransaction, String applicationName) {
+    BackendStatus.Work last = work;
+    work =
+        new BackendStatus.Work(
+            applicationName,
+            state,
+            last.query(),
+            inTransaction ? last.transactionStarted() : 0,
+            last.queryStarted(),
+            now());
+  }
+
+  BackendStatus status() {
+    return new BackendStatus(
+        identity.pid(),
+        identity.gateway(),
+        identity.user(),
+        identity.database(),
+        identity.address(),
+        identity.started(),
+        work);
+  }
+}

@@ -1,0 +1,214 @@
+package org.geoquilt.session.activity;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import org.geoquilt.catalog.Role;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.Expressions;
+import org.geoquilt.expression.function.SessionCallback;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.optimizer.rule.ColumnPruning;
+import org.geoquilt.plan.Aggregate;
+import org.geoquilt.plan.Determinism;
+import org.geoquilt.plan.Fence;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.Project;
+import org.geoquilt.plan.Sort;
+import org.geoquilt.security.Secrets;
+import org.geoquilt.session.access.AccessControl;
+
+/**
+ * One session's {@code pg_backend_pid}, {@code pg_cancel_backend} and {@code pg_terminate_backend},
+ * with PostgreSQL's rights: users may signal their own sessions, and administrators all.
+ */
+public final class SignalFunctions implements AutoCloseable {
+  private static final String CANCEL = "pg_cancel_backend";
+  private static final String TERMINATE = "pg_terminate_backend";
+  private static final Duration POLL = Duration.ofMillis(20);
+
+  private final Backends backends;
+  private final Backend own;
+  private final AccessControl access;
+  private final Runnable checkpoint;
+  private final Queue<String> warnings = new ConcurrentLinkedQueue<>();
+  private String handle;
+  private Runnable takeBack = () -> {};
+
+  /** Read once for each statement, however many it signals. */
+  private volatile List<BackendStatus> listed;
+
+  public SignalFunctions(
+      Backends backends, Backend own, AccessControl access, Runnable checkpoint) {
+    this.backends = backends;
+    this.own = own;
+    this.access = access;
+    this.checkpoint = checkpoint;
+  }
+
+  public static boolean isOne(String function) {
+    return function.equals(CANCEL) || function.equals(TERMINATE);
+  }
+
+  public int pid() {
+    return own.pid();
+  }
+
+  public Optional<Expr> call(String function, List<Expr> arguments) {
+    if (function.equals(SessionCallback.NAME)) {
+      throw new SqlException(
+          SqlState.UNDEFINED_FUNCTION, "function " + function + " does not exist");
+    } else if (function.equals("pg_backend_pid") && arguments.isEmpty()) {
+      return Optional.of(new Expr.Constant((long) own.pid(), Type.INTEGER));
+    } else if (!isOne(function)
+        || arguments.isEmpty()
+        || arguments.size() > (function.equals(CANCEL) ? 1 : 2)) {
+      return Optional.empty();
+    }
+    requireInteger(function, arguments.getFirst().type());
+    if (handle == null) {
+      handle = Secrets.random();
+      takeBack =
+          SessionCallback.lend(
+              handle,
+              row ->
+                  signal(
+                          row.get(1).equals(TERMINATE),
+                          (int) (long) (Long) row.get(2),
+                          (Long) row.get(3))
+                      ? 1L
+                      : 0L);
+    }
+    listed = null;
+    return Optional.of(
+        Expressions.call(
+            SessionCallback.NAME,
+            new Expr.Constant(handle, Type.TEXT),
+            new Expr.Constant(function, Type.TEXT),
+            arguments.getFirst(),
+            arguments.size() > 1 ? arguments.getLast() : PlanBuilder.bigint(0)));
+  }
+
+  private static void requireInteger(String function, Type type) {
+    if (!List.of(Type.INTEGER, Type.SMALLINT, Type.UNKNOWN).contains(type)) {
+      throw new SqlException(
+          SqlState.UNDEFINED_FUNCTION, "function %s(%s) does not exist".formatted(function, type));
+    }
+  }
+
+  /**
+   * Throws unless the plan sends exactly the signals that PostgreSQL would. This engine computes
+   * values ahead of a LIMIT or a neighbouring condition, and none that nothing reads.
+   */
+  public void requireExact(Plan plan) {
+    if (handle != null && sites(plan, true) != sites(ColumnPruning.apply(plan), true)) {
+      throw misplaced();
+    }
+  }
+
+  private static long sites(Plan plan, boolean allowed) {
+    long here = Determinism.expressions(plan).stream().filter(SignalFunctions::signals).count();
+    if (here > 0 && !(allowed && plan instanceof Project)) {
+      throw misplaced();
+    }
+    boolean readsAll =
+        plan instanceof Project
+            || plan instanceof Aggregate
+            || plan instanceof Sort
+            || plan instanceof Fence;
+    return Math.min(
+        1,
+        here + plan.inputs().stream().mapToLong(input -> sites(input, allowed && readsAll)).sum());
+  }
+
+  private static boolean signals(Expr expression) {
+    return expression instanceof Expr.Call call
+        && (call.function().equals(SessionCallback.NAME)
+            || call.arguments().stream().anyMatch(SignalFunctions::signals));
+  }
+
+  private static SqlException misplaced() {
+    return SqlException.unsupported(
+        "signalling a session from this part of a query",
+        "Choose the sessions in a subquery, with any LIMIT, and signal them in the outermost select list.");
+  }
+
+  private boolean signal(boolean terminate, int pid, long waitMillis) {
+    checkpoint.run();
+    if (waitMillis < 0) {
+      throw new SqlException(SqlState.NUMERIC_OUT_OF_RANGE, "\"timeout\" must not be negative");
+    }
+    BackendStatus target = find(pid);
+    if (target != null
+        && !target.user().equals(access.name())
+        && !access.holds(Role.ADMINISTRATOR)) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "must be an administrator to %s of another user"
+              .formatted(terminate ? "terminate a session" : "cancel a query"));
+    }
+    if (target == null
+        || !backends.signal(
+            target,
+            terminate ? Backends.Action.TERMINATE : Backends.Action.CANCEL,
+            access.name())) {
+      return warn("PID %d is not a PostgreSQL backend process".formatted(pid));
+    }
+    checkpoint.run();
+    return waitMillis == 0 || awaitEnd(target, waitMillis);
+  }
+
+  private BackendStatus find(int pid) {
+    List<BackendStatus> all = listed;
+    if (all == null) {
+      // It takes no snapshot, and must not act on a right that has been revoked.
+      access.refresh();
+      all = backends.all();
+      listed = all;
+    }
+    List<BackendStatus> found = all.stream().filter(each -> each.pid() == pid).toList();
+    if (found.size() > 1) {
+      throw new SqlException(
+          SqlState.OBJECT_IN_USE, "sessions at two gateways have the number " + pid);
+    }
+    return found.isEmpty() ? null : found.getFirst();
+  }
+
+  private boolean awaitEnd(BackendStatus target, long millis) {
+    long start = System.nanoTime();
+    while (backends.signal(target, Backends.Action.PROBE, access.name())) {
+      if (Duration.ofNanos(System.nanoTime() - start).toMillis() > millis) {
+        return warn(
+            "backend with PID %d did not terminate within %d milliseconds"
+                .formatted(target.pid(), millis));
+      }
+      checkpoint.run();
+      Uninterruptibles.sleepUninterruptibly(POLL);
+    }
+    return true;
+  }
+
+  private boolean warn(String message) {
+    warnings.add(message);
+    return false;
+  }
+
+  /** Hands over those for the client, on the session's own thread. */
+  public void takeWarnings(Consumer<String> client) {
+    for (String text = warnings.poll(); text != null; text = warnings.poll()) {
+      client.accept(text);
+    }
+  }
+
+  @Override
+  public void close() {
+    takeBack.run();
+  }
+}
