@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.geoquilt.bench.atlas.Atlas;
@@ -16,14 +15,11 @@ import org.geoquilt.bench.operator.GroupingBenchmark;
 import org.geoquilt.bench.operator.LargeQueriesBenchmark;
 import org.geoquilt.bench.operator.TightLoopBenchmark;
 import org.geoquilt.bench.placement.PlacementBenchmark;
-import org.geoquilt.bench.questions.QuestionRun;
-import org.geoquilt.bench.questions.QuestionSet;
 import org.geoquilt.client.load.BulkLoad;
 import org.geoquilt.client.load.RowSource;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 @Command(
     name = "bench",
@@ -31,7 +27,7 @@ import picocli.CommandLine.Parameters;
       "Run the Atlas benchmark; with no command, its mix.",
       "It talks to the cluster in --dir, or to the Geoquilt or PostGIS that the PG variables name."
     },
-    subcommands = {MixCommand.class, HardCasesCommand.class})
+    subcommands = {MixCommand.class, QuestionsCommand.class, HardCasesCommand.class})
 final class BenchCommand implements Callable<Integer> {
   @Mixin MixCommand mix;
 
@@ -124,31 +120,6 @@ final class BenchCommand implements Callable<Integer> {
   void answers(@Mixin ServerOption target, @Mixin AtlasOptions data)
       throws IOException, SQLException {
     new SoloRun(target.server(), System.out).digest(data.atlas());
-  }
-
-  @Command(description = "Ask each question beside Atlas's once, and print what it cost.")
-  int questions(
-      @Mixin ServerOption target,
-      @Option(
-              names = "--set",
-              defaultValue = "FIELDWORK,SURVEY",
-              split = ",",
-              description = "Any of ${COMPLETION-CANDIDATES}.")
-          List<QuestionSet> sets,
-      @Option(names = "--timeout", defaultValue = "90", description = "Seconds for a statement.")
-          int timeout,
-      @Option(names = "--check", description = "Against PostGIS: scale 0.00025, seed 1, no mix.")
-          boolean check,
-      @Parameters(arity = "0..*", paramLabel = "NAME", description = "Only these.")
-          List<String> names)
-      throws IOException, SQLException {
-    QuestionRun run =
-        new QuestionRun(target.server(), Duration.ofSeconds(timeout), check, System.out);
-    boolean passed = true;
-    for (QuestionSet set : sets) {
-      passed &= run.run(set, names == null ? List.of() : names);
-    }
-    return passed ? 0 : 1;
   }
 
   @Command(description = "Time each query alone.")

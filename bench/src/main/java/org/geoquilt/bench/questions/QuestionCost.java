@@ -31,14 +31,7 @@ public record QuestionCost(
     String name = UUID.randomUUID().toString();
     client.execute("SET application_name = '" + name + "'");
     long started = System.nanoTime();
-    String answer = "";
-    for (String statement : question.statements()) {
-      if (statement.startsWith("SELECT")) {
-        answer = client.answer(statement);
-      } else {
-        client.execute(statement);
-      }
-    }
+    String answer = question.ask(client);
     double seconds = (System.nanoTime() - started) / 1e9;
     client.execute("RESET application_name");
     List<String> row = client.rows(REPORT.formatted(name)).getFirst();

@@ -15,13 +15,34 @@ import org.geoquilt.bench.mix.BenchServer;
  * with the number of workers, or with a fault.
  *
  * @param timeout of a statement; zero for none
- * @param check whether the tables are those for which PostGIS's answers are on file
  */
-public record QuestionRun(BenchServer server, Duration timeout, boolean check, PrintStream out) {
+public record QuestionRun(BenchServer server, Duration timeout, PrintStream out) {
   private static final double MIB = 1 << 20;
+  private static final String WRONG = " WRONG";
 
-  /** Asks those of these names, or all if there are none. Returns whether none failed. */
-  public boolean run(QuestionSet set, List<String> names) throws SQLException {
+  /** Says whether an answer is right. */
+  public interface Judge {
+    Judge NONE = (_, _) -> true;
+
+    boolean accepts(Question question, String answer) throws SQLException;
+
+    /** For scale 0.00025 and seed 1. */
+    static Judge onFile(QuestionSet set) {
+      return (question, answer) -> question.agrees(answer, set.answerOnFile(question));
+    }
+
+    /** Asks another server, which has the same tables. */
+    static Judge by(BenchServer reference) {
+      return (question, answer) -> {
+        try (BenchClient client = reference.connect(0)) {
+          return question.agrees(answer, question.ask(client));
+        }
+      };
+    }
+  }
+
+  /** Returns whether none failed. */
+  public boolean run(List<Question> questions, Judge judge) throws SQLException {
     out.printf(
         "%-26s %8s %9s %9s %9s %9s %9s %9s  %s%n",
         "question",
@@ -34,27 +55,33 @@ public record QuestionRun(BenchServer server, Duration timeout, boolean check, P
         "spill MiB",
         "digest");
     boolean passed = true;
-    for (Question question : set.questions()) {
-      if (names.isEmpty() || names.contains(question.name())) {
-        passed &= run(set, question);
-      }
+    for (Question question : questions) {
+      passed &= run(question, judge);
     }
     return passed;
   }
 
-  private boolean run(QuestionSet set, Question question) throws SQLException {
+  private boolean run(Question question, Judge judge) throws SQLException {
     try (BenchClient client = server.connect(0)) {
       client.execute("SET statement_timeout = " + timeout.toMillis());
       try {
         QuestionCost cost = QuestionCost.of(client, question);
-        boolean wrong = check && !set.isRight(question, cost.answer());
-        print(question, cost, wrong ? " WRONG" : "");
-        return !wrong;
+        String verdict = verdict(question, cost.answer(), judge);
+        print(question, cost, verdict);
+        return !verdict.equals(WRONG);
       } catch (SQLException e) {
         out.printf(
             "%-26s FAILED %s%n", question.name(), e.getMessage().lines().toList().getFirst());
         return false;
       }
+    }
+  }
+
+  private static String verdict(Question question, String answer, Judge judge) {
+    try {
+      return judge.accepts(question, answer) ? "" : WRONG;
+    } catch (SQLException e) {
+      return " unchecked: the reference failed with " + e.getSQLState();
     }
   }
 
