@@ -35,9 +35,6 @@ public final class Gateway {
   /** How long a right outlives its revocation, for work that asks the catalog nothing. */
   private static final Duration USERS_PAUSE = Duration.ofMillis(500);
 
-  /** Of its disk, which may hold a copy of the catalog, it leaves an eighth free, up to this. */
-  private static final long MOST_SPARED_BYTES = 512 << 20;
-
   private Gateway() {}
 
   /** Returns when it serves, which may be never if the catalog cannot be reached. */
@@ -61,9 +58,7 @@ public final class Gateway {
   private static void join(
       Node node, InetSocketAddress clients, Optional<InetSocketAddress> console) {
     Membership membership = new Membership(node);
-    node.volume()
-        .disk()
-        .spare(Math.min(MOST_SPARED_BYTES, node.path(".").toFile().getTotalSpace() / 8));
+    node.leaveRoomForCatalog();
     node.server().serve(GatewayProcess.MONITOR, asked -> node.monitor().page(asked.path()));
     serve(node, clients, console);
     membership.join(Member.Role.GATEWAY, ThreadLocalRandom.current().nextLong());

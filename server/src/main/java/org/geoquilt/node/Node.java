@@ -99,6 +99,13 @@ public final class Node implements AutoCloseable {
     return volume;
   }
 
+  /**
+   * Its disk may hold a copy of the catalog, so users' data leaves an eighth free, up to 512 MiB.
+   */
+  public void leaveRoomForCatalog() {
+    volume.disk().spare(Math.min(512 << 20, volume.path().toFile().getTotalSpace() / 8));
+  }
+
   /** Why the node is unfit for service although it runs, if it is. */
   Optional<String> sickness() {
     return sickness;

@@ -206,6 +206,8 @@ public final class LocalCluster {
     List<String> arguments = new ArrayList<>(shape.arguments(node));
     if (shape.coordinators().contains(node)) {
       arguments.addAll(List.of("--password-file", keys().passwordFile().toString()));
+    } else if (shape.workers().contains(node)) {
+      arguments.add("--shared-disk");
     }
     keys()
         .certificates()

@@ -211,8 +211,15 @@ public final class WatchedDisk {
     undeleted.forEach(this::delete);
   }
 
-  /** From now on, scratch files leave so many bytes of the disk free, however small they are. */
+  /** From now on, scratch files and segments leave so many bytes free, however small they are. */
   public void spare(long bytes) {
     sparedBytes = bytes;
+  }
+
+  /** Throws if so many more bytes in this directory would take what is to be spared. */
+  public void requireSpare(Path directory, long bytes) throws IOException {
+    if (sparedBytes > 0 && timed(directory.toFile()::getUsableSpace) - bytes < sparedBytes) {
+      throw new IOException("No space left but what is kept for the catalog");
+    }
   }
 }

@@ -18,13 +18,18 @@ import org.geoquilt.storage.disk.WatchedDisk;
 final class SyncingOutput extends OutputStream {
   private static final long SYNC_BYTES = 1 << 25;
 
+  /** Free space is looked at whenever the file has grown by this much. */
+  private static final long GROWTH_BYTES = 1 << 20;
+
   private final WatchedDisk disk;
+  private final Path directory;
   private final DiskFile file;
   private long size;
   private long synced;
 
   SyncingOutput(WatchedDisk disk, Path path) throws IOException {
     this.disk = disk;
+    directory = path.toAbsolutePath().getParent();
     file = disk.open(path, CREATE_NEW, WRITE);
   }
 
@@ -35,6 +40,9 @@ final class SyncingOutput extends OutputStream {
 
   @Override
   public void write(byte[] bytes, int offset, int length) throws IOException {
+    if (size == 0 || (size + length) / GROWTH_BYTES > size / GROWTH_BYTES) {
+      disk.requireSpare(directory, length);
+    }
     file.write(size, ByteBuffer.wrap(bytes, offset, length));
     size += length;
     disk.temporaryBytes.addAndGet(length);

@@ -45,6 +45,19 @@ class ScratchFileTest {
     return new Volume(new WatchedDisk(disk), directory);
   }
 
+  @Test
+  void neitherAScratchFileNorASegmentTakesWhatIsSpared() {
+    Volume shared = volume();
+    shared.disk().spare(Long.MAX_VALUE / 2);
+    try (ScratchFile file = new ScratchFile(shared);
+        SegmentStore store = SegmentStore.open(shared, BufferPool.COMMON);
+        PartSorter spool = spool()) {
+      assertThatThrownBy(() -> file.append(new byte[1])).hasMessageContaining("No space left");
+      assertThatThrownBy(() -> store.add(1, out -> spool.writeSegment(KeyRanges.ALL, out)))
+          .hasMessageContaining("kept for the catalog");
+    }
+  }
+
   @ParameterizedTest
   @EnumSource
   void damageFailsOnlyTheEntryThatHasIt(FaultyDisk.Damage damage) {

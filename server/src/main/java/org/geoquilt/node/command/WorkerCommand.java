@@ -12,6 +12,9 @@ public final class WorkerCommand extends NodeCommand {
   @Option(names = "--name", required = true, description = "Unique and lasting, as worker-7.")
   String name;
 
+  @Option(names = "--shared-disk", description = "Leave room for a coordinator on the same disk.")
+  boolean sharedDisk;
+
   @Override
   String name() {
     return name;
@@ -29,6 +32,9 @@ public final class WorkerCommand extends NodeCommand {
 
   @Override
   void start(Node node) {
+    if (sharedDisk) {
+      node.leaveRoomForCatalog();
+    }
     Worker.start(node);
   }
 }
