@@ -3,7 +3,6 @@ package org.geoquilt.cli.local;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -13,6 +12,7 @@ import java.util.TreeMap;
 import org.geoquilt.security.Accounts;
 import org.geoquilt.security.CertificateAuthority;
 import org.geoquilt.security.Certificates;
+import org.geoquilt.security.LocalCertificates;
 import org.geoquilt.security.Secrets;
 
 /** The secrets of a cluster on this machine, and the file that hands them to scripts. */
@@ -26,26 +26,19 @@ public record ClusterKeys(Path directory) {
     return directory.resolve("env");
   }
 
-  private CertificateAuthority authority(boolean tls) {
-    return new CertificateAuthority(directory.resolve(tls ? "certificates" : "membership"));
-  }
-
   boolean usesTls() {
-    return Files.exists(authority(true).directory());
+    return new LocalCertificates(directory).usesTls();
   }
 
-  /**
-   * How the nodes know each other. None only in a directory that release 0.1 was the last to start.
-   */
+  /** How the nodes know each other. */
   public Optional<Certificates> certificates() {
-    Certificates own =
-        new Certificates(authority(usesTls()).of("localhost").directory(), !usesTls());
-    return Optional.of(own).filter(_ -> usesTls() || Files.exists(own.authority()));
+    return new LocalCertificates(directory).find();
   }
 
   /** With TLS, the cluster uses it from now on; if it did, its certificate is renewed. */
   void issueCertificates(boolean tls) throws IOException {
-    authority(tls)
+    new LocalCertificates(directory)
+        .authority(tls)
         .issue(
             List.of("localhost", ClusterTopology.LOOPBACK),
             tls

@@ -3,6 +3,7 @@ package org.geoquilt.node.command;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.geoquilt.security.Certificates;
+import org.geoquilt.security.LocalCertificates;
 import picocli.CommandLine.Option;
 
 /** The option by which a command shows that it belongs to a cluster. */
@@ -18,6 +19,20 @@ public final class CertificatesOption {
       description =
           "With --certificates: authenticate nodes, but encrypt only the catalog's connections.")
   boolean plain;
+
+  /**
+   * Unless any were given, takes those of the local cluster in which this node's directory lies.
+   */
+  void defaultTo(Path node) {
+    if (directory == null) {
+      LocalCertificates.beside(node)
+          .ifPresent(
+              own -> {
+                directory = own.directory();
+                plain = own.plain();
+              });
+    }
+  }
 
   public Optional<Certificates> certificates() {
     if (plain && directory == null) {

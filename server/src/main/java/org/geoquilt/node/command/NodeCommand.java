@@ -105,6 +105,7 @@ public abstract class NodeCommand implements Callable<Integer> {
       jvmOptions(size()).forEach(System.out::println);
       return 0;
     }
+    tls.defaultTo(directory);
     Node node = new Node(options());
     AsyncLog log = new AsyncLog(System.err).start();
     System.setErr(new PrintStream(log, true, UTF_8));

@@ -1,6 +1,7 @@
 package org.geoquilt.cli.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.geoquilt.node.TestCluster.await;
 
 import com.google.common.io.MoreFiles;
@@ -10,9 +11,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.zookeeper.ZooKeeperStore;
 import org.geoquilt.node.FreePorts;
 import org.geoquilt.node.command.Machine;
+import org.geoquilt.security.LocalCertificates;
 import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,6 +40,19 @@ class LocalClusterTest {
             Files.readString(directory.resolve("password")).strip()));
   }
 
+  /** As another account on the machine would begin {@code reset-password}. */
+  private void readAsStranger() throws IOException {
+    String servers =
+        ClusterTopology.read(directory.resolve("cluster.properties"))
+            .orElseThrow()
+            .ensemble()
+            .servers();
+    try (Catalog catalog =
+        new Catalog(new ZooKeeperStore(servers, Duration.ofSeconds(2), Optional.empty()))) {
+      catalog.requireMigrated();
+    }
+  }
+
   @Test
   void dataSurvivesTheKillingOfEveryProcessAndTheLossOfADirectory() throws Exception {
     LocalCluster cluster = new LocalCluster(directory, System.out);
@@ -51,6 +70,10 @@ class LocalClusterTest {
       assertThat(cluster.keys().environmentFile())
           .content()
           .contains("export PGPORT=" + port + "\n");
+      assertThat(LocalCertificates.beside(directory.resolve("gateway-2")))
+          .isPresent()
+          .isEqualTo(cluster.keys().certificates());
+      assertThatThrownBy(this::readAsStranger).hasMessageContaining("cannot be reached");
 
       first.values().forEach(ProcessHandle::destroyForcibly);
       await(() -> first.values().stream().noneMatch(ProcessHandle::isAlive));
