@@ -5,6 +5,7 @@ import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.storage.store.PartRef;
 import org.geoquilt.storage.write.FootprintBuilder;
+import org.geoquilt.storage.write.PartFacts;
 
 /**
  * An immutable set of one table's rows: what a load added, what it deleted, or several earlier
@@ -32,14 +33,21 @@ public record Part(
   public static Part merging(List<Part> sources, long id) {
     List<Part> live = sources.stream().filter(part -> !part.tombstones()).toList();
     List<Part> kept = live.isEmpty() ? sources : live;
-    return new Part(
+    PartFacts all = kept.stream().map(Part::facts).reduce(PartFacts.NONE, PartFacts::merge);
+    return of(
         id,
         PartRef.mergedNonce(sources.stream().map(Part::ref).toList()),
         live.isEmpty(),
-        rows(kept) - (rows(sources) - rows(kept)),
-        FootprintBuilder.around(
-            kept.stream().map(Part::footprint).reduce(KeyRanges.NONE, KeyRanges::union)),
-        kept.stream().map(Part::geometry).reduce(GeometrySummary.NONE, GeometrySummary::merge));
+        new PartFacts(all.rows() - (rows(sources) - all.rows()), all.footprint(), all.geometry()));
+  }
+
+  public static Part of(long id, long nonce, boolean tombstones, PartFacts facts) {
+    KeyRanges footprint = FootprintBuilder.around(facts.footprint());
+    return new Part(id, nonce, tombstones, facts.rows(), footprint, facts.geometry());
+  }
+
+  private PartFacts facts() {
+    return new PartFacts(rows, footprint, geometry);
   }
 
   private static long rows(List<Part> parts) {

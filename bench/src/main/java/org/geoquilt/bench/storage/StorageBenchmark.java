@@ -66,7 +66,7 @@ public final class StorageBenchmark {
         }
         spooling += cpuNanos();
       }
-      PartRef part = new PartRef(1, false, spool.finish());
+      PartRef part = new PartRef(1, false, spool.finish().footprint());
       print("spool and sort runs", (double) spooling / rows, "ns a row");
       long started = cpuNanos();
       store.add(1, out -> spool.writeSegment(KeyRanges.ALL, out));

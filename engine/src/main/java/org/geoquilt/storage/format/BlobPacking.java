@@ -2,11 +2,7 @@ package org.geoquilt.storage.format;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 
@@ -18,8 +14,6 @@ import java.util.function.IntToLongFunction;
  */
 public record BlobPacking(
     long offset, int entries, boolean dictionary, NumberPacking starts, NumberPacking ids) {
-  private static final int MAX_DICTIONARY_ENTRIES = 4096;
-  private static final int MAX_DICTIONARY_BYTES = 1 << 17;
   private static final NumberPacking UNUSED = new NumberPacking(0, 0, 0);
 
   public static BlobPacking blank(int count) {
@@ -27,7 +21,7 @@ public record BlobPacking(
   }
 
   boolean liesIn(Blocks blocks, int rows) {
-    return (dictionary ? entries >= 0 && entries <= MAX_DICTIONARY_ENTRIES : entries == rows)
+    return (dictionary ? entries >= 0 && entries <= TextDictionary.MOST_ENTRIES : entries == rows)
         && starts.liesIn(blocks, entries + 1L)
         && ids.liesIn(blocks, rows);
   }
@@ -54,29 +48,18 @@ public record BlobPacking(
   }
 
   /** Writes each distinct value once if they are few, and otherwise an entry for each row. */
-  public static BlobPacking writeText(BlockOutput out, int count, IntFunction<MemorySegment> values)
-      throws IOException {
-    Map<ByteBuffer, Integer> ids = new HashMap<>();
-    List<MemorySegment> distinct = new ArrayList<>();
-    long bytes = 0;
-    for (int row = 0; row < count; row++) {
-      MemorySegment value = values.apply(row);
-      if (ids.putIfAbsent(value.asByteBuffer(), distinct.size()) == null) {
-        distinct.add(value);
-        bytes += value.byteSize();
-        if (distinct.size() > MAX_DICTIONARY_ENTRIES || bytes > MAX_DICTIONARY_BYTES) {
-          return write(out, count, each -> List.of(values.apply(each)));
-        }
+  public static BlobPacking writeText(BlockOutput out, int count, Blobs values) throws IOException {
+    TextDictionary dictionary = new TextDictionary(values);
+    long[] ids = new long[Math.min(count, Numbers.CHUNK)];
+    for (int from = 0, rows; from < count; from += rows) {
+      rows = Math.min(ids.length, count - from);
+      dictionary.copy(from, from + rows, ids, 0);
+      if (dictionary.isFull()) {
+        return write(out, count, row -> List.of(values.get(row)));
       }
     }
-    BlobPacking entries = write(out, distinct.size(), id -> List.of(distinct.get(id)));
-    NumberPacking packedIds =
-        NumberPacking.write(
-            out,
-            count,
-            0,
-            Math.max(0, distinct.size() - 1),
-            row -> ids.get(values.apply(row).asByteBuffer()));
+    BlobPacking entries = write(out, dictionary.size(), id -> List.of(dictionary.entry(id)));
+    NumberPacking packedIds = NumberPacking.write(out, count, dictionary);
     return new BlobPacking(entries.offset, entries.entries, true, entries.starts, packedIds);
   }
 }

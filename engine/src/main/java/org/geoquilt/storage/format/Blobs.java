@@ -8,4 +8,12 @@ public interface Blobs {
   boolean isBlank();
 
   MemorySegment get(int row);
+
+  /**
+   * Small numbers, from 0, such that rows with the same number have the same string. Null if there
+   * are none without reading the strings.
+   */
+  default Numbers codes() {
+    return null;
+  }
 }

@@ -34,7 +34,8 @@ public record NumberPacking(long offset, long least, long greatest) {
     return write(out, count, new Computed(least, greatest, numbers));
   }
 
-  private record Computed(long least, long greatest, IntToLongFunction numbers) implements Numbers {
+  /** Numbers that a function gives. */
+  public record Computed(long least, long greatest, IntToLongFunction numbers) implements Numbers {
     @Override
     public long get(int row) {
       return numbers.applyAsLong(row);

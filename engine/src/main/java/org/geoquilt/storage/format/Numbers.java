@@ -20,6 +20,35 @@ public interface Numbers {
     }
   }
 
+  /** Each of these, and so much more. */
+  default Numbers plus(long addend) {
+    Numbers given = this;
+    return new Numbers() {
+      @Override
+      public long least() {
+        return given.least() + addend;
+      }
+
+      @Override
+      public long greatest() {
+        return given.greatest() + addend;
+      }
+
+      @Override
+      public long get(int row) {
+        return given.get(row) + addend;
+      }
+
+      @Override
+      public void copy(int from, int to, long[] values, int at) {
+        given.copy(from, to, values, at);
+        for (int i = at; i < at + to - from; i++) {
+          values[i] += addend;
+        }
+      }
+    };
+  }
+
   default double getDouble(int row) {
     return Double.longBitsToDouble(get(row));
   }

@@ -56,6 +56,11 @@ final class PackedBlobs implements Blobs {
     return ids;
   }
 
+  @Override
+  public Numbers codes() {
+    return ids;
+  }
+
   long bytes() {
     return starts.greatest();
   }

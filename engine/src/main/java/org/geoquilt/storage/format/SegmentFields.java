@@ -1,5 +1,6 @@
 package org.geoquilt.storage.format;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.geoquilt.geometry.SpatialForm;
 
@@ -62,6 +63,13 @@ public record SegmentFields(List<? extends Numbers> numbers, List<? extends Blob
 
   public Numbers number(int field) {
     return numbers.get(field);
+  }
+
+  /** With so much added to each value of a column of longs. */
+  public SegmentFields plus(int column, long addend) {
+    List<Numbers> changed = new ArrayList<>(numbers);
+    changed.set(values(column), number(values(column)).plus(addend));
+    return new SegmentFields(changed, blobs);
   }
 
   public Blobs blob(int field) {

@@ -1,10 +1,11 @@
 package org.geoquilt.storage.write;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Cell;
-import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.Presence;
 
@@ -16,9 +17,13 @@ public final class FootprintBuilder {
   /** Every part's footprint is in the catalog, and travels with tasks. */
   private static final int MAX_RANGES = 8;
 
+  /** While it is collected it is finer, since it also tells who has rows for whom. */
+  private static final int MAX_FINE_RANGES = 64;
+
   private static final int MAX_PENDING = 1024;
 
   private final List<Cell> pending = new ArrayList<>();
+  private final LongArrayList pendingKeys = new LongArrayList();
   private KeyRanges ranges = KeyRanges.NONE;
 
   FootprintBuilder() {}
@@ -36,9 +41,12 @@ public final class FootprintBuilder {
     }
   }
 
-  private void add(long key) {
+  void add(long key) {
     if (!ranges.contains(key)) {
-      add(new Cell(Grid.LEVELS, key));
+      pendingKeys.add(key);
+      if (pendingKeys.size() >= MAX_PENDING) {
+        absorbPending();
+      }
     }
   }
 
@@ -63,7 +71,28 @@ public final class FootprintBuilder {
   }
 
   private void absorbPending() {
-    ranges = around(ranges.union(KeyRanges.of(pending)));
+    ranges = ranges.union(KeyRanges.of(pending)).union(ofPendingKeys()).coarsen(MAX_FINE_RANGES);
     pending.clear();
+    pendingKeys.clear();
+  }
+
+  /** Closes at once the gaps that are too narrow to be kept, as nearly all are in sorted input. */
+  private KeyRanges ofPendingKeys() {
+    long narrowest = ranges.size() < MAX_FINE_RANGES ? 1 : Long.MAX_VALUE;
+    for (int range = 1; range < ranges.size(); range++) {
+      narrowest = Math.min(narrowest, ranges.firstKey(range) - ranges.endKey(range - 1));
+    }
+    Arrays.sort(pendingKeys.elements(), 0, pendingKeys.size());
+    LongArrayList bounds = new LongArrayList();
+    for (int i = 0; i < pendingKeys.size(); i++) {
+      long key = pendingKeys.getLong(i);
+      if (!bounds.isEmpty() && key - bounds.topLong() < narrowest) {
+        bounds.popLong();
+      } else {
+        bounds.add(key);
+      }
+      bounds.add(key + 1);
+    }
+    return new KeyRanges(bounds.toLongArray());
   }
 }

@@ -1,13 +1,18 @@
 package org.geoquilt.storage.write;
 
 import java.io.OutputStream;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.data.vector.PointColumn;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Fragment;
-import org.geoquilt.geometry.GeometrySummary;
+import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.Presence;
 import org.geoquilt.geometry.SpatialForm;
@@ -24,13 +29,13 @@ import org.locationtech.jts.geom.Geometry;
  * <p>One thread adds rows and calls {@link #finish}; after that any number may write segments.
  */
 public final class PartSorter implements AutoCloseable {
-  /** Row ids are the part's id, and then this many bits that count its rows. */
-  private static final int ORDINAL_BITS = 28;
+  /** A row id is an id from the catalog, usually its part's, and then so many bits that count. */
+  public static final int ORDINAL_BITS = 28;
 
   /** More runs than this would have to be merged more than twice. */
   private static final int MAX_RUNS = 256;
 
-  /** Learns of each row as it is added, to weigh it. */
+  /** Learns of each row as it is added, to weigh it. Of a point it may get only the key. */
   public interface Observer {
     void added(Geometry geometry, Presence presence);
   }
@@ -40,10 +45,8 @@ public final class PartSorter implements AutoCloseable {
   private final Observer observer;
 
   private final SortedRuns runs;
-  private final FootprintBuilder footprint = new FootprintBuilder();
+  private final PartFacts.Collector facts = new PartFacts.Collector();
   private RowBuffer buffer;
-  private GeometrySummary summary = GeometrySummary.NONE;
-  private long rows;
   private int flushes;
   private volatile SqlException damage;
 
@@ -62,24 +65,60 @@ public final class PartSorter implements AutoCloseable {
 
   /** Adds rows with all the table's columns, and gives them ids. */
   public void append(Batch batch) {
-    Vector geometries = schema.tiled() < 0 ? null : batch.column(schema.tiled()).flat();
-    for (int row = 0; row < batch.size(); row++) {
-      Geometry geometry = geometries == null ? null : (Geometry) geometries.get(row);
-      long rowId = Math.multiplyExact(part.id(), 1L << ORDINAL_BITS) + rows;
-      Presence presence = Presence.of(geometry, rowId);
-      add(rowId, presence, geometry);
-      summarize(geometry, presence);
-      observer.added(geometry, presence);
+    long first = Math.multiplyExact(part.id(), 1L << ORDINAL_BITS) + rows();
+    append(batch, LongStream.range(first, first + batch.size()).toArray());
+  }
+
+  /** The same, with ids that no other row of the table has. */
+  public void append(Batch batch, long[] rowIds) {
+    Vector tiled = schema.tiled() < 0 ? null : batch.column(schema.tiled());
+    PointColumn points = tiled == null || batch.size() == 0 ? null : PointColumn.of(tiled);
+    if (points != null) {
+      long[] keys = keysOf(points, rowIds);
+      buffer.addPoints(rowIds, keys, points, true);
+      facts.add(points, keys);
+      for (long key : keys) {
+        observer.added(
+            null, new Presence(SpatialForm.POINT, key, Box.EMPTY, List.of(), KeyRanges.NONE));
+      }
+    } else {
+      appendGeometries(tiled == null ? null : tiled.flat(), rowIds);
     }
     buffer.addColumns(batch);
   }
 
+  private void appendGeometries(Vector geometries, long[] rowIds) {
+    for (int row = 0; row < rowIds.length; row++) {
+      Geometry geometry = geometries == null ? null : (Geometry) geometries.get(row);
+      Presence presence = Presence.of(geometry, rowIds[row]);
+      buffer.addRow(rowIds[row], presence, geometry);
+      facts.add(geometry, presence);
+      observer.added(geometry, presence);
+    }
+  }
+
+  private static long[] keysOf(PointColumn points, long[] rowIds) {
+    long[] keys = new long[points.x().length];
+    Arrays.setAll(keys, row -> Grid.key(points.x()[row], points.y()[row], rowIds[row]));
+    return keys;
+  }
+
   /** Adds tombstones for rows that are given as an id and, if they have one, a tiled geometry. */
   public void appendTombstones(Batch batch) {
+    long[] rowIds = ((LongVector) batch.column(0).flat()).values();
+    Vector tiled = batch.columns().size() > 1 ? batch.column(1) : null;
+    PointColumn points = tiled == null ? null : PointColumn.of(tiled);
+    if (points != null) {
+      long[] keys = keysOf(points, rowIds);
+      buffer.addPoints(rowIds, keys, points, false);
+      facts.addTombstones(keys);
+      return;
+    }
     for (int row = 0; row < batch.size(); row++) {
-      long rowId = (Long) batch.column(0).get(row);
-      Geometry geometry = batch.columns().size() > 1 ? (Geometry) batch.column(1).get(row) : null;
-      add(rowId, withoutEdges(Presence.of(geometry, rowId)), null);
+      Geometry geometry = tiled == null ? null : (Geometry) tiled.get(row);
+      Presence presence = withoutEdges(Presence.of(geometry, rowIds[row]));
+      buffer.addRow(rowIds[row], presence, null);
+      facts.addTombstone(presence);
     }
   }
 
@@ -92,26 +131,9 @@ public final class PartSorter implements AutoCloseable {
         presence.form(), presence.homeKey(), presence.box(), cells, presence.footprint());
   }
 
-  private void add(long rowId, Presence presence, Geometry geometry) {
-    buffer.addRow(rowId, presence, geometry);
-    footprint.add(presence);
-    rows++;
-  }
-
-  private void summarize(Geometry geometry, Presence presence) {
-    boolean nothingNew =
-        presence.form() == SpatialForm.POINT
-            && summary.hasPoints()
-            && summary.extent().contains(presence.box())
-            && summary.srids().contains(geometry.getSRID());
-    if (!nothingNew) {
-      summary = summary.merge(GeometrySummary.of(geometry, presence));
-    }
-  }
-
   /** Whether another batch should start another part. */
   public boolean isFull(Batch next) {
-    return flushes >= MAX_RUNS || rows + next.size() > 1L << ORDINAL_BITS;
+    return flushes >= MAX_RUNS || rows() + next.size() > 1L << ORDINAL_BITS;
   }
 
   /** The heap that {@link #flush} would free. */
@@ -121,19 +143,29 @@ public final class PartSorter implements AutoCloseable {
 
   /** Sorts the buffered rows into a run. */
   public void flush() {
+    flush(() -> {});
+  }
+
+  /** The same, calling {@code pause} every few thousand rows. */
+  public void flush(Runnable pause) {
     if (buffer.rows() == 0) {
       return;
     }
-    runs.add(out -> buffer.writeSorted(part, out), () -> {});
+    runs.add(out -> buffer.writeSorted(part, out, pause), pause);
     flushes++;
     buffer = new RowBuffer(schema);
   }
 
-  /** Ends the adding of rows, and returns their footprint. */
-  public KeyRanges finish() {
-    flush();
-    runs.finish(() -> {});
-    return footprint.ranges();
+  /** Ends the adding of rows. */
+  public PartFacts finish() {
+    return finish(() -> {});
+  }
+
+  /** The same, calling {@code pause} every few thousand rows. */
+  public PartFacts finish(Runnable pause) {
+    flush(pause);
+    runs.finish(pause);
+    return facts.facts();
   }
 
   public long part() {
@@ -145,11 +177,11 @@ public final class PartSorter implements AutoCloseable {
   }
 
   public long rows() {
-    return rows;
+    return facts.rows();
   }
 
-  public GeometrySummary summary() {
-    return summary;
+  SortedRuns runs() {
+    return runs;
   }
 
   /** Writes the segment of this part for some ranges. The bytes count only if this returns. */

@@ -19,12 +19,12 @@ import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import org.geoquilt.data.format.BinaryFormat;
 import org.geoquilt.data.format.Ewkb;
 import org.geoquilt.data.type.Dimensions;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.DoubleVector;
 import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.data.vector.PointColumn;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.geometry.Box;
@@ -93,6 +93,27 @@ final class RowBuffer {
     rows++;
   }
 
+  /** Starts a row for each point, as {@link #addRow} would. Tombstones keep no SRID. */
+  void addPoints(long[] rowIds, long[] keys, PointColumn points, boolean keepSrid) {
+    for (int row = 0; row < keys.length; row++) {
+      numbers[ROW_ID].add(rowIds[row]);
+      numbers[FORM].add(SpatialForm.POINT.code());
+      numbers[HOME_KEY].add(keys[row]);
+      numbers[MIN_X].addDouble(points.x()[row]);
+      numbers[MIN_Y].addDouble(points.y()[row]);
+      if (!onlyPoints) {
+        numbers[MAX_X].addDouble(points.x()[row]);
+        numbers[MAX_Y].addDouble(points.y()[row]);
+      }
+      if (keepSrid) {
+        numbers[SRID].add(points.srid());
+      } else {
+        numbers[SRID].skip();
+      }
+    }
+    rows += keys.length;
+  }
+
   private void keepHighCorners() {
     onlyPoints = false;
     for (int row = 0; row < rows; row++) {
@@ -123,8 +144,8 @@ final class RowBuffer {
       } else if (vector instanceof DoubleVector doubles) {
         values.addDouble(doubles.values()[row]);
       } else {
-        byte[] bytes = BinaryFormat.write(schema.types().get(column), vector.get(row));
-        blobs[SegmentFields.objects(column)].set(rows - vector.size() + row, bytes);
+        blobs[SegmentFields.objects(column)].set(
+            rows - vector.size() + row, schema.types().get(column), vector.get(row));
       }
     }
   }
@@ -139,7 +160,7 @@ final class RowBuffer {
   }
 
   /** Writes all the rows as a segment that covers every key. */
-  void writeSorted(PartIdentity part, OutputStream out) throws IOException {
+  void writeSorted(PartIdentity part, OutputStream out, Runnable pause) throws IOException {
     int[] sorted = RowNumbers.range(0, rows);
     LongArrays.radixSortIndirect(
         sorted, numbers[HOME_KEY].toArray(), numbers[ROW_ID].toArray(), false);
@@ -147,6 +168,6 @@ final class RowBuffer {
     Arrays.stream(blobs).forEach(field -> field.reorder(sorted));
     List<SegmentFields> source = List.of(new SegmentFields(List.of(numbers), List.of(blobs)));
     RowReferences selection = new RowReferences(source, MergeOrder.identity(rows), Map.of());
-    SegmentWriter.write(part, schema, KeyRanges.ALL, selection, new BlockOutput(out, () -> {}));
+    SegmentWriter.write(part, schema, KeyRanges.ALL, selection, new BlockOutput(out, pause));
   }
 }

@@ -33,7 +33,10 @@ record RowReferences(
   }
 
   Numbers number(int field) {
-    Numbers[] bySource = sources.stream().map(each -> each.number(field)).toArray(Numbers[]::new);
+    return selected(sources.stream().map(each -> each.number(field)).toArray(Numbers[]::new));
+  }
+
+  private Numbers selected(Numbers[] bySource) {
     return new Numbers() {
       @Override
       public long least() {
@@ -116,6 +119,21 @@ record RowReferences(
       @Override
       public boolean isBlank() {
         return Arrays.stream(bySource).allMatch(Blobs::isBlank);
+      }
+
+      @Override
+      public Numbers codes() {
+        Numbers[] codes = new Numbers[bySource.length];
+        long next = 0;
+        for (int source = 0; source < codes.length; source++) {
+          Numbers own = bySource[source].isBlank() ? new NumberBuffer() : bySource[source].codes();
+          if (own == null) {
+            return null;
+          }
+          codes[source] = own.plus(next);
+          next = codes[source].greatest() + 1;
+        }
+        return selected(codes);
       }
 
       @Override

@@ -85,7 +85,7 @@ final class SegmentWriter {
       return BlobPacking.write(out, rows, row -> fragments(values.get(row), row));
     } else if (field != SegmentFields.FOOTPRINT
         && schema.types().get(field - SegmentFields.objects(0)).isString()) {
-      return BlobPacking.writeText(out, rows, values::get);
+      return BlobPacking.writeText(out, rows, values);
     }
     return BlobPacking.write(out, rows, row -> List.of(values.get(row)));
   }

@@ -275,7 +275,7 @@ class SegmentStoreTest {
         spool.append(points.batch().take(RowNumbers.range(first, first + 1000)));
         spool.flush();
       }
-      KeyRanges footprint = spool.finish();
+      KeyRanges footprint = spool.finish().footprint();
       assertThat(points.presences()).allMatch(each -> footprint.contains(each.homeKey()));
       store.add(1, out -> spool.writeSegment(ranges, out));
     }

@@ -36,7 +36,8 @@ public final class TestSegments {
     }
     buffer.addColumns(rows);
     whole =
-        (SegmentFile) build(out -> buffer.writeSorted(PartIdentity.outsideAnyCluster(part), out));
+        (SegmentFile)
+            build(out -> buffer.writeSorted(PartIdentity.outsideAnyCluster(part), out, () -> {}));
   }
 
   /** A part of tombstones. */

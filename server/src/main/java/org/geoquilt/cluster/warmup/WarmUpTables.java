@@ -21,6 +21,7 @@ import org.geoquilt.geometry.Presence;
 import org.geoquilt.storage.SegmentSchema;
 import org.geoquilt.storage.disk.Volume;
 import org.geoquilt.storage.store.SegmentStore;
+import org.geoquilt.storage.write.PartFacts;
 import org.geoquilt.storage.write.PartSorter;
 import org.geoquilt.tiling.Layout;
 import org.locationtech.jts.geom.Coordinate;
@@ -120,9 +121,9 @@ final class WarmUpTables {
         }
         spool.append(Batch.ofRows(TYPES, batch));
       }
-      spool.finish();
+      PartFacts facts = spool.finish();
       store.add(lastPart, out -> spool.writeSegment(KeyRanges.ALL, out));
-      return new Part(lastPart, false, rows, KeyRanges.ALL, spool.summary());
+      return new Part(lastPart, false, rows, KeyRanges.ALL, facts.geometry());
     }
   }
 

@@ -10,11 +10,11 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.data.vector.Batch;
-import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.Presence;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.storage.PartIdentity;
 import org.geoquilt.storage.SegmentSchema;
+import org.geoquilt.storage.write.PartFacts;
 import org.geoquilt.storage.write.PartSorter;
 import org.geoquilt.tiling.sampling.Sample;
 import org.geoquilt.tiling.sampling.Sampler;
@@ -100,17 +100,9 @@ final class PartSorters implements AutoCloseable {
 
   private void seal(Target target) {
     PartSorter sorter = open.get(target);
-    KeyRanges footprint = sorter.finish();
+    PartFacts facts = sorter.finish();
     sealed.put(sorter.part(), open.remove(target));
-    onSealed.accept(
-        target.table,
-        new Part(
-            sorter.part(),
-            sorter.nonce(),
-            target.tombstones,
-            sorter.rows(),
-            footprint,
-            sorter.summary()));
+    onSealed.accept(target.table, Part.of(sorter.part(), sorter.nonce(), target.tombstones, facts));
   }
 
   /** Throws away a table's rows that are not yet in a part. */

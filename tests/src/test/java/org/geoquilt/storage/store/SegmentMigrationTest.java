@@ -101,7 +101,7 @@ class SegmentMigrationTest {
               types,
               List.of(
                   new Object[] {1L, "one"}, new Object[] {2L, "two"}, new Object[] {3L, "drei"})));
-      spool.writeSegment(spool.finish(), out);
+      spool.writeSegment(spool.finish().footprint(), out);
     }
     migrate(Volume.of(old), Map.of());
     assertThat(Directories.list(old, "39-*.stray")).hasSize(2);

@@ -1,0 +1,75 @@
+package org.geoquilt.storage.write;
+
+import java.util.Arrays;
+import java.util.DoubleSummaryStatistics;
+import org.geoquilt.data.vector.PointColumn;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.GeometrySummary;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.geometry.Presence;
+import org.geoquilt.geometry.SpatialForm;
+import org.locationtech.jts.geom.Geometry;
+
+/**
+ * Mergeable statistics: all that the catalog learns of some rows as they are written. Each writer
+ * has a {@link Collector}; a part that has several writers, or that is merged from several parts,
+ * gets their {@link #merge}.
+ *
+ * @param footprint outside which none of the rows is present
+ */
+public record PartFacts(long rows, KeyRanges footprint, GeometrySummary geometry) {
+  public static final PartFacts NONE = new PartFacts(0, KeyRanges.NONE, GeometrySummary.NONE);
+
+  /** Of these rows and the others. */
+  public PartFacts merge(PartFacts other) {
+    return new PartFacts(
+        rows + other.rows, footprint.union(other.footprint), geometry.merge(other.geometry));
+  }
+
+  /** Sees each row of one writer. */
+  static final class Collector {
+    private final FootprintBuilder footprint = new FootprintBuilder();
+    private GeometrySummary summary = GeometrySummary.NONE;
+    private long rows;
+
+    void add(Geometry geometry, Presence presence) {
+      addTombstone(presence);
+      boolean nothingNew =
+          presence.form() == SpatialForm.POINT
+              && summary.hasPoints()
+              && summary.extent().contains(presence.box())
+              && summary.srids().contains(geometry.getSRID());
+      if (!nothingNew) {
+        summary = summary.merge(GeometrySummary.of(geometry, presence));
+      }
+    }
+
+    void add(PointColumn points, long[] keys) {
+      addTombstones(keys);
+      DoubleSummaryStatistics x = Arrays.stream(points.x()).summaryStatistics();
+      DoubleSummaryStatistics y = Arrays.stream(points.y()).summaryStatistics();
+      Box extent = new Box(x.getMin(), y.getMin(), x.getMax(), y.getMax());
+      summary = summary.merge(GeometrySummary.ofPoints(extent, points.srid()));
+    }
+
+    void addTombstone(Presence presence) {
+      footprint.add(presence);
+      rows++;
+    }
+
+    void addTombstones(long[] keys) {
+      for (long key : keys) {
+        footprint.add(key);
+      }
+      rows += keys.length;
+    }
+
+    long rows() {
+      return rows;
+    }
+
+    PartFacts facts() {
+      return new PartFacts(rows, footprint.ranges(), summary);
+    }
+  }
+}
