@@ -1,6 +1,7 @@
 package org.geoquilt.operator;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.DoubleSupplier;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.geometry.KeyRanges;
@@ -8,6 +9,7 @@ import org.geoquilt.operator.memory.OperatorContext;
 import org.geoquilt.operator.memory.ShuffleFiles;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.storage.TableSegments;
+import org.geoquilt.storage.write.Spools;
 
 /**
  * What an operator may ask of the node that runs it. A <em>task</em> is a plan, a snapshot and some
@@ -33,6 +35,11 @@ public interface TaskContext extends OperatorContext {
    * on this worker. If that fails they are divided as usual.
    */
   BatchSource delegate(KeyRanges ranges, Plan plan, String worker);
+
+  /** Where a task leaves the rows that it writes. A gateway has no such place. */
+  default Optional<Spools> spools() {
+    return Optional.empty();
+  }
 
   /** The name of the node that runs this task. */
   String node();

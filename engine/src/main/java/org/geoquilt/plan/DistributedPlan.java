@@ -6,6 +6,8 @@ package org.geoquilt.plan;
  */
 public sealed interface DistributedPlan extends Plan
     permits Broadcast,
+        FewRows,
+        TableWrite,
         FinalAggregate,
         Gather,
         PartialAggregate,

@@ -186,6 +186,11 @@ public final class Catalog implements AutoCloseable {
     return leases.takeIds(1);
   }
 
+  /** The first of so many, in a row. */
+  public long newIds(long count) {
+    return leases.takeIds(count);
+  }
+
   /** Whether this catalog has handed the id out. If not, whatever has it comes from elsewhere. */
   public boolean hasIssued(long id) {
     return id < leases.nextId();

@@ -18,7 +18,7 @@ public final class Sequences {
   }
 
   /** The first of so many new numbers, all greater than {@code used} and than any taken before. */
-  public long take(long table, int count, long used) {
+  public long take(long table, long count, long used) {
     String path = CatalogEntries.path(CatalogEntries.SEQUENCES, table);
     return CatalogEntries.retry(
         () -> {

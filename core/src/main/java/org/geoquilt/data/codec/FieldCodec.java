@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.BitSet;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.geoquilt.data.vector.Vector;
@@ -21,6 +22,10 @@ record FieldCodec(BiConsumer<Object, ByteSink> writer, Function<ByteSource, Obje
           leaf(Long.class, (value, sink) -> sink.writeSigned(value), ByteSource::readSigned),
           leaf(Double.class, (value, sink) -> sink.writeDouble(value), ByteSource::readDouble),
           leaf(String.class, (value, sink) -> sink.writeName(value), ByteSource::readName),
+          leaf(
+              UUID.class,
+              (value, sink) -> sink.writeName(value.toString()),
+              in -> UUID.fromString(in.readName())),
           leaf(byte[].class, (value, sink) -> sink.writeBytes(value), ByteSource::readBytes),
           leaf(boolean[].class, ArrayCodec::writeBooleans, ArrayCodec::readBooleans),
           leaf(int[].class, ArrayCodec::writeInts, ArrayCodec::readInts),

@@ -7,6 +7,7 @@ import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Fragment;
 import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.Presence;
+import org.locationtech.jts.geom.Geometry;
 
 /** Weighs rows as they stream by, and keeps a {@link Sample} of bounded size. One thread only. */
 public final class Sampler {
@@ -29,9 +30,19 @@ public final class Sampler {
   public Sampler(int workers) {
     int shares = Math.clamp(workers, 1, MOST_WORKERS);
     SplittableRandom random = new SplittableRandom(shares);
-    keyLimit = shares * KEYS_PER_WORKER;
+    keyLimit = keysFor(workers);
     keys = new WeightedReservoir<>(keyLimit * DRAWS_PER_KEY, random);
     shapes = new WeightedReservoir<>(shares * SHAPES_PER_WORKER, random);
+  }
+
+  /** How many keys are enough to divide rows among this many workers. */
+  public static int keysFor(int workers) {
+    return Math.clamp(workers, 1, MOST_WORKERS) * KEYS_PER_WORKER;
+  }
+
+  /** One row, whose geometry may be null if it is a point. */
+  public void add(Geometry geometry, Presence row) {
+    add(row, geometry == null ? 0 : geometry.getNumPoints());
   }
 
   /** One row. Only an ordinary shape's vertices are counted from the argument. */

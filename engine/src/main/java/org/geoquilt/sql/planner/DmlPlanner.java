@@ -12,8 +12,6 @@ import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
-import org.geoquilt.plan.Sort;
-import org.geoquilt.plan.SortKey;
 import org.geoquilt.sql.analyzer.RelationalAlgebra;
 import org.geoquilt.sql.parser.TableBuilder;
 import org.geoquilt.sql.statement.Statement;
@@ -51,8 +49,6 @@ record DmlPlanner(QueryPlanner queries) {
               numbered,
               Expressions.call("=", PlanBuilder.lastColumn(numbered), PlanBuilder.bigint(1)));
     }
-    // The rows get new ids, which must keep the order in which they were loaded.
-    rows = new Sort(rows, SortKey.ascending(List.of(0)), Long.MAX_VALUE);
     List<Integer> positions = new ArrayList<>();
     for (Column column : table.columns()) {
       positions.add(

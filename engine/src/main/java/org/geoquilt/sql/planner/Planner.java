@@ -35,7 +35,7 @@ public final class Planner {
    * The rows of a statement. For INSERT they have exactly the table's columns, of which one is
    * serial only if it is still to be numbered; for DELETE they are the row id of each deleted row,
    * once, and its tiled geometry if the table has one; for UPDATE, the table's columns with their
-   * new values, and then as for DELETE.
+   * new values, and then as for DELETE, in any order.
    *
    * @param parameters the values of $1, $2...; one of type UNKNOWN is read like a quoted literal
    */

@@ -17,15 +17,15 @@ import org.geoquilt.expression.ExpressionCompiler;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.operator.write.ConstraintChecker;
+import org.geoquilt.plan.RowConstraints;
 
 /** A table's defaults, generated columns and checks, ready to be applied to its new rows. */
 public final class RowRules {
   private final Table table;
   private final Map<Integer, Evaluator> defaults = new TreeMap<>();
-  private final Map<Integer, Evaluator> generated = new TreeMap<>();
-  private final List<Violation> violations = new ArrayList<>();
-
-  private record Violation(String constraint, Evaluator test) {}
+  private final RowConstraints constraints;
+  private final ConstraintChecker checker;
 
   /** Fails if one of the table's expressions is not valid. */
   public RowRules(Table table, NameEnvironment session) {
@@ -34,25 +34,28 @@ public final class RowRules {
     if (table.copiedColumns().isEmpty() && !table.columns().isEmpty()) {
       throw SqlException.unsupported("a table whose columns are all generated");
     }
+    Map<Integer, Expr> generated = new TreeMap<>();
+    List<RowConstraints.Check> checks = new ArrayList<>();
     for (TableRule rule : table.rules()) {
       switch (rule) {
         case TableRule.Default(String column, String value) ->
             defaults.put(
                 position(column),
-                value(column, QueryPlanner.expression(value, List.of(), environment)));
+                ExpressionCompiler.compile(
+                    value(column, QueryPlanner.expression(value, List.of(), environment))));
         case TableRule.Generated(String column, String value) ->
             generated.put(position(column), value(column, generationExpression(value, session)));
         case TableRule.Check(String name, String condition) ->
-            violations.add(
-                new Violation(
+            checks.add(
+                new RowConstraints.Check(
                     name,
-                    ExpressionCompiler.compile(
-                        Expressions.call(
-                            "not",
-                            QueryPlanner.expression(condition, table.columns(), environment)))));
+                    Expressions.call(
+                        "not", QueryPlanner.expression(condition, table.columns(), environment))));
         case TableRule.Key _, TableRule.Identity _, TableRule.View _ -> {}
       }
     }
+    constraints = new RowConstraints(table.name(), table.columns(), generated, checks);
+    checker = new ConstraintChecker(constraints);
   }
 
   /** Generated columns are computed side by side, so one would find no value in another. */
@@ -106,9 +109,8 @@ public final class RowRules {
     return Column.positions(table.columns(), List.of(column)).getFirst();
   }
 
-  private Evaluator value(String column, Expr value) {
-    return ExpressionCompiler.compile(
-        Expressions.assign(value, table.columns().get(position(column))));
+  private Expr value(String column, Expr value) {
+    return Expressions.assign(value, table.columns().get(position(column)));
   }
 
   /** The rows with the defaults of the columns that they omit. */
@@ -120,19 +122,11 @@ public final class RowRules {
     return new Batch(rows.size(), columns);
   }
 
-  /** The rows with their generated columns, unless one fails a check. */
-  public Batch finish(Batch rows) {
-    List<Vector> columns = new ArrayList<>(rows.columns());
-    generated.forEach((i, value) -> columns.set(i, value.evaluate(rows)));
-    Batch finished = new Batch(rows.size(), columns);
-    for (Violation violation : violations) {
-      if (violation.test.select(finished).length > 0) {
-        throw new SqlException(
-            SqlState.CHECK_VIOLATION,
-            "new row for relation \"%s\" violates check constraint \"%s\""
-                .formatted(table.name(), violation.constraint));
-      }
-    }
-    return finished;
+  public RowConstraints constraints() {
+    return constraints;
+  }
+
+  public ConstraintChecker checker() {
+    return checker;
   }
 }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.geoquilt.storage.TableSegments;
+import org.geoquilt.storage.write.Spools;
 
 /**
  * Reference counting: keeps the segments that a task reads open, even if they are deleted
@@ -22,6 +23,10 @@ public final class SegmentRefs implements AutoCloseable {
   /** What the store holds of a table that has these parts. */
   public TableSegments view(List<PartRef> parts) {
     return retainIntact(() -> store.retainView(parts), SegmentSet.Held::segments).view();
+  }
+
+  public Spools spools() {
+    return store.spools();
   }
 
   /** The segments of a part. */

@@ -79,10 +79,10 @@ final class SegmentSet {
         .orElse(KeyRanges.NONE);
   }
 
-  /** Parts with only corrupt files are listed as covering nothing, so that clean-up finds them. */
-  Inventory inventory(long incarnation, List<Long> corrupt) {
+  /** The ids of corrupt files and of spools are listed too, so that clean-up finds them. */
+  Inventory inventory(long incarnation, List<Long> coveringNothing) {
     Map<Long, KeyRanges> coverage = new HashMap<>();
-    corrupt.forEach(part -> coverage.put(part, KeyRanges.NONE));
+    coveringNothing.forEach(part -> coverage.put(part, KeyRanges.NONE));
     byPart.forEach((part, segments) -> coverage.put(part, coverage(segments)));
     return new Inventory(
         incarnation, all().stream().mapToLong(StoredSegment::bytes).sum(), coverage);

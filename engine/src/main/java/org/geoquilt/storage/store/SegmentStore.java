@@ -21,6 +21,7 @@ import org.geoquilt.storage.disk.Volume;
 import org.geoquilt.storage.disk.WatchedDisk;
 import org.geoquilt.storage.format.SegmentFile;
 import org.geoquilt.storage.write.SegmentMerger;
+import org.geoquilt.storage.write.Spools;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +41,7 @@ public final class SegmentStore implements AutoCloseable {
   private final SegmentDirectory directory;
   private final long incarnation = new SecureRandom().nextLong();
   private final SegmentSet segmentSet = new SegmentSet();
+  private final Spools spools;
   private final AtomicInteger writing = new AtomicInteger();
 
   /** Discards that were decided before this catalog version are ignored. */
@@ -50,6 +52,7 @@ public final class SegmentStore implements AutoCloseable {
 
   private SegmentStore(SegmentDirectory directory) {
     this.directory = directory;
+    spools = new Spools(directory.scratch());
     directory.recover().forEach(segmentSet::add);
   }
 
@@ -113,6 +116,11 @@ public final class SegmentStore implements AutoCloseable {
     return directory.scratch().disk();
   }
 
+  /** Each write that has any is listed and deleted like a part that covers nothing. */
+  public Spools spools() {
+    return spools;
+  }
+
   public SegmentRefs newRefs() {
     return new SegmentRefs(this);
   }
@@ -131,8 +139,10 @@ public final class SegmentStore implements AutoCloseable {
     }
     quarantineUnless(StoredSegment::isIntact, all);
     all.forEach(StoredSegment::release);
+    List<Long> coveringNothing = new ArrayList<>(directory.quarantinedParts());
+    coveringNothing.addAll(spools.writes());
     synchronized (this) {
-      return segmentSet.inventory(incarnation, directory.quarantinedParts());
+      return segmentSet.inventory(incarnation, coveringNothing);
     }
   }
 
@@ -259,6 +269,7 @@ public final class SegmentStore implements AutoCloseable {
    * on which this was decided. Calls {@code pause} every few thousand rows.
    */
   public void trim(long part, KeyRanges kept, long version, Runnable pause) {
+    spools.discard(part);
     try (SegmentRefs refs = newRefs()) {
       List<StoredSegment> excess = RewritePolicy.worthRemoving(refs.segments(part), kept);
       if (kept.intersects(SegmentSet.coverage(excess)) && !isVoid(version)) {
@@ -333,6 +344,7 @@ public final class SegmentStore implements AutoCloseable {
   /** Closes the segments, each once nothing refers to it. */
   @Override
   public void close() {
+    spools.close();
     List<StoredSegment> all;
     synchronized (this) {
       all = segmentSet.all();

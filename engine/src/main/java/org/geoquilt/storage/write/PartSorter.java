@@ -187,7 +187,7 @@ public final class PartSorter implements AutoCloseable {
   /** Writes the segment of this part for some ranges. The bytes count only if this returns. */
   public void writeSegment(KeyRanges coverage, OutputStream out) {
     try {
-      runs.merge(part, coverage, out, () -> {});
+      runs.merge(coverage, out, () -> {});
     } catch (SqlException e) {
       if (e.state() == SqlState.DATA_CORRUPTED && !runs.isIntact()) {
         damage = e;

@@ -9,6 +9,7 @@ import java.lang.foreign.Arena;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.SpatialForm;
@@ -19,6 +20,7 @@ import org.geoquilt.storage.disk.Volume;
 import org.geoquilt.storage.format.BlockOutput;
 import org.geoquilt.storage.format.Numbers;
 import org.geoquilt.storage.format.PresentRows;
+import org.geoquilt.storage.format.SegmentFields;
 import org.geoquilt.storage.format.SegmentFile;
 
 /**
@@ -59,6 +61,20 @@ public final class SegmentMerger {
       OutputStream out,
       Runnable pause)
       throws IOException {
+    write(part, coverage, rows, tombstones, UnaryOperator.identity(), scratch, out, pause);
+  }
+
+  /** The same, with a change to the values of the columns. */
+  static void write(
+      PartIdentity part,
+      KeyRanges coverage,
+      List<SegmentFile> rows,
+      List<SegmentFile> tombstones,
+      UnaryOperator<SegmentFields> change,
+      Volume scratch,
+      OutputStream out,
+      Runnable pause)
+      throws IOException {
     List<SegmentFile> filled = rows.stream().filter(segment -> segment.rows() > 0).toList();
     // With no rows at all the schema does not matter: no view shows such a segment.
     SegmentSchema schema = filled.isEmpty() ? SegmentSchema.TOMBSTONES : filled.getFirst().schema();
@@ -66,12 +82,13 @@ public final class SegmentMerger {
         Arena arena = Arena.ofConfined()) {
       RowReferences selection =
           new SegmentMerger(filled, tombstones, coverage)
-              .select(new SpillStream(file), arena, pause);
+              .select(new SpillStream(file), arena, change, pause);
       SegmentWriter.write(part, schema, coverage, selection, new BlockOutput(out, pause));
     }
   }
 
-  private RowReferences select(SpillStream order, Arena arena, Runnable pause) {
+  private RowReferences select(
+      SpillStream order, Arena arena, UnaryOperator<SegmentFields> change, Runnable pause) {
     int selected = 0;
     while (!queue.isEmpty()) {
       int source = queue.firstInt();
@@ -98,7 +115,7 @@ public final class SegmentMerger {
     order.finish();
     MergeOrder ordering = new MergeOrder(selected, order.reader(arena, 1)::copyLongs);
     return new RowReferences(
-        sources.stream().map(SegmentFile::fields).toList(), ordering, otherCopies);
+        sources.stream().map(SegmentFile::fields).map(change).toList(), ordering, otherCopies);
   }
 
   /** Copies differ only for a giant. Returns the one to write: one that is whole, if any is. */

@@ -6,12 +6,14 @@ import java.lang.foreign.Arena;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.UnaryOperator;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.storage.PartIdentity;
 import org.geoquilt.storage.disk.DiskErrors;
 import org.geoquilt.storage.disk.ScratchFile;
 import org.geoquilt.storage.disk.Volume;
+import org.geoquilt.storage.format.SegmentFields;
 import org.geoquilt.storage.format.SegmentFile;
 
 /**
@@ -87,25 +89,40 @@ public final class SortedRuns implements AutoCloseable {
             .sorted(Comparator.comparingLong(run -> run.bytes.size()))
             .limit(count)
             .toList();
-    runs.add(store(out -> merge(smallest, part, coverage, out, pause)));
+    runs.add(store(out -> merge(smallest, part, coverage, UnaryOperator.identity(), out, pause)));
     runs.removeAll(smallest);
     smallest.forEach(run -> run.file.close());
   }
 
   /** Writes the rows that are present in some ranges as a segment. It counts if this returns. */
-  public void merge(PartIdentity into, KeyRanges ranges, OutputStream out, Runnable pause) {
-    merge(runs, into, ranges, out, pause);
+  public void merge(KeyRanges ranges, OutputStream out, Runnable pause) {
+    merge(part, ranges, UnaryOperator.identity(), out, pause);
+  }
+
+  /** The same, as a segment of another part, and with a change to the values of the columns. */
+  void merge(
+      PartIdentity into,
+      KeyRanges ranges,
+      UnaryOperator<SegmentFields> change,
+      OutputStream out,
+      Runnable pause) {
+    merge(runs, into, ranges, change, out, pause);
   }
 
   private void merge(
-      List<Run> sources, PartIdentity into, KeyRanges ranges, OutputStream out, Runnable pause) {
+      List<Run> sources,
+      PartIdentity into,
+      KeyRanges ranges,
+      UnaryOperator<SegmentFields> change,
+      OutputStream out,
+      Runnable pause) {
     try (Arena arena = Arena.ofConfined()) {
       String name = "a run of part " + part.id();
       List<SegmentFile> files =
           sources.stream()
               .map(run -> new SegmentFile(run.bytes.reader(arena, FRAMES_A_RUN), name))
               .toList();
-      SegmentMerger.write(into, ranges, files, List.of(), scratch, out, pause);
+      SegmentMerger.write(into, ranges, files, List.of(), change, scratch, out, pause);
     } catch (IOException e) {
       throw DiskErrors.of("merge a load", scratch.path(), e);
     }

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.geoquilt.cluster.dispatch.Dispatcher;
 import org.geoquilt.cluster.health.ClusterDirectory;
@@ -58,6 +59,11 @@ public final class QueryDriver {
 
   /** Plans the joins, divides the work between the workers and this gateway, and runs it lazily. */
   public Query start(QueryRequest request) {
+    return start(request, () -> plan(request));
+  }
+
+  /** Runs a distributed plan on the request's snapshot, in place of the request's own. */
+  public Query start(QueryRequest request, Supplier<Plan> plan) {
     long id = lastId.incrementAndGet();
     GatewayScope scope =
         new GatewayScope(
@@ -67,12 +73,13 @@ public final class QueryDriver {
             request.snapshot(),
             request.client().principal().budgetOn(memory));
     Query query =
-        new RunningQuery(id, request, scope.metered(() -> plan(request)), scope, whenEnded);
+        new RunningQuery(id, request, scope.metered(plan), scope, whenEnded);
     log.started(id, query);
     return query;
   }
 
-  private static Plan plan(QueryRequest request) {
+  /** The distributed plan that {@link #start(QueryRequest)} would run. */
+  public static Plan plan(QueryRequest request) {
     return Optimizer.plan(request.plan(), request.snapshot());
   }
 

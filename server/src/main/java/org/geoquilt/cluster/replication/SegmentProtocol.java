@@ -3,6 +3,7 @@ package org.geoquilt.cluster.replication;
 import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.geoquilt.error.SqlException;
@@ -11,9 +12,11 @@ import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.rpc.EmptyMessage;
 import org.geoquilt.rpc.RpcException;
 import org.geoquilt.rpc.RpcMethod;
+import org.geoquilt.storage.PartIdentity;
 import org.geoquilt.storage.store.Inventory;
 import org.geoquilt.storage.store.PartRef;
 import org.geoquilt.storage.store.SegmentStore;
+import org.geoquilt.storage.write.Spool;
 
 /** The calls that {@link SegmentService} serves. */
 public final class SegmentProtocol {
@@ -25,6 +28,18 @@ public final class SegmentProtocol {
   public record Held(long incarnation, KeyRanges keys) {}
 
   record Share(long part, KeyRanges ranges) {}
+
+  /** Sync a part's segment for some ranges. No other spool has a row that is present there. */
+  public record Assembly(PartIdentity part, KeyRanges ranges, List<Spool> spools) {}
+
+  /**
+   * How an assembly ended.
+   *
+   * @param lostSpool why nothing was stored, if a spool could not be fetched
+   */
+  public record Assembled(Inventory stored, Optional<String> lostSpool) {}
+
+  record SpoolShare(Spool spool, PartIdentity part, KeyRanges ranges) {}
 
   record Fetch(List<Replicas.Copy> copies, long bytesPerSecond) {}
 
@@ -41,6 +56,13 @@ public final class SegmentProtocol {
   /** It ends without an answer. As a stream, it lets the worker notice that the caller has gone. */
   static final RpcMethod.ServerStreaming<Fetch, EmptyMessage> COPY =
       new RpcMethod.ServerStreaming<>("segment/Copy", Fetch.class, EmptyMessage.class);
+
+  /** It has one answer. As a stream, it lets the worker notice that the caller has gone. */
+  public static final RpcMethod.ServerStreaming<Assembly, Assembled> ASSEMBLE =
+      new RpcMethod.ServerStreaming<>("segment/Assemble", Assembly.class, Assembled.class);
+
+  static final RpcMethod.ServerStreaming<SpoolShare, Chunk> EXPORT_SPOOL =
+      new RpcMethod.ServerStreaming<>("segment/ExportSpool", SpoolShare.class, Chunk.class);
 
   public static final RpcMethod.Unary<Parts, Held> PROBE =
       new RpcMethod.Unary<>("segment/Probe", Parts.class, Held.class);

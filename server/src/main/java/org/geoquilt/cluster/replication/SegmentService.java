@@ -3,6 +3,7 @@ package org.geoquilt.cluster.replication;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -47,6 +48,9 @@ public final class SegmentService implements AutoCloseable {
   private static final int RECEIVING_THREADS = 16;
   private static final int REWRITING_THREADS = 2;
 
+  /** Each may hold 8 MiB of frames, and 12 MiB of small runs. */
+  private static final int ASSEMBLING_THREADS = 8;
+
   private static final int LISTING_THREADS = 4;
   private static final int THREADS_A_FETCH = 3;
 
@@ -74,6 +78,7 @@ public final class SegmentService implements AutoCloseable {
   private final ExecutorService exporters = threads("export-", EXPORTING_THREADS);
   private final ExecutorService rewriters = threads("rewrite-", REWRITING_THREADS);
   private final ExecutorService fetchers = threads("fetch-", FETCHING_THREADS);
+  private final ExecutorService assemblers = threads("assemble-", ASSEMBLING_THREADS);
   private final ExecutorService listers = threads("list-", LISTING_THREADS);
   private final Thread scrubber = Thread.ofPlatform().daemon().name("scrub").unstarted(this::scrub);
 
@@ -90,6 +95,10 @@ public final class SegmentService implements AutoCloseable {
     this.peers = peers;
     server.serve(SegmentProtocol.RECEIVE, this::receive);
     server.serve(SegmentProtocol.EXPORT, (share, call) -> on(exporters, () -> export(share, call)));
+    server.serve(SegmentProtocol.ASSEMBLE, this::assemble);
+    server.serve(
+        SegmentProtocol.EXPORT_SPOOL,
+        (share, call) -> on(exporters, () -> exportSpool(share, call)));
     server.serve(SegmentProtocol.PROBE, this::probe);
     server.serve(SegmentProtocol.LIST, asOf -> on(listers, () -> store.inventory(asOf.version())));
     server.serve(SegmentProtocol.COPY, this::copy);
@@ -102,6 +111,7 @@ public final class SegmentService implements AutoCloseable {
   public static void relay(RpcServer server, RpcClient client) {
     Stream.<RpcMethod<?, ?>>of(
             SegmentProtocol.EXPORT,
+            SegmentProtocol.EXPORT_SPOOL,
             SegmentProtocol.PROBE,
             SegmentProtocol.LIST,
             SegmentProtocol.COPY,
@@ -159,6 +169,24 @@ public final class SegmentService implements AutoCloseable {
     return new EmptyMessage();
   }
 
+  private void assemble(
+      SegmentProtocol.Assembly order,
+      IncomingCall<SegmentProtocol.Assembly, SegmentProtocol.Assembled> call) {
+    SegmentAssembly assembly =
+        new SegmentAssembly(store, peers, order, new BackgroundThrottle(coresAreBusy));
+    call.onCancel(assembly::cancel);
+    call.send(on(assemblers, assembly::run));
+  }
+
+  private EmptyMessage exportSpool(
+      SegmentProtocol.SpoolShare share,
+      IncomingCall<SegmentProtocol.SpoolShare, SegmentProtocol.Chunk> call) {
+    OutputStream out = SegmentProtocol.sending(share.part().id(), call::send);
+    Runnable pause = new BackgroundThrottle(coresAreBusy);
+    store.spools().export(share.spool(), share.part(), share.ranges(), out, pause);
+    return new EmptyMessage();
+  }
+
   private SegmentProtocol.Held probe(SegmentProtocol.Parts parts) {
     return new SegmentProtocol.Held(store.incarnation(), store.held(parts.parts()));
   }
@@ -211,7 +239,7 @@ public final class SegmentService implements AutoCloseable {
   @Override
   public void close() {
     scrubber.interrupt();
-    List.of(receivers, exporters, rewriters, fetchers, listers)
+    List.of(receivers, exporters, rewriters, fetchers, assemblers, listers)
         .forEach(ExecutorService::shutdownNow);
   }
 }

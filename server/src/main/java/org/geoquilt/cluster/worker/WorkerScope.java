@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
@@ -24,6 +25,7 @@ import org.geoquilt.runtime.Checkpoint;
 import org.geoquilt.storage.TableSegments;
 import org.geoquilt.storage.store.PartRef;
 import org.geoquilt.storage.store.SegmentRefs;
+import org.geoquilt.storage.write.Spools;
 import org.geoquilt.tiling.Layout;
 
 /** One attempt at a task, on its worker. */
@@ -88,6 +90,11 @@ final class WorkerScope extends QueryScope {
   @Override
   public TableSegments table(long id) {
     return views.computeIfAbsent(id, this::view);
+  }
+
+  @Override
+  public Optional<Spools> spools() {
+    return Optional.of(refs.spools());
   }
 
   private TableSegments view(long id) {

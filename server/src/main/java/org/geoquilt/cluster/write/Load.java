@@ -14,14 +14,16 @@ import org.geoquilt.data.vector.Batch;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.Lease;
 import org.geoquilt.metadata.LoadSignature;
+import org.geoquilt.metadata.Member;
 import org.geoquilt.storage.SegmentSchema;
+import org.geoquilt.storage.write.PartSorter;
 import org.geoquilt.tiling.sampling.Sample;
 
 /**
  * A transaction under snapshot isolation: one atomic write to any number of tables. It gathers a
  * {@link WriteSet}, whose rows are sorted at the gateway and go to the workers when the load reads
- * them, or when its {@link LoadCommitter} commits it. For one thread at a time; after any error it
- * can only be closed.
+ * them, or when its {@link LoadCommitter} commits it. Those of a {@link ParallelWrite} never come
+ * here. For one thread at a time; after any error it can only be closed.
  */
 public final class Load implements AutoCloseable {
   /** How a load ended well; {@code repeated} if its label had been committed before. */
@@ -156,10 +158,30 @@ public final class Load implements AutoCloseable {
 
   /** Adds valid rows, with all the table's columns. */
   public void append(long table, Batch rows) {
+    sorters.add(new PartSorters.Target(table, false), schemaOf(table), rows, PartSorter::append);
+  }
+
+  /** The same, with ids that a {@link ParallelWrite} has reserved. */
+  public void append(long table, Batch rows, long[] rowIds) {
     sorters.add(
         new PartSorters.Target(table, false),
-        SegmentSchema.of(writes.edit(table).table().columns()),
-        rows);
+        schemaOf(table),
+        rows,
+        (sorter, batch) -> sorter.append(batch, rowIds));
+  }
+
+  private SegmentSchema schemaOf(long table) {
+    return SegmentSchema.of(writes.edit(table).table().columns());
+  }
+
+  /** The workers that may run a task just now. */
+  public List<String> workers() {
+    return catalog.members().workers().stream().map(Member::name).toList();
+  }
+
+  /** Begins an attempt at a statement whose rows the workers write, with so many ids for them. */
+  public ParallelWrite beginParallelWrite(long table, long rowIds) {
+    return new ParallelWrite(catalog, transport, writes, sorters, committer, table, rowIds);
   }
 
   /**
@@ -167,7 +189,11 @@ public final class Load implements AutoCloseable {
    * commit fails with 40001 if another load has deleted from the table since this one's snapshot.
    */
   public void delete(long table, Batch rows) {
-    sorters.add(new PartSorters.Target(table, true), SegmentSchema.TOMBSTONES, rows);
+    sorters.add(
+        new PartSorters.Target(table, true),
+        SegmentSchema.TOMBSTONES,
+        rows,
+        PartSorter::appendTombstones);
   }
 
   /** Says that a key of the table gets values that did not come from its counter. */

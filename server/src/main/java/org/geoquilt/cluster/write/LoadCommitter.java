@@ -8,7 +8,6 @@ import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.write.Load.KeySearch;
 import org.geoquilt.cluster.write.Load.Outcome;
-import org.geoquilt.cluster.write.QuorumWriter.StagedPart;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.Catalog;
@@ -18,6 +17,7 @@ import org.geoquilt.metadata.LoadRecord;
 import org.geoquilt.metadata.LoadRequest;
 import org.geoquilt.metadata.LoadSignature;
 import org.geoquilt.metadata.SnapshotPin;
+import org.geoquilt.tiling.sampling.Sample;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -172,21 +172,33 @@ final class LoadCommitter {
 
   private List<StagedPart> seal() {
     sorters.sealAll();
+    prepare(sorters.takeSample());
+    return writes.edits().stream()
+        .flatMap(edit -> edit.added().stream())
+        .map(sorters::staged)
+        .toList();
+  }
+
+  private void prepare(Sample rows) {
     try {
-      preparation.prepare(lease.id(), sorters.takeSample());
+      preparation.prepare(lease.id(), rows);
     } catch (SqlException e) {
       LOG.info("load {} goes on with the tiles as they are: {}", lease.id(), e.getMessage());
     }
-    return writes.edits().stream()
-        .flatMap(edit -> edit.added().stream())
-        .map(part -> new StagedPart(part, sorters.of(part)))
-        .toList();
+  }
+
+  /** Has a quorum sync some parts now, while their spools last. */
+  void replicateSpooled(List<StagedPart> staged, Sample rows, Runnable checkpoint) {
+    if (!staged.isEmpty()) {
+      prepare(rows);
+      writer.replicate(staged, catalog::latest, writes::keptParts, checkpoint);
+    }
   }
 
   /** A load without rows asks nothing of the workers, so lost tables can always be dropped. */
   private boolean replicate(List<StagedPart> staged) {
     if (!staged.isEmpty()) {
-      writer.replicate(staged, catalog::latest, writes::keptParts);
+      writer.replicate(staged, catalog::latest, writes::keptParts, () -> {});
     }
     return !staged.isEmpty();
   }
@@ -202,7 +214,7 @@ final class LoadCommitter {
       return false;
     }
     try {
-      writer.replicate(staged, writes::base, writes::keptParts);
+      writer.replicate(staged, writes::base, writes::keptParts, () -> {});
       return true;
     } catch (SqlException e) {
       if (e.state() != SqlState.UNAVAILABLE && e.state() != SqlState.DISK_FULL) {

@@ -46,7 +46,7 @@ final class PartSorters implements AutoCloseable {
     this.onSealed = onSealed;
   }
 
-  void add(Target target, SegmentSchema schema, Batch rows) {
+  void add(Target target, SegmentSchema schema, Batch rows, BiConsumer<PartSorter, Batch> append) {
     if (rows.size() == 0) {
       return;
     }
@@ -62,11 +62,7 @@ final class PartSorters implements AutoCloseable {
                     schema,
                     room.directory(),
                     this::weigh));
-    if (target.tombstones) {
-      sorter.appendTombstones(rows);
-    } else {
-      sorter.append(rows);
-    }
+    append.accept(sorter, rows);
     if (open.values().stream().mapToLong(PartSorter::heapBytes).sum() > room.heapBytes()) {
       Collections.max(open.values(), Comparator.comparingLong(PartSorter::heapBytes)).flush();
     }
@@ -79,11 +75,18 @@ final class PartSorters implements AutoCloseable {
     return id;
   }
 
+  /** Ids that are greater than those of all rows so far, and less than those of any to come. */
+  long takeIds(long count) {
+    sealAll();
+    leaseIdTaken = true;
+    return catalog.newIds(count);
+  }
+
   private void weigh(Geometry geometry, Presence presence) {
     if (sampler == null) {
       sampler = new Sampler(catalog.members().workers().size());
     }
-    sampler.add(presence, geometry == null ? 0 : geometry.getNumPoints());
+    sampler.add(geometry, presence);
   }
 
   /** Of the rows that were added since the last call. */
@@ -112,8 +115,10 @@ final class PartSorters implements AutoCloseable {
     }
   }
 
-  PartSorter of(Part part) {
-    return sealed.get(part.id());
+  /** A part that has no sorter was made by the workers. */
+  StagedPart staged(Part part) {
+    PartSorter sorter = sealed.get(part.id());
+    return sorter == null ? new StagedPart.Stored(part) : new StagedPart.Sorted(part, sorter);
   }
 
   @Override

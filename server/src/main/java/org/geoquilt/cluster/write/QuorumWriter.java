@@ -3,6 +3,7 @@ package org.geoquilt.cluster.write;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,7 +21,6 @@ import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.Member;
 import org.geoquilt.storage.store.PartRef;
-import org.geoquilt.storage.write.PartSorter;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
 
@@ -42,8 +42,14 @@ final class QuorumWriter {
   /** The third replica gets this much, and half the time that the other two took. */
   private static final Duration GRACE = Duration.ofMillis(500);
 
-  /** A sorted part that is still at the gateway, as the catalog will list it. */
-  record StagedPart(Part part, PartSorter sorter) {}
+  /** A part cannot be saved, because the workers that made its rows no longer have them all. */
+  static final class SpoolLostException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    SpoolLostException(String reason) {
+      super(reason, null, false, false);
+    }
+  }
 
   private final Catalog catalog;
   private final Transport transport;
@@ -63,9 +69,10 @@ final class QuorumWriter {
    *
    * @param target gives the snapshot whose layout counts, and is asked again and again
    * @param kept of a snapshot, the committed parts that the load will leave in it
+   * @param checkpoint called in each round; it throws to stop waiting
    */
   void replicate(
-      List<StagedPart> staged, Supplier<Snapshot> target, Function<Snapshot, List<PartRef>> kept) {
+      List<StagedPart> staged, Supplier<Snapshot> target, Function<Snapshot, List<PartRef>> kept, Runnable checkpoint) {
     replicas.values().forEach(ReplicaState::forgetProbe);
     long started = transport.nanoTime();
     ConditionTimer hopeless = new ConditionTimer();
@@ -74,8 +81,9 @@ final class QuorumWriter {
     ConditionTimer sinceRead = new ConditionTimer();
     Snapshot latest = target.get();
     while (true) {
-      staged.forEach(each -> each.sorter.requireIntact());
+      checkpoint.run();
       look(latest.layout());
+      staged.forEach(this::requireSource);
       Optional<Tile> awaited = unsaved(staged).or(() -> unreached(false));
       Optional<Tile> lost = unsavable(staged).or(() -> unreached(true));
       if (hopeless.lasted(lost.isPresent()).compareTo(UNREACHABLE_LIMIT) > 0) {
@@ -95,6 +103,18 @@ final class QuorumWriter {
         latest = target.get();
         sinceRead.lasted(false);
       }
+    }
+  }
+
+  /** Throws if a part's rows are beyond the reach of a quorum for good. */
+  private void requireSource(StagedPart staged) {
+    if (staged instanceof StagedPart.Sorted sorted) {
+      sorted.sorter().requireIntact();
+    }
+    Optional<String> reason =
+        replicas.values().stream().flatMap(replica -> replica.lostSpool(staged).stream()).findAny();
+    if (reason.isPresent() && unsavable(List.of(staged)).isPresent()) {
+      throw new SpoolLostException(reason.get());
     }
   }
 
@@ -136,7 +156,7 @@ final class QuorumWriter {
 
   private KeyRanges synced(String worker, StagedPart staged) {
     Member member = members.get(worker);
-    return member == null ? KeyRanges.NONE : stateOf(worker).synced(member, staged.part.id());
+    return member == null ? KeyRanges.NONE : stateOf(worker).synced(member, staged.part().id());
   }
 
   private Optional<Tile> unsaved(List<StagedPart> staged) {
@@ -147,7 +167,10 @@ final class QuorumWriter {
   private Optional<Tile> unsavable(List<StagedPart> staged) {
     return shortfall(
         staged,
-        (worker, each) -> stateOf(worker).failure() == null ? KeyRanges.ALL : synced(worker, each));
+        (worker, each) ->
+            stateOf(worker).failure() == null && stateOf(worker).lostSpool(each).isEmpty()
+                ? KeyRanges.ALL
+                : synced(worker, each));
   }
 
   private Optional<Tile> shortfall(
@@ -158,7 +181,7 @@ final class QuorumWriter {
         .flatMap(
             each ->
                 WriteQuorum.shortfall(
-                    layout, each.part.footprint(), needed, worker -> has.apply(worker, each))
+                    layout, each.part().footprint(), needed, worker -> has.apply(worker, each))
                     .stream())
         .findFirst();
   }
@@ -176,7 +199,7 @@ final class QuorumWriter {
   private void dispatch(List<StagedPart> staged, List<PartRef> committed, boolean probeAgain) {
     // Loads that began with the same workers would all wait for those few.
     List<String> workers = new ArrayList<>(assigned.keySet());
-    Collections.shuffle(workers, new SplittableRandom(staged.getFirst().part.id()));
+    Collections.shuffle(workers, new SplittableRandom(staged.getFirst().part().id()));
     workers.forEach(
         worker -> {
           KeyRanges keys = assigned.get(worker);
@@ -186,12 +209,32 @@ final class QuorumWriter {
           }
           for (StagedPart each : staged) {
             KeyRanges lacking =
-                keys.intersection(each.part.footprint()).minus(synced(worker, each));
-            if (!lacking.isEmpty() && replica.beginShipment(each.part.id())) {
-              transport.start(new ReplicaRequest.Ship(worker, each.sorter, lacking));
+                keys.intersection(each.part().footprint()).minus(synced(worker, each));
+            if (!lacking.isEmpty()
+                && replica.lostSpool(each).isEmpty()
+                && replica.beginShipment(each.part().id(), lacking)) {
+              transport.start(shipment(worker, each, lacking));
             }
           }
         });
+  }
+
+  private ReplicaRequest shipment(String worker, StagedPart staged, KeyRanges keys) {
+    return switch (staged) {
+      case StagedPart.Sorted sorted -> new ReplicaRequest.Ship(worker, sorted.sorter(), keys);
+      case StagedPart.Spooled spooled ->
+          new ReplicaRequest.Assemble(worker, spooled.identity(), keys, spooled.spoolsFor(keys));
+      case StagedPart.Stored(Part part) ->
+          new ReplicaRequest.Copy(worker, part.ref(), keys, peers(worker, part, keys));
+    };
+  }
+
+  /** The others that may have a part at some of the keys. Those that seem well come first. */
+  private List<String> peers(String worker, Part part, KeyRanges keys) {
+    return replicas.keySet().stream()
+        .filter(peer -> !peer.equals(worker) && stateOf(peer).offered(part.id()).intersects(keys))
+        .sorted(Comparator.comparing(peer -> stateOf(peer).failure() != null))
+        .toList();
   }
 
   private boolean anyShipping() {
@@ -207,7 +250,8 @@ final class QuorumWriter {
       Member member = catalog.members().named(worker).orElseThrow();
       stateOf(worker).absorb(report, member, transport.nanoTime());
       shipped |=
-          report instanceof ReplicaRequest.Done && report.request() instanceof ReplicaRequest.Ship;
+          report instanceof ReplicaRequest.Done
+              && report.request() instanceof ReplicaRequest.Shipment;
     }
     return transport.hasProgressed() || shipped;
   }

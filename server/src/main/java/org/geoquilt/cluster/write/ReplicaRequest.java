@@ -3,15 +3,47 @@ package org.geoquilt.cluster.write;
 import java.util.List;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.storage.PartIdentity;
 import org.geoquilt.storage.store.PartRef;
 import org.geoquilt.storage.write.PartSorter;
+import org.geoquilt.storage.write.Spool;
 
 /** One thing that a load asks of one worker. */
 sealed interface ReplicaRequest {
   String worker();
 
-  /** Sync the segment of a staged part for these ranges. */
-  record Ship(String worker, PartSorter sorter, KeyRanges ranges) implements ReplicaRequest {}
+  /** Sync the segment of a staged part for some ranges. */
+  sealed interface Shipment extends ReplicaRequest {
+    long part();
+
+    KeyRanges ranges();
+  }
+
+  /** From the bytes that the gateway sends. */
+  record Ship(String worker, PartSorter sorter, KeyRanges ranges) implements Shipment {
+    @Override
+    public long part() {
+      return sorter.part();
+    }
+  }
+
+  /** From these spools. */
+  record Assemble(String worker, PartIdentity identity, KeyRanges ranges, List<Spool> spools)
+      implements Shipment {
+    @Override
+    public long part() {
+      return identity.id();
+    }
+  }
+
+  /** From what the worker has itself, and else from these peers. */
+  record Copy(String worker, PartRef ref, KeyRanges ranges, List<String> peers)
+      implements Shipment {
+    @Override
+    public long part() {
+      return ref.id();
+    }
+  }
 
   /** Say at which keys all these parts are held. */
   record Probe(String worker, List<PartRef> parts) implements ReplicaRequest {}
@@ -23,6 +55,9 @@ sealed interface ReplicaRequest {
 
   /** It was done by the disk of this incarnation, which has these keys. */
   record Done(ReplicaRequest request, long incarnation, KeyRanges keys) implements Report {}
+
+  /** The worker is well, but could not get a spool. */
+  record SpoolLost(Assemble request, String reason) implements Report {}
 
   record Failed(ReplicaRequest request, SqlException error) implements Report {}
 }

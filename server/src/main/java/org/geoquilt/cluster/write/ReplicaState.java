@@ -3,6 +3,7 @@ package org.geoquilt.cluster.write;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.geoquilt.error.SqlException;
@@ -22,7 +23,8 @@ final class ReplicaState {
 
   private final Map<Long, KeyRanges> synced = new HashMap<>();
   private final Set<Long> shipping = new HashSet<>();
-  private final Set<Long> offered = new HashSet<>();
+  private final Map<Long, KeyRanges> offered = new HashMap<>();
+  private final Map<Long, String> lostSpools = new HashMap<>();
   private long incarnation;
   private boolean probing;
   private boolean probed;
@@ -59,14 +61,26 @@ final class ReplicaState {
 
   /** The parts of which something may be on its disk. */
   Set<Long> offered() {
-    return Set.copyOf(offered);
+    return Set.copyOf(offered.keySet());
+  }
+
+  /** The keys at which it may have a part, even from before a restart. */
+  KeyRanges offered(long part) {
+    return offered.getOrDefault(part, KeyRanges.NONE);
+  }
+
+  /** Why it cannot assemble a staged part, if it has found that it cannot. */
+  Optional<String> lostSpool(StagedPart staged) {
+    return staged instanceof StagedPart.Spooled
+        ? Optional.ofNullable(lostSpools.get(staged.part().id()))
+        : Optional.empty();
   }
 
   /** Whether to start a shipment of the part now. If so, it counts as started. */
-  boolean beginShipment(long part) {
+  boolean beginShipment(long part, KeyRanges keys) {
     boolean begins = failure == null && shipping.size() < MAX_SHIPMENTS && shipping.add(part);
     if (begins) {
-      offered.add(part);
+      offered.merge(part, keys, KeyRanges::union);
     }
     return begins;
   }
@@ -88,7 +102,7 @@ final class ReplicaState {
   /** Takes in a report. The member is the worker as the catalog now has it. */
   void absorb(ReplicaRequest.Report report, Member member, long now) {
     switch (report.request()) {
-      case ReplicaRequest.Ship ship -> shipping.remove(ship.sorter().part());
+      case ReplicaRequest.Shipment shipment -> shipping.remove(shipment.part());
       case ReplicaRequest.Probe _ -> {
         probing = false;
         probed = true;
@@ -96,6 +110,7 @@ final class ReplicaState {
       }
     }
     switch (report) {
+      case ReplicaRequest.SpoolLost lost -> lostSpools.put(lost.request().part(), lost.reason());
       case ReplicaRequest.Failed failed -> fail(failed.request(), failed.error(), now);
       case ReplicaRequest.Done done when done.incarnation() != member.incarnation() ->
           fail(
@@ -109,7 +124,7 @@ final class ReplicaState {
   private void fail(ReplicaRequest request, SqlException error, long now) {
     failure = error;
     probedAt = now;
-    if (request instanceof ReplicaRequest.Ship) {
+    if (request instanceof ReplicaRequest.Shipment) {
       failedShipments++;
     } else {
       current = KeyRanges.NONE;
@@ -122,8 +137,8 @@ final class ReplicaState {
       synced.clear();
     }
     switch (done.request()) {
-      case ReplicaRequest.Ship ship ->
-          synced.merge(ship.sorter().part(), done.keys(), KeyRanges::union);
+      case ReplicaRequest.Shipment shipment ->
+          synced.merge(shipment.part(), done.keys(), KeyRanges::union);
       case ReplicaRequest.Probe _ -> {
         current = done.keys();
         failure = failedShipments < MAX_FAILED_SHIPMENTS ? null : failure;

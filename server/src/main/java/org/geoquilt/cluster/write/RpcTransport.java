@@ -14,10 +14,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.geoquilt.cluster.replication.RemoteReplicas;
 import org.geoquilt.cluster.replication.Replicas;
 import org.geoquilt.cluster.replication.SegmentProtocol;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.rpc.PeerRoutes;
 import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.rpc.RpcException;
 import org.geoquilt.storage.store.Inventory;
@@ -37,8 +39,11 @@ final class RpcTransport implements Transport {
   private final RpcClient client;
   private final AtomicBoolean sent = new AtomicBoolean();
 
-  /** The shipments that are putting their rows in order, and have nothing to send yet. */
-  private final Set<ReplicaRequest.Ship> sorting = ConcurrentHashMap.newKeySet();
+  /**
+   * The shipments that are putting their rows in order, and have nothing to send yet; and those
+   * that a worker does by itself, which end if it falls silent or its disk hangs.
+   */
+  private final Set<ReplicaRequest.Shipment> sorting = ConcurrentHashMap.newKeySet();
 
   /** At most one for each request that was started. */
   private final BlockingQueue<ReplicaRequest.Report> reports = new LinkedBlockingQueue<>();
@@ -48,6 +53,8 @@ final class RpcTransport implements Transport {
       Executors.newFixedThreadPool(
           MAX_SHIPMENTS_AT_ONCE, Thread.ofPlatform().name("ship-", 0).daemon().factory());
 
+  private final ExecutorService waiters = Executors.newVirtualThreadPerTaskExecutor();
+
   RpcTransport(RpcClient client) {
     this.client = client;
   }
@@ -56,12 +63,23 @@ final class RpcTransport implements Transport {
   public void start(ReplicaRequest request) {
     switch (request) {
       case ReplicaRequest.Ship ship -> shippers.execute(() -> report(ship, () -> ship(ship)));
+      case ReplicaRequest.Assemble order -> leaveToWorker(order, () -> assemble(order));
+      case ReplicaRequest.Copy order -> leaveToWorker(order, () -> copy(order));
       case ReplicaRequest.Probe probe ->
           Thread.startVirtualThread(() -> report(probe, () -> probe(probe)));
     }
   }
 
-  private void report(ReplicaRequest request, Supplier<ReplicaRequest.Done> work) {
+  private void leaveToWorker(ReplicaRequest.Shipment order, Supplier<ReplicaRequest.Report> call) {
+    sorting.add(order);
+    waiters.execute(
+        () -> {
+          report(order, call);
+          sorting.remove(order);
+        });
+  }
+
+  private void report(ReplicaRequest request, Supplier<ReplicaRequest.Report> work) {
     try {
       reports.add(work.get());
     } catch (RuntimeException | Error e) {
@@ -82,14 +100,40 @@ final class RpcTransport implements Transport {
           };
       sorting.add(ship);
       ship.sorter().writeSegment(ship.ranges(), SegmentProtocol.sending(part, send));
-      Inventory stored = call.finish();
-      if (!stored.lacking(part, ship.ranges()).isEmpty()) {
-        throw new SqlException(SqlState.IO_ERROR, "a segment was lost as soon as it was stored");
-      }
-      return new ReplicaRequest.Done(ship, stored.incarnation(), ship.ranges());
+      return done(ship, call.finish());
     } finally {
       sorting.remove(ship);
     }
+  }
+
+  private static ReplicaRequest.Done done(ReplicaRequest.Shipment shipment, Inventory stored) {
+    if (!stored.lacking(shipment.part(), shipment.ranges()).isEmpty()) {
+      throw new SqlException(SqlState.IO_ERROR, "a segment was lost as soon as it was stored");
+    }
+    return new ReplicaRequest.Done(shipment, stored.incarnation(), shipment.ranges());
+  }
+
+  private ReplicaRequest.Report assemble(ReplicaRequest.Assemble order) {
+    var assembly = new SegmentProtocol.Assembly(order.identity(), order.ranges(), order.spools());
+    try (var call = client.open(order.worker(), SegmentProtocol.ASSEMBLE, assembly)) {
+      SegmentProtocol.Assembled answer = call.next();
+      return answer.lostSpool().isPresent()
+          ? new ReplicaRequest.SpoolLost(order, answer.lostSpool().get())
+          : done(order, answer.stored());
+    }
+  }
+
+  private ReplicaRequest.Done copy(ReplicaRequest.Copy order) {
+    List<Replicas.Copy> copies =
+        List.of(new Replicas.Copy(order.part(), order.ranges(), order.peers()));
+    new RemoteReplicas(new PeerRoutes(client, List::of))
+        .copy(order.worker(), copies, Long.MAX_VALUE);
+    ReplicaRequest.Done held =
+        probe(new ReplicaRequest.Probe(order.worker(), List.of(order.ref())));
+    if (!held.keys().contains(order.ranges())) {
+      throw new SqlException(SqlState.UNAVAILABLE, "no peer could give it the transaction's rows");
+    }
+    return new ReplicaRequest.Done(order, held.incarnation(), order.ranges());
   }
 
   private ReplicaRequest.Done probe(ReplicaRequest.Probe probe) {
@@ -138,5 +182,6 @@ final class RpcTransport implements Transport {
   @Override
   public void close() {
     shippers.shutdownNow();
+    waiters.shutdownNow();
   }
 }

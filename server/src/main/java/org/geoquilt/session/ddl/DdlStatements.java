@@ -129,7 +129,7 @@ public final class DdlStatements {
     }
     PlannedQuery query = context.plan(create);
     Table table = create(load, create.table(), query.columns(), rules);
-    return new StatementResult.Done("SELECT " + writes.appendAll(load, table, query, _ -> {}));
+    return new StatementResult.Done("SELECT " + writes.appendAll(load, table, query));
   }
 
   private List<TableRule> viewOf(Statement.CreateTableAs rows, boolean materialised) {
@@ -175,7 +175,7 @@ public final class DdlStatements {
     Table view = ofKind("MATERIALIZED VIEW", name);
     PlannedQuery rows = context.planRefresh(view);
     load.truncate(view.id());
-    writes.appendAll(load, DmlStatements.fill(load, view), rows, _ -> {});
+    writes.appendAll(load, DmlStatements.fill(load, view), rows);
     return new StatementResult.Done("REFRESH MATERIALIZED VIEW");
   }
 
@@ -219,7 +219,7 @@ public final class DdlStatements {
         throw SqlException.unsupported(
             "a subquery, an aggregate or a set-returning function in ALTER TABLE");
       }
-      writes.appendAll(load, holder.definedAs(altered), copy, _ -> {});
+      writes.copyAll(load, holder.definedAs(altered), copy);
       load.dropCopied(table.id());
     } else if (!table.rules().containsAll(altered.rules(TableRule.Key.class))) {
       load.noteChosenKeys(table.id());

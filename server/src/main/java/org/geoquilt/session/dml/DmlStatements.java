@@ -8,7 +8,6 @@ import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.data.format.copy.CopyReader;
-import org.geoquilt.data.format.copy.StoredValueCheck;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
@@ -85,14 +84,14 @@ public final class DmlStatements {
     Table table = context.writable(insert.table());
     PlannedQuery query = context.plan(insert);
     if (insert.returning().isEmpty()) {
-      return new StatementResult.Done("INSERT 0 " + appendAll(load, table, query, _ -> {}));
+      return new StatementResult.Done("INSERT 0 " + appendAll(load, table, query));
     }
     Returning returning = new Returning(insert, table);
     BatchSource rows =
         new LazySource(
             () -> {
               context.transaction().promiseStoredRows();
-              appendAll(load, table, query, returning::keep);
+              execution(load, insertion(table, query)).throughGateway(returning::keep);
               return returning.rows();
             },
             () -> {});
@@ -105,29 +104,18 @@ public final class DmlStatements {
 
   private StatementResult delete(Load load, Statement.Delete delete) {
     Table table = context.writable(delete.table());
-    BatchSource deleted = context.start(context.plan(delete).plan());
-    return new StatementResult.Done(
-        "DELETE " + drain(deleted, rows -> load.delete(table.id(), rows)));
+    RowChanges changes =
+        new RowChanges(table, RowChanges.Kind.DELETE, context.plan(delete).plan(), false);
+    return new StatementResult.Done("DELETE " + execution(load, changes).run());
   }
 
   /** Each row is deleted, and added again with its new values. */
   public StatementResult update(Statement.Update update) {
     Load load = context.loadOfRows("UPDATE", update.table(), update);
     Table table = context.writable(update.table());
-    List<Integer> all = positions(table);
-
-    RowRules rules = new RowRules(table, context);
-    Consumer<Batch> replace =
-        rows -> {
-          Batch changed = rows.select(all);
-          requireOwnNumbers(table, changed);
-          load.delete(
-              table.id(),
-              rows.select(IntStream.range(all.size(), rows.columns().size()).boxed().toList()));
-          append(load, table, rules, changed, all);
-        };
-    return new StatementResult.Done(
-        "UPDATE " + drain(context.start(context.plan(update).plan()), replace));
+    RowChanges changes =
+        new RowChanges(table, RowChanges.Kind.UPDATE, context.plan(update).plan(), false);
+    return new StatementResult.Done("UPDATE " + execution(load, changes).run());
   }
 
   public StatementResult copy(Statement.CopyFrom copy) {
@@ -146,12 +134,12 @@ public final class DmlStatements {
     RowRules rules = new RowRules(table, context);
     List<Integer> unchecked =
         table.rules(TableRule.Generated.class).isEmpty() ? reader.omitted() : positions(table);
-    Consumer<Batch> append =
-        rows -> append(load, table, rules, rules.complete(rows, reader.omitted()), unchecked);
+    RowSink sink = new RowSink(load, table, rules.checker(), sequences);
+    Consumer<Batch> append = rows -> sink.append(rules.complete(rows, reader.omitted()), unchecked);
     return new StatementResult.CopyIn(
         reader.columnCount(),
         data -> {
-          long rows = drain(reader.read(data), append);
+          long rows = drain(reader.read(data), checkpoint, append);
           context
               .transaction()
               .sign(signed -> signed.plusLines(reader.settings(), reader.sumOfHashes()));
@@ -166,51 +154,33 @@ public final class DmlStatements {
     return filled;
   }
 
-  /** Adds a query's rows, shows them as they are stored, and returns how many there were. */
-  public long appendAll(Load load, Table table, PlannedQuery query, Consumer<Batch> stored) {
-    RowRules rules = new RowRules(table, context);
-    boolean numbers = query.columns().stream().anyMatch(Column::serial);
-    return drain(
-        context.start(query.plan()),
-        rows -> {
-          if (!numbers) {
-            requireOwnNumbers(table, rows);
-          }
-          stored.accept(append(load, table, rules, rows, positions(table)));
-        });
+  /** Adds a query's rows, and returns how many there were. */
+  public long appendAll(Load load, Table table, PlannedQuery query) {
+    return execution(load, insertion(table, query)).run();
   }
 
-  /** From here on a NULL in the serial column asks for a number, so none may have been given. */
-  private static void requireOwnNumbers(Table table, Batch rows) {
-    table.serial().ifPresent(column -> check(table, rows, table.columns().indexOf(column)));
+  /** Fills a table that will take another's place, from projections of that one's sorted rows. */
+  public void copyAll(Load load, Table table, PlannedQuery query) {
+    execution(load, RowChanges.copy(table, query.plan(), isNumbered(query))).run();
+  }
+
+  private static RowChanges insertion(Table table, PlannedQuery query) {
+    return new RowChanges(table, RowChanges.Kind.INSERT, query.plan(), isNumbered(query));
+  }
+
+  private static boolean isNumbered(PlannedQuery query) {
+    return query.columns().stream().anyMatch(Column::serial);
+  }
+
+  private WriteExecution execution(Load load, RowChanges changes) {
+    return new WriteExecution(context, load, changes, sequences, checkpoint);
   }
 
   private static List<Integer> positions(Table table) {
     return IntStream.range(0, table.columns().size()).boxed().toList();
   }
 
-  /** Returns the rows as they are stored. */
-  private Batch append(
-      Load load, Table table, RowRules rules, Batch given, List<Integer> uncheckedColumns) {
-    if (DuplicateKeys.arePossible(table, given)) {
-      load.noteChosenKeys(table.id());
-    }
-    Batch rows = rules.finish(SerialNumbers.fill(table, given, sequences));
-    uncheckedColumns.forEach(column -> check(table, rows, column));
-    load.append(table.id(), rows);
-    return rows;
-  }
-
-  private static void check(Table table, Batch rows, int position) {
-    Column column = table.columns().get(position);
-    if (column.notNull() || column.type().isSpatial()) {
-      for (int row = 0; row < rows.size(); row++) {
-        StoredValueCheck.check(column, rows.column(position).get(row));
-      }
-    }
-  }
-
-  private long drain(BatchSource source, Consumer<Batch> sink) {
+  static long drain(BatchSource source, Runnable checkpoint, Consumer<Batch> sink) {
     long count = 0;
     try (source) {
       for (Batch rows = source.next(); rows != null; rows = source.next()) {

@@ -1,6 +1,7 @@
 package org.geoquilt.session.dml;
 
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
@@ -34,14 +35,16 @@ public record DuplicateKeys(
     implements Load.KeySearch {
   /** Whether these rows have a key that is more than a number yet to be given. */
   static boolean arePossible(Table table, Batch rows) {
+    return arePossible(table, column -> isAllNull(rows.column(column), rows.size()));
+  }
+
+  /** The same, given a test of whether the serial column at a position is yet to be numbered. */
+  static boolean arePossible(Table table, IntPredicate isNumbered) {
     return table.rules(TableRule.Key.class).stream()
         .anyMatch(
             key ->
                 Column.positions(table.columns(), key.columns()).stream()
-                    .noneMatch(
-                        i ->
-                            table.columns().get(i).serial()
-                                && isAllNull(rows.column(i), rows.size())));
+                    .noneMatch(i -> table.columns().get(i).serial() && isNumbered.test(i)));
   }
 
   private static boolean isAllNull(Vector values, int size) {

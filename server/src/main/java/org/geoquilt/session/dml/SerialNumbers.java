@@ -39,15 +39,21 @@ final class SerialNumbers {
       missing += given.isNull(row) ? 1 : 0;
       greatest = given.isNull(row) ? greatest : Math.max(greatest, values[row]);
     }
-    long next = sequences.take(table, missing, greatest);
-    if (missing > 0 && next + missing - 1 > limit(column.type())) {
-      throw new SqlException(
-          SqlState.NUMERIC_OUT_OF_RANGE, "serial column \"" + column.name() + "\" is exhausted");
-    }
+    long next = take(table, column, missing, greatest, sequences);
     for (int row = 0; row < values.length; row++) {
       values[row] = given.isNull(row) ? next++ : values[row];
     }
     return new LongVector(values);
+  }
+
+  /** The first of so many numbers, after the counter has moved past one that was given. */
+  static long take(long table, Column column, long count, long greatestGiven, Sequences sequences) {
+    long first = sequences.take(table, count, greatestGiven);
+    if (count > 0 && first + count - 1 > limit(column.type())) {
+      throw new SqlException(
+          SqlState.NUMERIC_OUT_OF_RANGE, "serial column \"" + column.name() + "\" is exhausted");
+    }
+    return first;
   }
 
   private static long limit(Type type) {

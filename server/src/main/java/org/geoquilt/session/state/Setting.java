@@ -30,6 +30,10 @@ public record Setting(
   public static final String IDLE_TIMEOUT = "idle_session_timeout";
   public static final String BUSY_TIMEOUT = "idle_in_transaction_session_timeout";
   static final String LOAD_LABEL = "geoquilt.load_label";
+
+  /** A write of at most so many rows passes through the gateway; the workers write a larger one. */
+  public static final String SMALL_WRITE = "geoquilt.small_write_rows";
+
   static final String READ_ONLY = "transaction_read_only";
   static final String ISOLATION = "transaction_isolation";
   public static final String USER = "session_authorization";
@@ -51,6 +55,7 @@ public record Setting(
               free(IDLE_TIMEOUT, "12h", DURATION.pattern()),
               free(BUSY_TIMEOUT, "1h", DURATION.pattern()),
               free(LOAD_LABEL, "", "(?s).{0,200}"),
+              free(SMALL_WRITE, "32768", "\\d{1,6}"),
               free("default_" + READ_ONLY, "off", ON + "|off|false|no|0"),
               free("default_" + ISOLATION, "read committed", "read (un)?committed|repeatable read"),
               free("client_min_messages", "notice", "debug[1-5]?|log|info|notice|warning|error"),

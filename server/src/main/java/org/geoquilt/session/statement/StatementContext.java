@@ -257,6 +257,17 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
         query, null, cancellation.listen(query::cancel, transaction.access().timeLimit()));
   }
 
+  /** The rows of a distributed plan, which must be closed before this context is. */
+  public BatchSource run(QueryRequest request, Plan distributed) {
+    cancellation.check();
+    Query query = services.driver().start(request, () -> distributed);
+    return new PinnedQuery(query, null, cancellation.listen(query::cancel));
+  }
+
+  public String setting(String name) {
+    return settings.get(name);
+  }
+
   /** The plan's rows. They take over this context's pin, and so may outlive it. */
   public Query start(Plan plan) {
     Query query = services.driver().start(request(plan));

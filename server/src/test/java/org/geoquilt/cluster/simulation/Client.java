@@ -23,6 +23,7 @@ import org.geoquilt.data.vector.Batch;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.geometry.Presence;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.SnapshotPin;
 import org.geoquilt.tiling.sampling.Sample;
@@ -80,22 +81,32 @@ final class Client implements LoadPreparation {
     List<SimulatedRow> removed = kind < 3 ? List.of() : read(snapshot);
     long table = snapshot.table(TABLE).orElseThrow().id();
     try (Load writes = SimulatedTransport.begin(world, catalog, snapshot, this)) {
+      boolean inParallel = world.random().nextBoolean();
       if (kind == 3) {
         writes.truncate(table);
       } else {
         removed = removed.stream().filter(row -> row.value() % 2 == 0).toList();
-        writes.delete(table, batch(removed.stream().map(row -> placed(row.id(), row.value()))));
       }
-      writes.append(table, batch(values.stream().map(value -> placed(value, value))));
+      List<SimulatedRow> deleted = kind == 3 ? List.of() : removed;
       intent =
           new Referee.Intent(
               label, values, removed.stream().map(SimulatedRow::value).collect(Collectors.toSet()));
+      if (inParallel) {
+        new SimulatedStatement(world, writes, table).run(values, Client::keyOf, deleted);
+      } else {
+        writes.delete(table, batch(deleted.stream().map(row -> placed(row.id(), row.value()))));
+        writes.append(table, batch(values.stream().map(value -> placed(value, value))));
+      }
       referee.acknowledged(label, writes.commit(label));
     }
   }
 
   private static Batch batch(Stream<Object[]> rows) {
     return Batch.ofRows(TYPES, rows.toList());
+  }
+
+  private static long keyOf(long value, long rowId) {
+    return Presence.of((Point) placed(rowId, value)[1], rowId).homeKey();
   }
 
   /** The value decides the place, in one of the sixteen cells of the second level. */

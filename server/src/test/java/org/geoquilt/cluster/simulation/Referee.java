@@ -204,7 +204,9 @@ final class Referee {
         .allMatch(
             worker ->
                 worker.isReachable()
-                    ? holdsJust(worker.disk(), assigned.getOrDefault(worker.name(), KeyRanges.NONE))
+                    ? !worker.hasSpools()
+                        && holdsJust(
+                            worker.disk(), assigned.getOrDefault(worker.name(), KeyRanges.NONE))
                     : !assigned.containsKey(worker.name()));
   }
 

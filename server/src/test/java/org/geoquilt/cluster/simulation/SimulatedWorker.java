@@ -3,6 +3,9 @@ package org.geoquilt.cluster.simulation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -13,6 +16,7 @@ import org.geoquilt.metadata.Registration;
 import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
 import org.geoquilt.storage.store.Inventory;
 import org.geoquilt.storage.store.PartRef;
+import org.geoquilt.storage.write.Spool;
 
 /** A worker whose calls take no time, and whose process and disk fail on command. */
 public final class SimulatedWorker {
@@ -24,6 +28,9 @@ public final class SimulatedWorker {
 
   /** For each incarnation, what it started with and has synced: its disk, but for later damage. */
   private final Map<Long, Disk> undamaged = new HashMap<>(Map.of(1L, Disk.EMPTY));
+
+  /** By the id of their write, and then by their own. */
+  private final Map<Long, Map<Long, Set<SimulatedRow>>> spools = new TreeMap<>();
 
   private long incarnation = 1;
   private long joinedAs;
@@ -69,6 +76,23 @@ public final class SimulatedWorker {
     return served().held(parts);
   }
 
+  /** Keeps a task's rows, if it is well enough to run one. */
+  boolean spool(Spool spool, Set<SimulatedRow> rows) {
+    if (running && reachable) {
+      spools.computeIfAbsent(spool.write(), _ -> new HashMap<>()).put(spool.id(), rows);
+    }
+    return running && reachable;
+  }
+
+  public Optional<Set<SimulatedRow>> spooled(Spool spool) {
+    return Optional.ofNullable(spools.getOrDefault(spool.write(), Map.of()).get(spool.id()))
+        .filter(_ -> reachable);
+  }
+
+  boolean hasSpools() {
+    return !spools.isEmpty();
+  }
+
   /** The disk, for a call that reads it. */
   Disk served() {
     requireRunning();
@@ -77,11 +101,15 @@ public final class SimulatedWorker {
 
   Inventory inventory(long version) {
     promisedVersion = Math.max(promisedVersion, version);
-    return served().inventory(incarnation);
+    Inventory stored = served().inventory(incarnation);
+    Map<Long, KeyRanges> coverage = new HashMap<>(stored.coverage());
+    spools.keySet().forEach(write -> coverage.put(write, KeyRanges.NONE));
+    return new Inventory(incarnation, stored.bytes(), coverage);
   }
 
   void trim(long part, KeyRanges kept, long version) {
     if (running && reachable && version >= promisedVersion) {
+      spools.remove(part);
       disk = disk.trimming(part, kept);
       undamaged.replaceAll((_, before) -> before.trimming(part, kept));
     }
@@ -95,6 +123,7 @@ public final class SimulatedWorker {
 
   void crash() {
     running = false;
+    spools.clear();
   }
 
   /** The catalog notices that it is gone, or wrongly thinks so. */

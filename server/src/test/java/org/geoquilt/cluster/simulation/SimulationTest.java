@@ -23,6 +23,8 @@ class SimulationTest {
               "compactions",
               "layouts",
               "loads repeated",
+              "parallel writes",
+              "spools lost",
               "workers out of reach for good",
               "loads failed with 08007",
               "loads failed with 40001",

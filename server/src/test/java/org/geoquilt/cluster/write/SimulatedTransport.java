@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NoSuchElementException;
 import java.util.PriorityQueue;
 import java.util.Set;
 import org.geoquilt.catalog.Snapshot;
@@ -23,6 +24,7 @@ import org.geoquilt.metadata.Catalog;
 import org.geoquilt.storage.Segment;
 import org.geoquilt.storage.disk.Volume;
 import org.geoquilt.storage.write.PartSorter;
+import org.geoquilt.storage.write.Spool;
 import org.geoquilt.storage.write.TestSegments;
 
 /** Takes a real {@link Load}'s requests to simulated workers, late or not at all. */
@@ -84,12 +86,36 @@ public final class SimulatedTransport implements Transport {
               worker.store(sorter.part(), parts.get(sorter.part()).within(ranges));
               yield ranges;
             }
+            case ReplicaRequest.Assemble order -> assemble(worker, order);
+            case ReplicaRequest.Copy order -> copy(worker, order);
           };
       travel();
       return new ReplicaRequest.Done(request, worker.incarnation(), keys);
+    } catch (NoSuchElementException e) {
+      return new ReplicaRequest.SpoolLost((ReplicaRequest.Assemble) request, e.toString());
     } catch (SqlException e) {
       return new ReplicaRequest.Failed(request, e);
     }
+  }
+
+  private KeyRanges assemble(SimulatedWorker worker, ReplicaRequest.Assemble order) {
+    worker.held(List.of());
+    Set<SimulatedRow> rows = new HashSet<>();
+    for (Spool spool : order.spools()) {
+      rows.addAll(
+          world.worker(spool.worker()).spooled(spool).filter(_ -> !world.loses()).orElseThrow());
+    }
+    worker.store(order.part(), new Disk.Share(KeyRanges.ALL, rows).within(order.ranges()));
+    return order.ranges();
+  }
+
+  private KeyRanges copy(SimulatedWorker worker, ReplicaRequest.Copy order) {
+    world.copy(
+        order.worker(), List.of(new Replicas.Copy(order.part(), order.ranges(), order.peers())), 0);
+    if (!worker.held(List.of(order.ref())).contains(order.ranges())) {
+      throw new SqlException(SqlState.UNAVAILABLE, "no peer had the rows");
+    }
+    return order.ranges();
   }
 
   private void travel() {

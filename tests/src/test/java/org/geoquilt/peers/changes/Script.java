@@ -54,6 +54,9 @@ final class Script {
       dropAll(ours);
       dropAll(postgis);
       for (int step = 0; step < STEPS; step++) {
+        // Mostly the workers write, however few the rows; with 2, after the gateway has tried.
+        String few = "SET geoquilt.small_write_rows = " + List.of(0, 0, 2, 0, 1000).get(step % 5);
+        List.of(ours, stage.rival).forEach(side -> assertThat(noted(side, few).failed()).isFalse());
         switch (values.random().nextInt(10)) {
           case 0, 1 -> block();
           case 2, 3 -> race();

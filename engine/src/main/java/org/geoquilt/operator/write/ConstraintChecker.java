@@ -1,0 +1,65 @@
+package org.geoquilt.operator.write;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.geoquilt.data.format.copy.StoredValueCheck;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.PointColumn;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.ExpressionCompiler;
+import org.geoquilt.expression.eval.Evaluator;
+import org.geoquilt.plan.RowConstraints;
+
+/** Completes a table's new rows, and refuses those that it cannot take. For one thread. */
+public final class ConstraintChecker {
+  private final RowConstraints constraints;
+  private final Map<Integer, Evaluator> generated = new TreeMap<>();
+  private final List<Evaluator> violations;
+
+  public ConstraintChecker(RowConstraints constraints) {
+    this.constraints = constraints;
+    constraints
+        .generated()
+        .forEach((i, value) -> generated.put(i, ExpressionCompiler.compile(value)));
+    violations =
+        constraints.checks().stream()
+            .map(check -> ExpressionCompiler.compile(check.violated()))
+            .toList();
+  }
+
+  /** The rows with their generated columns, unless one fails a check. */
+  public Batch finish(Batch rows) {
+    List<Vector> columns = new ArrayList<>(rows.columns());
+    generated.forEach((i, value) -> columns.set(i, value.evaluate(rows)));
+    Batch finished = new Batch(rows.size(), columns);
+    for (int check = 0; check < violations.size(); check++) {
+      if (violations.get(check).select(finished).length > 0) {
+        throw new SqlException(
+            SqlState.CHECK_VIOLATION,
+            "new row for relation \"%s\" violates check constraint \"%s\""
+                .formatted(constraints.table(), constraints.checks().get(check).name()));
+      }
+    }
+    return finished;
+  }
+
+  /** Fails unless each value of the column passes {@link StoredValueCheck}. */
+  public void requireStorable(Batch rows, int position) {
+    Column column = constraints.columns().get(position);
+    boolean spatial = column.type().isSpatial();
+    // Stored points have passed before.
+    if (spatial ? PointColumn.of(rows.column(position)) == null : column.notNull()) {
+      Vector values = rows.column(position).flat();
+      for (int row = 0; row < rows.size(); row++) {
+        if (spatial || values.isNull(row)) {
+          StoredValueCheck.check(column, values.get(row));
+        }
+      }
+    }
+  }
+}

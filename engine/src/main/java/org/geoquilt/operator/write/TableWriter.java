@@ -1,0 +1,187 @@
+package org.geoquilt.operator.write;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.LongStream;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.data.vector.ConcatenatedSource;
+import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.operator.TaskContext;
+import org.geoquilt.operator.memory.MemoryReservation;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.RowIds;
+import org.geoquilt.plan.TableWrite;
+import org.geoquilt.storage.SegmentSchema;
+import org.geoquilt.storage.write.PartFacts;
+import org.geoquilt.storage.write.PartSorter;
+import org.geoquilt.storage.write.Spool;
+import org.geoquilt.storage.write.Spools;
+import org.geoquilt.tiling.sampling.Sampler;
+
+/** Runs a {@link TableWrite} in a task: an external sort of its rows, and one of its tombstones. */
+public final class TableWriter extends ConcatenatedSource {
+  /** Smaller runs would be too many to merge, and larger ones fall out of the caches. */
+  private static final long LEAST_BYTES = 1 << 20;
+
+  private static final long MOST_BYTES = 1 << 25;
+
+  private final TableWrite plan;
+  private final BatchSource input;
+  private final TaskContext context;
+  private final Spools spools;
+  private final MemoryReservation memory;
+  private final Sampler sampler = new Sampler(1);
+
+  /** Those that are still this task's own. */
+  private final List<PartSorter> sorters = new ArrayList<>();
+
+  private boolean started;
+
+  private TableWriter(TableWrite plan, BatchSource input, TaskContext context, Spools spools) {
+    this.plan = plan;
+    this.input = input;
+    this.context = context;
+    this.spools = spools;
+    memory = context.memory().reserve("sorting the rows of a write");
+  }
+
+  public static BatchSource open(TableWrite plan, BatchSource input, TaskContext context) {
+    return context
+        .spools()
+        .<BatchSource>map(spools -> new TableWriter(plan, input, context, spools))
+        .orElseGet(() -> input.map(TableWriter::withoutReceipt));
+  }
+
+  private static Batch withoutReceipt(Batch rows) {
+    return rows.beside(
+        new Batch(rows.size(), List.of(Vector.constant(Type.BYTEA, null, rows.size()))));
+  }
+
+  @Override
+  protected BatchSource nextPhase() {
+    if (started) {
+      return null;
+    }
+    started = true;
+    Object[] row = new Object[plan.types().size()];
+    row[row.length - 1] = WriteReceipt.CODEC.encode(write());
+    return BatchSource.of(List.of(Batch.ofRows(plan.types(), List.<Object[]>of(row))));
+  }
+
+  private WriteReceipt write() {
+    Optional<Adder> adder = plan.additions().map(Adder::new);
+    Optional<PartSorter> tombstones =
+        plan.removes() ? Optional.of(newSorter(SegmentSchema.TOMBSTONES)) : Optional.empty();
+    List<Integer> old =
+        PlanBuilder.positions(
+            adder.map(each -> each.all.size()).orElse(0), PlanBuilder.width(plan.input()));
+    for (Batch rows = input.next(); rows != null; rows = input.next()) {
+      context.checkpoint();
+      if (adder.isPresent()) {
+        adder.get().add(rows);
+      }
+      if (tombstones.isPresent()) {
+        tombstones.get().appendTombstones(rows.select(old));
+      }
+      makeRoom();
+    }
+    return new WriteReceipt(
+        adder.flatMap(each -> keep(each.sorter, each.additions.numbered() ? each.serial : -1)),
+        tombstones.flatMap(sorter -> keep(sorter, -1)),
+        sampler.sample(),
+        adder.map(each -> each.blocks).map(RowIdBlocks::first).orElse(0L),
+        adder.map(each -> each.greatestSerial).orElse(0L));
+  }
+
+  private PartSorter newSorter(SegmentSchema schema) {
+    sorters.add(new PartSorter(plan.id(), schema, spools.scratch(), sampler::add));
+    return sorters.getLast();
+  }
+
+  /** Sorting a buffer takes about half as much again. */
+  private void makeRoom() {
+    long bytes = sorters.stream().mapToLong(PartSorter::heapBytes).sum();
+    if (bytes > MOST_BYTES || (!memory.tryResize(bytes + bytes / 2) && bytes > LEAST_BYTES)) {
+      sorters.forEach(sorter -> sorter.flush(context::checkpoint));
+    }
+  }
+
+  private Optional<WriteReceipt.Rows> keep(PartSorter sorter, int serial) {
+    if (sorter.rows() == 0) {
+      return Optional.empty();
+    }
+    PartFacts facts = sorter.finish(context::checkpoint);
+    Spool spool =
+        new Spool(context.node(), plan.id(), ThreadLocalRandom.current().nextLong(), serial, 0);
+    spools.keep(spool, sorter);
+    sorters.remove(sorter);
+    return Optional.of(new WriteReceipt.Rows(spool, facts));
+  }
+
+  /** Numbers, completes and checks the new rows, and gives them their ids. */
+  private final class Adder {
+    final TableWrite.Additions additions;
+    final List<Integer> all;
+    final int serial;
+    final ConstraintChecker checker;
+    final PartSorter sorter;
+
+    /** Null unless the ids are allotted. */
+    final RowIdBlocks blocks;
+
+    long greatestSerial;
+
+    Adder(TableWrite.Additions additions) {
+      this.additions = additions;
+      List<Column> columns = additions.constraints().columns();
+      all = PlanBuilder.positions(0, columns.size());
+      serial = all.stream().filter(i -> columns.get(i).serial()).findAny().orElse(-1);
+      checker = new ConstraintChecker(additions.constraints());
+      sorter = newSorter(SegmentSchema.of(columns));
+      blocks =
+          additions.ids() instanceof RowIds.Allotted allotment
+              ? new RowIdBlocks(allotment, context.node(), () -> spools.nextBlock(plan.id()))
+              : null;
+    }
+
+    void add(Batch given) {
+      Batch rows = checker.finish(withSerialNumbers(given.select(all)));
+      all.forEach(column -> checker.requireStorable(rows, column));
+      sorter.append(
+          rows,
+          switch (additions.ids()) {
+            case RowIds.Allotted _ -> blocks.take(rows.size());
+            case RowIds.Shifted shift ->
+                shift.of(((LongVector) given.column(all.size()).flat()).values());
+          });
+    }
+
+    private Batch withSerialNumbers(Batch rows) {
+      if (additions.numbered()) {
+        List<Vector> columns = new ArrayList<>(rows.columns());
+        long first = sorter.rows();
+        columns.set(serial, new LongVector(LongStream.range(first, first + rows.size()).toArray()));
+        return new Batch(rows.size(), columns);
+      } else if (serial >= 0) {
+        checker.requireStorable(rows, serial);
+        long[] numbers = ((LongVector) rows.column(serial).flat()).values();
+        greatestSerial = Arrays.stream(numbers).reduce(greatestSerial, Math::max);
+      }
+      return rows;
+    }
+  }
+
+  @Override
+  protected void release() {
+    sorters.forEach(PartSorter::close);
+    memory.close();
+    input.close();
+  }
+}

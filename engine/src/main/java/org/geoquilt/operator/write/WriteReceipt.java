@@ -1,0 +1,31 @@
+package org.geoquilt.operator.write;
+
+import java.util.Optional;
+import org.geoquilt.data.codec.RecordCodec;
+import org.geoquilt.storage.write.PartFacts;
+import org.geoquilt.storage.write.Spool;
+import org.geoquilt.tiling.sampling.Sample;
+
+/**
+ * What one task of a {@code TableWrite} has left on its worker.
+ *
+ * @param sample of the added rows
+ * @param firstRowId by which receipts are put in order; 0 unless ids are allotted
+ * @param greatestSerial of the values that the rows brought for a serial column; at least 0
+ */
+public record WriteReceipt(
+    Optional<Rows> added,
+    Optional<Rows> removed,
+    Sample sample,
+    long firstRowId,
+    long greatestSerial) {
+  public static final RecordCodec<WriteReceipt> CODEC = RecordCodec.of(WriteReceipt.class);
+
+  /** At least one row or tombstone. */
+  public record Rows(Spool spool, PartFacts facts) {}
+
+  /** How many rows the task was given. */
+  public long rows() {
+    return added.or(() -> removed).map(rows -> rows.facts.rows()).orElse(0L);
+  }
+}

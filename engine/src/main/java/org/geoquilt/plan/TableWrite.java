@@ -1,0 +1,46 @@
+package org.geoquilt.plan;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import org.geoquilt.data.type.Type;
+
+/**
+ * A table writer: in a task it sorts its input into <em>spools</em> on the worker's own disk, for
+ * the replicas to fetch, and gives one row that has only its receipt, in an added last column. At
+ * the gateway it passes the rows on, with NULL there.
+ *
+ * <p>The input has the table's columns if rows are added. Then come the old row's id, if it is
+ * removed or the new id follows from it, and its tiled geometry, if it is removed and has one.
+ *
+ * @param id from the catalog; the spools go when the workers are told to discard it
+ */
+public record TableWrite(Plan input, long id, Optional<Additions> additions, boolean removes)
+    implements DistributedPlan {
+  /**
+   * How rows are added.
+   *
+   * @param numbered whether the serial column is to be filled. A spool then counts from 0 in it
+   */
+  public record Additions(RowConstraints constraints, boolean numbered, RowIds ids) {}
+
+  @Override
+  public List<Type> types() {
+    return PlanBuilder.concat(input.types(), List.of(Type.BYTEA));
+  }
+
+  @Override
+  public List<Plan> inputs() {
+    return List.of(input);
+  }
+
+  @Override
+  public Plan mapInputs(UnaryOperator<Plan> rewrite) {
+    return new TableWrite(rewrite.apply(input), id, additions, removes);
+  }
+
+  @Override
+  public String describe() {
+    return "Write where the rows are";
+  }
+}

@@ -1,0 +1,72 @@
+package org.geoquilt.session.dml;
+
+import java.util.List;
+import java.util.Optional;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.cluster.write.Load;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.metadata.Sequences;
+import org.geoquilt.operator.write.ConstraintChecker;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.RowIds;
+
+/** Gives a load the rows that pass through the gateway: numbered, completed and checked. */
+final class RowSink {
+  private final Load load;
+  private final Table table;
+  private final ConstraintChecker checker;
+  private final Sequences sequences;
+
+  RowSink(Load load, Table table, ConstraintChecker checker, Sequences sequences) {
+    this.load = load;
+    this.table = table;
+    this.checker = checker;
+    this.sequences = sequences;
+  }
+
+  /** Adds rows, and returns them as they are stored. */
+  Batch append(Batch given, List<Integer> uncheckedColumns) {
+    Batch rows = finish(given, uncheckedColumns);
+    load.append(table.id(), rows);
+    return rows;
+  }
+
+  /**
+   * Makes some of the changes, and returns any new rows as they are stored.
+   *
+   * @param shift gives the new rows their ids; without it they get them in the order of the calls
+   */
+  Batch apply(RowChanges changes, Batch rows, Optional<RowIds.Shifted> shift) {
+    List<Integer> added = PlanBuilder.positions(0, changes.oldId());
+    if (changes.removes()) {
+      int width = PlanBuilder.width(changes.plan());
+      load.delete(table.id(), rows.select(PlanBuilder.positions(changes.oldId(), width)));
+    }
+    if (!changes.adds()) {
+      return rows;
+    }
+    if (!changes.numbered()) {
+      // From here on a NULL in the serial column asks for a number, so none may have been given.
+      table
+          .serial()
+          .ifPresent(serial -> checker.requireStorable(rows, table.columns().indexOf(serial)));
+    }
+    if (shift.isEmpty()) {
+      return append(rows.select(added), added);
+    }
+    Batch stored = finish(rows.select(added), added);
+    long[] oldIds = ((LongVector) rows.column(changes.oldId()).flat()).values();
+    load.append(table.id(), stored, shift.get().of(oldIds));
+    return stored;
+  }
+
+  private Batch finish(Batch given, List<Integer> uncheckedColumns) {
+    if (DuplicateKeys.arePossible(table, given)) {
+      load.noteChosenKeys(table.id());
+    }
+    Batch rows = checker.finish(SerialNumbers.fill(table, given, sequences));
+    uncheckedColumns.forEach(column -> checker.requireStorable(rows, column));
+    return rows;
+  }
+}

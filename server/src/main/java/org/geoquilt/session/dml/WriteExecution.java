@@ -1,0 +1,216 @@
+package org.geoquilt.session.dml;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.cluster.gateway.QueryDriver;
+import org.geoquilt.cluster.gateway.QueryRequest;
+import org.geoquilt.cluster.write.Load;
+import org.geoquilt.cluster.write.ParallelWrite;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.metadata.Sequences;
+import org.geoquilt.operator.write.WriteReceipt;
+import org.geoquilt.optimizer.Optimizer;
+import org.geoquilt.optimizer.distribution.WritePlacement;
+import org.geoquilt.plan.FewRows;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.RowIds;
+import org.geoquilt.plan.Sort;
+import org.geoquilt.plan.SortKey;
+import org.geoquilt.plan.TableWrite;
+import org.geoquilt.session.state.Setting;
+import org.geoquilt.session.statement.StatementContext;
+import org.geoquilt.sql.planner.RowRules;
+
+/**
+ * Adaptive execution of a statement that changes rows. The first way that works is used:
+ *
+ * <ol>
+ *   <li>If the rows prove to be few, the gateway writes them, which takes the fewest round trips. A
+ *       task that finds too many says so at once, and sends none.
+ *   <li>The workers write them where they arise, as a {@link ParallelWrite}. If a writer is lost
+ *       before the replicas have its rows, the statement runs again on the same snapshot.
+ *   <li>They all pass through the gateway. So do rows that must be seen in order or by the client.
+ * </ol>
+ */
+final class WriteExecution {
+  private static final int ATTEMPTS = 3;
+
+  /** In a large cluster, a task may send more than its share of a small write, up to this. */
+  private static final int ROWS_OF_ANY_TASK = 1024;
+
+  private static final long BYTES_A_ROW = 1024;
+
+  private final StatementContext context;
+  private final Load load;
+  private final RowChanges changes;
+  private final Sequences sequences;
+  private final Runnable checkpoint;
+  private final RowRules rules;
+  private final RowSink sink;
+  private final QueryRequest request;
+
+  /** The changes, as a plan for the gateway. */
+  private final Plan distributed;
+
+  WriteExecution(
+      StatementContext context,
+      Load load,
+      RowChanges changes,
+      Sequences sequences,
+      Runnable checkpoint) {
+    this.context = context;
+    this.load = load;
+    this.changes = changes;
+    this.sequences = sequences;
+    this.checkpoint = checkpoint;
+    rules = changes.adds() ? new RowRules(changes.table(), context) : null;
+    sink = new RowSink(load, changes.table(), rules == null ? null : rules.checker(), sequences);
+    request = context.request(changes.plan());
+    distributed = QueryDriver.plan(request);
+  }
+
+  /** Returns the number of rows. */
+  long run() {
+    OptionalLong rows = suitsWorkers() ? ifFew() : OptionalLong.empty();
+    if (rows.isEmpty() && suitsWorkers()) {
+      rows = inParallel();
+    }
+    return rows.orElseGet(() -> throughGateway(_ -> {}));
+  }
+
+  /** Serial numbers come after a task has ended, so nothing in it can depend on them. */
+  private boolean suitsWorkers() {
+    return WritePlacement.endsInTasks(distributed)
+        && !(changes.kind() == RowChanges.Kind.INSERT && WritePlacement.isSorted(changes.plan()))
+        && !(changes.numbered() && (changes.keepsOrder() || rules.constraints().reads(serial())));
+  }
+
+  private int serial() {
+    return changes.table().columns().indexOf(changes.table().serial().orElseThrow());
+  }
+
+  /** Shows the new rows as they are stored, and returns how many there were. */
+  long throughGateway(Consumer<Batch> stored) {
+    return drain(
+        inOrder(distributed), rows -> stored.accept(sink.apply(changes, rows, Optional.empty())));
+  }
+
+  private Plan inOrder(Plan rows) {
+    return changes.keepsOrder()
+        ? new Sort(rows, SortKey.ascending(List.of(changes.oldId())), Long.MAX_VALUE)
+        : rows;
+  }
+
+  /** It is not tried where finding too many rows would cost as much as finding all. */
+  private OptionalLong ifFew() {
+    long few = Long.parseLong(context.setting(Setting.SMALL_WRITE));
+    if (few == 0 || (!changes.keepsOrder() && WritePlacement.blocks(distributed))) {
+      return OptionalLong.empty();
+    }
+    long each = Math.max(few / Math.max(1, load.workers().size()), Math.min(few, ROWS_OF_ANY_TASK));
+    Plan ofTasks =
+        WritePlacement.whereMade(distributed, rows -> FewRows.of(rows, each, each * BYTES_A_ROW));
+    boolean[] tooMany = {false};
+    long count =
+        drain(
+            inOrder(new FewRows(ofTasks, few, few * BYTES_A_ROW)),
+            rows -> {
+              tooMany[0] = FewRows.areTooMany(rows);
+              if (!tooMany[0]) {
+                sink.apply(changes, rows, Optional.empty());
+              }
+            });
+    return tooMany[0] ? OptionalLong.empty() : OptionalLong.of(count);
+  }
+
+  private OptionalLong inParallel() {
+    Optional<RowIds.Shifted> spans = Optional.empty();
+    if (changes.kind() == RowChanges.Kind.UPDATE) {
+      Table table = request.snapshot().table(changes.table().id()).orElseThrow();
+      Plan plan = Optimizer.plan(RowIdSpans.of(table), request.snapshot());
+      spans = RowIdSpans.shift(context.run(request, plan), table.rows());
+      if (spans.isEmpty()) {
+        return OptionalLong.empty();
+      }
+    }
+    OptionalLong rows = OptionalLong.empty();
+    for (int attempt = 0; attempt < ATTEMPTS && rows.isEmpty(); attempt++) {
+      rows = attempt(spans);
+    }
+    return rows;
+  }
+
+  private OptionalLong attempt(Optional<RowIds.Shifted> spans) {
+    List<String> workers = load.workers();
+    long rowIds =
+        changes.kind() == RowChanges.Kind.INSERT
+            ? workers.size() * RowIds.Allotted.EACH
+            : spans.map(RowIds.Shifted::length).orElse(0L);
+    try (ParallelWrite write = load.beginParallelWrite(changes.table().id(), rowIds)) {
+      Optional<RowIds> ids =
+          switch (changes.kind()) {
+            case INSERT -> Optional.of(new RowIds.Allotted(workers, write.firstRowId()));
+            case UPDATE -> spans.map(shift -> shift.plus(write.firstRowId()));
+            case COPY -> Optional.of(RowIds.Shifted.KEPT);
+            case DELETE -> Optional.empty();
+          };
+      Optional<TableWrite.Additions> additions =
+          ids.map(each -> new TableWrite.Additions(rules.constraints(), changes.numbered(), each));
+      List<WriteReceipt> receipts = new ArrayList<>();
+      long resultRows =
+          drain(
+              WritePlacement.whereMade(
+                  distributed,
+                  rows -> new TableWrite(rows, write.id(), additions, changes.removes())),
+              rows -> receive(rows, ids, receipts));
+      long spooled = receipts.stream().mapToLong(WriteReceipt::rows).sum();
+      long firstNumber = spooled > 0 && changes.adds() ? noteKeys(receipts, spooled) : 0;
+      return write.finish(receipts, firstNumber, checkpoint)
+          ? OptionalLong.of(resultRows - receipts.size() + spooled)
+          : OptionalLong.empty();
+    }
+  }
+
+  /** Rows that have no receipt arose at the gateway after all, such as a few groups. */
+  private void receive(Batch rows, Optional<RowIds> ids, List<WriteReceipt> receipts) {
+    Vector encoded = rows.columns().getLast();
+    IntArrayList own = new IntArrayList();
+    for (int row = 0; row < rows.size(); row++) {
+      if (encoded.isNull(row)) {
+        own.add(row);
+      } else {
+        receipts.add(WriteReceipt.CODEC.decode((byte[]) encoded.get(row)));
+      }
+    }
+    if (!own.isEmpty()) {
+      sink.apply(
+          changes,
+          rows.take(own.toIntArray()),
+          ids.filter(RowIds.Shifted.class::isInstance).map(RowIds.Shifted.class::cast));
+    }
+  }
+
+  /** Tells the load and the counter of the spooled rows, and returns their first serial number. */
+  private long noteKeys(List<WriteReceipt> receipts, long rows) {
+    Table table = changes.table();
+    if (DuplicateKeys.arePossible(table, _ -> changes.numbered())) {
+      load.noteChosenKeys(table.id());
+    }
+    long greatest = receipts.stream().mapToLong(WriteReceipt::greatestSerial).max().orElse(0);
+    long wanted = changes.numbered() ? rows : 0;
+    return table
+        .serial()
+        .map(column -> SerialNumbers.take(table.id(), column, wanted, greatest, sequences))
+        .orElse(0L);
+  }
+
+  private long drain(Plan plan, Consumer<Batch> sink) {
+    return DmlStatements.drain(context.run(request, plan), checkpoint, sink);
+  }
+}
