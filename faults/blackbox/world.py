@@ -84,6 +84,8 @@ class World:
         if len(steps) > 1 or load.spoiled == "rollback":
             end = "ROLLBACK" if load.spoiled == "rollback" else "COMMIT"
             steps = [("BEGIN", None), *steps, (end, None)]
+        if load.number % 2:  # The workers write its rows, however few.
+            steps.insert(0, ("SET geoquilt.small_write_rows = 0", None))
         return [_labelling(load.label), *steps]
 
     def places(self, every):

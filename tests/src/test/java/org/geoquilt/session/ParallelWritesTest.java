@@ -1,0 +1,193 @@
+package org.geoquilt.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.geoquilt.node.TestCluster;
+import org.geoquilt.storage.disk.FaultyDisk;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Statements whose rows the workers write. The gateway's disk refuses whatever comes its way. */
+class ParallelWritesTest {
+  private static final int ROWS = 60_000;
+  private static final String GATEWAY = "coordinator-1";
+
+  private static TestCluster cluster;
+  private static SqlClient client;
+
+  @BeforeAll
+  static void start() throws SQLException {
+    cluster = new TestCluster(5);
+    client = new SqlClient(cluster.connect());
+    cluster.catalog().setMinTiles(64);
+    client.run(
+        """
+        CREATE TABLE track AS SELECT i AS id, md5(i::text) AS note,
+          CASE WHEN i % 1000 > 0 THEN ST_Point(i * 37 % 1009 / 10.0, i * 53 % 839 / 10.0) END AS geom
+        FROM generate_series(1, 60000) i;
+        CREATE TABLE zones AS SELECT x * 100 + y AS zone, ST_MakeEnvelope(x, y, x + 9.95, y + 9.95) AS geom
+        FROM generate_series(0, 90, 10) x, generate_series(0, 80, 10) y""");
+    client.run("CALL system.rebalance()");
+    cluster.disk(GATEWAY).failWrites("No space left on device");
+  }
+
+  @BeforeEach
+  void reset() throws SQLException {
+    client.run("ROLLBACK");
+    client.run("SET geoquilt.small_write_rows = 0; DROP TABLE IF EXISTS t");
+  }
+
+  @AfterAll
+  static void stop() throws SQLException {
+    client.close();
+    cluster.close();
+  }
+
+  private static List<String> digest(String rows) throws SQLException {
+    List<String> all = client.run(rows).stream().sorted().toList();
+    return List.of(all.size() + " rows", "hash " + all.hashCode());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, note, zone, p.geom FROM track p JOIN zones z ON ST_Intersects(z.geom, p.geom)",
+        "SELECT id, note, ST_Translate(geom, -40, 7) AS geom FROM track",
+        "SELECT id, note FROM track",
+        "SELECT note, count(*) AS id FROM track GROUP BY note",
+        "SELECT id, note, ST_Buffer(geom, CASE WHEN id % 5001 = 0 THEN 60 ELSE 0.01 END, 1) AS geom FROM track",
+        "SELECT id, note, geom FROM track UNION ALL SELECT 0, 'at the gateway', ST_Point(1, 1)",
+        "SELECT id, note, geom FROM track WHERE id < 0"
+      })
+  void aTableHasTheRowsOfItsQuery(String query) throws SQLException {
+    client.run("CREATE TABLE t AS " + query);
+    assertThat(digest("TABLE t")).isEqualTo(digest(query));
+    client.run("DELETE FROM t WHERE note < '8'");
+    assertThat(digest("TABLE t"))
+        .isEqualTo(digest("SELECT * FROM (" + query + ") q WHERE note >= '8'"));
+  }
+
+  @Test
+  void theGatewayCouldNotHaveWrittenThem() throws SQLException {
+    client.run("SET geoquilt.small_write_rows = 999999");
+    assertThat(client.failure("CREATE TABLE t AS TABLE track")).isEqualTo("53100");
+    client.run("RESET geoquilt.small_write_rows");
+    client.run("CREATE TABLE t AS TABLE track");
+  }
+
+  @Test
+  void serialNumbersLeaveNoGap() throws SQLException {
+    client.run(
+        """
+        CREATE TABLE t (n serial PRIMARY KEY, id int, size int DEFAULT 7,
+          twice int GENERATED ALWAYS AS (2 * id) STORED, note text, geom geometry)""");
+    String insert = "INSERT INTO t (id, note, geom) TABLE track";
+    client.run(insert + ";" + insert);
+    client.run("INSERT INTO t (id) VALUES (0)");
+    assertThat(
+            client.run(
+                "SELECT count(DISTINCT n), min(n), max(n), bool_and(size = 7 AND twice = 2 * id) FROM t"))
+        .containsExactly("120001|1|120001|t");
+    client.run("INSERT INTO t (n, note) SELECT id + 200000, note FROM track");
+    assertThat(client.run("INSERT INTO t (id) VALUES (0) RETURNING n")).containsExactly("260001");
+  }
+
+  @Test
+  void oneBadRowRefusesAll() throws SQLException {
+    client.run("CREATE TABLE t (id int PRIMARY KEY, note text NOT NULL CHECK (note <> ''), geom geometry)");
+    String insert = "INSERT INTO t SELECT %s, %s, geom FROM track";
+    assertThat(client.failure(insert.formatted("least(id, 59999)", "note"))).isEqualTo("23505");
+    assertThat(client.failure(insert.formatted("id", "CASE WHEN id <> 7 THEN note END")))
+        .isEqualTo("23502");
+    assertThat(client.failure(insert.formatted("id", "left(note, id - 1)"))).isEqualTo("23514");
+    assertThat(client.run("SELECT count(*) FROM t")).containsExactly("0");
+  }
+
+  @Test
+  void aLabelLoadsOnce() throws SQLException {
+    client.run("CREATE TABLE t (LIKE track)");
+    for (int attempt = 0; attempt < 2; attempt++) {
+      client.run("SET geoquilt.load_label = 'copy of track'");
+      client.run("INSERT INTO t TABLE track");
+    }
+    assertThat(client.run("SELECT count(*) FROM t")).containsExactly("" + ROWS);
+  }
+
+  @Test
+  void aTransactionSeesItsOwnWritesAndCanTakeThemBack() throws SQLException {
+    client.run("CREATE TABLE t AS TABLE track");
+    client.run("BEGIN; INSERT INTO t TABLE t; UPDATE t SET id = -id WHERE id % 2 = 0");
+    client.run("DELETE FROM t WHERE id > 0");
+    assertThat(client.run("SELECT count(*), max(id) FROM t")).containsExactly(ROWS + "|-2");
+    client.run("ROLLBACK");
+    assertThat(digest("TABLE t")).isEqualTo(digest("TABLE track"));
+  }
+
+  @Test
+  void rewritesKeepTheOrderOfLoading() throws SQLException {
+    cluster.disk(GATEWAY).heal();
+    client.run("CREATE TABLE t AS SELECT * FROM track ORDER BY id");
+    cluster.disk(GATEWAY).failWrites("No space left on device");
+    client.run("ALTER TABLE t ADD speed int DEFAULT 1");
+    client.run("UPDATE t SET geom = ST_Translate(geom, 1, 1)");
+    client.run("UPDATE t SET speed = 2 FROM generate_series(1, 2)");
+    assertThat(client.run("SELECT bool_and(n = id) FROM (SELECT id, row_number() OVER () n FROM t) r"))
+        .containsExactly("t");
+  }
+
+  @Test
+  void aWriterWhoseSpoolRotsCostsOnlyTime() throws SQLException {
+    FaultyDisk disk = cluster.disk("worker-2");
+    disk.damageScratchFiles(FaultyDisk.Damage.FLIPPED_BIT);
+    try {
+      client.run("CREATE TABLE t AS TABLE track");
+    } finally {
+      disk.heal();
+    }
+    assertThat(disk.faults()).isPositive();
+    assertThat(digest("TABLE t")).isEqualTo(digest("TABLE track"));
+  }
+
+  @Test
+  @Tag("slow")
+  void noStatementFailsWhileOneWorkerAtATimeDiesAndTilesMove() throws Exception {
+    client.run("CREATE TABLE t AS TABLE track");
+    CompletableFuture<Void> faults = CompletableFuture.runAsync(ParallelWritesTest::harmEachWorker);
+    int rounds = 0;
+    for (; !faults.isDone(); rounds++) {
+      client.run(
+          """
+          BEGIN; INSERT INTO t SELECT -id, note, geom FROM track; UPDATE t SET id = id + 1 WHERE id > 0;
+          DELETE FROM t WHERE id < 0; COMMIT""");
+    }
+    faults.get();
+    assertThat(digest("SELECT id - %d, note, geom FROM t".formatted(rounds)))
+        .isEqualTo(digest("TABLE track"));
+  }
+
+  private static void harmEachWorker() {
+    try (SqlClient administrator = new SqlClient(cluster.connect())) {
+      for (int worker = 1; worker <= 5; worker++) {
+        Thread.sleep(700L * worker);
+        cluster.kill("worker-" + worker);
+        Thread.sleep(2000);
+        cluster.start("worker-" + worker);
+        TestCluster.await(
+            () -> administrator.sees("SELECT min(healthy_replicas) FROM system.tiles", "3"));
+      }
+      administrator.run("CALL system.drain('worker-1')");
+      administrator.run("CALL system.undrain('worker-1')");
+      administrator.run("CALL system.rebalance()");
+    } catch (SQLException | InterruptedException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}
