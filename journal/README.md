@@ -16,6 +16,6 @@ An entry tells how things stood when it was written; [docs](../docs/architecture
   [regular expressions](regular-expressions.md), [PostgreSQL's tests](outside-suites.md), [what analysts write](analyst-sql.md), [unsupported syntax](unsupported-syntax.md), [changes](changes.md),
   [the order of rows](row-order.md), [decisions in the plan](decisions-in-the-plan.md), [guards and chance](guards.md), [random SQL](random-sql.md).
 - **Keeping data:** [the catalog](catalog.md), [commit and simulation](commit-and-simulation.md), [the controller](controller.md), [dead links](dead-links.md),
-  [many writers](bulk-load.md), [stored formats](stored-formats.md), [load labels](load-labels.md).
+  [many writers](bulk-load.md), [writes where the rows lie](parallel-writes.md), [stored formats](stored-formats.md), [load labels](load-labels.md).
 - **Clients:** [the protocol](postgresql-protocol.md), [files](files.md), [the console](console.md).
 - **Operating:** [backups, stops and monitors](operating.md), [security](security.md), [fuzzing](fuzzing.md), [faults on disks](faults-on-disks.md).

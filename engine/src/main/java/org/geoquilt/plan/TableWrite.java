@@ -14,8 +14,10 @@ import org.geoquilt.data.type.Type;
  * removed or the new id follows from it, and its tiled geometry, if it is removed and has one.
  *
  * @param id from the catalog; the spools go when the workers are told to discard it
+ * @param shunned a worker that has lost a spool of this statement, and leaves its tasks to others
  */
-public record TableWrite(Plan input, long id, Optional<Additions> additions, boolean removes)
+public record TableWrite(
+    Plan input, long id, Optional<Additions> additions, boolean removes, Optional<String> shunned)
     implements DistributedPlan {
   /**
    * How rows are added.
@@ -36,7 +38,7 @@ public record TableWrite(Plan input, long id, Optional<Additions> additions, boo
 
   @Override
   public Plan mapInputs(UnaryOperator<Plan> rewrite) {
-    return new TableWrite(rewrite.apply(input), id, additions, removes);
+    return new TableWrite(rewrite.apply(input), id, additions, removes, shunned);
   }
 
   @Override

@@ -13,6 +13,8 @@ import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.ConcatenatedSource;
 import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.Vector;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.operator.memory.MemoryReservation;
 import org.geoquilt.plan.PlanBuilder;
@@ -76,6 +78,9 @@ public final class TableWriter extends ConcatenatedSource {
   }
 
   private WriteReceipt write() {
+    if (plan.shunned().filter(context.node()::equals).isPresent()) {
+      throw new SqlException(SqlState.UNAVAILABLE, context.node() + " has lost rows of this write");
+    }
     Optional<Adder> adder = plan.additions().map(Adder::new);
     Optional<PartSorter> tombstones =
         plan.removes() ? Optional.of(newSorter(SegmentSchema.TOMBSTONES)) : Optional.empty();

@@ -8,6 +8,9 @@ package org.geoquilt.storage.write;
  * @param firstNumber what is added to that column as the rows are fetched
  */
 public record Spool(String worker, long write, long id, int serial, long firstNumber) {
+  /** Why a replica could not fetch a spool of that worker. */
+  public record Loss(String worker, String reason) {}
+
   public Spool numberedFrom(long first) {
     return new Spool(worker, write, id, serial, first);
   }

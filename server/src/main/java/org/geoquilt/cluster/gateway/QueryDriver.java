@@ -72,8 +72,7 @@ public final class QueryDriver {
             request.client().principal(),
             request.snapshot(),
             request.client().principal().budgetOn(memory));
-    Query query =
-        new RunningQuery(id, request, scope.metered(plan), scope, whenEnded);
+    Query query = new RunningQuery(id, request, scope.metered(plan), scope, whenEnded);
     log.started(id, query);
     return query;
   }

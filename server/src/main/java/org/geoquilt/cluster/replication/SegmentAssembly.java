@@ -31,8 +31,11 @@ final class SegmentAssembly {
   private static final class LostSpoolException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
+    final String worker;
+
     LostSpoolException(Spool spool, RuntimeException cause) {
       super(SegmentProtocol.explain(spool.worker(), cause).getMessage(), cause);
+      worker = spool.worker();
     }
   }
 
@@ -65,7 +68,8 @@ final class SegmentAssembly {
       store.add(part, out -> runs.merge(order.ranges(), out, this::pause));
       return new SegmentProtocol.Assembled(store.inventoryOf(part), Optional.empty());
     } catch (LostSpoolException e) {
-      return new SegmentProtocol.Assembled(store.inventoryOf(part), Optional.of(e.getMessage()));
+      return new SegmentProtocol.Assembled(
+          store.inventoryOf(part), Optional.of(new Spool.Loss(e.worker, e.getMessage())));
     }
   }
 

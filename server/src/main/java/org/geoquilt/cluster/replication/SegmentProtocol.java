@@ -37,7 +37,7 @@ public final class SegmentProtocol {
    *
    * @param lostSpool why nothing was stored, if a spool could not be fetched
    */
-  public record Assembled(Inventory stored, Optional<String> lostSpool) {}
+  public record Assembled(Inventory stored, Optional<Spool.Loss> lostSpool) {}
 
   record SpoolShare(Spool spool, PartIdentity part, KeyRanges ranges) {}
 

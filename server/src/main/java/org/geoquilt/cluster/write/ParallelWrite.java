@@ -3,6 +3,7 @@ package org.geoquilt.cluster.write;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.metadata.Catalog;
@@ -74,9 +75,10 @@ public final class ParallelWrite implements AutoCloseable {
    * @param receipts one for each task that counts
    * @param firstNumber the first of as many serial numbers as there are rows, if they need any
    * @param checkpoint called often; it throws to stop waiting
-   * @return false if a spool was lost, so that the statement must run again
+   * @return the worker whose spool was lost, if one was, so that the statement must run again
    */
-  public boolean finish(List<WriteReceipt> receipts, long firstNumber, Runnable checkpoint) {
+  public Optional<String> finish(
+      List<WriteReceipt> receipts, long firstNumber, Runnable checkpoint) {
     List<StagedPart> staged = new ArrayList<>();
     stage(id + 1, false, numbered(receipts, firstNumber), staged);
     stage(
@@ -87,11 +89,11 @@ public final class ParallelWrite implements AutoCloseable {
           staged, all.thinned(Sampler.keysFor(catalog.members().workers().size())), checkpoint);
     } catch (QuorumWriter.SpoolLostException e) {
       LOG.info("write {} must start again: {}", id, e.getMessage());
-      return false;
+      return Optional.of(e.worker);
     }
     staged.forEach(each -> writes.put(writes.edit(before.table().id()).adding(each.part())));
     finished = true;
-    return true;
+    return Optional.empty();
   }
 
   /** Serial numbers follow the row ids, and leave no gap. */

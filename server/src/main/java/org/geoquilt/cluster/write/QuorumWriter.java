@@ -21,6 +21,7 @@ import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.Member;
 import org.geoquilt.storage.store.PartRef;
+import org.geoquilt.storage.write.Spool;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
 
@@ -46,8 +47,11 @@ final class QuorumWriter {
   static final class SpoolLostException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    SpoolLostException(String reason) {
-      super(reason, null, false, false);
+    final String worker;
+
+    SpoolLostException(Spool.Loss loss) {
+      super(loss.reason(), null, false, false);
+      worker = loss.worker();
     }
   }
 
@@ -72,7 +76,10 @@ final class QuorumWriter {
    * @param checkpoint called in each round; it throws to stop waiting
    */
   void replicate(
-      List<StagedPart> staged, Supplier<Snapshot> target, Function<Snapshot, List<PartRef>> kept, Runnable checkpoint) {
+      List<StagedPart> staged,
+      Supplier<Snapshot> target,
+      Function<Snapshot, List<PartRef>> kept,
+      Runnable checkpoint) {
     replicas.values().forEach(ReplicaState::forgetProbe);
     long started = transport.nanoTime();
     ConditionTimer hopeless = new ConditionTimer();
@@ -111,10 +118,10 @@ final class QuorumWriter {
     if (staged instanceof StagedPart.Sorted sorted) {
       sorted.sorter().requireIntact();
     }
-    Optional<String> reason =
+    Optional<Spool.Loss> loss =
         replicas.values().stream().flatMap(replica -> replica.lostSpool(staged).stream()).findAny();
-    if (reason.isPresent() && unsavable(List.of(staged)).isPresent()) {
-      throw new SpoolLostException(reason.get());
+    if (loss.isPresent() && unsavable(List.of(staged)).isPresent()) {
+      throw new SpoolLostException(loss.get());
     }
   }
 

@@ -57,7 +57,7 @@ sealed interface ReplicaRequest {
   record Done(ReplicaRequest request, long incarnation, KeyRanges keys) implements Report {}
 
   /** The worker is well, but could not get a spool. */
-  record SpoolLost(Assemble request, String reason) implements Report {}
+  record SpoolLost(Assemble request, Spool.Loss loss) implements Report {}
 
   record Failed(ReplicaRequest request, SqlException error) implements Report {}
 }

@@ -10,6 +10,7 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.Member;
+import org.geoquilt.storage.write.Spool;
 
 /** What a load knows of one worker: what it has synced, what it is doing, and how it has failed. */
 final class ReplicaState {
@@ -24,7 +25,7 @@ final class ReplicaState {
   private final Map<Long, KeyRanges> synced = new HashMap<>();
   private final Set<Long> shipping = new HashSet<>();
   private final Map<Long, KeyRanges> offered = new HashMap<>();
-  private final Map<Long, String> lostSpools = new HashMap<>();
+  private final Map<Long, Spool.Loss> lostSpools = new HashMap<>();
   private long incarnation;
   private boolean probing;
   private boolean probed;
@@ -70,7 +71,7 @@ final class ReplicaState {
   }
 
   /** Why it cannot assemble a staged part, if it has found that it cannot. */
-  Optional<String> lostSpool(StagedPart staged) {
+  Optional<Spool.Loss> lostSpool(StagedPart staged) {
     return staged instanceof StagedPart.Spooled
         ? Optional.ofNullable(lostSpools.get(staged.part().id()))
         : Optional.empty();
@@ -110,7 +111,7 @@ final class ReplicaState {
       }
     }
     switch (report) {
-      case ReplicaRequest.SpoolLost lost -> lostSpools.put(lost.request().part(), lost.reason());
+      case ReplicaRequest.SpoolLost lost -> lostSpools.put(lost.request().part(), lost.loss());
       case ReplicaRequest.Failed failed -> fail(failed.request(), failed.error(), now);
       case ReplicaRequest.Done done when done.incarnation() != member.incarnation() ->
           fail(

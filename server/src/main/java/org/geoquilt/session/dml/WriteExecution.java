@@ -34,7 +34,8 @@ import org.geoquilt.sql.planner.RowRules;
  *   <li>If the rows prove to be few, the gateway writes them, which takes the fewest round trips. A
  *       task that finds too many says so at once, and sends none.
  *   <li>The workers write them where they arise, as a {@link ParallelWrite}. If a writer is lost
- *       before the replicas have its rows, the statement runs again on the same snapshot.
+ *       before the replicas have its rows, the statement runs again on the same snapshot, without
+ *       it.
  *   <li>They all pass through the gateway. So do rows that must be seen in order or by the client.
  * </ol>
  */
@@ -57,6 +58,8 @@ final class WriteExecution {
 
   /** The changes, as a plan for the gateway. */
   private final Plan distributed;
+
+  private Optional<String> shunned = Optional.empty();
 
   WriteExecution(
       StatementContext context,
@@ -167,11 +170,13 @@ final class WriteExecution {
           drain(
               WritePlacement.whereMade(
                   distributed,
-                  rows -> new TableWrite(rows, write.id(), additions, changes.removes())),
+                  rows -> new TableWrite(rows, write.id(), additions, changes.removes(), shunned)),
               rows -> receive(rows, ids, receipts));
       long spooled = receipts.stream().mapToLong(WriteReceipt::rows).sum();
       long firstNumber = spooled > 0 && changes.adds() ? noteKeys(receipts, spooled) : 0;
-      return write.finish(receipts, firstNumber, checkpoint)
+      Optional<String> loser = write.finish(receipts, firstNumber, checkpoint);
+      shunned = loser.filter(_ -> workers.size() > 1);
+      return loser.isEmpty()
           ? OptionalLong.of(resultRows - receipts.size() + spooled)
           : OptionalLong.empty();
     }

@@ -40,7 +40,7 @@ record SimulatedStatement(World world, Load load, long table) {
         for (SimulatedRow row : deleted) {
           receipts.add(new WriteReceipt(Optional.empty(), task(write, row), Sample.NONE, 0, 0));
         }
-        boolean finished = write.finish(receipts, 0, () -> {});
+        boolean finished = write.finish(receipts, 0, () -> {}).isEmpty();
         world.referee().count(finished ? "parallel writes" : "spools lost");
         if (finished) {
           // The transaction goes on, while tiles move and workers restart.

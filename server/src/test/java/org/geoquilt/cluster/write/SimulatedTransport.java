@@ -92,7 +92,8 @@ public final class SimulatedTransport implements Transport {
       travel();
       return new ReplicaRequest.Done(request, worker.incarnation(), keys);
     } catch (NoSuchElementException e) {
-      return new ReplicaRequest.SpoolLost((ReplicaRequest.Assemble) request, e.toString());
+      return new ReplicaRequest.SpoolLost(
+          (ReplicaRequest.Assemble) request, new Spool.Loss(e.getMessage(), "it is gone"));
     } catch (SqlException e) {
       return new ReplicaRequest.Failed(request, e);
     }
@@ -103,7 +104,11 @@ public final class SimulatedTransport implements Transport {
     Set<SimulatedRow> rows = new HashSet<>();
     for (Spool spool : order.spools()) {
       rows.addAll(
-          world.worker(spool.worker()).spooled(spool).filter(_ -> !world.loses()).orElseThrow());
+          world
+              .worker(spool.worker())
+              .spooled(spool)
+              .filter(_ -> !world.loses())
+              .orElseThrow(() -> new NoSuchElementException(spool.worker())));
     }
     worker.store(order.part(), new Disk.Share(KeyRanges.ALL, rows).within(order.ranges()));
     return order.ranges();
