@@ -68,7 +68,7 @@ final class TextDictionary implements Numbers {
     }
     entries.add(value);
     bytes += value.byteSize();
-    return entries.size() - 1;
+    return entries.size() - 1L;
   }
 
   @Override
@@ -83,7 +83,7 @@ final class TextDictionary implements Numbers {
       if (idOfCode[code] == 0) {
         idOfCode[code] = (int) get(row) + 1;
       }
-      into[at + row - from] = idOfCode[code] - 1;
+      into[at + row - from] = idOfCode[code] - 1L;
     }
   }
 }
