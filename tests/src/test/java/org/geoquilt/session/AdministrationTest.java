@@ -14,7 +14,11 @@ import java.nio.charset.StandardCharsets;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.Base64;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.geoquilt.catalog.TableRule;
+import org.geoquilt.metadata.CatalogChange;
+import org.geoquilt.metadata.Lease;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -284,5 +288,35 @@ class AdministrationTest {
       })
   void aDefinitionCannotActInTheSessionOfWhoeverUsesIt(String sql) {
     assertThat(administrator.failure(sql)).isEqualTo("42501");
+  }
+
+  /** Release 0.1 let a loader define these. */
+  @Test
+  void norCanOneThatIsAlreadyInTheCatalog() throws SQLException {
+    String call = "set_config('application_name', 'taken', false)";
+    administrator.run(
+        "CREATE VIEW old AS SELECT 'a'::text AS a; CREATE TABLE ruled (a text, b int)");
+    replaceRules("old", new TableRule.View("SELECT " + call, List.of(), false, true));
+    replaceRules("ruled", new TableRule.Default("a", call));
+
+    assertThat(administrator.failure("TABLE old")).isEqualTo("42501");
+    assertThat(administrator.failure("INSERT INTO ruled DEFAULT VALUES")).isEqualTo("42501");
+    assertThat(administrator.failure("INSERT INTO ruled (b) SELECT 1")).isEqualTo("42501");
+    assertThat(administrator.run("SELECT kind FROM system.definitions WHERE name = 'old'"))
+        .containsExactly("broken view");
+    assertThat(administrator.run("SHOW application_name")).doesNotContain("taken");
+    administrator.run("DROP VIEW old; DROP TABLE ruled");
+  }
+
+  private static void replaceRules(String name, TableRule rule) {
+    try (Lease lease = CLUSTER.catalog().openWrite()) {
+      CLUSTER
+          .catalog()
+          .update(
+              lease,
+              base ->
+                  new CatalogChange(
+                      base.withTable(base.table(name).orElseThrow().withRules(List.of(rule)))));
+    }
   }
 }

@@ -113,7 +113,10 @@ record DmlPlanner(QueryPlanner queries) {
         .map(
             rule ->
                 Expressions.assign(
-                    QueryPlanner.expression(rule.value(), List.of(), queries.environment()),
+                    QueryPlanner.expression(
+                        rule.value(),
+                        List.of(),
+                        new RowRules.RuleEnvironment(queries.environment(), false)),
                     column))
         .orElse(new Expr.Constant(null, column.type()));
   }

@@ -77,8 +77,7 @@ public final class RowRules {
    *
    * @param immutable for a generated column, which an alteration and a restore compute again
    */
-  private record RuleEnvironment(NameEnvironment session, boolean immutable)
-      implements NameEnvironment {
+  record RuleEnvironment(NameEnvironment session, boolean immutable) implements NameEnvironment {
     @Override
     public Snapshot snapshot() {
       return session.snapshot();

@@ -63,9 +63,12 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   private final Transaction transaction;
   private final TemporaryTables temporaryTables;
   private final SignalFunctions signals;
-  private final boolean defining;
   private final String text;
   private final List<Expr.Constant> parameters;
+
+  /** Whether what is being planned is the text of a view or a rule. */
+  private boolean defining;
+
   private SnapshotPin pin;
   private SystemCatalog database;
   private boolean refreshing;
@@ -184,7 +187,13 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
 
   private List<Column> columnsOf(String query) {
     Statement.Query parsed = (Statement.Query) StatementParser.parse(query).getFirst();
-    return Planner.describe(parsed, this, List.of()).columns();
+    boolean before = defining;
+    defining = true;
+    try {
+      return Planner.describe(parsed, this, List.of()).columns();
+    } finally {
+      defining = before;
+    }
   }
 
   private Optional<Accounts> visibleAccounts() {
