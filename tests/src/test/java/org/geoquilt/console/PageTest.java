@@ -208,7 +208,7 @@ class PageTest {
   }
 
   @Test
-  void listsFiltersAndStopsAnotherUsersQuery() throws SQLException {
+  void listsFiltersAndStopsAnotherUsersQuery() throws SQLException, IOException {
     try (SqlClient administrator = new SqlClient(cluster.connect())) {
       administrator.run("CREATE USER greedy PASSWORD 'x' IN ROLE reader");
     }
@@ -221,6 +221,7 @@ class PageTest {
       browser.type("#query-filter", "Greedy running");
       browser.await("document.querySelectorAll('#queries tbody tr').length === 1");
       browser.awaitText("#queries", "greedy");
+      browser.screenshot(Path.of("target/screenshots/aRunningQuery.png"));
       browser.click("#queries button.stop");
       assertThat(end.join()).isEqualTo("57014");
       browser.awaitText("#query-remark", "Stopped a query of greedy");

@@ -1,5 +1,6 @@
 package org.geoquilt.session.activity;
 
+import com.google.common.collect.Sets;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Striped;
 import java.net.InetSocketAddress;
@@ -9,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.Lock;
@@ -142,14 +144,16 @@ public final class Backends {
     return open.values().stream().map(Backend::status).toList();
   }
 
-  /** Of all gateways, oldest first. */
-  public List<BackendStatus> all() {
+  /** The sessions, oldest first, of all gateways but those that did not answer. */
+  public record Census(List<BackendStatus> sessions, Set<String> silent) {}
+
+  public Census all() {
     List<BackendStatus> all = new ArrayList<>(own());
-    rpc.callAll(others.get(), LIST, new EmptyMessage(), ANSWER_LIMIT)
-        .values()
-        .forEach(listing -> all.addAll(listing.backends));
+    Set<String> asked = others.get();
+    Map<String, Listing> answers = rpc.callAll(asked, LIST, new EmptyMessage(), ANSWER_LIMIT);
+    answers.values().forEach(listing -> all.addAll(listing.backends));
     all.sort(Comparator.comparingLong(BackendStatus::started));
-    return all;
+    return new Census(all, new TreeSet<>(Sets.difference(asked, answers.keySet())));
   }
 
   /** Whether the session was still there. The caller has checked the right to do this. */

@@ -43,7 +43,7 @@ public final class SignalFunctions implements AutoCloseable {
   private Runnable takeBack = () -> {};
 
   /** Read once for each statement, however many it signals. */
-  private volatile List<BackendStatus> listed;
+  private volatile Backends.Census listed;
 
   public SignalFunctions(
       Backends backends, Backend own, AccessControl access, Runnable checkpoint) {
@@ -145,7 +145,13 @@ public final class SignalFunctions implements AutoCloseable {
     if (waitMillis < 0) {
       throw new SqlException(SqlState.NUMERIC_OUT_OF_RANGE, "\"timeout\" must not be negative");
     }
-    BackendStatus target = find(pid);
+    Backends.Census all = census();
+    BackendStatus target = find(pid, all);
+    if (target == null && !all.silent().isEmpty()) {
+      return warn(
+          "PID %d was not found, but %s did not answer"
+              .formatted(pid, String.join(", ", all.silent())));
+    }
     if (target != null
         && !target.user().equals(access.name())
         && !access.holds(Role.ADMINISTRATOR)) {
@@ -165,15 +171,19 @@ public final class SignalFunctions implements AutoCloseable {
     return waitMillis == 0 || awaitEnd(target, waitMillis);
   }
 
-  private BackendStatus find(int pid) {
-    List<BackendStatus> all = listed;
+  private Backends.Census census() {
+    Backends.Census all = listed;
     if (all == null) {
       // It takes no snapshot, and must not act on a right that has been revoked.
       access.refresh();
       all = backends.all();
       listed = all;
     }
-    List<BackendStatus> found = all.stream().filter(each -> each.pid() == pid).toList();
+    return all;
+  }
+
+  private static BackendStatus find(int pid, Backends.Census all) {
+    List<BackendStatus> found = all.sessions().stream().filter(each -> each.pid() == pid).toList();
     if (found.size() > 1) {
       throw new SqlException(
           SqlState.OBJECT_IN_USE, "sessions at two gateways have the number " + pid);

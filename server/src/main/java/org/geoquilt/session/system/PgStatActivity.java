@@ -31,7 +31,7 @@ public record PgStatActivity(GatewayServices services, AccessControl access) {
         backend_xid int8=null, backend_xmin int8=null, query_id int8=null, query text,
         backend_type text, gateway text
         """,
-        () -> services.backends().all().stream().map(this::backend));
+        () -> services.backends().all().sessions().stream().map(this::backend));
   }
 
   private Object[] backend(BackendStatus backend) {

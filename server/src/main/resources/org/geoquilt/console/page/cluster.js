@@ -93,16 +93,16 @@ function showQueries(queries, inspect) {
     row([
       state(query.state),
       cell("", query.user_name),
-      element("td", { className: "sql", title: `${query.application_name}\n${query.sql}` }, query.sql),
       number(query.elapsed_ms, duration),
       number(query.cpu_ms + query.gateway_cpu_ms, duration),
       number(query.peak_memory_bytes, bytes),
       number(query.exchanged_bytes, bytes),
       cell("", ...(ENDED.includes(query.state) ? [] : [stopButton(query)])),
+      element("td", { className: "sql", title: `${query.application_name}\n${query.sql}` }, query.sql),
     ], () => inspect(query)));
   // A button that is replaced between the press and the release gets no click.
   if (!byId("queries").matches(":active")) {
-    update("queries", table(["state", "user", "SQL", "time", "CPU", "memory", "exchanged", ""], rows));
+    update("queries", table(["state", "user", "time", "CPU", "memory", "exchanged", ""], rows));
   }
 }
 
