@@ -6,7 +6,12 @@ package org.geoquilt.crs;
  * @param accuracy in metres; negative if it is not known
  * @param offshore whether it is meant for the sea, though its area's box covers land too
  */
-record DatumShift(AreaOfUse area, double accuracy, boolean offshore, String pipeline) {
+record DatumShift(
+    AreaOfUse area, double accuracy, boolean offshore, String pipeline, boolean needsGrid) {
+  DatumShift(AreaOfUse area, double accuracy, boolean offshore, String pipeline) {
+    this(area, accuracy, offshore, pipeline, pipeline.contains("grids="));
+  }
+
   /** PROJ's last resort, the "ballpark" shift, takes both datums for the same. */
   static DatumShift none(AreaOfUse area) {
     return new DatumShift(area, -1, false, "none");
@@ -14,9 +19,5 @@ record DatumShift(AreaOfUse area, double accuracy, boolean offshore, String pipe
 
   boolean isNone() {
     return pipeline.equals("none");
-  }
-
-  boolean needsGrid() {
-    return pipeline.contains("grids=");
   }
 }

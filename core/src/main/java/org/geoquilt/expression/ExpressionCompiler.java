@@ -25,6 +25,7 @@ import org.geoquilt.expression.eval.RangeCheck;
 import org.geoquilt.expression.eval.Try;
 import org.geoquilt.expression.function.Arguments;
 import org.geoquilt.expression.function.BoxedCall;
+import org.geoquilt.expression.function.CastKernels;
 import org.geoquilt.expression.function.Casts;
 import org.geoquilt.expression.ir.Expr;
 
@@ -91,7 +92,10 @@ public final class ExpressionCompiler {
       case "array" -> BoxedCall.total(call, arguments, row -> Arrays.asList(row.values().clone()));
       case "cast" ->
           BoxedCall.strict(
-              call, arguments, row -> Casts.convert(row.get(0), row.types().getFirst(), type));
+              call,
+              arguments,
+              row -> Casts.convert(row.get(0), row.types().getFirst(), type),
+              CastKernels.of(call));
       case Try.VALUE, Try.ERROR -> new Try(call, arguments.getFirst());
       case "record" -> record(call, arguments);
       case "fit" -> fit(call, arguments);

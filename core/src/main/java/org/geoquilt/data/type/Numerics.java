@@ -75,6 +75,15 @@ public final class Numerics {
     return value.abs().scaleByPowerOfTen(-GROUP_DIGITS * weight(value)).intValue();
   }
 
+  /** The nearest integer of a type; of two, the even one. */
+  public static long rounded(Type type, double value) {
+    double rounded = Math.rint(value);
+    if (!(rounded >= -0x1p63 && rounded < 0x1p63)) {
+      throw outOfRange(type);
+    }
+    return checked(type, (long) rounded);
+  }
+
   public static SqlException outOfRange(Type type) {
     return new SqlException(SqlState.NUMERIC_OUT_OF_RANGE, type.sqlName() + " out of range");
   }

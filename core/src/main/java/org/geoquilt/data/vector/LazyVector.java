@@ -11,7 +11,7 @@ public abstract non-sealed class LazyVector implements Vector {
   /** Reads the values, as any kind of vector but a lazy one. */
   protected abstract Vector load();
 
-  /** Whether these are points that are stored as coordinates. */
+  /** Whether these are points that are held as coordinates. */
   public boolean isPoints() {
     return false;
   }

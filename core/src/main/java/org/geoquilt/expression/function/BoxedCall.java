@@ -28,10 +28,13 @@ public final class BoxedCall extends Evaluator {
   private final Expr.Call call;
   private final Evaluator[] arguments;
   private final Body body;
+  private final Kernel kernel;
   private final boolean strict;
   private final Arguments row;
 
-  private BoxedCall(Expr.Call call, List<Evaluator> arguments, Body body, boolean strict) {
+  private BoxedCall(
+      Expr.Call call, List<Evaluator> arguments, Body body, Kernel kernel, boolean strict) {
+    this.kernel = kernel;
     this.call = call;
     this.arguments = arguments.toArray(Evaluator[]::new);
     this.body = body;
@@ -41,18 +44,29 @@ public final class BoxedCall extends Evaluator {
 
   /** The result is NULL, without a call, if any argument is. */
   public static Evaluator strict(Expr.Call call, List<Evaluator> arguments, Body body) {
-    return new BoxedCall(call, arguments, body, true);
+    return strict(call, arguments, body, Kernel.NONE);
+  }
+
+  /** The same, but each batch is offered to a kernel first. */
+  public static Evaluator strict(
+      Expr.Call call, List<Evaluator> arguments, Body body, Kernel kernel) {
+    return new BoxedCall(call, arguments, body, kernel, true);
   }
 
   public static Evaluator total(Expr.Call call, List<Evaluator> arguments, Body body) {
-    return new BoxedCall(call, arguments, body, false);
+    return new BoxedCall(call, arguments, body, Kernel.NONE, false);
   }
 
   @Override
   public Vector evaluate(Batch batch, int[] rows) {
     Vector[] columns = new Vector[arguments.length];
     Arrays.setAll(columns, i -> arguments[i].evaluate(batch, rows));
-    Object[] results = new Object[count(batch, rows)];
+    Vector whole = count(batch, rows) == 0 ? null : kernel.apply(columns);
+    return whole != null ? whole : rowByRow(columns, count(batch, rows));
+  }
+
+  private Vector rowByRow(Vector[] columns, int count) {
+    Object[] results = new Object[count];
     boolean makesObjects = call.type().storage() == Type.Storage.OBJECT;
     HeapGuard guard = new HeapGuard();
     try {

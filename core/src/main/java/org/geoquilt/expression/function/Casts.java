@@ -63,6 +63,9 @@ public final class Casts {
   public static final MathContext DOUBLE_DIGITS = new MathContext(15, RoundingMode.HALF_EVEN);
   public static final MathContext REAL_DIGITS = new MathContext(6, RoundingMode.HALF_EVEN);
 
+  private static final MathContext HALF_UP_DIGITS = new MathContext(15, RoundingMode.HALF_UP);
+  private static final MathContext HALF_DOWN_DIGITS = new MathContext(15, RoundingMode.HALF_DOWN);
+
   private Casts() {}
 
   public static boolean allows(Type from, Type to, Context context) {
@@ -176,14 +179,20 @@ public final class Casts {
       if (!Double.isFinite(value)) {
         throw Numerics.notFinite();
       }
-      MathContext digits = from == REAL ? REAL_DIGITS : DOUBLE_DIGITS;
-      return Numerics.checked(new BigDecimal(value, digits).stripTrailingZeros());
+      BigDecimal digits = from == REAL ? new BigDecimal(value, REAL_DIGITS) : fifteenDigits(value);
+      return Numerics.checked(digits.stripTrailingZeros());
     }
-    double rounded = Math.rint(value);
-    if (!(rounded >= -0x1p63 && rounded < 0x1p63)) {
-      throw Numerics.outOfRange(to);
-    }
-    return Numerics.checked(to, (long) rounded);
+    return Numerics.rounded(to, value);
+  }
+
+  /** The shortest decimal is quick to find, and rounds as the exact one does unless it is a tie. */
+  private static BigDecimal fifteenDigits(double value) {
+    BigDecimal shortest = BigDecimal.valueOf(value);
+    BigDecimal up = shortest.round(HALF_UP_DIGITS);
+    return Math.abs(value) >= Double.MIN_NORMAL
+            && up.compareTo(shortest.round(HALF_DOWN_DIGITS)) == 0
+        ? up
+        : new BigDecimal(value, DOUBLE_DIGITS);
   }
 
   private static Object fromNumeric(BigDecimal value, Type to) {

@@ -83,6 +83,7 @@ public final class FunctionRegistry {
     private final String names;
     private final List<Type> parameters;
     private final int required;
+    private Kernel.Factory kernels = _ -> Kernel.NONE;
 
     private Definition(String names, List<Type> parameters) {
       this.names = names;
@@ -96,6 +97,12 @@ public final class FunctionRegistry {
       return this;
     }
 
+    /** A loop for the batches that suit it, beside the body that {@link #returns} gets. */
+    public Definition kernel(Kernel.Factory factory) {
+      kernels = factory;
+      return this;
+    }
+
     /** A function that is NULL if any argument is. */
     public void returns(Type result, BoxedCall.Body body) {
       remembers(result, () -> body);
@@ -103,7 +110,9 @@ public final class FunctionRegistry {
 
     /** As {@link #returns}, with a fresh body for each evaluator, to keep things between rows. */
     public void remembers(Type result, Supplier<BoxedCall.Body> bodies) {
-      compiles(result, (call, arguments) -> BoxedCall.strict(call, arguments, bodies.get()));
+      compiles(
+          result,
+          (call, arguments) -> BoxedCall.strict(call, arguments, bodies.get(), kernels.of(call)));
     }
 
     /** As {@link #returns}, with a loop of its own. */

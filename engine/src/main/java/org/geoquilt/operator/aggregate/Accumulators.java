@@ -6,10 +6,10 @@ import java.util.List;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import org.geoquilt.data.order.ValueOrder;
+import org.geoquilt.data.type.Interval;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.error.SqlException;
-import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.plan.AggregateCall;
 import org.geoquilt.plan.PreAggregate;
@@ -89,12 +89,7 @@ public final class Accumulators {
   static ObjectAccumulator objectSum(Type type) {
     return type == Type.NUMERIC
         ? new ObjectAccumulator(type, (a, b) -> ((BigDecimal) a).add((BigDecimal) b))
-        : new ObjectAccumulator(type, Accumulators::addIntervals);
-  }
-
-  private static Object addIntervals(Object a, Object b) {
-    return ScalarCalls.call(
-        "+", new Expr.Constant(a, Type.INTERVAL), new Expr.Constant(b, Type.INTERVAL));
+        : new ObjectAccumulator(type, (a, b) -> ((Interval) a).plus((Interval) b));
   }
 
   private static Accumulator extreme(Type type, boolean greatest) {

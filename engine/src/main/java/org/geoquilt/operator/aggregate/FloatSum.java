@@ -13,9 +13,10 @@ import org.geoquilt.error.SqlState;
  * Exact summation: the sum of floating-point numbers, or of products of two, kept exactly and
  * rounded once.
  *
- * <p>A group's sum is {@code high + low + carry}. The rounding error of each addition to {@code
- * high} is itself a double (Knuth's two-sum) and goes to {@code low}; an error there is carried,
- * which needs values whose bits span more than about 100 places. Infinities and NaN add up apart.
+ * <p>A group's sum is {@code high + low + lowest + carry}. The rounding error of each addition to
+ * {@code high} is itself a double (Knuth's two-sum) and goes to {@code low}, and likewise on to
+ * {@code lowest}, which products need. An error there is carried, which takes values whose bits
+ * span more than about 150 places. Infinities and NaN add up apart.
  */
 final class FloatSum implements Accumulator {
   private final Type result;
@@ -23,6 +24,7 @@ final class FloatSum implements Accumulator {
   private final SumOverflows carries = new SumOverflows();
   private double[] high = {};
   private double[] low = {};
+  private double[] lowest = {};
   private double[] notFinite = {};
   private boolean[] seen = {};
 
@@ -34,13 +36,14 @@ final class FloatSum implements Accumulator {
 
   @Override
   public List<Type> stateTypes() {
-    return List.of(Type.DOUBLE, Type.DOUBLE, Type.DOUBLE, Type.NUMERIC);
+    return List.of(Type.DOUBLE, Type.DOUBLE, Type.DOUBLE, Type.DOUBLE, Type.NUMERIC);
   }
 
   @Override
   public void grow(int capacity) {
     high = Arrays.copyOf(high, capacity);
     low = Arrays.copyOf(low, capacity);
+    lowest = Arrays.copyOf(lowest, capacity);
     notFinite = Arrays.copyOf(notFinite, capacity);
     seen = Arrays.copyOf(seen, capacity);
   }
@@ -64,13 +67,16 @@ final class FloatSum implements Accumulator {
     double sum = high[group] + value;
     double error = roundingError(high[group], value, sum);
     double errors = low[group] + error;
-    if (roundingError(low[group], error, errors) == 0) {
+    double rest = roundingError(low[group], error, errors);
+    if (rest == 0 || roundingError(lowest[group], rest, lowest[group] + rest) == 0) {
       high[group] = sum;
       low[group] = errors;
+      lowest[group] += rest;
     } else if (Double.isFinite(value)) {
-      carries.add(group, new BigDecimal(high[group]).add(new BigDecimal(low[group])));
+      carries.add(group, uncarried(group));
       high[group] = value;
       low[group] = 0;
+      lowest[group] = 0;
     } else {
       notFinite[group] += value;
     }
@@ -95,7 +101,7 @@ final class FloatSum implements Accumulator {
 
   @Override
   public void merge(int[] groups, List<Vector> states) {
-    for (Vector state : states.subList(0, 3)) {
+    for (Vector state : states.subList(0, 4)) {
       DoubleVector terms = (DoubleVector) state.flat();
       for (int row = 0; row < groups.length; row++) {
         if (!terms.isNull(row)) {
@@ -103,7 +109,7 @@ final class FloatSum implements Accumulator {
         }
       }
     }
-    carries.merge(groups, states.get(3));
+    carries.merge(groups, states.getLast());
   }
 
   @Override
@@ -115,6 +121,7 @@ final class FloatSum implements Accumulator {
     return List.of(
         new DoubleVector(Arrays.copyOfRange(high, from, to), nulls),
         new DoubleVector(Arrays.copyOfRange(low, from, to), nulls),
+        new DoubleVector(Arrays.copyOfRange(lowest, from, to), nulls),
         new DoubleVector(Arrays.copyOfRange(notFinite, from, to), nulls),
         carries.states(from, to));
   }
@@ -128,7 +135,10 @@ final class FloatSum implements Accumulator {
     if (!isFinite(group)) {
       return notFinite[group];
     }
-    double sum = carries.has(group) ? exact(group).doubleValue() : high[group] + low[group];
+    double sum =
+        carries.has(group) || lowest[group] != 0
+            ? exact(group).doubleValue()
+            : high[group] + low[group];
     return finite(result == Type.REAL ? (float) sum : sum);
   }
 
@@ -146,11 +156,17 @@ final class FloatSum implements Accumulator {
 
   /** The sum of the finite values. */
   BigDecimal exact(int group) {
-    return carries.of(group).add(new BigDecimal(high[group])).add(new BigDecimal(low[group]));
+    return carries.of(group).add(uncarried(group));
+  }
+
+  private BigDecimal uncarried(int group) {
+    return new BigDecimal(high[group])
+        .add(new BigDecimal(low[group]))
+        .add(new BigDecimal(lowest[group]));
   }
 
   @Override
   public long bytes() {
-    return (3L * Double.BYTES + 1) * high.length + carries.bytes();
+    return (4L * Double.BYTES + 1) * high.length + carries.bytes();
   }
 }

@@ -6,9 +6,9 @@ import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.function.BinaryOperator;
 import java.util.function.IntFunction;
+import org.geoquilt.data.type.Interval;
 import org.geoquilt.data.type.Numerics;
 import org.geoquilt.data.type.Type;
-import org.geoquilt.expression.ir.Expr;
 
 /** Means, variances and standard deviations, each from exact sums. */
 final class VarianceAccumulators {
@@ -28,10 +28,9 @@ final class VarianceAccumulators {
     ObjectAccumulator sum = Accumulators.objectSum(argument);
     IntFunction<Object> mean =
         group ->
-            ScalarCalls.call(
-                "/",
-                new Expr.Constant(sum.of(group), argument),
-                new Expr.Constant(count.of(group), Type.BIGINT));
+            sum.of(group) instanceof Interval total
+                ? total.dividedBy((double) count.of(group))
+                : Numerics.divide(decimal(sum.of(group)), decimal(count, group));
     return over(count, 1, argument, mean, sum);
   }
 

@@ -18,11 +18,9 @@ import org.geoquilt.data.type.Dimensions;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.GeometryType;
 import org.geoquilt.data.type.Type;
-import org.geoquilt.expression.eval.ColumnValue;
-import org.geoquilt.expression.eval.Evaluator;
+import org.geoquilt.data.vector.LazyVector;
 import org.geoquilt.expression.function.BoxedCall;
 import org.geoquilt.expression.function.FunctionRegistry;
-import org.geoquilt.expression.function.Overload;
 import org.geoquilt.expression.function.Validity;
 import org.geoquilt.expression.function.spatial.algorithm.Boundaries;
 import org.geoquilt.expression.function.spatial.algorithm.ShapeBuilders;
@@ -86,8 +84,8 @@ public final class GeometryAccessors {
   }
 
   private static void defineOrdinates(FunctionRegistry registry) {
-    registry.define("st_x", GEOMETRY).compiles(DOUBLE, planarOrdinate(0));
-    registry.define("st_y", GEOMETRY).compiles(DOUBLE, planarOrdinate(1));
+    definePlanarOrdinate(registry, "st_x", 0);
+    definePlanarOrdinate(registry, "st_y", 1);
     define(registry, "st_z", DOUBLE, shape -> ordinate(shape, Dimensions.of(shape).hasZ(), 2));
     define(
         registry,
@@ -142,14 +140,16 @@ public final class GeometryAccessors {
         .returns(GEOMETRY, row -> hole(row.shape(0), row.integer(1)));
   }
 
-  private static Overload.Implementation planarOrdinate(int axis) {
-    return (call, arguments) -> {
-      Evaluator plain =
-          BoxedCall.strict(call, arguments, row -> ordinate(row.shape(0), true, axis));
-      return arguments.getFirst() instanceof ColumnValue column
-          ? new OrdinateAccess(column, axis, plain)
-          : plain;
-    };
+  private static void definePlanarOrdinate(FunctionRegistry registry, String name, int axis) {
+    registry
+        .define(name, GEOMETRY)
+        .kernel(
+            _ ->
+                arguments ->
+                    arguments[0] instanceof LazyVector lazy && lazy.isPoints()
+                        ? lazy.ordinates(axis)
+                        : null)
+        .returns(DOUBLE, row -> ordinate(row.shape(0), true, axis));
   }
 
   private static void define(

@@ -20,10 +20,13 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.function.Arguments;
 import org.geoquilt.expression.function.Casts;
 import org.geoquilt.expression.function.FunctionRegistry;
+import org.geoquilt.expression.function.Kernel;
+import org.geoquilt.expression.function.PointKernels;
 import org.geoquilt.expression.function.spatial.algorithm.ShapeBuilders;
 import org.geoquilt.expression.function.spatial.algorithm.ShapeChecks;
 import org.geoquilt.geometry.Box;
 import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.CoordinateSequence;
 import org.locationtech.jts.geom.CoordinateXYZM;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryCollection;
@@ -46,6 +49,11 @@ public final class GeometryConstructors {
     for (Type type : List.of(GEOMETRY, GEOGRAPHY)) {
       registry
           .define("st_setsrid", type, INTEGER)
+          .kernel(
+              type == GEOMETRY
+                  ? PointKernels.of(
+                      (points, row) -> PointKernels.vector(points.x(), points.y(), row.integer(1)))
+                  : _ -> Kernel.NONE)
           .returns(
               type,
               row ->
@@ -53,6 +61,7 @@ public final class GeometryConstructors {
       registry.define("geometry", type).returns(GEOMETRY, row -> row.get(0));
       registry
           .define("geography", type)
+          .kernel(PointKernels.of(PointKernels::toGeography))
           .returns(GEOGRAPHY, row -> Geometries.toGeography(row.shape(0)));
     }
   }
@@ -61,11 +70,13 @@ public final class GeometryConstructors {
     registry
         .define("st_point", DOUBLE, DOUBLE)
         .optional(INTEGER)
+        .kernel(PointKernels::construct)
         .returns(
             GEOMETRY, row -> Geometries.point(row.real(0), row.real(1), (int) row.integer(2, 0)));
     registry
         .define("st_makepoint", DOUBLE, DOUBLE)
         .optional(DOUBLE, DOUBLE)
+        .kernel(call -> call.arguments().size() == 2 ? PointKernels.construct(call) : Kernel.NONE)
         .returns(GEOMETRY, row -> point(row, Dimensions.of(row.size() > 2, row.size() > 3)));
     registry
         .define("st_pointz", DOUBLE, DOUBLE, DOUBLE)
@@ -106,14 +117,7 @@ public final class GeometryConstructors {
     registry.define("st_points", GEOMETRY).returns(GEOMETRY, row -> points(row.shape(0)));
     registry
         .define("st_makeline", GEOMETRY, GEOMETRY)
-        .returns(
-            GEOMETRY,
-            row ->
-                line(
-                    ShapeChecks.shapes(
-                        Stream.of(row.shape(0), row.shape(1))
-                            .map(GeometryConstructors::pointOrLine)
-                            .toList())));
+        .returns(GEOMETRY, row -> line(row.shape(0), row.shape(1)));
     registry
         .define("st_makeline", GEOMETRY_ARRAY)
         .returns(GEOMETRY, row -> line(ShapeChecks.shapes(row.array(0))));
@@ -235,6 +239,21 @@ public final class GeometryConstructors {
             .map(at -> ShapeBuilders.pointAt(at, shape))
             .toList();
     return Dimensions.of(shape).mark(GeometryType.MULTIPOINT.collect(shape.getFactory(), points));
+  }
+
+  private static Geometry line(Geometry from, Geometry to) {
+    if (isPlainPoint(from) && isPlainPoint(to) && from.getSRID() == to.getSRID()) {
+      CoordinateSequence start = ((Point) from).getCoordinateSequence();
+      CoordinateSequence end = ((Point) to).getCoordinateSequence();
+      return from.getFactory()
+          .createLineString(
+              Dimensions.XY.vertices(start.getX(0), start.getY(0), end.getX(0), end.getY(0)));
+    }
+    return line(ShapeChecks.shapes(List.of(pointOrLine(from), pointOrLine(to))));
+  }
+
+  private static boolean isPlainPoint(Geometry shape) {
+    return shape instanceof Point && !shape.isEmpty() && Dimensions.of(shape) == Dimensions.XY;
   }
 
   private static Geometry pointOrLine(Geometry shape) {

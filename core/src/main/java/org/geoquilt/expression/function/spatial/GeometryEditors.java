@@ -12,6 +12,8 @@ import com.google.common.primitives.Doubles;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.geoquilt.data.type.Dimensions;
@@ -19,6 +21,7 @@ import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.GeometryType;
 import org.geoquilt.expression.function.Arguments;
 import org.geoquilt.expression.function.FunctionRegistry;
+import org.geoquilt.expression.function.PointKernels;
 import org.geoquilt.expression.function.spatial.algorithm.Segmentize;
 import org.geoquilt.expression.function.spatial.algorithm.ShapeChecks;
 import org.locationtech.jts.algorithm.Orientation;
@@ -70,12 +73,12 @@ public final class GeometryEditors {
         shape ->
             Geometries.move(
                 shape, shape.getSRID(), at -> at[0] += at[0] < 0 ? 360 : at[0] > 180 ? -360 : 0));
-    registry
-        .define("st_translate", GEOMETRY, DOUBLE, DOUBLE)
-        .returns(GEOMETRY, row -> affine(row.shape(0), 1, 0, 0, 1, row.real(1), row.real(2)));
-    registry
-        .define("st_scale", GEOMETRY, DOUBLE, DOUBLE)
-        .returns(GEOMETRY, row -> affine(row.shape(0), row.real(1), 0, 0, row.real(2), 0, 0));
+    defineMovement(
+        registry.define("st_translate", GEOMETRY, DOUBLE, DOUBLE),
+        row -> affine(1, 0, 0, 1, row.real(1), row.real(2)));
+    defineMovement(
+        registry.define("st_scale", GEOMETRY, DOUBLE, DOUBLE),
+        row -> affine(row.real(1), 0, 0, row.real(2), 0, 0));
     registry
         .define("st_rotate", GEOMETRY, DOUBLE)
         .returns(GEOMETRY, row -> rotate(row.shape(0), row.real(1)));
@@ -93,12 +96,9 @@ public final class GeometryEditors {
     registry
         .define("st_segmentize", GEOGRAPHY, DOUBLE)
         .returns(GEOGRAPHY, row -> Segmentize.of(row.shape(0), row.real(1), true));
-    registry
-        .define("st_affine", GEOMETRY, DOUBLE, DOUBLE, DOUBLE, DOUBLE, DOUBLE, DOUBLE)
-        .returns(
-            GEOMETRY,
-            row ->
-                affine(row.shape(0), IntStream.rangeClosed(1, 6).mapToDouble(row::real).toArray()));
+    defineMovement(
+        registry.define("st_affine", GEOMETRY, DOUBLE, DOUBLE, DOUBLE, DOUBLE, DOUBLE, DOUBLE),
+        row -> affine(IntStream.rangeClosed(1, 6).mapToDouble(row::real).toArray()));
     registry
         .define("st_segmentize", GEOMETRY, DOUBLE)
         .returns(GEOMETRY, row -> Segmentize.of(row.shape(0), row.real(1), false));
@@ -109,6 +109,15 @@ public final class GeometryEditors {
     registry
         .define(names, GEOMETRY)
         .returns(GEOMETRY, AS_FIRST.on(row -> function.apply(row.shape(0))));
+  }
+
+  private static void defineMovement(
+      FunctionRegistry.Definition definition, Function<Arguments, Consumer<double[]>> movement) {
+    definition
+        .kernel(PointKernels.moving(movement))
+        .returns(
+            GEOMETRY,
+            row -> Geometries.move(row.shape(0), row.shape(0).getSRID(), movement.apply(row)));
   }
 
   private static Geometry withDimensions(Geometry shape, Dimensions dimensions) {
@@ -204,13 +213,14 @@ public final class GeometryEditors {
 
   /** The matrix by rows, then the offset. */
   private static Geometry affine(Geometry shape, double... terms) {
-    return Geometries.move(
-        shape,
-        shape.getSRID(),
-        at -> {
-          double x = at[0];
-          at[0] = terms[0] * x + terms[1] * at[1] + terms[4];
-          at[1] = terms[2] * x + terms[3] * at[1] + terms[5];
-        });
+    return Geometries.move(shape, shape.getSRID(), affine(terms));
+  }
+
+  private static Consumer<double[]> affine(double... terms) {
+    return at -> {
+      double x = at[0];
+      at[0] = terms[0] * x + terms[1] * at[1] + terms[4];
+      at[1] = terms[2] * x + terms[3] * at[1] + terms[5];
+    };
   }
 }

@@ -9,6 +9,7 @@ import static org.geoquilt.data.type.Type.JSONB;
 import static org.geoquilt.data.type.Type.TEXT;
 
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -20,18 +21,21 @@ import org.geoquilt.data.format.WktWriter;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.GeometryType;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.DictionaryVector;
+import org.geoquilt.data.vector.ObjectVector;
+import org.geoquilt.data.vector.PointColumn;
+import org.geoquilt.data.vector.Vector;
 import org.geoquilt.expression.function.Arguments;
 import org.geoquilt.expression.function.BoxedCall;
 import org.geoquilt.expression.function.Casts;
 import org.geoquilt.expression.function.FunctionRegistry;
+import org.geoquilt.expression.function.PointKernels;
+import org.geoquilt.expression.function.spatial.algorithm.Geohash;
 import org.geoquilt.geometry.Box;
 import org.locationtech.jts.geom.Geometry;
 
 /** Shapes to and from text, well-known binary, GeoJSON and geohashes. */
 public final class GeometryFormats {
-  private static final String GEOHASH_DIGITS = "0123456789bcdefghjkmnpqrstuvwxyz";
-  private static final int GEOHASH_LENGTH = 20;
-
   private GeometryFormats() {}
 
   public static void defineIn(FunctionRegistry registry) {
@@ -67,7 +71,13 @@ public final class GeometryFormats {
       registry
           .define("st_geohash", type)
           .optional(INTEGER)
-          .returns(TEXT, row -> geohash(row.shape(0), row.integer(1, 0)));
+          .kernel(PointKernels.of(GeometryFormats::geohashes))
+          .remembers(
+              TEXT,
+              () -> {
+                Geohash geohash = new Geohash();
+                return row -> geohash.of(Box.of(row.shape(0)), row.integer(1, 0));
+              });
     }
     registry
         .define("st_asewkb", GEOMETRY)
@@ -158,56 +168,20 @@ public final class GeometryFormats {
     return row.text(1, "").equalsIgnoreCase("xdr") ? ByteOrder.BIG_ENDIAN : ByteOrder.LITTLE_ENDIAN;
   }
 
-  /** Of the centre of the box. Without a length, the smallest cell that holds the whole box. */
-  private static String geohash(Geometry shape, long length) {
-    Box box = Box.of(shape);
-    if (box.isEmpty()) {
-      return null;
-    }
-    if (!new Box(-180, -90, 180, 90).contains(box)) {
-      throw Arguments.invalid("Geohash requires inputs in decimal degrees");
-    }
-    return geohash(
-        box.minX() + (box.maxX() - box.minX()) / 2,
-        box.minY() + (box.maxY() - box.minY()) / 2,
-        length > 0 ? (int) Math.min(length, 4L * GEOHASH_LENGTH) : lengthToHold(box));
-  }
-
-  /** Halves the world for as long as the box lies in one half, and does not touch the cut. */
-  private static int lengthToHold(Box box) {
-    double[] least = {box.minX(), box.minY()};
-    double[] greatest = {box.maxX(), box.maxY()};
-    if (box.margin() == 0) {
-      return GEOHASH_LENGTH;
-    }
-    double[] low = {-180, -90};
-    double[] high = {180, 90};
-    for (int bit = 0; ; bit++) {
-      int axis = bit % 2;
-      double middle = (low[axis] + high[axis]) / 2;
-      if (least[axis] <= middle && greatest[axis] >= middle) {
-        return bit / 5;
+  /** With an entry for each run of points in one cell. */
+  private static Vector geohashes(PointColumn points, Arguments constants) {
+    Geohash geohash = new Geohash();
+    List<String> runs = new ArrayList<>();
+    int[] ids = new int[points.x().length];
+    for (int row = 0; row < ids.length; row++) {
+      double x = points.x()[row];
+      double y = points.y()[row];
+      String hash = geohash.of(new Box(x, y, x, y), constants.integer(1, 0));
+      if (row == 0 || !hash.equals(runs.getLast())) {
+        runs.add(hash);
       }
-      (least[axis] > middle ? low : high)[axis] = middle;
+      ids[row] = runs.size() - 1;
     }
-  }
-
-  private static String geohash(double x, double y, int length) {
-    double[] place = {x, y};
-    double[] low = {-180, -90};
-    double[] high = {180, 90};
-    StringBuilder out = new StringBuilder();
-    int digit = 0;
-    for (int bit = 0; out.length() < length; bit++) {
-      int axis = bit % 2;
-      double middle = (low[axis] + high[axis]) / 2;
-      boolean upper = place[axis] >= middle;
-      (upper ? low : high)[axis] = middle;
-      digit = (digit << 1 | (upper ? 1 : 0)) % GEOHASH_DIGITS.length();
-      if (bit % 5 == 4) {
-        out.append(GEOHASH_DIGITS.charAt(digit));
-      }
-    }
-    return out.toString();
+    return new DictionaryVector(new ObjectVector(runs.toArray()), ids);
   }
 }

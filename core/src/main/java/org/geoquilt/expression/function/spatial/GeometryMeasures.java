@@ -23,6 +23,7 @@ import org.locationtech.jts.algorithm.distance.DistanceToPoint;
 import org.locationtech.jts.algorithm.distance.PointPairDistance;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.GeometryCollection;
 import org.locationtech.jts.geom.Point;
 
 /** Areas, lengths, distances and directions: planar on geometry, in metres on geography. */
@@ -39,10 +40,10 @@ public final class GeometryMeasures {
     registry.define("st_area st_area2d", GEOMETRY).returns(DOUBLE, row -> row.shape(0).getArea());
     registry
         .define("st_length st_length2d", GEOMETRY)
-        .returns(DOUBLE, row -> ShapeBuilders.extract(row.shape(0), 1).getLength());
+        .returns(DOUBLE, row -> length(row.shape(0), 1));
     registry
         .define("st_perimeter st_perimeter2d", GEOMETRY)
-        .returns(DOUBLE, row -> ShapeBuilders.extract(row.shape(0), 2).getLength());
+        .returns(DOUBLE, row -> length(row.shape(0), 2));
     registry
         .define("st_distance <->", GEOMETRY, GEOMETRY)
         .remembers(DOUBLE, PreparedPair.bodies((pair, _) -> pair.distance()));
@@ -112,6 +113,12 @@ public final class GeometryMeasures {
     return Math.hypot(
         Math.max(0, Math.max(one.minX() - other.maxX(), other.minX() - one.maxX())),
         Math.max(0, Math.max(one.minY() - other.maxY(), other.minY() - one.maxY())));
+  }
+
+  /** Of the parts that have this dimension. */
+  private static double length(Geometry shape, int dimension) {
+    boolean simple = !(shape instanceof GeometryCollection) && shape.getDimension() == dimension;
+    return (simple ? shape : ShapeBuilders.extract(shape, dimension)).getLength();
   }
 
   private static double metres(Arguments row, int dimension) {

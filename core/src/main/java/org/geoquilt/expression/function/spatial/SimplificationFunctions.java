@@ -9,10 +9,12 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.GeometryType;
 import org.geoquilt.expression.function.Arguments;
 import org.geoquilt.expression.function.FunctionRegistry;
+import org.geoquilt.expression.function.PointKernels;
 import org.geoquilt.expression.function.spatial.algorithm.ShapeBuilders;
 import org.geoquilt.expression.function.spatial.algorithm.Thinning;
 import org.locationtech.jts.algorithm.Distance;
@@ -53,22 +55,35 @@ public final class SimplificationFunctions {
     registry
         .define("st_removerepeatedpoints", GEOMETRY)
         .returns(GEOMETRY, row -> ifThinner(row.shape(0), Thinning.withoutRepeats(row.shape(0))));
-    registry
-        .define("st_snaptogrid", GEOMETRY, DOUBLE)
-        .optional(DOUBLE)
-        .returns(
-            GEOMETRY,
-            row -> snap(row.shape(0), new double[2], row.real(1), row.real(2, row.real(1))));
-    registry
-        .define("st_snaptogrid", GEOMETRY, DOUBLE, DOUBLE, DOUBLE, DOUBLE)
-        .returns(
-            GEOMETRY,
-            row ->
-                snap(
-                    row.shape(0),
-                    new double[] {row.real(1), row.real(2)},
-                    row.real(3),
-                    row.real(4)));
+    for (FunctionRegistry.Definition snapping :
+        List.of(
+            registry.define("st_snaptogrid", GEOMETRY, DOUBLE).optional(DOUBLE),
+            registry.define("st_snaptogrid", GEOMETRY, DOUBLE, DOUBLE, DOUBLE, DOUBLE))) {
+      snapping
+          .kernel(PointKernels.moving(Lattice::of))
+          .returns(GEOMETRY, row -> snap(row.shape(0), Lattice.of(row)));
+    }
+  }
+
+  /** The nodes that {@code ST_SnapToGrid} moves vertices to. */
+  private record Lattice(double originX, double originY, double width, double height)
+      implements Consumer<double[]> {
+    static Lattice of(Arguments row) {
+      return row.size() == 5
+          ? new Lattice(row.real(1), row.real(2), row.real(3), row.real(4))
+          : new Lattice(0, 0, row.real(1), row.real(2, row.real(1)));
+    }
+
+    @Override
+    public void accept(double[] vertex) {
+      vertex[0] = nearest(vertex[0], originX, width);
+      vertex[1] = nearest(vertex[1], originY, height);
+    }
+
+    /** Adding the origin also turns -0 into 0, or one node would make two groups. */
+    private static double nearest(double value, double origin, double size) {
+      return size > 0 ? Math.rint((value - origin) / size) * size + origin : value;
+    }
   }
 
   /** JTS gets the rings as closed lines, since it would drop the first vertex of a ring. */
@@ -90,24 +105,11 @@ public final class SimplificationFunctions {
         old -> old.size() < 2 ? old : ((LineString) simplified.next()).getCoordinateSequence());
   }
 
-  private static Geometry snap(Geometry shape, double[] origin, double... sizes) {
-    if (sizes[0] == 0 && sizes[1] == 0) {
+  private static Geometry snap(Geometry shape, Lattice lattice) {
+    if (lattice.width() == 0 && lattice.height() == 0) {
       return shape;
     }
-    // Adding the origin also turns -0 into 0, or one node of the grid would make two groups.
-    Geometry snapped =
-        Geometries.move(
-            shape,
-            shape.getSRID(),
-            at -> {
-              for (int axis = 0; axis < sizes.length; axis++) {
-                at[axis] =
-                    sizes[axis] > 0
-                        ? Math.rint((at[axis] - origin[axis]) / sizes[axis]) * sizes[axis]
-                            + origin[axis]
-                        : at[axis];
-              }
-            });
+    Geometry snapped = Geometries.move(shape, shape.getSRID(), lattice);
     Geometry thinned = Thinning.thin(snapped, false, (path, _) -> Thinning.withoutRepeats(path, 1));
     return thinned == null ? ShapeBuilders.emptyLike(shape) : thinned;
   }

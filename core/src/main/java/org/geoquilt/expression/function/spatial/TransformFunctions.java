@@ -7,6 +7,7 @@ import static org.geoquilt.data.type.Type.TEXT;
 import java.util.List;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.function.FunctionRegistry;
+import org.geoquilt.expression.function.PointKernels;
 import org.geoquilt.expression.function.spatial.algorithm.ShapeTransformer;
 
 /** {@code ST_Transform}, between SRIDs or PROJ strings. */
@@ -17,9 +18,11 @@ public final class TransformFunctions {
     for (Type target : List.of(INTEGER, TEXT)) {
       registry
           .define("st_transform", GEOMETRY, target)
+          .kernel(call -> PointKernels.of(new ShapeTransformer()::transformAll).of(call))
           .remembers(GEOMETRY, () -> new ShapeTransformer()::transform);
       registry
           .define("st_transform", GEOMETRY, TEXT, target)
+          .kernel(call -> PointKernels.of(new ShapeTransformer()::transformAll).of(call))
           .remembers(GEOMETRY, () -> new ShapeTransformer()::transform);
     }
   }

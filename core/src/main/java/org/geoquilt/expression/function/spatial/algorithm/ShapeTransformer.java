@@ -5,9 +5,12 @@ import java.util.function.BiFunction;
 import org.geoquilt.crs.CrsTables;
 import org.geoquilt.crs.Transformation;
 import org.geoquilt.data.type.Geometries;
+import org.geoquilt.data.vector.PointColumn;
+import org.geoquilt.data.vector.Vector;
 import org.geoquilt.expression.function.Arguments;
 import org.geoquilt.expression.function.BoxedCall;
 import org.geoquilt.expression.function.LastValueCache;
+import org.geoquilt.expression.function.PointKernels;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.GeocentricBox;
 import org.locationtech.jts.geom.Geometry;
@@ -46,21 +49,40 @@ public final class ShapeTransformer {
     };
   }
 
-  /** As in PostGIS, an SRID that is paired with a text stands for its {@code proj4text}. */
   public Geometry transform(Arguments row) {
     Geometry shape = row.shape(0);
-    if (row.size() == 2 && shape.getSRID() == 0) {
+    Transformation way = way(shape.getSRID(), row);
+    return way == null ? shape : way.apply(shape, targetSrid(row));
+  }
+
+  /** The same for a column of points. */
+  public Vector transformAll(PointColumn points, Arguments constants) {
+    Transformation way = way(points.srid(), constants);
+    return way == null
+        ? PointKernels.vector(points.x(), points.y(), points.srid())
+        : PointKernels.move(points, targetSrid(constants), way::apply);
+  }
+
+  /**
+   * Null if nothing moves. As in PostGIS, an SRID that is paired with a text stands for its {@code
+   * proj4text}.
+   */
+  private Transformation way(int source, Arguments row) {
+    if (row.size() == 2 && source == 0) {
       throw Arguments.invalid("ST_Transform: Input geometry has unknown (0) SRID");
     }
-    if (!(row.get(row.size() - 1) instanceof Long target)) {
-      Object source = row.size() == 2 ? projText.of(shape.getSRID()) : row.get(1);
-      return project(shape, source, row.get(row.size() - 1), 0);
+    if (row.get(row.size() - 1) instanceof String target) {
+      return transformation.of(List.of(row.size() == 2 ? projText.of(source) : row.get(1), target));
     }
-    int srid = target.intValue();
+    int target = targetSrid(row);
     if (row.size() == 3) {
-      return project(shape, row.get(1), projText.of(srid), srid);
+      return transformation.of(List.of(row.get(1), projText.of(target)));
     }
-    return srid == shape.getSRID() ? shape : project(shape, shape.getSRID(), srid, srid);
+    return target == source ? null : transformation.of(List.of(source, target));
+  }
+
+  private static int targetSrid(Arguments row) {
+    return row.get(row.size() - 1) instanceof Long srid ? srid.intValue() : 0;
   }
 
   private Geometry project(Geometry shape, Object from, Object to, int srid) {
