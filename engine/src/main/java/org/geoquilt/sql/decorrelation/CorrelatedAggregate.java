@@ -7,6 +7,7 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.DeferredErrors;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.KeyedPlan;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.AggregateCall;
 import org.geoquilt.plan.Determinism;

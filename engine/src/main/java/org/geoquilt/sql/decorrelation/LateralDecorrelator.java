@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.KeyedPlan;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Fence;

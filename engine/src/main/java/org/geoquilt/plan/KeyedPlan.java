@@ -1,27 +1,16 @@
-package org.geoquilt.sql.decorrelation;
+package org.geoquilt.plan;
 
 import java.util.List;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.ir.Expr;
-import org.geoquilt.plan.Aggregate;
-import org.geoquilt.plan.Fence;
-import org.geoquilt.plan.Filter;
-import org.geoquilt.plan.Join;
-import org.geoquilt.plan.JoinKind;
-import org.geoquilt.plan.Limit;
-import org.geoquilt.plan.Plan;
-import org.geoquilt.plan.PlanBuilder;
-import org.geoquilt.plan.Project;
-import org.geoquilt.plan.Scan;
-import org.geoquilt.plan.Sort;
 
 /**
  * Derivation of a unique key: a plan, with columns appended if need be, and those of its columns
  * that tell its rows apart. Row ids are used where they can be: numbering the rows brings them all
  * to one place.
  */
-record KeyedPlan(Plan plan, List<Integer> key) {
-  static KeyedPlan of(Plan plan) {
+public record KeyedPlan(Plan plan, List<Integer> key) {
+  public static KeyedPlan of(Plan plan) {
     return switch (plan) {
       case Scan scan -> byLastColumn(withRowId(scan));
       case Fence _, Filter _, Sort _, Limit _ -> {
@@ -37,7 +26,7 @@ record KeyedPlan(Plan plan, List<Integer> key) {
   }
 
   /** The plan with a last column that is never NULL, by which an outer join shows a match. */
-  static Plan marked(Plan plan) {
+  public static Plan marked(Plan plan) {
     return switch (plan) {
       case Scan scan -> withRowId(scan);
       case Filter _ -> plan.mapInputs(KeyedPlan::marked);
