@@ -22,7 +22,7 @@ import org.geoquilt.plan.SpatialPredicate.Reach;
  *
  * @param id unique among the exchanges of all queries
  * @param operand over the source's columns
- * @param giantVertices an area with more is also kept as fragments, for points to probe
+ * @param giantVertices a shape with more is also kept as fragments
  */
 public record SpatialExchange(
     String id, Plan source, JoinOperand operand, Reach reach, int giantVertices) {

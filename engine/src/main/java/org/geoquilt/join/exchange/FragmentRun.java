@@ -1,5 +1,7 @@
 package org.geoquilt.join.exchange;
 
+import com.google.common.hash.Hashing;
+import org.geoquilt.data.format.Ewkb;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -12,34 +14,42 @@ import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.Polygonal;
 
 /**
- * Some consecutive fragments of a giant area. Their cells are disjoint from those of its other
- * runs, so exactly one run locates any point of the giant.
+ * Some consecutive fragments of a giant. Their cells are disjoint from those of its other runs, so
+ * exactly one run locates any point of the giant.
  *
  * @param shapeBox of the whole giant
+ * @param giant see {@link #digest}
  */
-record FragmentRun(List<Fragment> fragments, Box shapeBox) {
+record FragmentRun(List<Fragment> fragments, Box shapeBox, String giant) {
   static final RecordCodec<FragmentRun> CODEC = RecordCodec.of(FragmentRun.class);
 
   /** A run has the edges of about this many full fragments. */
   private static final int FRAGMENTS_A_RUN = 4;
 
-  /** None unless the shape is an area with more vertices than this. */
+  /** None unless the shape has more vertices than this, and is no collection. */
   static List<FragmentRun> cut(Geometry shape, int giantVertices) {
-    if (!(shape instanceof Polygonal) || shape.getNumPoints() <= giantVertices) {
+    Fragment whole = shape == null || shape.getNumPoints() <= giantVertices ? null : EdgeChains.of(shape);
+    if (whole == null) {
       return List.of();
     }
+    String giant = digest(shape);
     int edges = Math.min(giantVertices, Fragmenter.EDGES_PER_FRAGMENT);
     List<FragmentRun> runs = new ArrayList<>();
     int vertices = Integer.MAX_VALUE;
-    for (Fragment fragment : Fragmenter.cut(EdgeChains.of(shape), edges)) {
+    for (Fragment fragment : Fragmenter.cut(whole, edges)) {
       if (vertices >= FRAGMENTS_A_RUN * edges) {
-        runs.add(new FragmentRun(new ArrayList<>(), Box.of(shape)));
+        runs.add(new FragmentRun(new ArrayList<>(), Box.of(shape), giant));
         vertices = 0;
       }
       runs.getLast().fragments.add(fragment);
       vertices += fragment.coordinates().length / 2;
     }
     return runs;
+  }
+
+  /** A computed row has no id that each replica would give it, so a giant goes by its content. */
+  static String digest(Geometry shape) {
+    return Hashing.sha256().hashBytes(Ewkb.write(shape)).toString();
   }
 
   long key() {

@@ -1,5 +1,6 @@
 package org.geoquilt.join.exchange;
 
+import java.util.stream.IntStream;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -127,8 +128,7 @@ final class PageWriter {
     if (shape == null || shape.isEmpty()) {
       return Section.PLACELESS.key(0);
     }
-    Box box = Box.of(shape);
-    return section.key(Grid.key(box.minX() / 2 + box.maxX() / 2, box.minY() / 2 + box.maxY() / 2));
+    return section.key(Box.of(shape));
   }
 
   /** Rows with equal keys stay in one page, and rows of different sections never share one. */
@@ -175,9 +175,8 @@ final class PageWriter {
     long[] keys = ((LongVector) rows.column(keyColumn)).values();
     List<Box> boxes = new ArrayList<>();
     if (Section.of(keys[0]) == Section.FRAGMENTS) {
-      for (Object run : ((ObjectVector) rows.column(keyColumn - 1)).values()) {
-        FragmentRun.CODEC.decode((byte[]) run).boxes().forEach(boxes::add);
-      }
+      FragmentRunIndex runs = new FragmentRunIndex(exchange, rows, _ -> null);
+      IntStream.range(0, rows.size()).forEach(row -> runs.boxes(row).forEach(boxes::add));
     } else {
       BatchIndex index = ComputedSideIndex.index(exchange.operand(), exchange.reach(), rows);
       Vector shapes = geometry.evaluate(rows);

@@ -1,5 +1,6 @@
 package org.geoquilt.join.exchange;
 
+import org.locationtech.jts.geom.Geometry;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import java.util.ArrayDeque;
@@ -64,6 +65,9 @@ public final class PulledPages implements SidePages {
       new IdentityHashMap<>();
 
   private final SequencedMap<PageHandle, SideIndex> cache = new LinkedHashMap<>(16, 0.75f, true);
+
+  private String lastWholeDigest;
+  private Geometry lastWhole;
 
   /** For a side with these outputs, which read the columns of the exchange's source. */
   public PulledPages(SpatialExchange.Pull pull, List<Expr> outputs, TaskContext context) {
@@ -172,7 +176,7 @@ public final class PulledPages implements SidePages {
     Batch all = held.drain();
     List<SideIndex> indexes = new ArrayList<>();
     for (PageHandle page : pages) {
-      indexes.add(index(page.entry.section(), PageFile.within(all, page.entry.keys()).flat()));
+      indexes.add(index(file, page.entry.section(), PageFile.within(all, page.entry.keys()).flat()));
       cache.put(page, indexes.getLast());
     }
     return indexes;
@@ -187,12 +191,32 @@ public final class PulledPages implements SidePages {
     memory.resize(wanted);
   }
 
-  private SideIndex index(Section section, Batch rows) {
+  private SideIndex index(OpenFile file, Section section, Batch rows) {
     GeometryIndex geometries =
         section == Section.FRAGMENTS
-            ? new FragmentRunIndex(rows.column(exchange.source().types().size()))
+            ? new FragmentRunIndex(exchange, rows, run -> whole(file, run))
             : ComputedSideIndex.index(exchange.operand(), exchange.reach(), rows);
     return new ComputedSideIndex(geometries, outputs.apply(rows));
+  }
+
+  /** For the rare pair that its pieces leave open. Its page goes through the cache like any other. */
+  private Geometry whole(OpenFile file, FragmentRun run) {
+    if (run.giant().equals(lastWholeDigest)) {
+      return lastWhole;
+    }
+    long key = Section.GIANTS.key(run.shapeBox());
+    Deque<PageHandle> pages = new ArrayDeque<>(file.pages.search(_ -> true));
+    pages.removeIf(page -> !page.entry.keys().contains(key));
+    GeometryIndex giants = load(file, pages).next().geometries();
+    for (int row : giants.search(box -> box.contains(run.shapeBox()))) {
+      Geometry shape = (Geometry) giants.geometry(new int[] {row}).get(0);
+      if (FragmentRun.digest(shape).equals(run.giant())) {
+        lastWholeDigest = run.giant();
+        lastWhole = shape;
+        return shape;
+      }
+    }
+    throw new IllegalStateException("a giant is not in the file that has its fragments");
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.geoquilt.join.exchange;
 
+import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.KeyRanges;
 
@@ -29,6 +30,11 @@ enum Section {
 
   static Section of(long key) {
     return ALL[(int) (key >>> CELL_BITS)];
+  }
+
+  /** For a shape with this box. */
+  long key(Box box) {
+    return key(Grid.key(box.minX() / 2 + box.maxX() / 2, box.minY() / 2 + box.maxY() / 2));
   }
 
   /** For a row at this key of the grid. */

@@ -1,5 +1,6 @@
 package org.geoquilt.join.probe;
 
+import java.util.function.IntPredicate;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.BitSet;
@@ -143,6 +144,10 @@ public final class BatchIndex implements GeometryIndex {
 
   boolean mayTouch(Box box) {
     return tree.any(box, leaf -> mayReach(order[leaf], box));
+  }
+
+  boolean mayTouch(Box box, IntPredicate among) {
+    return tree.any(box, leaf -> among.test(order[leaf]) && mayReach(order[leaf], box));
   }
 
   /** Visits exactly the rows whose reach meets the box. */

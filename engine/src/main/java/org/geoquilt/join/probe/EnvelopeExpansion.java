@@ -40,7 +40,8 @@ public record EnvelopeExpansion(Reach reach, GeometrySummary side) {
     return reach == Reach.GEODESIC;
   }
 
-  Box of(Box box, Geometry geometry, double distance) {
+  /** The geometry may be null unless the reach is geodesic. */
+  public Box of(Box box, Geometry geometry, double distance) {
     if (box.isEmpty()) {
       return box;
     }

@@ -10,6 +10,23 @@ import org.geoquilt.geometry.SpatialForm;
  * Numbered geometries that can be searched by box: a batch of probes, or rows of an edge's side.
  */
 public interface GeometryIndex {
+  /**
+   * One of several rows that stand for a giant. Giants with equal content and distance have equal
+   * pieces, and match alike.
+   *
+   * @param key tells the pieces of a giant apart
+   */
+  record Piece(String giant, double distance, long key) {}
+
+  /** Whether the rows are not shapes but pieces of them. */
+  default boolean hasPieces() {
+    return false;
+  }
+
+  default Piece piece(int row) {
+    throw new IllegalStateException("the rows are whole shapes");
+  }
+
   /** The rows whose reach passes a test that also holds of any larger box. */
   int[] search(Predicate<Box> test);
 

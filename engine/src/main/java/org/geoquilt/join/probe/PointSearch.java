@@ -38,9 +38,15 @@ public final class PointSearch {
   }
 
   public Iterator<Matches> find() {
-    boolean settled = source.refinement().wherePointMustBeInArea(true) != null;
-    return Iterators.concat(
-        Iterators.transform(source.near(box -> tree.get().mayTouch(box), settled), this::find));
+    Refinement refinement = source.refinement();
+    boolean local = refinement.isLocal() || refinement.wherePointMustBeInArea(true) != null;
+    Iterator<Matches> found =
+        Iterators.concat(
+            Iterators.transform(source.near(box -> tree.get().mayTouch(box), local), this::find));
+    // A point lies in only one piece of a giant, but may be near several.
+    return refinement.needsIntersection()
+        ? found
+        : Iterators.transform(found, new PieceWitnesses()::keepFirst);
   }
 
   /** The pairs with a window that has all the points in its interior; otherwise null. */

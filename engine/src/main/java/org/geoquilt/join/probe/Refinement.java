@@ -41,6 +41,11 @@ public final class Refinement {
     return predicate.reach() == Reach.PLANAR;
   }
 
+  /** Whether the edges near a probe nearly always settle the predicate, however large the shape. */
+  boolean isLocal() {
+    return isIntersects() || isPlanarDistance();
+  }
+
   /** Whether intersection is all that the predicate asks. */
   public boolean isIntersects() {
     return needsIntersection() && function.equals("st_intersects");

@@ -89,12 +89,18 @@ public final class ShapeSearch {
     Iterator<Matches> found =
         Iterators.concat(
             Iterators.transform(
-                source.near(probes::mayTouch, false),
+                source.near(this::mayMatchIn, source.refinement().isLocal()),
                 side ->
                     side.scan() != null && side.scan().segment.onlyPoints()
                         ? amongPoints(side)
                         : amongShapes(side)));
-    return source.firstMatchSuffices() ? Iterators.transform(found, this::settle) : found;
+    return Iterators.transform(
+        found, source.firstMatchSuffices() ? this::settle : new PieceWitnesses()::keepFirst);
+  }
+
+  /** No page is fetched for a probe that has the one match that it needs. */
+  private boolean mayMatchIn(Box box) {
+    return probes.mayTouch(box, probe -> !settled.get(probe));
   }
 
   private Matches settle(Matches found) {

@@ -27,7 +27,7 @@ public interface SidePages extends AutoCloseable {
   /**
    * Pages that have, once, each row that may match something in a box that passes.
    *
-   * @param fragmentsSuffice whether the probes are points whose location settles the predicate
+   * @param fragmentsSuffice whether giants should come in pieces, which are seldom needed whole
    */
   Iterator<SideIndex> near(Predicate<Box> test, boolean fragmentsSuffice);
 

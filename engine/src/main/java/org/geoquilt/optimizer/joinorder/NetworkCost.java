@@ -30,7 +30,10 @@ final class NetworkCost {
     } else if (probes.isPoints() && probes.isTiledBy(condition.probe())) {
       return side.isPoints() ? probes.rows() : 0;
     }
-    return side.isPoints() ? POINT * side.storedRows() : side.rows();
+    // A computed giant would go whole to each worker on its way, and all its matches to its home.
+    boolean giants = probes.geometry() != null && probes.geometry().giants() > 0;
+    double sent = giants && !probes.isTiledBy(condition.probe()) ? ofBroadcast(probes.rows()) : 0;
+    return sent + (side.isPoints() ? POINT * side.storedRows() : side.rows());
   }
 
   /**

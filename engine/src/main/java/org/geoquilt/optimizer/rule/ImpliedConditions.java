@@ -245,7 +245,7 @@ public record ImpliedConditions(CardinalityEstimator estimates) {
   }
 
   /** Of a table's tiled column, if the shape is one. For a join, the shape is of its condition. */
-  private Optional<GeometrySummary> summary(Plan plan, Expr shape) {
+  Optional<GeometrySummary> summary(Plan plan, Expr shape) {
     if (!(shape instanceof Expr.Input(int column, Type type))) {
       return Optional.empty();
     }

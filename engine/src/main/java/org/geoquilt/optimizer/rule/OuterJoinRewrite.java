@@ -37,7 +37,8 @@ public record OuterJoinRewrite(CardinalityEstimator estimates) {
 
   private Plan rewrite(Join join) {
     return switch (join.kind()) {
-      case INNER, SEMI, ANTI -> join;
+      case INNER -> join;
+      case SEMI, ANTI -> new SemiJoinReversal(estimates).rewrite(join, searchable(join));
       case LEFT -> left(join);
       case RIGHT -> join.unswap(left(join.swap(JoinKind.LEFT)));
       case FULL ->
@@ -81,8 +82,8 @@ public record OuterJoinRewrite(CardinalityEstimator estimates) {
         List.of(PredicatePushdown.apply(as(JoinKind.INNER, join)), padded(join.left(), join)));
   }
 
-  private static Plan unmatched(Join join) {
-    return padded(PredicatePushdown.apply(as(JoinKind.ANTI, join)), join);
+  private Plan unmatched(Join join) {
+    return padded(PredicatePushdown.apply(rewrite(as(JoinKind.ANTI, join))), join);
   }
 
   /** Some of the join's left rows, with NULLs for its right columns. */
