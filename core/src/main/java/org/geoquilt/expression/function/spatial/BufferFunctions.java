@@ -1,5 +1,8 @@
 package org.geoquilt.expression.function.spatial;
 
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.EdgeDistance;
+import org.geoquilt.geometry.PreparedShape;
 import static org.geoquilt.data.type.Type.DOUBLE;
 import static org.geoquilt.data.type.Type.GEOGRAPHY;
 import static org.geoquilt.data.type.Type.GEOMETRY;
@@ -23,6 +26,9 @@ import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.LineString;
 import org.locationtech.jts.geom.Point;
+import org.locationtech.jts.geom.Location;
+import org.locationtech.jts.algorithm.locate.IndexedPointInAreaLocator;
+import org.locationtech.jts.algorithm.locate.SimplePointInAreaLocator;
 import org.locationtech.jts.geom.Puntal;
 import org.locationtech.jts.geom.util.LinearComponentExtracter;
 import org.locationtech.jts.operation.buffer.BufferOp;
@@ -99,8 +105,25 @@ public final class BufferFunctions {
     double widestChord = 1.5 * (Math.PI / 2) / style.getQuadrantSegments();
     double nearest = distance * (Math.cos(widestChord / 2) - SMOOTHING);
     Geometry solid = shape.getFactory().buildGeometry(Geodesy.simpleParts(shape));
-    return RelateNG.relate(buffer, solid, RelatePredicate.covers())
-        && IndexedFacetDistance.distance(buffer, solid) >= nearest;
+    return surelySurrounds(buffer, solid, nearest)
+        || (RelateNG.relate(buffer, solid, RelatePredicate.covers())
+            && IndexedFacetDistance.distance(buffer, solid) >= nearest);
+  }
+
+  /** A filter on edges: with the rim far from the shape, one vertex speaks for each of its parts. */
+  private static boolean surelySurrounds(Geometry buffer, Geometry solid, double nearest) {
+    EdgeDistance gap = new EdgeDistance(nearest, Box.of(buffer).union(Box.of(solid)));
+    PreparedShape shape = gap.isUsable() && !buffer.isEmpty() ? PreparedShape.of(solid) : null;
+    if (shape == null) {
+      return false;
+    }
+    PreparedShape rim = PreparedShape.of(buffer.getBoundary());
+    if (rim.meets(shape) || gap.ofShapes(shape, rim) != EdgeDistance.Verdict.FARTHER) {
+      return false;
+    }
+    IndexedPointInAreaLocator area = new IndexedPointInAreaLocator(buffer);
+    return Geodesy.simpleParts(solid).stream()
+        .allMatch(part -> (solid.getNumGeometries() == 1 ? SimplePointInAreaLocator.locate(part.getCoordinate(), buffer) : area.locate(part.getCoordinate())) == Location.INTERIOR);
   }
 
   private static Geometry byEdges(Geometry shape, double distance, BufferParameters style) {
