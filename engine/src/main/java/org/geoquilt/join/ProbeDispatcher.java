@@ -1,5 +1,6 @@
 package org.geoquilt.join;
 
+import org.geoquilt.join.remote.RemotePointProber;
 import com.google.common.collect.Iterators;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -153,26 +154,22 @@ final class ProbeDispatcher {
       return search(probes, null);
     }
     KeyRanges held = side.get().held();
+    if (held.contains(points.bounds())) {
+      return searchHere(points);
+    }
     IntArrayList here = new IntArrayList();
     IntArrayList elsewhere = new IntArrayList();
-    boolean allHere = held.contains(points.span());
-    for (int probe = 0; probe < points.size() && !allHere; probe++) {
-      (held.contains(points.key(probe)) ? here : elsewhere).add(probe);
-    }
-    PointProbes.Computed local = allHere ? points : points.take(here.toIntArray());
-    int[] remote = RowNumbers.take(points.positions(), elsewhere.toIntArray());
+    points.divide(held, here, elsewhere);
     // Remote probes go first, so that their responses come while the rest is searched.
     Iterator<CandidatePairs> others =
-        remote.length == 0
-            ? Collections.emptyIterator()
-            : renumber(search(probes.take(remote), null), remote);
-    return local.size() == 0
-        ? others
-        : Iterators.concat(
-            renumber(
-                expand(new PointSearch(side.get(), local, context::checkpoint).find()),
-                local.positions()),
-            others);
+        new RemotePointProber(edge, remoteTasks).pairs(points.take(elsewhere.toIntArray()), side.get());
+    return Iterators.concat(searchHere(points.take(here.toIntArray())), others);
+  }
+
+  private Iterator<CandidatePairs> searchHere(PointProbes.Computed points) {
+    return points.size() == 0
+        ? Collections.emptyIterator()
+        : renumber(expand(new PointSearch(side.get(), points, context::checkpoint).find()), points.positions());
   }
 
   private JoinIndexLookup lookup(StoredColumn probes) {

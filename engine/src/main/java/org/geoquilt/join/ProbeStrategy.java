@@ -22,7 +22,7 @@ enum ProbeStrategy {
   /** Stored points, whose matches are all held here, are searched for each shape near them. */
   POINT_SEARCH,
 
-  /** The same for computed points whose keys are held here; the rest go {@link #bySearch}. */
+  /** The same for computed points whose keys are held here; the rest go where theirs are. */
   COMPUTED_POINT_SEARCH,
 
   /** Stored shapes within what is held here use join indexes; the rest go {@link #bySearch}. */

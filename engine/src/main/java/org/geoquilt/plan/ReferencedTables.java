@@ -27,7 +27,7 @@ public final class ReferencedTables {
       collect(search.edge(), tables);
     } else if (plan instanceof RemoteProbe probe) {
       collect(probe.edge(), tables);
-      if (probe.table() != RemoteProbe.INLINE) {
+      if (probe.table() != RemoteProbe.INLINE && probe.table() != RemoteProbe.POINTS) {
         tables.add(probe.table());
       }
     }

@@ -261,9 +261,11 @@ class RandomJoinsTest {
 
     /** Now and then, a shape that the planner cannot take for a stored one. */
     private Expr computed(Expr shape) {
-      return switch (computesShapes ? random.nextInt(6) : -1) {
+      return switch (computesShapes ? random.nextInt(9) : -1) {
         case 0, 1 -> call("st_reverse", shape);
         case 2 -> call("st_flipcoordinates", shape);
+        case 3 -> call("st_pointonsurface", shape);
+        case 4 -> call("st_translate", shape, new Expr.Constant(shapes.unit(), Type.DOUBLE), new Expr.Constant(0.0, Type.DOUBLE));
         default -> shape;
       };
     }

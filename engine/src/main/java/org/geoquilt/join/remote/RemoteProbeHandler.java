@@ -1,5 +1,12 @@
 package org.geoquilt.join.remote;
 
+import org.geoquilt.data.vector.PointColumn;
+import java.util.Arrays;
+import java.util.Collections;
+import org.geoquilt.data.vector.ComputedPoints;
+import org.geoquilt.data.vector.DoubleVector;
+import org.geoquilt.join.probe.PointProbes;
+import org.geoquilt.join.probe.PointSearch;
 import com.google.common.collect.Iterators;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -65,9 +72,34 @@ public final class RemoteProbeHandler implements BatchSource {
       response =
           request.table() == RemoteProbe.INLINE
               ? probeWith(probes.column(0), probes.column(1), RowNumbers.range(0, probes.size()))
-              : probeWithNamed(tables.apply(request.table()));
+              : request.table() == RemoteProbe.POINTS ? probeWithPoints(probes) : probeWithNamed(tables.apply(request.table()));
     }
     return response.hasNext() ? response.next() : null;
+  }
+
+  /** A request may have been divided among replicas, so only the points in the ranges count. */
+  private Iterator<Batch> probeWithPoints(Batch probes) {
+    source = opener.get();
+    double[] x = ((DoubleVector) probes.column(0).flat()).values();
+    double[] y = ((DoubleVector) probes.column(1).flat()).values();
+    PointProbes.Computed all =
+        PointProbes.Computed.of(new ComputedPoints(new PointColumn(x, y, ((Long) probes.column(2).get(0)).intValue())));
+    IntArrayList here = new IntArrayList();
+    all.divide(context.ranges(), here, new IntArrayList());
+    PointProbes.Computed points = all.take(here.toIntArray());
+    if (points.size() == 0) {
+      return Collections.emptyIterator();
+    }
+    Iterator<Matches> found = new PointSearch(source, points, context::checkpoint).find();
+    return Iterators.transform(
+        Iterators.concat(Iterators.transform(Iterators.filter(found, some -> some.rows().length > 0), Matches::expand)),
+        pairs -> {
+          long[] position = new long[pairs.size()];
+          Arrays.setAll(position, pair -> points.positions()[pairs.left()[pair]]);
+          Vector none = Vector.constant(Type.BIGINT, null, position.length);
+          return new Batch(position.length, List.of(new LongVector(position), none, none))
+              .beside(pairs.rightRows().take(pairs.right()));
+        });
   }
 
   /** A shape that is in no segment here does not touch these ranges. */
