@@ -1,6 +1,5 @@
 package org.geoquilt.join;
 
-import org.geoquilt.join.remote.RemotePointProber;
 import com.google.common.collect.Iterators;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -31,6 +30,7 @@ import org.geoquilt.join.probe.PointSearch;
 import org.geoquilt.join.probe.ShapeSearch;
 import org.geoquilt.join.probe.ShapeSearch.Scope;
 import org.geoquilt.join.probe.SridCheck;
+import org.geoquilt.join.remote.RemotePointProber;
 import org.geoquilt.join.remote.RemoteProber;
 import org.geoquilt.join.remote.RemoteTasks;
 import org.geoquilt.operator.TaskContext;
@@ -162,14 +162,17 @@ final class ProbeDispatcher {
     points.divide(held, here, elsewhere);
     // Remote probes go first, so that their responses come while the rest is searched.
     Iterator<CandidatePairs> others =
-        new RemotePointProber(edge, remoteTasks).pairs(points.take(elsewhere.toIntArray()), side.get());
+        new RemotePointProber(edge, remoteTasks)
+            .pairs(points.take(elsewhere.toIntArray()), side.get());
     return Iterators.concat(searchHere(points.take(here.toIntArray())), others);
   }
 
   private Iterator<CandidatePairs> searchHere(PointProbes.Computed points) {
     return points.size() == 0
         ? Collections.emptyIterator()
-        : renumber(expand(new PointSearch(side.get(), points, context::checkpoint).find()), points.positions());
+        : renumber(
+            expand(new PointSearch(side.get(), points, context::checkpoint).find()),
+            points.positions());
   }
 
   private JoinIndexLookup lookup(StoredColumn probes) {

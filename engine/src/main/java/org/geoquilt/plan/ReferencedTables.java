@@ -27,6 +27,11 @@ public final class ReferencedTables {
       collect(search.edge(), tables);
     } else if (plan instanceof RemoteProbe probe) {
       collect(probe.edge(), tables);
+      for (JoinSide side : probe.edge().side().withNested().toList()) {
+        if (side instanceof JoinSide.BroadcastSide computed) {
+          collect(computed.rows(), tables);
+        }
+      }
       if (probe.table() != RemoteProbe.INLINE && probe.table() != RemoteProbe.POINTS) {
         tables.add(probe.table());
       }

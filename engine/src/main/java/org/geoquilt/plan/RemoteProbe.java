@@ -13,7 +13,8 @@ import org.geoquilt.data.vector.Batch;
  * apart; then the side's columns.
  *
  * @param table that of the probes, which are then given as home key and row id, since whoever holds
- *     those ranges has the shapes too; or {@link #INLINE}, and they are geometry and distance; or {@link #POINTS}, and they are x, y and SRID
+ *     those ranges has the shapes too; or {@link #INLINE}, and they are geometry and distance; or
+ *     {@link #POINTS}, and they are x, y and SRID
  * @param skipOrdinaryPairs whether pairs of two ordinary shapes are reported by their owners anyway
  */
 public record RemoteProbe(JoinEdge edge, long table, Batch probes, boolean skipOrdinaryPairs)

@@ -265,7 +265,12 @@ class RandomJoinsTest {
         case 0, 1 -> call("st_reverse", shape);
         case 2 -> call("st_flipcoordinates", shape);
         case 3 -> call("st_pointonsurface", shape);
-        case 4 -> call("st_translate", shape, new Expr.Constant(shapes.unit(), Type.DOUBLE), new Expr.Constant(0.0, Type.DOUBLE));
+        case 4 ->
+            call(
+                "st_translate",
+                shape,
+                new Expr.Constant(shapes.unit(), Type.DOUBLE),
+                new Expr.Constant(0.0, Type.DOUBLE));
         default -> shape;
       };
     }

@@ -1,17 +1,16 @@
 package org.geoquilt.join.exchange;
 
 import com.google.common.hash.Hashing;
-import org.geoquilt.data.format.Ewkb;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.geoquilt.data.codec.RecordCodec;
+import org.geoquilt.data.format.Ewkb;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.EdgeChains;
 import org.geoquilt.geometry.Fragment;
 import org.geoquilt.geometry.Fragmenter;
 import org.locationtech.jts.geom.Geometry;
-import org.locationtech.jts.geom.Polygonal;
 
 /**
  * Some consecutive fragments of a giant. Their cells are disjoint from those of its other runs, so
@@ -28,7 +27,8 @@ record FragmentRun(List<Fragment> fragments, Box shapeBox, String giant) {
 
   /** None unless the shape has more vertices than this, and is no collection. */
   static List<FragmentRun> cut(Geometry shape, int giantVertices) {
-    Fragment whole = shape == null || shape.getNumPoints() <= giantVertices ? null : EdgeChains.of(shape);
+    Fragment whole =
+        shape == null || shape.getNumPoints() <= giantVertices ? null : EdgeChains.of(shape);
     if (whole == null) {
       return List.of();
     }

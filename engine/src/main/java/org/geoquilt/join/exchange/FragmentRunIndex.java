@@ -2,28 +2,28 @@ package org.geoquilt.join.exchange;
 
 import java.util.Arrays;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.ObjectVector;
+import org.geoquilt.data.vector.Vector;
 import org.geoquilt.expression.ExpressionCompiler;
 import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.GeometrySummary;
+import org.geoquilt.geometry.PreparedShape;
+import org.geoquilt.geometry.SpatialForm;
 import org.geoquilt.join.probe.EnvelopeExpansion;
+import org.geoquilt.join.probe.GeometryIndex;
 import org.geoquilt.plan.SpatialExchange;
 import org.geoquilt.plan.SpatialPredicate.Reach;
 import org.locationtech.jts.geom.Geometry;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
-import org.geoquilt.data.vector.Vector;
-import org.geoquilt.geometry.Box;
-import org.geoquilt.geometry.PreparedShape;
-import org.geoquilt.geometry.SpatialForm;
-import org.geoquilt.join.probe.GeometryIndex;
 
 /**
- * A page of {@link FragmentRun}s, each of which is searched as if it were a shape. A probe may match
- * several runs of a giant, which are its {@link Piece}s. Where edges leave a pair open, the whole
- * giant is fetched.
+ * A page of {@link FragmentRun}s, each of which is searched as if it were a shape. A probe may
+ * match several runs of a giant, which are its {@link Piece}s. Where edges leave a pair open, the
+ * whole giant is fetched.
  */
 final class FragmentRunIndex implements GeometryIndex {
   private final FragmentRun[] runs;
@@ -53,7 +53,9 @@ final class FragmentRunIndex implements GeometryIndex {
 
   /** Boxes that hold whatever a run can match, more tightly than its reach. */
   Stream<Box> boxes(int row) {
-    return reaches[row].isEmpty() ? Stream.empty() : runs[row].boxes().map(box -> widened(box, row));
+    return reaches[row].isEmpty()
+        ? Stream.empty()
+        : runs[row].boxes().map(box -> widened(box, row));
   }
 
   private Box widened(Box box, int row) {

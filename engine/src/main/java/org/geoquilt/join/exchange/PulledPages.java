@@ -1,6 +1,5 @@
 package org.geoquilt.join.exchange;
 
-import org.locationtech.jts.geom.Geometry;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import java.util.ArrayDeque;
@@ -26,6 +25,7 @@ import org.geoquilt.operator.TaskContext;
 import org.geoquilt.operator.memory.BufferedRows;
 import org.geoquilt.operator.memory.MemoryReservation;
 import org.geoquilt.plan.SpatialExchange;
+import org.locationtech.jts.geom.Geometry;
 
 /**
  * Demand paging of a spatial exchange, for one task. It is a search of a tree of three levels: the
@@ -176,7 +176,8 @@ public final class PulledPages implements SidePages {
     Batch all = held.drain();
     List<SideIndex> indexes = new ArrayList<>();
     for (PageHandle page : pages) {
-      indexes.add(index(file, page.entry.section(), PageFile.within(all, page.entry.keys()).flat()));
+      indexes.add(
+          index(file, page.entry.section(), PageFile.within(all, page.entry.keys()).flat()));
       cache.put(page, indexes.getLast());
     }
     return indexes;
@@ -199,7 +200,9 @@ public final class PulledPages implements SidePages {
     return new ComputedSideIndex(geometries, outputs.apply(rows));
   }
 
-  /** For the rare pair that its pieces leave open. Its page goes through the cache like any other. */
+  /**
+   * For the rare pair that its pieces leave open. Its page goes through the cache like any other.
+   */
   private Geometry whole(OpenFile file, FragmentRun run) {
     if (run.giant().equals(lastWholeDigest)) {
       return lastWhole;

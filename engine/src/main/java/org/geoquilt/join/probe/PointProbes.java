@@ -1,14 +1,13 @@
 package org.geoquilt.join.probe;
 
-import java.util.Arrays;
-import org.geoquilt.data.vector.PointColumn;
-import org.geoquilt.geometry.Cell;
-import com.google.common.primitives.Doubles;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+import org.geoquilt.data.vector.PointColumn;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.Cell;
 import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.PointTree;
@@ -70,7 +69,8 @@ public sealed interface PointProbes {
    *
    * @param positions of the probes in the column
    */
-  record Computed(Vector column, int[] positions, double[] x, double[] y, Box bounds) implements PointProbes {
+  record Computed(Vector column, int[] positions, double[] x, double[] y, Box bounds)
+      implements PointProbes {
     /** Points are looked at in runs of this many. */
     private static final int RUN = 32;
 
@@ -97,7 +97,8 @@ public sealed interface PointProbes {
         }
       }
       int count = placed.size();
-      return of(column, placed.toIntArray(), Arrays.copyOf(x, count), Arrays.copyOf(y, count)).inOrder();
+      return of(column, placed.toIntArray(), Arrays.copyOf(x, count), Arrays.copyOf(y, count))
+          .inOrder();
     }
 
     private static Computed of(Vector column, int[] positions, double[] x, double[] y) {
@@ -129,7 +130,8 @@ public sealed interface PointProbes {
       for (int first = 0; first < size(); first += RUN) {
         margins += boundsOfRun(first).margin();
       }
-      if (size() <= RUN || margins <= DISORDER_BORNE * Math.sqrt((double) size() / RUN) * bounds.margin()) {
+      if (size() <= RUN
+          || margins <= DISORDER_BORNE * Math.sqrt((double) size() / RUN) * bounds.margin()) {
         return this;
       }
       long[] keys = new long[size()];

@@ -23,9 +23,10 @@ import org.geoquilt.operator.hashjoin.CandidatePairs;
 import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.RemoteProbe;
 import org.locationtech.jts.geom.Geometry;
+
 /**
- * Remote probes for points whose keys are held elsewhere. All of a point's matches are at its key, so
- * it goes to one worker, as two coordinates, and no pair is reported twice.
+ * Remote probes for points whose keys are held elsewhere. All of a point's matches are at its key,
+ * so it goes to one worker, as two coordinates, and no pair is reported twice.
  */
 public record RemotePointProber(JoinEdge edge, RemoteTasks tasks) {
   /** The keys that are asked for go with each request. */
@@ -34,7 +35,10 @@ public record RemotePointProber(JoinEdge edge, RemoteTasks tasks) {
   /** Sends the points at once. The pairs have the points' positions in their column. */
   public Iterator<CandidatePairs> pairs(PointProbes.Computed all, LookupSource side) {
     PointProbes.Computed points =
-        all.take(IntStream.range(0, all.size()).filter(point -> side.extent().contains(all.x()[point], all.y()[point])).toArray());
+        all.take(
+            IntStream.range(0, all.size())
+                .filter(point -> side.extent().contains(all.x()[point], all.y()[point]))
+                .toArray());
     if (points.size() == 0) {
       return Collections.emptyIterator();
     }
@@ -44,13 +48,22 @@ public record RemotePointProber(JoinEdge edge, RemoteTasks tasks) {
     List<Iterator<CandidatePairs>> responses = new ArrayList<>();
     for (KeyRanges ranges : tasks.divide(around(keys).minus(side.held()))) {
       PointProbes.Computed there =
-          points.take(IntStream.range(0, keys.length).filter(point -> ranges.contains(keys[point])).toArray());
+          points.take(
+              IntStream.range(0, keys.length)
+                  .filter(point -> ranges.contains(keys[point]))
+                  .toArray());
       if (there.size() > 0) {
         Batch sent =
             new Batch(
                 there.size(),
-                List.of(new DoubleVector(there.x()), new DoubleVector(there.y()), Vector.constant(Type.INTEGER, (long) srid, there.size())));
-        responses.add(read(tasks.send(ranges, new RemoteProbe(edge, RemoteProbe.POINTS, sent, false)), there.positions()));
+                List.of(
+                    new DoubleVector(there.x()),
+                    new DoubleVector(there.y()),
+                    Vector.constant(Type.INTEGER, (long) srid, there.size())));
+        responses.add(
+            read(
+                tasks.send(ranges, new RemoteProbe(edge, RemoteProbe.POINTS, sent, false)),
+                there.positions()));
       }
     }
     return Iterators.concat(responses.iterator());
@@ -83,8 +96,10 @@ public record RemotePointProber(JoinEdge edge, RemoteTasks tasks) {
         long[] sent = ((LongVector) batch.column(RemoteProbe.POSITION).flat()).values();
         int[] left = new int[batch.size()];
         Arrays.setAll(left, row -> positions[(int) sent[row]]);
-        List<Vector> columns = batch.columns().subList(RemoteProbe.SIDE_COLUMNS, batch.columns().size());
-        return new CandidatePairs(left, new Batch(left.length, columns), RowNumbers.range(0, left.length));
+        List<Vector> columns =
+            batch.columns().subList(RemoteProbe.SIDE_COLUMNS, batch.columns().size());
+        return new CandidatePairs(
+            left, new Batch(left.length, columns), RowNumbers.range(0, left.length));
       }
     };
   }

@@ -1,16 +1,11 @@
 package org.geoquilt.join.remote;
 
-import org.geoquilt.data.vector.PointColumn;
-import java.util.Arrays;
-import java.util.Collections;
-import org.geoquilt.data.vector.ComputedPoints;
-import org.geoquilt.data.vector.DoubleVector;
-import org.geoquilt.join.probe.PointProbes;
-import org.geoquilt.join.probe.PointSearch;
 import com.google.common.collect.Iterators;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.LongFunction;
@@ -18,13 +13,18 @@ import java.util.function.Supplier;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.data.vector.ComputedPoints;
+import org.geoquilt.data.vector.DoubleVector;
 import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.data.vector.PointColumn;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.join.probe.BatchIndex;
 import org.geoquilt.join.probe.LookupSource;
 import org.geoquilt.join.probe.Matches;
+import org.geoquilt.join.probe.PointProbes;
+import org.geoquilt.join.probe.PointSearch;
 import org.geoquilt.join.probe.ShapeSearch;
 import org.geoquilt.join.probe.ShapeSearch.Scope;
 import org.geoquilt.operator.TaskContext;
@@ -72,7 +72,9 @@ public final class RemoteProbeHandler implements BatchSource {
       response =
           request.table() == RemoteProbe.INLINE
               ? probeWith(probes.column(0), probes.column(1), RowNumbers.range(0, probes.size()))
-              : request.table() == RemoteProbe.POINTS ? probeWithPoints(probes) : probeWithNamed(tables.apply(request.table()));
+              : request.table() == RemoteProbe.POINTS
+                  ? probeWithPoints(probes)
+                  : probeWithNamed(tables.apply(request.table()));
     }
     return response.hasNext() ? response.next() : null;
   }
@@ -83,7 +85,8 @@ public final class RemoteProbeHandler implements BatchSource {
     double[] x = ((DoubleVector) probes.column(0).flat()).values();
     double[] y = ((DoubleVector) probes.column(1).flat()).values();
     PointProbes.Computed all =
-        PointProbes.Computed.of(new ComputedPoints(new PointColumn(x, y, ((Long) probes.column(2).get(0)).intValue())));
+        PointProbes.Computed.of(
+            new ComputedPoints(new PointColumn(x, y, ((Long) probes.column(2).get(0)).intValue())));
     IntArrayList here = new IntArrayList();
     all.divide(context.ranges(), here, new IntArrayList());
     PointProbes.Computed points = all.take(here.toIntArray());
@@ -92,7 +95,9 @@ public final class RemoteProbeHandler implements BatchSource {
     }
     Iterator<Matches> found = new PointSearch(source, points, context::checkpoint).find();
     return Iterators.transform(
-        Iterators.concat(Iterators.transform(Iterators.filter(found, some -> some.rows().length > 0), Matches::expand)),
+        Iterators.concat(
+            Iterators.transform(
+                Iterators.filter(found, some -> some.rows().length > 0), Matches::expand)),
         pairs -> {
           long[] position = new long[pairs.size()];
           Arrays.setAll(position, pair -> points.positions()[pairs.left()[pair]]);

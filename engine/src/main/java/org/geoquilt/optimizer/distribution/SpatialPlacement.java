@@ -50,7 +50,8 @@ final class SpatialPlacement {
     }
     // Each run of fragments repeats the outputs, so a shape among them would go whole with each.
     boolean byFragments =
-        (reach == Reach.INTERSECTION || reach == Reach.PLANAR) && side.types().stream().noneMatch(Type::isSpatial);
+        (reach == Reach.INTERSECTION || reach == Reach.PLANAR)
+            && side.types().stream().noneMatch(Type::isSpatial);
     return new SpatialShuffle(
         rows.gathered(),
         side.operand(),

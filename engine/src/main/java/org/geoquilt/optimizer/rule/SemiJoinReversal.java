@@ -12,10 +12,12 @@ import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.KeyedPlan;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
+
 /**
  * Reversal of a semi or anti join whose right side is large and cannot be searched where it is
  * stored. As written, all of that side would be sorted into pages for the few left rows to probe.
- * Instead it streams through an inner join, which gives the keys of the left rows that have a match.
+ * Instead it streams through an inner join, which gives the keys of the left rows that have a
+ * match.
  */
 record SemiJoinReversal(CardinalityEstimator estimates) {
   /** A row that is kept in pages costs about this many that stream. */
@@ -52,7 +54,10 @@ record SemiJoinReversal(CardinalityEstimator estimates) {
     List<Expr> found = PlanBuilder.columns(keys.types(), own.size());
     return Expr.and(
         IntStream.range(0, found.size())
-            .mapToObj(key -> Expressions.call("is_not_distinct_from", own.get(left.key().get(key)), found.get(key)))
+            .mapToObj(
+                key ->
+                    Expressions.call(
+                        "is_not_distinct_from", own.get(left.key().get(key)), found.get(key)))
             .toList());
   }
 }

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.geoquilt.catalog.Snapshot;
@@ -29,6 +30,7 @@ import org.geoquilt.operator.memory.ShuffleFiles;
 import org.geoquilt.optimizer.adaptive.BroadcastSubjoin;
 import org.geoquilt.plan.Gather;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.ReferencedTables;
 import org.geoquilt.plan.SpatialExchange;
 import org.geoquilt.plan.SpatialShuffle;
 import org.geoquilt.storage.TableSegments;
@@ -192,6 +194,9 @@ public final class ScatteredCluster {
     private final KeyRanges ranges;
     private final MemoryBudget memory;
 
+    /** Those that the task's plan names; null at a gateway, which knows all. */
+    private Set<Long> tables;
+
     private Task(Worker worker, KeyRanges ranges) {
       boolean isGateway = ranges.isEmpty();
       memory =
@@ -235,7 +240,12 @@ public final class ScatteredCluster {
     @Override
     public BatchSource delegate(KeyRanges wanted, Plan plan) {
       List<Batch> rows = new ArrayList<>();
+      Set<Long> named = ReferencedTables.of(plan);
+      if (tables != null && !tables.containsAll(named)) {
+        throw new IllegalStateException("the task did not come with all of the tables " + named);
+      }
       for (Task task : tasks(wanted)) {
+        task.tables = named;
         try (BatchSource source = task.open(PLANS.decode(PLANS.encode(plan)))) {
           for (Batch batch = source.next(); batch != null; batch = source.next()) {
             rows.add(BATCHES.decode(BATCHES.encode(batch)));

@@ -1,8 +1,5 @@
 package org.geoquilt.expression.function.spatial;
 
-import org.geoquilt.geometry.Box;
-import org.geoquilt.geometry.EdgeDistance;
-import org.geoquilt.geometry.PreparedShape;
 import static org.geoquilt.data.type.Type.DOUBLE;
 import static org.geoquilt.data.type.Type.GEOGRAPHY;
 import static org.geoquilt.data.type.Type.GEOMETRY;
@@ -21,14 +18,17 @@ import org.geoquilt.expression.function.BoxedCall;
 import org.geoquilt.expression.function.FunctionRegistry;
 import org.geoquilt.expression.function.spatial.algorithm.Overlays;
 import org.geoquilt.expression.function.spatial.algorithm.ShapeTransformer;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.EdgeDistance;
 import org.geoquilt.geometry.Geodesy;
+import org.geoquilt.geometry.PreparedShape;
+import org.locationtech.jts.algorithm.locate.IndexedPointInAreaLocator;
+import org.locationtech.jts.algorithm.locate.SimplePointInAreaLocator;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.LineString;
-import org.locationtech.jts.geom.Point;
 import org.locationtech.jts.geom.Location;
-import org.locationtech.jts.algorithm.locate.IndexedPointInAreaLocator;
-import org.locationtech.jts.algorithm.locate.SimplePointInAreaLocator;
+import org.locationtech.jts.geom.Point;
 import org.locationtech.jts.geom.Puntal;
 import org.locationtech.jts.geom.util.LinearComponentExtracter;
 import org.locationtech.jts.operation.buffer.BufferOp;
@@ -110,7 +110,9 @@ public final class BufferFunctions {
             && IndexedFacetDistance.distance(buffer, solid) >= nearest);
   }
 
-  /** A filter on edges: with the rim far from the shape, one vertex speaks for each of its parts. */
+  /**
+   * A filter on edges: with the rim far from the shape, one vertex speaks for each of its parts.
+   */
   private static boolean surelySurrounds(Geometry buffer, Geometry solid, double nearest) {
     EdgeDistance gap = new EdgeDistance(nearest, Box.of(buffer).union(Box.of(solid)));
     PreparedShape shape = gap.isUsable() && !buffer.isEmpty() ? PreparedShape.of(solid) : null;
@@ -123,7 +125,12 @@ public final class BufferFunctions {
     }
     IndexedPointInAreaLocator area = new IndexedPointInAreaLocator(buffer);
     return Geodesy.simpleParts(solid).stream()
-        .allMatch(part -> (solid.getNumGeometries() == 1 ? SimplePointInAreaLocator.locate(part.getCoordinate(), buffer) : area.locate(part.getCoordinate())) == Location.INTERIOR);
+        .allMatch(
+            part ->
+                (solid.getNumGeometries() == 1
+                        ? SimplePointInAreaLocator.locate(part.getCoordinate(), buffer)
+                        : area.locate(part.getCoordinate()))
+                    == Location.INTERIOR);
   }
 
   private static Geometry byEdges(Geometry shape, double distance, BufferParameters style) {
