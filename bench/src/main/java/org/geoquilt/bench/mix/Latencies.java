@@ -4,23 +4,23 @@ import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import java.util.Locale;
 
 /** How long some requests took, in seconds. Thread-safe. */
-final class Latencies {
+public final class Latencies {
   private final DoubleArrayList seconds = new DoubleArrayList();
 
-  static double secondsSince(long startedNanos) {
+  public static double secondsSince(long startedNanos) {
     return (System.nanoTime() - startedNanos) / 1e9;
   }
 
-  synchronized void add(double wait) {
+  public synchronized void add(double wait) {
     seconds.add(wait);
   }
 
-  synchronized int count() {
+  public synchronized int count() {
     return seconds.size();
   }
 
   /** The least wait that this share of the waits does not exceed; 0 if there are none. */
-  synchronized double percentile(double share) {
+  public synchronized double percentile(double share) {
     seconds.unstableSort(null);
     return seconds.isEmpty() ? 0 : seconds.getDouble((int) Math.ceil(share * seconds.size()) - 1);
   }

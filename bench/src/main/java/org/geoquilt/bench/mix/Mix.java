@@ -7,6 +7,7 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import org.geoquilt.bench.atlas.Atlas;
 import org.geoquilt.bench.atlas.AtlasQuery;
 import org.geoquilt.bench.atlas.AtlasTable;
@@ -31,6 +32,7 @@ public final class Mix {
   private static final int MAX_FAILURES = 100;
 
   private final BenchServer server;
+  private final IntFunction<BenchServer> logins;
   private final Atlas atlas;
   private final Traffic traffic;
   private final PrintStream out;
@@ -44,7 +46,13 @@ public final class Mix {
   private final AtomicInteger failures = new AtomicInteger();
 
   public Mix(BenchServer server, Atlas atlas, Traffic traffic, PrintStream out) {
+    this(server, _ -> server, atlas, traffic, out);
+  }
+
+  /** With a login for each analyst, by number. */
+  public Mix(BenchServer server, IntFunction<BenchServer> logins, Atlas atlas, Traffic traffic, PrintStream out) {
     this.server = server;
+    this.logins = logins;
     this.atlas = atlas;
     this.traffic = traffic;
     this.out = out;
@@ -81,6 +89,11 @@ public final class Mix {
     return failures.get() == 0;
   }
 
+  /** In seconds, once it has run. */
+  public double p99() {
+    return allWaits.percentile(0.99);
+  }
+
   /** Whether a server with the same Atlas agrees with the sampled answers, on their snapshots. */
   public boolean verify(BenchServer reference) throws SQLException {
     return samples.verify(reference, loads, out);
@@ -90,7 +103,7 @@ public final class Mix {
   private void keepAsking(int analyst, long deadline) throws SQLException {
     SplittableRandom random = new SplittableRandom(traffic.seed * 1_000_000 + analyst);
     while (System.nanoTime() - deadline < 0 && failures.get() < MAX_FAILURES) {
-      BenchClient client = server.connect(analyst);
+      BenchClient client = logins.apply(analyst).connect(analyst);
       try (client) {
         while (System.nanoTime() - deadline < 0) {
           ask(client, AtlasQuery.draw(random), QueryParameters.draw(random, atlas.scale()));

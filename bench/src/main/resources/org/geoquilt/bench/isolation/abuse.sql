@@ -1,0 +1,39 @@
+-- nothing: 0 repeating
+-- nearest_in_metres: 12 repeating
+SELECT n.category, count(*), avg(n.metres) FROM sightings s
+CROSS JOIN LATERAL (SELECT r.category, ST_Distance(r.geom::geography, s.geom::geography) AS metres
+                    FROM reserves r ORDER BY r.geom::geography <-> s.geom::geography, r.id LIMIT 1) n
+WHERE s.species = 20 GROUP BY n.category
+-- strpos: 12 repeating
+SELECT sum(strpos(repeat('a', 4000000 + individuals), repeat('a', 2000000) || 'b')) FROM sightings
+-- replace: 12 repeating
+SELECT sum(length(replace(repeat('a', 4000000 + individuals), repeat('a', 2000000) || 'b', 'c'))) FROM sightings
+-- snap: 12 repeating
+SELECT sum(ST_NPoints(ST_Snap(ST_Buffer(geom, 1, 20000), ST_Buffer(geom, 1.001, 19999), 0.01))) FROM sightings
+-- offset_curve: 12 repeating
+SELECT ST_NPoints(ST_OffsetCurve(ST_MakeLine(geom ORDER BY seen_on), 0.01)) FROM sightings WHERE id < 24000
+-- buffers: 12 repeating
+SELECT sum(ST_Area(ST_Buffer(geom::geography, 500))) FROM sightings
+-- cross_joins: 100 repeating
+SELECT count(*) FROM sightings s, reserves r WHERE s.id + r.id < s.individuals * r.id
+-- large_cross_joins: 100 repeating
+SELECT count(*) FROM sightings s, parcels p WHERE s.id + p.id < s.individuals * p.assessed
+-- gateway_cross_joins: 100 repeating
+SELECT count(*) FROM generate_series(1, 100000) a, generate_series(1, 100000) b WHERE md5((a + b)::text) < '1'
+-- short_scans: 100 repeating
+SELECT count(*) FROM sightings WHERE individuals = 1 + id % 7
+-- large_groupings: 40 repeating
+SELECT max(n) FROM (SELECT count(*) AS n FROM sightings GROUP BY id, md5(id::text)) g
+-- large_sorts: 40 repeating
+SELECT md5(id::text) FROM sightings ORDER BY 1 OFFSET 2000000000
+-- cursors: 100 holding
+BEGIN;
+DECLARE c CURSOR FOR SELECT * FROM sightings s JOIN parcels p ON ST_DWithin(s.geom, p.geom, 0.1);
+FETCH 10 FROM c
+-- held_cursors: 100 holding
+BEGIN;
+DECLARE c CURSOR WITH HOLD FOR SELECT * FROM sightings s, reserves r;
+FETCH 1000 FROM c;
+COMMIT
+-- unread_copies: 100 stalling
+COPY (SELECT * FROM sightings s JOIN parcels p ON ST_DWithin(s.geom, p.geom, 0.1)) TO STDOUT
