@@ -326,7 +326,8 @@ public final class Catalog implements AutoCloseable {
     // In this order: a write that has ended by now is in the head that is read next, or aborted.
     long firstOpenId = leases.firstOpenId();
     long head = versions.head().value().getVersion();
-    long oldest = pins.oldestAnywhere(head);
+    SnapshotPins.Pinned pinned = pins.anywhere(head);
+    long oldest = pinned.oldest();
     List<Snapshot> snapshots = new ArrayList<>();
     for (long version = head; version >= oldest; version--) {
       Optional<CatalogProto.Root> root = versions.root(version);
@@ -337,7 +338,7 @@ public final class Catalog implements AutoCloseable {
       }
       snapshots.add(versions.load(root.get()).snapshot());
     }
-    return new Retention(firstOpenId, snapshots.reversed());
+    return Retention.of(firstOpenId, snapshots.reversed(), pinned::includes);
   }
 
   /** A number that is kept outside the versions, such as a setting. */
@@ -372,7 +373,7 @@ public final class Catalog implements AutoCloseable {
   /** Deletes old versions, load records and counters. It is safe on any node, at any time. */
   public void trim() {
     long head = versions.head().value().getVersion();
-    versions.forgetBefore(Math.min(pins.oldestAnywhere(head), head - SPARE_VERSIONS));
+    versions.forgetBefore(Math.min(pins.anywhere(head).oldest(), head - SPARE_VERSIONS));
     loads.keepLast(REMEMBERED_LOADS);
     long firstOpenId = leases.firstOpenId();
     sequences().forgetDropped(firstOpenId, latest());

@@ -40,7 +40,7 @@ record CatalogEntries(MetadataStore store) {
   /** The immutable chunks that roots point to. */
   static final String CHUNKS = TOP + "/chunks";
 
-  /** Ephemeral: for each node a Scalar, the oldest version that it has pinned. */
+  /** Ephemeral: for each node its Pins. */
   static final String PINS = TOP + "/pins";
 
   /** Ephemeral: the Lease of each write in progress, by id. */

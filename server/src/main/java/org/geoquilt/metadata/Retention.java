@@ -1,6 +1,8 @@
 package org.geoquilt.metadata;
 
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.function.LongPredicate;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -10,17 +12,35 @@ import org.geoquilt.tiling.Layout;
 
 /**
  * What garbage collection must leave alone. A part is garbage for good if its id is below {@code
- * firstOpenId} and no snapshot here has it.
+ * firstOpenId} and no snapshot here has it, or if it is superseded.
  *
  * @param firstOpenId a part with this id or a later one may belong to a write in progress
  * @param snapshots every version from the oldest that may be pinned to the latest, in order
+ * @param superseded the parts that came and went between two pins, so that nobody can read them
  */
-public record Retention(long firstOpenId, List<Snapshot> snapshots) {
+public record Retention(long firstOpenId, List<Snapshot> snapshots, Set<Long> superseded) {
   public Retention {
     snapshots = List.copyOf(snapshots);
+    superseded = Set.copyOf(superseded);
   }
 
-  /** A layout, and all the parts that existed while it did. */
+  /** Where any of the snapshots may be pinned. */
+  public Retention(long firstOpenId, List<Snapshot> snapshots) {
+    this(firstOpenId, snapshots, Set.of());
+  }
+
+  static Retention of(long firstOpenId, List<Snapshot> snapshots, LongPredicate pinned) {
+    Set<Long> readable = new HashSet<>();
+    Set<Long> others = new HashSet<>();
+    for (Snapshot snapshot : snapshots) {
+      Set<Long> ids = pinned.test(snapshot.version()) ? readable : others;
+      snapshot.parts().forEach(part -> ids.add(part.id()));
+    }
+    others.removeAll(readable);
+    return new Retention(firstOpenId, snapshots, others);
+  }
+
+  /** A layout, and all the readable parts that existed while it did. */
   public record Era(Layout layout, List<Part> parts) {}
 
   /** The latest first, and in each the parts of later snapshots first. */
@@ -34,7 +54,7 @@ public record Retention(long firstOpenId, List<Snapshot> snapshots) {
         layout = snapshot.layout();
         parts.clear();
       }
-      parts.addAll(snapshot.parts());
+      snapshot.parts().stream().filter(part -> !superseded.contains(part.id())).forEach(parts::add);
     }
     eras.add(new Era(layout, List.copyOf(parts)));
     return eras;

@@ -1,22 +1,28 @@
 package org.geoquilt.metadata;
 
 import com.google.common.collect.TreeMultiset;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.locks.ReentrantLock;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.metadata.proto.CatalogProto;
 
 /**
- * A low-water mark, like PostgreSQL's xmin horizon: one node's pins, which the metadata store sees
- * as a single <em>floor</em>: no pin here is older.
+ * Hazard pointers: one node's pins, which the metadata store sees as one entry. It lists the
+ * versions that are held, and one from which on any may be. So an old pin keeps its own snapshot,
+ * and not all that came after it.
  *
- * <p>Pinning writes the floor and then reads the head. The write makes the read linearizable, and
- * the order makes garbage collection safe: whoever reads the head and then the floors either sees
- * this floor, or saw a head no newer than the one pinned. All who arrive during one such round
+ * <p>Pinning writes the entry and then reads the head. The write makes the read linearizable, and
+ * the order makes garbage collection safe: whoever reads the head and then the entries either sees
+ * this entry, or saw a head no newer than the one pinned. All who arrive during one such round
  * share the next.
  */
 final class SnapshotPins {
   private static final long NONE = Long.MAX_VALUE;
+
+  /** Every round writes them, so the later ones are left to the open end. */
+  private static final int MOST_LISTED = 256;
 
   private final CatalogEntries entries;
   private final VersionReader versions;
@@ -27,9 +33,20 @@ final class SnapshotPins {
 
   private final TreeMultiset<Long> held = TreeMultiset.create();
   private Round next = new Round();
-  private Published published = new Published(NONE, 0);
+  private Published published = new Published(entry(NONE), 0);
 
-  private record Published(long floor, long session) {}
+  private record Published(CatalogProto.Pins entry, long session) {}
+
+  /** The versions that any node has pinned or will pin: some, and all from one on. */
+  record Pinned(Set<Long> some, long allFrom) {
+    long oldest() {
+      return some.stream().reduce(allFrom, Math::min);
+    }
+
+    boolean includes(long version) {
+      return version >= allFrom || some.contains(version);
+    }
+  }
 
   private static final class Round {
     int waiting;
@@ -68,7 +85,7 @@ final class SnapshotPins {
       next = new Round();
     }
     try {
-      publish(Math.min(oldestHeld(), versions.highestSeen()));
+      publish(entry(versions.highestSeen()));
       round.snapshot = versions.load(versions.head().value()).snapshot();
       synchronized (this) {
         held.add(round.snapshot.version(), round.waiting);
@@ -82,38 +99,50 @@ final class SnapshotPins {
     held.remove(version);
   }
 
-  private synchronized long oldestHeld() {
-    return held.isEmpty() ? NONE : held.firstEntry().getElement();
+  private synchronized CatalogProto.Pins entry(long allFrom) {
+    CatalogProto.Pins.Builder entry = CatalogProto.Pins.newBuilder().setAllFrom(allFrom);
+    for (long version : held.elementSet().headSet(allFrom)) {
+      if (entry.getVersionsCount() == MOST_LISTED) {
+        entry.setAllFrom(version);
+        break;
+      }
+      entry.addVersions(version);
+    }
+    return entry.setFloor(entry.getVersionsCount() > 0 ? entry.getVersions(0) : allFrom).build();
   }
 
-  private void publish(long floor) {
-    // Until the write is known to be done, the metadata store may hold either floor.
+  private void publish(CatalogProto.Pins entry) {
+    // Until the write is known to be done, the metadata store may hold either entry.
     published = null;
-    entries.put(path, CatalogEntries.scalar(floor), true);
-    published = new Published(floor, entries.store().session());
+    entries.put(path, entry, true);
+    published = new Published(entry, entries.store().session());
   }
 
-  /** Raises the floor after pins were closed, and restores it after a session was lost. */
+  /** Narrows the entry to what is held, and restores it after a session was lost. */
   void maintain() {
     if (!writing.tryLock()) {
       return;
     }
     try {
-      long floor = oldestHeld();
+      CatalogProto.Pins entry = entry(NONE);
       if (published == null
-          || published.floor != floor
-          || (floor != NONE && published.session != entries.store().session())) {
-        publish(floor);
+          || !published.entry.equals(entry)
+          || (entry.getFloor() != NONE && published.session != entries.store().session())) {
+        publish(entry);
       }
     } finally {
       writing.unlock();
     }
   }
 
-  /** The oldest version that any node has pinned or will pin, given a head that was read before. */
-  long oldestAnywhere(long head) {
-    return entries.values(CatalogEntries.PINS, CatalogProto.Scalar.parser()).stream()
-        .mapToLong(CatalogProto.Scalar::getValue)
-        .reduce(head, Math::min);
+  /** Given a head that was read before. */
+  Pinned anywhere(long head) {
+    Set<Long> some = new HashSet<>();
+    long allFrom = head;
+    for (CatalogProto.Pins entry : entries.values(CatalogEntries.PINS, CatalogProto.Pins.parser())) {
+      some.addAll(entry.getVersionsList());
+      allFrom = Math.min(allFrom, entry.hasAllFrom() ? entry.getAllFrom() : entry.getFloor());
+    }
+    return new Pinned(some, allFrom);
   }
 }

@@ -208,6 +208,28 @@ class CatalogTest {
   }
 
   @Test
+  void aPinKeepsItsOwnPartsAndNotThoseThatCameAndWentSince() {
+    Lease term = other.tryLead("other").orElseThrow();
+    List<SnapshotPin> pins = new ArrayList<>();
+    for (long id = 1; id <= 6; id++) {
+      long part = id;
+      other.update(term, base -> new CatalogChange(withPart(base.withoutTable(0), part)));
+      if (id == 1 || id == 4) {
+        pins.add(writer.pin());
+      }
+    }
+    // Until its node says which version it got, a pin may be of any later one.
+    assertThat(other.retention().superseded()).doesNotContain(1L, 4L, 5L, 6L);
+    writer.maintain();
+    assertThat(other.retention().superseded()).containsExactlyInAnyOrder(2L, 3L, 5L);
+    assertThat(other.retention().eras().getFirst().parts()).extracting(Part::id).containsExactly(6L, 4L, 1L);
+
+    pins.getLast().close();
+    writer.maintain();
+    assertThat(other.retention().superseded()).containsExactlyInAnyOrder(2L, 3L, 4L, 5L);
+  }
+
+  @Test
   void whatHasNotChangedIsTheSameObject() {
     load(writer, null);
     Snapshot before = other.latest();

@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.controller;
 
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -44,6 +45,7 @@ final class GarbageCollection {
       Set<Long> deleted = new HashSet<>(coverage.keySet());
       deleted.removeIf(part -> part >= retention.firstOpenId() || needed.contains(part));
       KeyRanges kept = assigned.getOrDefault(worker.getKey(), KeyRanges.NONE).union(endangered);
+      deleted.addAll(Sets.intersection(coverage.keySet(), retention.superseded()));
       Set<Long> trimmed = excess(latest.parts(), coverage, kept);
       if (!deleted.isEmpty() || !trimmed.isEmpty()) {
         discards.put(worker.getKey(), new Discard(latest.version(), deleted, trimmed, kept));

@@ -139,6 +139,13 @@ class DecisionsTest {
   }
 
   @Test
+  void aSupersededPartGoesEvenBehindAnOpenWrite() {
+    Snapshot without = snapshot(layout("abc"), List.of());
+    Retention retention = new Retention(1, List.of(without, snapshot(layout("abc"), PARTS), without), Set.of(1L));
+    assertThat(GarbageCollection.discards(retention, reports("a", "")).get("a").deleted()).containsExactly(1L);
+  }
+
+  @Test
   void anUnknownPartStaysWhileItMayBeCommittedOrRead() {
     Snapshot without = snapshot(layout("abc"), List.of());
     assertThat(GarbageCollection.discards(new Retention(1, List.of(without)), reports("a", "")))
