@@ -28,6 +28,14 @@ import org.slf4j.LoggerFactory;
 
 /** Serves one node's methods, which may be added before or after it starts. */
 public final class RpcServer implements AutoCloseable {
+  /** It would print a stack trace for each call that is cancelled while its answer waits. */
+  private static final java.util.logging.Logger STREAMS =
+      java.util.logging.Logger.getLogger("io.grpc.netty.shaded.io.grpc.netty.NettyServerHandler");
+
+  static {
+    STREAMS.setFilter(entry -> !"Stream Error".equals(entry.getMessage()));
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(RpcServer.class);
   private static final int MAX_CALLS_PER_CONNECTION = 10_000;
 

@@ -4,6 +4,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.geoquilt.cluster.gateway.CpuShares;
 import org.geoquilt.cluster.gateway.QueryRequest;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.data.type.Column;
@@ -139,10 +140,11 @@ public final class Session implements Backend.Target, AutoCloseable {
     return settings.takeChanges();
   }
 
-  /** Starts the clock of {@code statement_timeout}, again if it is running. */
+  /** Starts the clock of {@code statement_timeout}, again if it is running, and waits its turn. */
   public void beginWork() {
     access.relax();
     cancellation.begin(settings.duration(Setting.STATEMENT_TIMEOUT), access.timeLimit());
+    services.driver().cpuShares().begin(access.name(), cancellation::check);
   }
 
   /** How long to wait for a client that is idle, or else in a statement or transaction. */
@@ -151,6 +153,7 @@ public final class Session implements Backend.Target, AutoCloseable {
   }
 
   public void endWork() {
+    CpuShares.end();
     cancellation.end();
     backend.waiting(status.activity(), transaction != null, settings.get(Setting.APPLICATION_NAME));
   }
@@ -158,8 +161,13 @@ public final class Session implements Backend.Target, AutoCloseable {
   /** Called after each batch. It throws if the work was cancelled, or is no longer allowed. */
   public void checkpoint() {
     signals.takeWarnings(text -> warn(SqlState.WARNING, text));
-    cancellation.check();
+    giveWay();
     access.check();
+  }
+
+  private void giveWay() {
+    CpuShares.pass(cancellation::check);
+    cancellation.check();
   }
 
   /** Cancels the work in progress, if there is any. */
@@ -176,7 +184,7 @@ public final class Session implements Backend.Target, AutoCloseable {
 
   /** The parameters and rows of a command; declared types that are UNKNOWN are inferred. */
   public StatementDescription describe(Command command, List<Type> declared) {
-    return Checkpoint.during(cancellation::check, () -> description(command, declared));
+    return Checkpoint.during(this::giveWay, () -> description(command, declared));
   }
 
   private StatementDescription description(Command command, List<Type> declared) {
@@ -217,7 +225,7 @@ public final class Session implements Backend.Target, AutoCloseable {
     try (StatementContext context = context(command, parameters)) {
       return command.statement() == null
           ? new StatementResult.Done("")
-          : Checkpoint.during(cancellation::check, () -> run(command.statement(), context));
+          : Checkpoint.during(this::giveWay, () -> run(command.statement(), context));
     }
   }
 

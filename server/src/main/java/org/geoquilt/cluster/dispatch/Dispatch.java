@@ -144,6 +144,7 @@ final class Dispatch implements BatchSource {
     }
     if (attempt.isSuspended()) {
       giveUp(attempt);
+      scope.awaitAdmission(template.narrow());
       launch(attempt.worker, attempt.ranges);
       return;
     }

@@ -102,6 +102,9 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
     return false;
   }
 
+  /** Returns when tasks of this kind may be sent. Those of a running task always may. */
+  protected void awaitAdmission(boolean narrow) {}
+
   /** Hears of each batch that a task of this scope contributed. */
   public void received(int rows, int bytes) {}
 
@@ -138,6 +141,8 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
     if (origin.depth > MAX_DEPTH) {
       throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "tasks are nested too deeply");
     }
+    boolean narrow = isNarrow(ranges);
+    awaitAdmission(narrow);
     Map<Long, byte[]> tables = new HashMap<>();
     ReferencedTables.of(plan).forEach(id -> tables.put(id, encodedTable(id)));
     Dispatch dispatch =
@@ -146,7 +151,7 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
             new TaskTemplate(
                 RecordCodec.of(Plan.class).encode(plan),
                 tables,
-                isNarrow(ranges),
+                narrow,
                 queryCpuNanos(),
                 origin.depth == 0
                     ? TaskTemplate.Delivery.of(plan)

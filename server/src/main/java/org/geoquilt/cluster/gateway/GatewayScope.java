@@ -29,6 +29,7 @@ public final class GatewayScope extends QueryScope {
   private static final long MOST_PATIENCE = Duration.ofMinutes(5).toNanos();
   private static final long ATTENDED = Long.MAX_VALUE;
 
+  private final Admission admission;
   private final Snapshot snapshot;
   private final Map<Long, byte[]> encodedTables = new HashMap<>();
 
@@ -43,12 +44,27 @@ public final class GatewayScope extends QueryScope {
 
   public GatewayScope(
       Dispatcher dispatcher,
+      Admission admission,
       long query,
       Principal principal,
       Snapshot snapshot,
       MemoryBudget memory) {
     super(dispatcher, new Origin(query, principal, System.nanoTime(), 0), memory);
+    this.admission = admission;
     this.snapshot = snapshot;
+  }
+
+  @Override
+  protected void awaitAdmission(boolean narrow) {
+    await(
+        () -> {
+          admission.enter(this, narrow);
+          return null;
+        });
+  }
+
+  void leaveAdmission() {
+    admission.leave(this);
   }
 
   /** Does some of the query's work on this thread, and counts what that used of the gateway. */
@@ -86,6 +102,7 @@ public final class GatewayScope extends QueryScope {
   @Override
   public void checkpoint() {
     Checkpoint.reached();
+    CpuShares.pass(this::throwIfCancelled);
     throwIfCancelled();
   }
 

@@ -35,6 +35,8 @@ public final class QueryDriver {
 
   private final Dispatcher dispatcher;
   private final MemoryBudget memory;
+  private final Admission admission = new Admission(Admission.MOST_RUNNING);
+  private final CpuShares cpuShares = new CpuShares(Runtime.getRuntime().availableProcessors());
   private final QueryLog log = new QueryLog();
   private volatile Consumer<QueryStatus> whenEnded = log::ended;
   private final AtomicLong lastId =
@@ -50,6 +52,11 @@ public final class QueryDriver {
   public void serveOn(RpcServer server) {
     server.serve(QueryLog.READ, _ -> log.read());
     server.serve(QueryLog.STOP, log::stop);
+  }
+
+  /** The gateway's processors, which all work for a user must take turns at. */
+  public CpuShares cpuShares() {
+    return cpuShares;
   }
 
   /** Tells the observer, too, of each query that ends. */
@@ -68,6 +75,7 @@ public final class QueryDriver {
     GatewayScope scope =
         new GatewayScope(
             dispatcher,
+            admission,
             id,
             request.client().principal(),
             request.snapshot(),

@@ -115,6 +115,8 @@ final class RunningQuery implements Query {
       if (rows != null) {
         rows.close();
       }
+    } finally {
+      scope.leaveAdmission();
     }
   }
 

@@ -15,6 +15,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.cluster.gateway.Admission;
 import org.geoquilt.cluster.gateway.GatewayScope;
 import org.geoquilt.cluster.health.ClusterDirectory;
 import org.geoquilt.cluster.health.WorkerLoad;
@@ -109,10 +110,13 @@ final class ScriptedWorkers implements ClusterDirectory, AutoCloseable {
     return new Layout(tiles);
   }
 
+  Admission admission = new Admission(Integer.MAX_VALUE);
+
   GatewayScope newQuery() {
     Table table = new Table(1, "points", List.of(new Column("id", Type.BIGINT)), List.of());
     return new GatewayScope(
         dispatcher,
+        admission,
         1,
         new Principal("analyst"),
         new Snapshot(1, List.of(table), layout),

@@ -1,0 +1,143 @@
+package org.geoquilt.cluster.gateway;
+
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Round robin with leases: shares a gateway's processors among users. The operating system is fair
+ * to threads, so this bounds how many threads of one user compete: one for each core of those whose
+ * statements have computed for long, and a few of the others. The rest wait their turn.
+ *
+ * <p>A thread that blocks, or stays away from its checkpoint, loses its place to the next. So it
+ * may wait for anything without telling, and nothing can deadlock here.
+ */
+public final class CpuShares {
+  private static final long SLICE = Duration.ofMillis(5).toNanos();
+  private static final long LEASE = Duration.ofMillis(100).toNanos();
+  private static final long LONG_CPU = Duration.ofMillis(50).toNanos();
+  private static final int SHORT_PER_CORE = 8;
+
+  /** The first in a queue looks for a holder that has blocked; the others only for a cancel. */
+  private static final long FIRST_PAUSE = Duration.ofMillis(2).toNanos();
+
+  private static final long OTHERS_PAUSE = Duration.ofMillis(250).toNanos();
+  private static final ThreadMXBean CPU_CLOCK = ManagementFactory.getThreadMXBean();
+
+  private static final ThreadLocal<Work> CURRENT = new ThreadLocal<>();
+
+  /** One statement, or one step of it, on one thread. */
+  private static final class Work {
+    final Thread thread = Thread.currentThread();
+    final long cpuAtStart = CPU_CLOCK.getCurrentThreadCpuTime();
+    final Lanes lanes;
+    Lane lane;
+    volatile long sliceStart;
+
+    Work(Lanes lanes) {
+      this.lanes = lanes;
+    }
+  }
+
+  private record Lanes(Lane ofShort, Lane ofLong) {}
+
+  private static final class Lane {
+    private final int places;
+    private final List<Work> holders = new ArrayList<>();
+    private final Queue<Work> waiting = new ArrayDeque<>();
+
+    Lane(int places) {
+      this.places = places;
+    }
+
+    void enter(Work work, Runnable stopIfCancelled) {
+      work.lane = this;
+      synchronized (this) {
+        waiting.add(work);
+      }
+      try {
+        for (long pause = tryToHold(work); pause > 0; pause = tryToHold(work)) {
+          LockSupport.parkNanos(pause);
+          stopIfCancelled.run();
+        }
+      } catch (RuntimeException | Error stopped) {
+        leave(work);
+        throw stopped;
+      }
+    }
+
+    /** Returns how long to wait before trying again, or 0 if it has a place. */
+    private synchronized long tryToHold(Work work) {
+      if (!work.equals(waiting.peek())) {
+        return OTHERS_PAUSE;
+      }
+      long now = System.nanoTime();
+      if (holders.size() == places) {
+        holders.removeIf(each -> now - each.sliceStart > LEASE || each.thread.getState() != Thread.State.RUNNABLE);
+      }
+      if (holders.size() == places) {
+        return FIRST_PAUSE;
+      }
+      work.sliceStart = now;
+      holders.add(waiting.remove());
+      wakeFirst();
+      return 0;
+    }
+
+    synchronized void leave(Work work) {
+      if (holders.remove(work) || waiting.remove(work)) {
+        wakeFirst();
+      }
+    }
+
+    private void wakeFirst() {
+      if (!waiting.isEmpty()) {
+        LockSupport.unpark(waiting.element().thread);
+      }
+    }
+  }
+
+  private final int cores;
+  private final Map<String, Lanes> users = new ConcurrentHashMap<>();
+
+  CpuShares(int cores) {
+    this.cores = cores;
+  }
+
+  /** This thread starts some work for the user, once it is its turn. {@link #end} must follow. */
+  public void begin(String user, Runnable stopIfCancelled) {
+    end();
+    if (Thread.currentThread().isVirtual()) {
+      // It has no CPU clock, and leaves all real work to one that has.
+      return;
+    }
+    Work work = new Work(users.computeIfAbsent(user, _ -> new Lanes(new Lane(SHORT_PER_CORE * cores), new Lane(cores))));
+    CURRENT.set(work);
+    work.lanes.ofShort.enter(work, stopIfCancelled);
+  }
+
+  /** Gives way if this thread has had its slice. The caller must hold no lock. */
+  public static void pass(Runnable stopIfCancelled) {
+    Work work = CURRENT.get();
+    if (work != null && System.nanoTime() - work.sliceStart >= SLICE) {
+      boolean isLong = CPU_CLOCK.getCurrentThreadCpuTime() - work.cpuAtStart > LONG_CPU;
+      work.lane.leave(work);
+      (isLong ? work.lanes.ofLong : work.lanes.ofShort).enter(work, stopIfCancelled);
+    }
+  }
+
+  public static void end() {
+    Work work = CURRENT.get();
+    if (work != null) {
+      work.lane.leave(work);
+      CURRENT.remove();
+    }
+  }
+}
