@@ -2,7 +2,8 @@ package org.geoquilt.runtime;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadInfo;
+import java.util.List;
+import java.util.stream.Stream;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
@@ -30,6 +31,7 @@ final class Computation {
   /** Loaded only when a poll is first answered. */
   private static final class Jvm {
     static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    static final StackWalker WALKER = StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
   }
 
   final Thread thread = Thread.currentThread();
@@ -108,17 +110,10 @@ final class Computation {
     HeapGuard.mayHold(allocated < 0 ? Integer.MAX_VALUE : allocated - allocatedAtFirstPoll);
   }
 
-  private boolean isAtSafePoint() {
-    if (thread.isVirtual()) {
-      return isInterruptible(thread.getStackTrace());
-    }
-    ThreadInfo info = Jvm.THREADS.getThreadInfo(new long[] {thread.threadId()}, true, false)[0];
-    return info.getLockedMonitors().length == 0 && isInterruptible(info.getStackTrace());
-  }
-
-  private static boolean isInterruptible(StackTraceElement[] stack) {
+  private static boolean isAtSafePoint() {
+    List<StackWalker.StackFrame> stack = Jvm.WALKER.walk(Stream::toList);
     boolean computes = false;
-    for (StackTraceElement frame : stack) {
+    for (StackWalker.StackFrame frame : stack) {
       String owner = frame.getClassName();
       computes = computes || COMPUTING.matcher(owner).lookingAt();
       if (frame.getMethodName().equals("<clinit>")
@@ -127,6 +122,6 @@ final class Computation {
         return false;
       }
     }
-    return computes;
+    return computes && stack.stream().noneMatch(Monitors::areHeldBy);
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Random;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -72,6 +73,8 @@ class WovenCheckpointsTest {
           synchronized (this) {
             pollForSomeTicks();
           }
+          pollInSynchronizedMethod();
+          new ConcurrentHashMap<Integer, Boolean>().computeIfAbsent(1, _ -> pollForSomeTicks());
           Checkpoint.suspended(WovenCheckpointsTest::pollForSomeTicks);
           close();
           assertThat(Slow.MADE).isTrue();
@@ -85,6 +88,10 @@ class WovenCheckpointsTest {
 
   private static final class Slow {
     static final boolean MADE = pollForSomeTicks();
+  }
+
+  private synchronized void pollInSynchronizedMethod() {
+    pollForSomeTicks();
   }
 
   private static void close() {
