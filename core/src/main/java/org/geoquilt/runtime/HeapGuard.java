@@ -1,5 +1,7 @@
 package org.geoquilt.runtime;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
@@ -31,7 +33,13 @@ public final class HeapGuard implements AutoCloseable {
 
   private static final int PAUSES_BETWEEN_COLLECTIONS = 4;
 
+  /** Nor does anybody wait for longer than this to have one. */
+  private static final long LONGEST_REST = Duration.ofMillis(250).toNanos();
+
   private static volatile long nextCollection = System.nanoTime();
+
+  /** When the last forced one began. */
+  private static volatile long lastCollection = System.nanoTime();
 
   private long taken;
   private long checked;
@@ -106,21 +114,28 @@ public final class HeapGuard implements AutoCloseable {
   }
 
   private static boolean isFree(long bytes) {
-    return bytes <= unused() || (bytes + PROMISED.get() < HEAP && isFreeAfterCollecting(bytes));
+    return bytes <= unused() || (bytes + PROMISED.get() < HEAP && isFreeAfterCollecting(bytes, System.nanoTime()));
   }
 
   /**
    * Garbage and soft caches count as used. The collector gives up the caches only before it refuses
    * an allocation, so one is tried that cannot succeed; one that could would starve other threads.
+   *
+   * <p>A collection stops the whole node. So one serves all who asked before it, and the node is
+   * left to run between two, however many ask.
    */
   @SuppressWarnings("ReachabilityFenceUsage") // It only keeps the compiler from dropping the array.
-  private static synchronized boolean isFreeAfterCollecting(long bytes) {
-    if (bytes > unused()) {
-      long start = System.nanoTime();
-      System.gc();
-      long end = System.nanoTime();
-      nextCollection = end + PAUSES_BETWEEN_COLLECTIONS * (end - start);
+  private static synchronized boolean isFreeAfterCollecting(long bytes, long asked) {
+    if (lastCollection - asked > 0 || bytes <= unused()) {
+      return bytes <= unused();
     }
+    Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(Math.min(LONGEST_REST, nextCollection - System.nanoTime())));
+    if (bytes <= unused()) {
+      return true;
+    }
+    long start = System.nanoTime();
+    lastCollection = start;
+    System.gc();
     if (bytes > unused()) {
       try {
         Reference.reachabilityFence(new long[(int) Math.min(HEAP / Long.BYTES, LONGEST_ARRAY)]);
@@ -128,6 +143,8 @@ public final class HeapGuard implements AutoCloseable {
         // As intended.
       }
     }
+    long end = System.nanoTime();
+    nextCollection = end + PAUSES_BETWEEN_COLLECTIONS * (end - start);
     return bytes <= unused();
   }
 

@@ -16,6 +16,7 @@ import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.operator.memory.MemoryReservation;
 import org.geoquilt.tiling.routing.ReplicaSelector.Division;
 
 /**
@@ -49,6 +50,7 @@ final class Dispatch implements BatchSource {
   private final Set<TaskAttempt> running = ConcurrentHashMap.newKeySet();
   private final BlockingQueue<TaskAttempt> news = new LinkedBlockingQueue<>();
   private final ResultStream result;
+  private final MemoryReservation planMemory;
   private final Set<TaskAttempt> hedges = new HashSet<>();
   private int completed;
   private long slowestAcceptedNanos;
@@ -67,6 +69,7 @@ final class Dispatch implements BatchSource {
     this.dispatcher = scope.dispatcher();
     this.template = template;
     this.result = new ResultStream(scope);
+    this.planMemory = template.reserve(scope.memory());
     this.crashLimit = new CrashLimit(scope);
     this.routing = scope.newRouting(template.narrow());
   }
@@ -342,6 +345,7 @@ final class Dispatch implements BatchSource {
     running.forEach(TaskAttempt::close);
     running.clear();
     result.close();
+    planMemory.close();
     scope.forget(this);
   }
 }

@@ -63,6 +63,7 @@ final class TaskAttempt implements AutoCloseable {
     try {
       call = scope.dispatcher().rpc().open(worker, Task.RUN, task, this::arrived);
     } catch (RpcException | SqlException e) {
+      scope.throwIfCancelled();
       // Unless this node has no room for it, the worker's address is unknown, or the catalog could
       // not be asked for it.
       outcome =
