@@ -5,6 +5,8 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.geoquilt.error.SqlException;
 import org.geoquilt.storage.disk.ScratchFile;
 import org.geoquilt.storage.disk.Volume;
 
@@ -20,6 +22,7 @@ public final class MemoryBudget {
   private static final double SHARE_OF_A_USER = 0.95;
 
   private final Map<String, UserShare> users;
+  private final LowMemoryKiller killer;
   private final UserShare user;
   private final Quota quota;
   private final MemoryBudget node;
@@ -38,6 +41,7 @@ public final class MemoryBudget {
       Volume spillDirectory,
       DerivedDataCache cache) {
     users = node == null ? new ConcurrentHashMap<>() : node.users;
+    killer = node == null ? new LowMemoryKiller() : node.killer;
     this.user = user;
     this.quota = quota;
     this.node = node;
@@ -84,6 +88,18 @@ public final class MemoryBudget {
         Math.min(limit / 4 * 3, allowed.memoryBytes()),
         spillDirectory,
         cache);
+  }
+
+  /**
+   * Says how to stop something that uses this query's budget, when another user needs the memory.
+   * That must not block. Returns what to run once it has ended.
+   */
+  public Runnable whenPreempted(Consumer<SqlException> stop) {
+    return killer.register(this, stop);
+  }
+
+  UserShare user() {
+    return user;
   }
 
   /** An empty reservation. The purpose, such as "a hash join", appears in the error. */
@@ -156,6 +172,21 @@ public final class MemoryBudget {
     }
     user.giveBack(bytes);
     return false;
+  }
+
+  /** Takes bytes that were refused, if only the node lacks them, and others must give them up. */
+  boolean preempt(long bytes) {
+    long ofUser = user.memoryBytes() + bytes;
+    if (node == null || reserved() + bytes > limit || ofUser > quota.memoryBytes()) {
+      return false;
+    }
+    long shortfall = node.reserved() + bytes - (long) (node.limit * SHARE_OF_LARGE_QUERIES);
+    if (!killer.makeRoom(ofUser, shortfall, node.limit)) {
+      return false;
+    }
+    giveBack(-bytes);
+    peak.accumulateAndGet(reserved(), Math::max);
+    return true;
   }
 
   /** What limits it, for an error message. */

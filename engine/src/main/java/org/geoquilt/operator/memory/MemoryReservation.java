@@ -23,7 +23,7 @@ public final class MemoryReservation implements AutoCloseable {
 
   /** Holds this many bytes from now on, or fails with SQLSTATE 53200. */
   public void resize(long total) {
-    if (!resize(total, 1)) {
+    if (!resize(total, 1) && !budget.preempt(total - bytes)) {
       throw new SqlException(
           SqlState.OUT_OF_MEMORY,
           "out of memory: %s needs %d MiB, and %s"
@@ -31,6 +31,7 @@ public final class MemoryReservation implements AutoCloseable {
           "Narrow the query, run it when the node is less busy, or give the node more memory.",
           null);
     }
+    bytes = total;
   }
 
   /** Holds this many bytes more, or fails with SQLSTATE 53200. */

@@ -25,6 +25,10 @@ final class UserShare {
     return false;
   }
 
+  long memoryBytes() {
+    return memory.get();
+  }
+
   void giveBack(long bytes) {
     memory.addAndGet(-bytes);
   }

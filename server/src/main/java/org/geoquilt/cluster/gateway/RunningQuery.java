@@ -5,6 +5,7 @@ import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.geoquilt.cluster.dispatch.NodeUsage;
@@ -43,11 +44,13 @@ final class RunningQuery implements Query {
   private final long startedEpochMillis = System.currentTimeMillis();
   private final long started = System.nanoTime();
   private final AtomicLong resultRows = new AtomicLong();
+  private final Runnable unregister;
+
+  /** Held while the plan runs or is closed. Not a monitor, under which no checkpoint is polled. */
+  private final ReentrantLock running = new ReentrantLock();
+
   private BatchSource rows;
   private volatile QueryStatus finalStatus;
-
-  /** An idle cursor's query ends only at its next fetch, but is shown as stopped at once. */
-  private volatile boolean cancelled;
 
   RunningQuery(
       long id,
@@ -60,6 +63,7 @@ final class RunningQuery implements Query {
     this.plan = plan;
     this.scope = scope;
     this.whenEnded = whenEnded;
+    unregister = scope.memory().whenPreempted(this::cancel);
   }
 
   @Override
@@ -67,6 +71,7 @@ final class RunningQuery implements Query {
     if (finalStatus != null && finalStatus.state() == State.FINISHED) {
       return null;
     }
+    running.lock();
     try {
       Batch batch = scope.metered(() -> Checkpoint.during(scope::checkpoint, this::advance));
       if (batch == null) {
@@ -82,6 +87,8 @@ final class RunningQuery implements Query {
     } catch (RuntimeException e) {
       end(State.FAILED, new SqlException(SqlState.INTERNAL_ERROR, e.toString(), null, e));
       throw e;
+    } finally {
+      running.unlock();
     }
   }
 
@@ -104,9 +111,17 @@ final class RunningQuery implements Query {
 
   /** Frees all. Reading on gives the error, so a failure is never taken for the end of the rows. */
   private void end(State state, SqlException error) {
-    if (finalStatus != null) {
-      return;
+    running.lock();
+    try {
+      if (finalStatus == null) {
+        endNow(state, error);
+      }
+    } finally {
+      running.unlock();
     }
+  }
+
+  private void endNow(State state, SqlException error) {
     scope.cancel(error);
     finalStatus = statusAs(state);
     whenEnded.accept(finalStatus);
@@ -116,6 +131,7 @@ final class RunningQuery implements Query {
         rows.close();
       }
     } finally {
+      unregister.run();
       scope.leaveAdmission();
     }
   }
@@ -136,10 +152,11 @@ final class RunningQuery implements Query {
     }
   }
 
+  /** It is freed without its own thread, which may be waiting for a client that never reads on. */
   @Override
   public void cancel(SqlException reason) {
-    cancelled = true;
     scope.cancel(reason);
+    Thread.startVirtualThread(() -> fail(reason));
   }
 
   @Override
@@ -157,7 +174,7 @@ final class RunningQuery implements Query {
   @Override
   public QueryStatus status() {
     QueryStatus ended = finalStatus;
-    return ended != null ? ended : cancelled ? statusAs(State.CANCELLED) : statusAs(State.RUNNING);
+    return ended != null ? ended : statusAs(State.RUNNING);
   }
 
   @Override

@@ -182,10 +182,12 @@ public final class TaskService {
       return;
     }
     call.onCancel(
-        () -> {
-          scope.cancel(new SqlException(SqlState.QUERY_CANCELED, "the task was cancelled"));
-          handle.expedite();
-        });
+        () -> stop(scope, handle, new SqlException(SqlState.QUERY_CANCELED, "the task was cancelled")));
+  }
+
+  private static void stop(WorkerScope scope, TaskScheduler.TaskHandle handle, SqlException reason) {
+    scope.cancel(reason);
+    handle.expedite();
   }
 
   private void run(
@@ -196,8 +198,11 @@ public final class TaskService {
       MemoryReservation plan) {
     TaskRunner run = new TaskRunner(scope);
     TaskReply.Outcome outcome;
+    Runnable unregister = scope.memory().whenPreempted(reason -> stop(scope, handle, reason));
     try (plan) {
       outcome = run.run(task.plan());
+    } finally {
+      unregister.run();
     }
     handle.account();
     SqlState failure = outcome instanceof TaskReply.Failed failed ? failed.state() : null;
