@@ -27,7 +27,12 @@ import picocli.CommandLine.Option;
       "Run the Atlas benchmark; with no command, its mix.",
       "It talks to the cluster in --dir, or to the Geoquilt or PostGIS that the PG variables name."
     },
-    subcommands = {MixCommand.class, QuestionsCommand.class, HardCasesCommand.class, IsolationCommand.class})
+    subcommands = {
+      MixCommand.class,
+      QuestionsCommand.class,
+      HardCasesCommand.class,
+      IsolationCommand.class
+    })
 final class BenchCommand implements Callable<Integer> {
   @Mixin MixCommand mix;
 

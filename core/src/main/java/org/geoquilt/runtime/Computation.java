@@ -3,9 +3,9 @@ package org.geoquilt.runtime;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;
-import java.util.stream.Stream;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * One thread's work under a {@link Checkpoint}, and where a poll may interrupt it.
@@ -31,7 +31,8 @@ final class Computation {
   /** Loaded only when a poll is first answered. */
   private static final class Jvm {
     static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    static final StackWalker WALKER = StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
+    static final StackWalker WALKER =
+        StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
   }
 
   final Thread thread = Thread.currentThread();

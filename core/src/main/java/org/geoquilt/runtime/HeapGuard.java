@@ -1,11 +1,11 @@
 package org.geoquilt.runtime;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import java.time.Duration;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
 import java.lang.ref.Reference;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.geoquilt.error.SqlException;
@@ -114,7 +114,8 @@ public final class HeapGuard implements AutoCloseable {
   }
 
   private static boolean isFree(long bytes) {
-    return bytes <= unused() || (bytes + PROMISED.get() < HEAP && isFreeAfterCollecting(bytes, System.nanoTime()));
+    return bytes <= unused()
+        || (bytes + PROMISED.get() < HEAP && isFreeAfterCollecting(bytes, System.nanoTime()));
   }
 
   /**
@@ -129,7 +130,8 @@ public final class HeapGuard implements AutoCloseable {
     if (lastCollection - asked > 0 || bytes <= unused()) {
       return bytes <= unused();
     }
-    Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(Math.min(LONGEST_REST, nextCollection - System.nanoTime())));
+    Uninterruptibles.sleepUninterruptibly(
+        Duration.ofNanos(Math.min(LONGEST_REST, nextCollection - System.nanoTime())));
     if (bytes <= unused()) {
       return true;
     }

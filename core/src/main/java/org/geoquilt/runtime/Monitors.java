@@ -3,14 +3,14 @@ package org.geoquilt.runtime;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.lang.classfile.ClassFile;
-import java.lang.classfile.MethodModel;
-import java.lang.classfile.attribute.CodeAttribute;
 import java.lang.classfile.Attributes;
-import java.lang.classfile.instruction.ExceptionCatch;
-import java.lang.classfile.Instruction;
+import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeElement;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.attribute.CodeAttribute;
+import java.lang.classfile.instruction.ExceptionCatch;
 import java.lang.reflect.AccessFlag;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -40,13 +40,15 @@ final class Monitors {
   /** The frame must come from a walker that retains classes. */
   static boolean areHeldBy(StackWalker.StackFrame frame) {
     Map<String, BitSet> methods = HELD.get(frame.getDeclaringClass());
-    BitSet held = methods.isEmpty() ? null : methods.get(frame.getMethodName() + frame.getDescriptor());
+    BitSet held =
+        methods.isEmpty() ? null : methods.get(frame.getMethodName() + frame.getDescriptor());
     return held != null && held.get(Math.max(0, frame.getByteCodeIndex()));
   }
 
   private static Map<String, BitSet> read(Class<?> type) {
     Map<String, BitSet> methods = new HashMap<>();
-    try (InputStream file = type.getResourceAsStream("/" + type.getName().replace('.', '/') + ".class")) {
+    try (InputStream file =
+        type.getResourceAsStream("/" + type.getName().replace('.', '/') + ".class")) {
       // A class that was made at run time has none.
       if (file != null) {
         for (MethodModel method : ClassFile.of().parse(file.readAllBytes()).methods()) {
@@ -56,7 +58,8 @@ final class Monitors {
           }
           method.findAttribute(Attributes.code()).ifPresent(code -> addBlocks(code, held));
           if (!held.isEmpty()) {
-            methods.put(method.methodName().stringValue() + method.methodType().stringValue(), held);
+            methods.put(
+                method.methodName().stringValue() + method.methodType().stringValue(), held);
           }
         }
       }
@@ -81,7 +84,8 @@ final class Monitors {
     }
     for (ExceptionCatch handler : code.exceptionHandlers()) {
       int start = code.labelToBci(handler.handler());
-      if (handler.catchType().isEmpty() && !exits.get(start, start + MOST_BYTES_BEFORE_EXIT + 1).isEmpty()) {
+      if (handler.catchType().isEmpty()
+          && !exits.get(start, start + MOST_BYTES_BEFORE_EXIT + 1).isEmpty()) {
         held.set(code.labelToBci(handler.tryStart()), code.labelToBci(handler.tryEnd()));
       }
     }

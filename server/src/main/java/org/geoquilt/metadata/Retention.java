@@ -2,10 +2,10 @@ package org.geoquilt.metadata;
 
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.function.LongPredicate;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.tiling.Layout;

@@ -139,7 +139,8 @@ final class SnapshotPins {
   Pinned anywhere(long head) {
     Set<Long> some = new HashSet<>();
     long allFrom = head;
-    for (CatalogProto.Pins entry : entries.values(CatalogEntries.PINS, CatalogProto.Pins.parser())) {
+    for (CatalogProto.Pins entry :
+        entries.values(CatalogEntries.PINS, CatalogProto.Pins.parser())) {
       some.addAll(entry.getVersionsList());
       allFrom = Math.min(allFrom, entry.hasAllFrom() ? entry.getAllFrom() : entry.getFloor());
     }

@@ -31,12 +31,15 @@ final class LargeRequests {
   private LargeRequests() {}
 
   /**
-   * Waits for room, or fails with 53200, or is cancelled. Returns what to run when the request has left the heap.
+   * Waits for room, or fails with 53200, or is cancelled. Returns what to run when the request has
+   * left the heap.
    */
   static Runnable admit(int bytes) {
     int wanted = Math.min(bytes >> 20, MOST_MEBIBYTES);
     long start = System.nanoTime();
-    for (long seen = DEPARTURES.get(); !Uninterruptibles.tryAcquireUninterruptibly(ROOM, wanted, STANDSTILL); seen = DEPARTURES.get()) {
+    for (long seen = DEPARTURES.get();
+        !Uninterruptibles.tryAcquireUninterruptibly(ROOM, wanted, STANDSTILL);
+        seen = DEPARTURES.get()) {
       Checkpoint.pass();
       if (seen == DEPARTURES.get() || System.nanoTime() - start > WAIT_LIMIT.toNanos()) {
         new HeapGuard().took((long) MOST_MEBIBYTES << 20);

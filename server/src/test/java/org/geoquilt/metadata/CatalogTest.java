@@ -222,7 +222,9 @@ class CatalogTest {
     assertThat(other.retention().superseded()).doesNotContain(1L, 4L, 5L, 6L);
     writer.maintain();
     assertThat(other.retention().superseded()).containsExactlyInAnyOrder(2L, 3L, 5L);
-    assertThat(other.retention().eras().getFirst().parts()).extracting(Part::id).containsExactly(6L, 4L, 1L);
+    assertThat(other.retention().eras().getFirst().parts())
+        .extracting(Part::id)
+        .containsExactly(6L, 4L, 1L);
 
     pins.getLast().close();
     writer.maintain();

@@ -72,6 +72,9 @@ final class Abuser {
   /** How its statements ended, and how soon the first of them was answered. */
   String describe() {
     String ends = ImmutableSortedMultiset.copyOf(outcomes).toString();
-    return answers.count() == 0 ? ends : "%s, answered in %.1f to %.1f s".formatted(ends, answers.percentile(Double.MIN_VALUE), answers.percentile(1));
+    return answers.count() == 0
+        ? ends
+        : "%s, answered in %.1f to %.1f s"
+            .formatted(ends, answers.percentile(Double.MIN_VALUE), answers.percentile(1));
   }
 }

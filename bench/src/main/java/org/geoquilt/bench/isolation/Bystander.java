@@ -54,7 +54,9 @@ public final class Bystander {
       for (int i = 0; i < WARM_UP_JOINS; i++) {
         client.answer(JOIN);
       }
-      out.printf("%-20s %6s %7s %7s %7s  %s%n", "beside", "joins", "p50 s", "worst s", "free s", "the abuser got");
+      out.printf(
+          "%-20s %6s %7s %7s %7s  %s%n",
+          "beside", "joins", "p50 s", "worst s", "free s", "the abuser got");
       for (Abuse abuse : Abuse.all()) {
         if (names.isEmpty() || names.contains(abuse.name())) {
           passed &= endure(abuse, abuser, client, watcher);
@@ -87,17 +89,29 @@ public final class Bystander {
     fault += waits.percentile(1) > MOST_WAIT_SECONDS ? " WAITED" : "";
     fault += free > MOST_STOP_SECONDS ? " STOPPED LATE" : "";
     fault += watcher.answer(NODES).equals(nodes) ? "" : " A NODE IS DOWN";
-    out.printf("%-20s %6d %7.3f %7.3f %7.2f  %s%s%n", abuse.name(), waits.count(), waits.percentile(0.5), waits.percentile(1), free, abuser.describe(), fault);
+    out.printf(
+        "%-20s %6d %7.3f %7.3f %7.2f  %s%s%n",
+        abuse.name(),
+        waits.count(),
+        waits.percentile(0.5),
+        waits.percentile(1),
+        free,
+        abuser.describe(),
+        fault);
     return fault.isEmpty();
   }
 
-  /** The end of the last poll that found a query running or CPU spent: no earlier than the truth. */
+  /**
+   * The end of the last poll that found a query running or CPU spent: no earlier than the truth.
+   */
   private static long lastSeenBusy(BenchClient watcher, long since)
       throws SQLException, InterruptedException {
     long busy = since;
     String spent = "";
     while (System.nanoTime() - busy < QUIET.toNanos() || spent.isEmpty()) {
-      long running = watcher.number("SELECT count(*) FROM system.queries WHERE state = 'running' AND sql NOT LIKE '%system.%'");
+      long running =
+          watcher.number(
+              "SELECT count(*) FROM system.queries WHERE state = 'running' AND sql NOT LIKE '%system.%'");
       String now = watcher.answer("SELECT cpu_ms FROM system.workers ORDER BY name");
       busy = now.equals(spent) && running == 0 ? busy : System.nanoTime();
       spent = now;

@@ -22,7 +22,8 @@ final class Logins implements AutoCloseable {
   BenchServer create(String name, String role) throws SQLException {
     String user = name + suffix;
     try (BenchClient administrator = server.connect(0)) {
-      administrator.execute("CREATE USER %s PASSWORD '%s' IN ROLE %s".formatted(user, password, role));
+      administrator.execute(
+          "CREATE USER %s PASSWORD '%s' IN ROLE %s".formatted(user, password, role));
     }
     made.add(user);
     return new BenchServer(server.gateways(), server.database(), user, password, server.tls());

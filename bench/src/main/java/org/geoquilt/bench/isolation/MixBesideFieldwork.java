@@ -29,7 +29,12 @@ import org.geoquilt.bench.questions.QuestionSet;
  * @param ownLogins whether each analyst is a user, or all share the server's login
  */
 public record MixBesideFieldwork(
-    BenchServer server, Atlas atlas, Mix.Traffic traffic, int askers, boolean ownLogins, PrintStream out) {
+    BenchServer server,
+    Atlas atlas,
+    Mix.Traffic traffic,
+    int askers,
+    boolean ownLogins,
+    PrintStream out) {
   private static final double MOST_RATIO = 2;
   private static final Duration QUESTION_TIMEOUT = Duration.ofSeconds(90);
 
@@ -38,10 +43,14 @@ public record MixBesideFieldwork(
     try (Logins logins = new Logins(server)) {
       List<BenchServer> analysts = new ArrayList<>();
       for (int i = 0; i < traffic.analysts() + askers; i++) {
-        analysts.add(ownLogins ? logins.create("analyst_" + i, i < traffic.analysts() ? "reader" : "loader") : server);
+        analysts.add(
+            ownLogins
+                ? logins.create("analyst_" + i, i < traffic.analysts() ? "reader" : "loader")
+                : server);
       }
       double before = p99("alone", analysts);
-      Askers asking = new Askers(analysts.subList(traffic.analysts(), analysts.size()), traffic.seed());
+      Askers asking =
+          new Askers(analysts.subList(traffic.analysts(), analysts.size()), traffic.seed());
       double beside;
       try (asking) {
         beside = p99("beside " + askers + " who ask Fieldwork's questions", analysts);
@@ -49,13 +58,16 @@ public record MixBesideFieldwork(
       out.println("questions " + ImmutableSortedMultiset.copyOf(asking.outcomes));
       double after = p99("alone again", analysts);
       double ratio = 2 * beside / (before + after);
-      out.printf("p99 alone %.3f and %.3f s, beside Fieldwork %.3f s: %.2f times%n", before, after, beside, ratio);
+      out.printf(
+          "p99 alone %.3f and %.3f s, beside Fieldwork %.3f s: %.2f times%n",
+          before, after, beside, ratio);
       return ratio <= MOST_RATIO;
     }
   }
 
   /** Not a number if a query failed. */
-  private double p99(String label, List<BenchServer> analysts) throws SQLException, InterruptedException {
+  private double p99(String label, List<BenchServer> analysts)
+      throws SQLException, InterruptedException {
     out.println("== " + label);
     Mix mix = new Mix(server, analysts::get, atlas, traffic, out);
     return mix.run() ? mix.p99() : Double.NaN;
@@ -73,7 +85,10 @@ public record MixBesideFieldwork(
         int number = i;
         List<Question> order = new ArrayList<>(QuestionSet.FIELDWORK.questions());
         Collections.shuffle(order, new Random(seed * 1_000_003 + number));
-        threads.add(Thread.ofPlatform().daemon().start(() -> keepAsking(logins.get(number), number, order)));
+        threads.add(
+            Thread.ofPlatform()
+                .daemon()
+                .start(() -> keepAsking(logins.get(number), number, order)));
       }
     }
 

@@ -50,7 +50,12 @@ public final class Mix {
   }
 
   /** With a login for each analyst, by number. */
-  public Mix(BenchServer server, IntFunction<BenchServer> logins, Atlas atlas, Traffic traffic, PrintStream out) {
+  public Mix(
+      BenchServer server,
+      IntFunction<BenchServer> logins,
+      Atlas atlas,
+      Traffic traffic,
+      PrintStream out) {
     this.server = server;
     this.logins = logins;
     this.atlas = atlas;

@@ -73,12 +73,15 @@ final class LowMemoryKiller {
     return true;
   }
 
-  private static Optional<MemoryBudget> largestOfGreediest(Map<MemoryBudget, Long> queries, long least) {
+  private static Optional<MemoryBudget> largestOfGreediest(
+      Map<MemoryBudget, Long> queries, long least) {
     Map<UserShare, Long> users = new HashMap<>();
     queries.forEach((query, bytes) -> users.merge(query.user(), bytes, Long::sum));
     return queries.keySet().stream()
         .filter(query -> users.get(query.user()) > least)
-        .max(Comparator.comparing((MemoryBudget query) -> users.get(query.user())).thenComparing(queries::get));
+        .max(
+            Comparator.comparing((MemoryBudget query) -> users.get(query.user()))
+                .thenComparing(queries::get));
   }
 
   private static SqlException preempted() {

@@ -55,7 +55,8 @@ class LowMemoryKillerTest {
   void nobodyIsStoppedForAUserWhoHoldsMuchOrIsOverTheirQuotaOrCanSpill() {
     assertThatThrownBy(() -> hold("greedy", 50)).hasMessageContaining("out of memory");
     assertThatThrownBy(() -> hold("modest", 50)).hasMessageContaining("out of memory");
-    assertThatThrownBy(() -> hold("small", new Quota(40, 0), 50)).hasMessageContaining("memory_limit");
+    assertThatThrownBy(() -> hold("small", new Quota(40, 0), 50))
+        .hasMessageContaining("memory_limit");
     assertThat(node.forQuery("small", Quota.UNLIMITED).reserve("a sort").tryResize(120)).isFalse();
     assertThat(stopped).isEmpty();
   }

@@ -40,7 +40,9 @@ public final class Admission {
     this.mostRunning = mostRunning;
   }
 
-  /** Returns when the query may send tasks, at once if it already may. Throws if it is cancelled. */
+  /**
+   * Returns when the query may send tasks, at once if it already may. Throws if it is cancelled.
+   */
   synchronized void enter(GatewayScope query, boolean narrow) throws InterruptedException {
     Lane lane = lanes.computeIfAbsent(new Kind(query.principal().user(), narrow), _ -> new Lane());
     Lane other = lane(query, !narrow);
@@ -70,7 +72,11 @@ public final class Admission {
       return true;
     }
     lane.running.removeIf(GatewayScope::isUnattended);
-    long large = lane.running.stream().map(GatewayScope::memory).filter(each -> each.reserved() > each.limit() / LARGE_PER_BUDGET).count();
+    long large =
+        lane.running.stream()
+            .map(GatewayScope::memory)
+            .filter(each -> each.reserved() > each.limit() / LARGE_PER_BUDGET)
+            .count();
     return lane.running.size() < mostRunning && !(tight && large >= MOST_LARGE);
   }
 

@@ -80,7 +80,9 @@ public final class CpuShares {
       }
       long now = System.nanoTime();
       if (holders.size() == places) {
-        holders.removeIf(each -> now - each.sliceStart > LEASE || each.thread.getState() != Thread.State.RUNNABLE);
+        holders.removeIf(
+            each ->
+                now - each.sliceStart > LEASE || each.thread.getState() != Thread.State.RUNNABLE);
       }
       if (holders.size() == places) {
         return FIRST_PAUSE;
@@ -118,7 +120,10 @@ public final class CpuShares {
       // It has no CPU clock, and leaves all real work to one that has.
       return;
     }
-    Work work = new Work(users.computeIfAbsent(user, _ -> new Lanes(new Lane(SHORT_PER_CORE * cores), new Lane(cores))));
+    Work work =
+        new Work(
+            users.computeIfAbsent(
+                user, _ -> new Lanes(new Lane(SHORT_PER_CORE * cores), new Lane(cores))));
     CURRENT.set(work);
     work.lanes.ofShort.enter(work, stopIfCancelled);
   }

@@ -182,10 +182,15 @@ public final class TaskService {
       return;
     }
     call.onCancel(
-        () -> stop(scope, handle, new SqlException(SqlState.QUERY_CANCELED, "the task was cancelled")));
+        () ->
+            stop(
+                scope,
+                handle,
+                new SqlException(SqlState.QUERY_CANCELED, "the task was cancelled")));
   }
 
-  private static void stop(WorkerScope scope, TaskScheduler.TaskHandle handle, SqlException reason) {
+  private static void stop(
+      WorkerScope scope, TaskScheduler.TaskHandle handle, SqlException reason) {
     scope.cancel(reason);
     handle.expedite();
   }

@@ -141,8 +141,10 @@ class DecisionsTest {
   @Test
   void aSupersededPartGoesEvenBehindAnOpenWrite() {
     Snapshot without = snapshot(layout("abc"), List.of());
-    Retention retention = new Retention(1, List.of(without, snapshot(layout("abc"), PARTS), without), Set.of(1L));
-    assertThat(GarbageCollection.discards(retention, reports("a", "")).get("a").deleted()).containsExactly(1L);
+    Retention retention =
+        new Retention(1, List.of(without, snapshot(layout("abc"), PARTS), without), Set.of(1L));
+    assertThat(GarbageCollection.discards(retention, reports("a", "")).get("a").deleted())
+        .containsExactly(1L);
   }
 
   @Test
