@@ -23,7 +23,7 @@ import org.geoquilt.bench.questions.QuestionSet;
 /**
  * What a few analysts who ask Fieldwork's questions without pause cost the others. The mix runs
  * alone, beside them, and alone again, with the same traffic. It passes if its p99 beside them is
- * within twice the mean of the other two.
+ * within twice the better of the other two.
  *
  * @param traffic of the mix, whose analysts are those who ask no questions
  * @param ownLogins whether each analyst is a user, or all share the server's login
@@ -57,7 +57,7 @@ public record MixBesideFieldwork(
       }
       out.println("questions " + ImmutableSortedMultiset.copyOf(asking.outcomes));
       double after = p99("alone again", analysts);
-      double ratio = 2 * beside / (before + after);
+      double ratio = beside / Math.min(before, after);
       out.printf(
           "p99 alone %.3f and %.3f s, beside Fieldwork %.3f s: %.2f times%n",
           before, after, beside, ratio);
@@ -112,10 +112,20 @@ public record MixBesideFieldwork(
         client.execute("SET statement_timeout = " + QUESTION_TIMEOUT.toMillis());
         new Question(question.name(), question.script().replace("tagged", table)).ask(client);
       } finally {
-        clients.remove(client);
+        forget(client);
         if (question.script().contains("tagged")) {
           client.execute("DROP TABLE IF EXISTS " + table);
         }
+      }
+    }
+
+    private synchronized void forget(BenchClient client) {
+      clients.remove(client);
+    }
+
+    private synchronized void cancelAll() throws SQLException {
+      for (BenchClient client : clients) {
+        client.cancel();
       }
     }
 
@@ -124,9 +134,7 @@ public record MixBesideFieldwork(
       closed = true;
       for (Thread thread : threads) {
         while (thread.isAlive()) {
-          for (BenchClient client : clients) {
-            client.cancel();
-          }
+          cancelAll();
           Uninterruptibles.joinUninterruptibly(thread, Duration.ofMillis(200));
         }
       }

@@ -44,7 +44,7 @@ class AdmissionTest {
     Thread thread = Thread.ofPlatform().daemon().start(entry);
     while (thread.getState() != Thread.State.TIMED_WAITING) {
       assertThat(entry).isNotDone();
-      Thread.yield();
+      Thread.onSpinWait();
     }
     return entry;
   }
