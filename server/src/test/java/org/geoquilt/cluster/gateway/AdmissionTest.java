@@ -9,7 +9,9 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.cluster.dispatch.Dispatcher;
 import org.geoquilt.cluster.dispatch.Principal;
+import org.geoquilt.cluster.health.WorkerLoad;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.operator.memory.MemoryBudget;
@@ -21,6 +23,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 class AdmissionTest {
   private Admission admission = new Admission(1);
+  private final Dispatcher dispatcher =
+      new Dispatcher("gateway", null, null, () -> WorkerLoad.NONE);
   private MemoryBudget memory;
 
   @BeforeEach
@@ -30,7 +34,8 @@ class AdmissionTest {
 
   private GatewayScope query(String user) {
     Snapshot empty = new Snapshot(1, List.of(), Layout.UNPLACED);
-    return new GatewayScope(null, admission, 1, new Principal(user), empty, memory.forQuery());
+    return new GatewayScope(
+        dispatcher, admission, 1, new Principal(user), empty, memory.forQuery());
   }
 
   private GatewayScope running(String user) {
