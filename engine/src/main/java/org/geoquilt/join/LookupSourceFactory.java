@@ -96,7 +96,7 @@ public final class LookupSourceFactory {
     Box extent = geometries.extent();
     if (pull != null) {
       pages = new PulledPages(pull, side.outputs(), task.context);
-      for (SpatialExchange.Kept file : pull.kept()) {
+      for (SpatialExchange.File file : pull.kept()) {
         srids.addAll(file.srids());
         extent = extent.union(file.cover().bounds());
       }

@@ -8,6 +8,7 @@ import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.operator.memory.OperatorContext;
 import org.geoquilt.operator.memory.ShuffleFiles;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.SharedPlan;
 import org.geoquilt.storage.TableSegments;
 import org.geoquilt.storage.write.Spools;
 
@@ -60,4 +61,28 @@ public interface TaskContext extends OperatorContext {
   default int workers() {
     return 1;
   }
+
+  /** At a gateway: when its query changes from one way of moving rows to another. */
+  default ExchangeLimits exchangeLimits() {
+    return ExchangeLimits.USUAL;
+  }
+
+  /**
+   * At a gateway: a leaf with the plan's rows that is cheap to send, usually a {@link SharedPlan}.
+   * The plan is kept until the query ends, and costs nothing more unless a worker asks for it.
+   */
+  default Plan share(Plan plan) {
+    return plan;
+  }
+
+  /** The plan that was {@linkplain #share shared}. It may wait for the network. */
+  default Plan resolve(SharedPlan shared) {
+    throw new IllegalStateException("no plan was shared");
+  }
+
+  /** At a gateway: what is delegated from now on belongs to this stage. */
+  default void enter(Stage stage) {}
+
+  /** At a gateway: a row that a task sent had so many rows packed into it. */
+  default void unpacked(long rows) {}
 }

@@ -12,7 +12,9 @@ public sealed interface DistributedPlan extends Plan
         Gather,
         PartialAggregate,
         Shuffle,
-        Exchange.Step,
+        Exchange,
+        IntermediateAggregate,
+        SharedPlan,
         SpatialShuffle,
         SpatialExchange.Step {
   /** One line for EXPLAIN. */

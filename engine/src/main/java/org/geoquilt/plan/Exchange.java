@@ -3,47 +3,55 @@ package org.geoquilt.plan;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.geoquilt.data.type.Type;
-import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.KeyRanges;
 
 /**
- * A hash exchange: rows that change workers by the hash of their keys. Each task of the source
- * keeps its rows on its own disk, as a <em>shuffle file</em> of partitions, and the tasks that need
- * them pull them.
+ * The steps of a materialised, pull-based exchange, which the gateway makes while a query runs.
+ * Each task of the source keeps its rows on its own disk, as a <em>shuffle file</em> of partitions,
+ * and the tasks that need them pull them.
  *
  * <p>A shuffle file is only a memo: reading one is a task like any other, which finds the shuffle
- * file for its ranges or else computes it. So a lost shuffle file costs time, and since every task
- * counts through exactly one complete attempt, no row is read twice or missed. The source must give
- * the same rows each time.
- *
- * @param id unique among the exchanges of all queries
- * @param keys over the source's columns
+ * file for its ranges or else computes it from its lineage. So a lost shuffle file costs time, and
+ * since every task counts through exactly one complete attempt, no row is read twice or missed. If
+ * the partitions are read apart, the source must give the same rows each time.
  */
-public record Exchange(String id, Plan source, List<Expr> keys) {
-  /**
-   * Enough that a part of a very large grouping fits in memory; each costs a call per shuffle file.
-   */
-  public static final int PARTITIONS = 64;
+public sealed interface Exchange extends DistributedPlan {
+  @Override
+  default String describe() {
+    return "Exchange: " + getClass().getSimpleName();
+  }
 
-  /** Where the shuffle file for some ranges was made. */
-  public record OutputLocation(String worker, KeyRanges ranges) {}
+  @Override
+  default List<Plan> inputs() {
+    return List.of();
+  }
 
-  /** The plan nodes of an exchange, which the gateway makes while a query runs. */
-  public sealed interface Step extends DistributedPlan {
-    @Override
-    default String describe() {
-      return "Exchange: " + getClass().getSimpleName();
+  @Override
+  default Plan mapInputs(UnaryOperator<Plan> rewrite) {
+    return this;
+  }
+
+  /** An amount of rows, and of bytes as they are encoded. */
+  record Size(long rows, long bytes) {
+    public static final Size NONE = new Size(0, 0);
+
+    public boolean fitsIn(Size limit) {
+      return rows <= limit.rows && bytes <= limit.bytes;
+    }
+
+    public Size plus(Size other) {
+      return new Size(rows + other.rows, bytes + other.bytes);
     }
   }
 
-  private Exchange mapSource(UnaryOperator<Plan> rewrite) {
-    return new Exchange(id, rewrite.apply(source), keys);
-  }
-
   /**
-   * Makes the shuffle file for the task's ranges. Its one row is an encoded {@link OutputLocation}.
+   * Makes the shuffle file for the task's ranges. Its one row is an encoded report of that.
+   *
+   * @param id unique within the query
+   * @param inline rows that fit in this go into the report instead, and no file is made
    */
-  public record Write(Exchange exchange) implements Step {
+  record Write(String id, Plan source, Partitioning partitioning, int partitions, Size inline)
+      implements Exchange {
     @Override
     public List<Type> types() {
       return List.of(Type.BYTEA);
@@ -51,70 +59,28 @@ public record Exchange(String id, Plan source, List<Expr> keys) {
 
     @Override
     public List<Plan> inputs() {
-      return List.of(exchange.source);
+      return List.of(source);
     }
 
     @Override
     public Plan mapInputs(UnaryOperator<Plan> rewrite) {
-      return new Write(exchange.mapSource(rewrite));
-    }
-  }
-
-  /** One partition of the shuffle file for the task's ranges. */
-  public record Read(Exchange exchange, int partition) implements Step {
-    @Override
-    public List<Type> types() {
-      return exchange.source.types();
-    }
-
-    @Override
-    public List<Plan> inputs() {
-      return List.of(exchange.source);
-    }
-
-    @Override
-    public Plan mapInputs(UnaryOperator<Plan> rewrite) {
-      return new Read(exchange.mapSource(rewrite), partition);
-    }
-  }
-
-  /** One partition of every shuffle file. It is a leaf: the source runs in other tasks. */
-  public record Pull(Exchange exchange, List<OutputLocation> locations, int partition)
-      implements Step {
-    @Override
-    public List<Type> types() {
-      return exchange.source.types();
-    }
-
-    @Override
-    public List<Plan> inputs() {
-      return List.of();
-    }
-
-    @Override
-    public Plan mapInputs(UnaryOperator<Plan> rewrite) {
-      return this;
+      return new Write(id, rewrite.apply(source), partitioning, partitions, inline);
     }
   }
 
   /**
-   * Runs its input for each partition whose home key is in the task's ranges, with every {@link
-   * Pull} set to that partition. Home keys let partitions be divided and retried as rows are.
+   * The partitions [from, to) of a write's shuffle file for the task's ranges.
+   *
+   * @param lineage the {@link Write}, usually as a {@link SharedPlan}
    */
-  public record EachPartition(Plan input, List<Long> homeKeys) implements Step {
-    @Override
-    public List<Type> types() {
-      return input.types();
-    }
+  record Read(String id, Plan lineage, List<Type> types, int from, int to) implements Exchange {}
 
-    @Override
-    public List<Plan> inputs() {
-      return List.of(input);
-    }
+  /** A read, and where its shuffle file was made. */
+  record Fetch(String worker, KeyRanges ranges, Read read) {}
 
-    @Override
-    public Plan mapInputs(UnaryOperator<Plan> rewrite) {
-      return new EachPartition(rewrite.apply(input), homeKeys);
-    }
-  }
+  /** The rows of some reads, which run as other tasks. */
+  record Pull(List<Type> types, List<Fetch> fetches) implements Exchange {}
+
+  /** Rows that came to the gateway in reports, as the encoded batches that they came in. */
+  record Encoded(List<Type> types, List<byte[]> batches) implements Exchange {}
 }

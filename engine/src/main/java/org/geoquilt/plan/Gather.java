@@ -5,7 +5,11 @@ import java.util.function.UnaryOperator;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.geometry.KeyRanges;
 
-/** A gather exchange: the rows of a plan that is run as tasks, in no particular order. */
+/**
+ * A gather exchange: the rows of a plan that is run as tasks. They come in no particular order, but
+ * range by range if they are partitioned by ranges. The outputs of a {@link Combinable} step go
+ * through a tree of merges if they prove to be many.
+ */
 public record Gather(Plan task, Pruning pruning) implements DistributedPlan {
   /**
    * The outcome of partition pruning.

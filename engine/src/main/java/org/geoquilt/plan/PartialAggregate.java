@@ -1,6 +1,7 @@
 package org.geoquilt.plan;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.geoquilt.data.type.Type;
 
@@ -10,7 +11,13 @@ import org.geoquilt.data.type.Type;
  */
 public record PartialAggregate(
     Plan input, List<Integer> keys, List<AggregateCall> calls, List<Type> types)
-    implements DistributedPlan {
+    implements DistributedPlan, Combinable {
+  @Override
+  public Optional<UnaryOperator<Plan>> combiner() {
+    return Optional.of(
+        states -> new IntermediateAggregate(states, keys.size(), calls, input.types()));
+  }
+
   @Override
   public List<Plan> inputs() {
     return List.of(input);

@@ -1,7 +1,9 @@
 package org.geoquilt.plan;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
 import org.geoquilt.expression.ir.Expr;
 
 /**
@@ -16,4 +18,33 @@ public sealed interface Partitioning {
           columns.stream().<Expr>map(column -> new Expr.Input(column, types.get(column))).toList());
     }
   }
+
+  /**
+   * Each partition's rows come before those of the next. Peers share a partition.
+   *
+   * @param bounds the keys' values with which each partition but the first begins; a plan has none,
+   *     since they are drawn from the rows while it runs
+   */
+  record Range(List<SortKey> keys, Batch bounds) implements Partitioning {
+    public Range(List<SortKey> keys) {
+      this(keys, new Batch(0, List.of()));
+    }
+
+    /** The keys' values, in flat vectors. */
+    public Batch keysOf(Batch rows) {
+      return rows.select(keys.stream().map(SortKey::column).toList()).flat();
+    }
+
+    /** The order, over what {@link #keysOf} gives. */
+    public List<SortKey> orderOfKeys() {
+      return IntStream.range(0, keys.size()).mapToObj(key -> keys.get(key).on(key)).toList();
+    }
+
+    public List<Type> keyTypes(List<Type> rowTypes) {
+      return keys.stream().map(key -> rowTypes.get(key.column())).toList();
+    }
+  }
+
+  /** All rows are in one partition. */
+  record Single() implements Partitioning {}
 }

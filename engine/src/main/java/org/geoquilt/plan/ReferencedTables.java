@@ -18,9 +18,13 @@ public final class ReferencedTables {
     if (plan instanceof Scan scan) {
       tables.add(scan.table());
     } else if (plan instanceof Exchange.Pull pull) {
-      collect(pull.exchange().source(), tables);
+      pull.fetches().forEach(fetch -> collect(fetch.read(), tables));
+    } else if (plan instanceof Exchange.Read read) {
+      collect(read.lineage(), tables);
+    } else if (plan instanceof SharedPlan shared) {
+      tables.addAll(shared.tables());
     } else if (plan instanceof SpatialExchange.Pull pull) {
-      collect(pull.exchange().source(), tables);
+      pull.kept().forEach(file -> collect(file.exchange().source(), tables));
     } else if (plan instanceof SpatialJoin join) {
       collect(join.edge(), tables);
     } else if (plan instanceof NearestSearch search) {

@@ -5,9 +5,9 @@ import java.util.function.UnaryOperator;
 import org.geoquilt.data.type.Type;
 
 /**
- * An adaptive repartitioning: brings rows with equal keys together: all at the gateway if they
- * prove to be few, or else on the workers, by hash. The steps above it, up to the next {@link
- * Gather}, run where the rows are.
+ * An adaptive repartitioning: brings the rows of each partition together: all at the gateway if
+ * they prove to be few, or else on the workers. The steps above it, up to the next {@link Gather},
+ * run where the rows are. Two that are the inputs of a {@link Join} are partitioned alike.
  */
 public record Shuffle(Plan input, Partitioning partitioning) implements DistributedPlan {
   @Override
@@ -27,6 +27,7 @@ public record Shuffle(Plan input, Partitioning partitioning) implements Distribu
 
   @Override
   public String describe() {
-    return "Adaptive shuffle by key: to the gateway if few rows, else among the workers";
+    return "Adaptive shuffle by %s: to the gateway if few rows, else among the workers"
+        .formatted(partitioning instanceof Partitioning.Range ? "ranges" : "key");
   }
 }

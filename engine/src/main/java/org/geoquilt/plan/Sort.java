@@ -1,11 +1,20 @@
 package org.geoquilt.plan;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.geoquilt.data.type.Type;
 
 /** The rows in order. Only the first {@code limit} are wanted; Long.MAX_VALUE means all. */
-public record Sort(Plan input, List<SortKey> keys, long limit) implements Plan {
+public record Sort(Plan input, List<SortKey> keys, long limit) implements Plan, Combinable {
+  /** The first rows of all are among the first rows of each part. */
+  @Override
+  public Optional<UnaryOperator<Plan>> combiner() {
+    return limit == Long.MAX_VALUE
+        ? Optional.empty()
+        : Optional.of(rows -> new Sort(rows, keys, limit));
+  }
+
   @Override
   public List<Type> types() {
     return input.types();

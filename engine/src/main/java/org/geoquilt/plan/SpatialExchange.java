@@ -20,7 +20,7 @@ import org.geoquilt.plan.SpatialPredicate.Reach;
  * rows each time. A page is asked for by the keys of its rows and never by its number, so it is the
  * same when several replicas have each recomputed a part of the file.
  *
- * @param id unique among the exchanges of all queries
+ * @param id unique within the query
  * @param operand over the source's columns
  * @param giantVertices a shape with more is also kept as fragments
  */
@@ -41,7 +41,19 @@ public record SpatialExchange(
    * @param srids of the shapes that have a place
    */
   public record Kept(String worker, KeyRanges ranges, BoxCover cover, Set<Integer> srids)
-      implements Report {}
+      implements Report {
+    public File of(SpatialExchange exchange) {
+      return new File(exchange, worker, ranges, cover, srids);
+    }
+  }
+
+  /** Rows that were {@link Kept}, with the exchange that reads them, or makes them again. */
+  public record File(
+      SpatialExchange exchange,
+      String worker,
+      KeyRanges ranges,
+      BoxCover cover,
+      Set<Integer> srids) {}
 
   /** The plan nodes of a spatial exchange, which the gateway makes while a query runs. */
   public sealed interface Step extends DistributedPlan {
@@ -58,7 +70,7 @@ public record SpatialExchange(
     }
   }
 
-  private SpatialExchange mapSource(UnaryOperator<Plan> rewrite) {
+  public SpatialExchange mapSource(UnaryOperator<Plan> rewrite) {
     return new SpatialExchange(id, rewrite.apply(source), operand, reach, giantVertices);
   }
 
@@ -112,10 +124,16 @@ public record SpatialExchange(
    * All the source's rows, of which a join reads only those that it needs. It is a leaf: the source
    * runs in other tasks.
    */
-  public record Pull(SpatialExchange exchange, Batch sent, List<Kept> kept) implements Step {
+  public record Pull(Batch sent, List<File> kept) implements Step {
+    /** The files' exchanges differ only in their ids and sources, and there is at least one. */
+    @Override
+    public SpatialExchange exchange() {
+      return kept.getFirst().exchange();
+    }
+
     @Override
     public List<Type> types() {
-      return exchange.source.types();
+      return exchange().source.types();
     }
 
     @Override

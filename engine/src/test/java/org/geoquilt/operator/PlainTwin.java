@@ -21,6 +21,7 @@ import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.Limit;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.Sort;
 import org.geoquilt.plan.SortKey;
@@ -40,10 +41,18 @@ record PlainTwin(Function<Scan, List<List<Object>>> tables) {
           run(sort.input()).stream().sorted(order(sort.keys())).limit(sort.limit()).toList();
       case Filter filter ->
           run(filter.input()).stream().filter(row -> holds(filter.condition(), row)).toList();
+      case Project project ->
+          run(project.input()).stream().map(row -> select(project, row)).toList();
       case Join join -> join(join);
       case Aggregate aggregate -> aggregate(aggregate);
       default -> throw new IllegalArgumentException(plan.toString());
     };
+  }
+
+  private static List<Object> select(Project project, List<Object> row) {
+    return project.expressions().stream()
+        .map(column -> row.get(((Expr.Input) column).index()))
+        .toList();
   }
 
   private static boolean holds(Expr condition, List<Object> row) {

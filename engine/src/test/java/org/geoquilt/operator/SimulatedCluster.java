@@ -2,14 +2,18 @@ package org.geoquilt.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.geoquilt.data.codec.RecordCodec;
 import org.geoquilt.data.type.Type;
@@ -24,7 +28,9 @@ import org.geoquilt.operator.memory.ShuffleFiles;
 import org.geoquilt.optimizer.distribution.ExchangePlanner;
 import org.geoquilt.plan.Gather;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.ReferencedTables;
 import org.geoquilt.plan.Scan;
+import org.geoquilt.plan.SharedPlan;
 import org.geoquilt.storage.TableSegments;
 
 /**
@@ -35,7 +41,6 @@ import org.geoquilt.storage.TableSegments;
 final class SimulatedCluster implements AutoCloseable {
   private static final RecordCodec<Plan> PLANS = RecordCodec.of(Plan.class);
   private static final RecordCodec<Batch> BATCHES = RecordCodec.of(Batch.class);
-  private static final int WORKERS = 3;
 
   private final List<Batch> tables = new ArrayList<>();
   private final Map<String, ShuffleFiles> outputs = new HashMap<>();
@@ -43,7 +48,19 @@ final class SimulatedCluster implements AutoCloseable {
   private final Random random = new Random(1);
   private final Path directory;
   private final long budgetBytes;
+  private final List<Plan> shared = new ArrayList<>();
+  private int workers = 3;
+  private ExchangeLimits limits = ExchangeLimits.USUAL;
   private boolean faulty;
+
+  /** The descriptions of the gateway's stages, in order. */
+  final Set<String> stages = new LinkedHashSet<>();
+
+  /** By the node that was sent them. */
+  final Multiset<String> rowsReceived = HashMultiset.create();
+
+  /** Delegations to a named worker, by the node that made them. */
+  final Multiset<String> streamsOpened = HashMultiset.create();
 
   int delegations;
   int rowsScanned;
@@ -54,8 +71,16 @@ final class SimulatedCluster implements AutoCloseable {
     this.budgetBytes = budgetBytes;
   }
 
+  /** One stream in five fails, and among these workers an exchange has about 200. */
   SimulatedCluster withFaults() {
     faulty = true;
+    workers = 14;
+    return this;
+  }
+
+  SimulatedCluster with(int workers, ExchangeLimits limits) {
+    this.workers = workers;
+    this.limits = limits;
     return this;
   }
 
@@ -132,10 +157,11 @@ final class SimulatedCluster implements AutoCloseable {
 
     @Override
     public BatchSource delegate(KeyRanges wanted, Plan plan, String worker) {
-      if (faulty && random.nextInt(50) == 0) {
+      streamsOpened.add(node);
+      if (faulty && random.nextInt(10) == 0) {
         Optional.ofNullable(outputs.remove(worker)).ifPresent(ShuffleFiles::close);
       }
-      return faulty && random.nextInt(50) == 0 ? delegate(wanted, plan) : run(wanted, plan, worker);
+      return faulty && random.nextInt(10) == 0 ? delegate(wanted, plan) : run(wanted, plan, worker);
     }
 
     private BatchSource run(KeyRanges share, Plan plan, String worker) {
@@ -144,21 +170,54 @@ final class SimulatedCluster implements AutoCloseable {
           .map(
               batch -> {
                 rowsToGateway += node.equals("gateway") ? batch.size() : 0;
+                rowsReceived.add(node, batch.size());
                 return BATCHES.decode(BATCHES.encode(batch));
               });
     }
 
     @Override
     public List<KeyRanges> divide(KeyRanges wanted) {
-      int most = tables.stream().mapToInt(Batch::size).max().orElse(0) / WORKERS + 1;
+      int most = tables.stream().mapToInt(Batch::size).max().orElse(0) / workers + 1;
       List<KeyRanges> shares = new ArrayList<>();
       KeyRanges rest = wanted;
-      for (int worker = 1; worker < WORKERS; worker++) {
+      for (int worker = 1; worker < workers; worker++) {
         shares.add(rest.intersection(KeyRanges.of(0, (long) most * worker + random.nextInt(9))));
         rest = rest.minus(shares.getLast());
       }
       shares.add(rest);
       return shares.stream().filter(share -> !share.isEmpty()).toList();
+    }
+
+    @Override
+    public int workers() {
+      return workers;
+    }
+
+    @Override
+    public ExchangeLimits exchangeLimits() {
+      return limits;
+    }
+
+    @Override
+    public Plan share(Plan plan) {
+      shared.add(plan);
+      return new SharedPlan(node, shared.size() - 1, 0, plan.types(), ReferencedTables.of(plan));
+    }
+
+    @Override
+    public Plan resolve(SharedPlan plan) {
+      return PLANS.decode(PLANS.encode(shared.get(plan.number())));
+    }
+
+    @Override
+    public void enter(Stage stage) {
+      stages.add(stage.description());
+    }
+
+    @Override
+    public void unpacked(long rows) {
+      rowsToGateway += (int) rows;
+      rowsReceived.add(node, (int) rows);
     }
 
     @Override

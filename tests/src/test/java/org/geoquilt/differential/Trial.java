@@ -18,6 +18,9 @@ final class Trial {
   private static final List<Kind> KINDS =
       List.of(Kind.POINTS, Kind.MULTIPOINTS, Kind.SHAPES, Kind.SHAPES, Kind.MIXED, Kind.GIANTS);
 
+  /** The low ones force shuffles, second levels, merge trees, split joins and shared plans. */
+  private static final List<Integer> GATHER_ROWS = List.of(1 << 18, 0, 1 << 18, 40, 6);
+
   private final long seed;
   private final TestCluster cluster;
   private final TrialResults results;
@@ -65,6 +68,9 @@ final class Trial {
         everywhere(write(QueryGenerator::deletion));
       }
       for (int query = 0; query < QUERIES_PER_ROUND; query++) {
+        // Not drawn, so that a seed keeps its queries.
+        int gatherRows = GATHER_ROWS.get((int) ((seed + query) % GATHER_ROWS.size()));
+        clients.getFirst().run("SET geoquilt.gather_rows = " + gatherRows);
         compare(write(QueryGenerator::query));
       }
     }

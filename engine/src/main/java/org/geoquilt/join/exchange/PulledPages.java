@@ -52,16 +52,17 @@ public final class PulledPages implements SidePages {
     }
   }
 
-  private record OpenFile(String worker, KeyRanges ranges, CoverIndex<PageHandle> pages) {}
+  private record OpenFile(
+      SpatialExchange exchange, String worker, KeyRanges ranges, CoverIndex<PageHandle> pages) {}
 
   private final SpatialExchange exchange;
   private final Projection outputs;
   private final TaskContext context;
   private final MemoryReservation memory;
-  private final CoverIndex<SpatialExchange.Kept> kept;
+  private final CoverIndex<SpatialExchange.File> kept;
 
   /** There are several if the file was lost, and its ranges were divided among replicas. */
-  private final IdentityHashMap<SpatialExchange.Kept, List<OpenFile>> opened =
+  private final IdentityHashMap<SpatialExchange.File, List<OpenFile>> opened =
       new IdentityHashMap<>();
 
   private final SequencedMap<PageHandle, SideIndex> cache = new LinkedHashMap<>(16, 0.75f, true);
@@ -75,7 +76,7 @@ public final class PulledPages implements SidePages {
     this.outputs = new Projection(outputs);
     this.context = context;
     memory = context.memory().reserve("a spatial join");
-    kept = new CoverIndex<>(pull.kept(), SpatialExchange.Kept::cover);
+    kept = new CoverIndex<>(pull.kept(), SpatialExchange.File::cover);
   }
 
   @Override
@@ -101,23 +102,24 @@ public final class PulledPages implements SidePages {
   }
 
   private List<OpenFile> filesNear(Predicate<Box> test) {
-    List<SpatialExchange.Kept> near = kept.search(test);
-    IdentityHashMap<SpatialExchange.Kept, BatchSource> listings = new IdentityHashMap<>();
+    List<SpatialExchange.File> near = kept.search(test);
+    IdentityHashMap<SpatialExchange.File, BatchSource> listings = new IdentityHashMap<>();
     try {
-      for (SpatialExchange.Kept file : near) {
+      for (SpatialExchange.File file : near) {
         if (!opened.containsKey(file)) {
           listings.put(
-              file, ask(file.worker(), file.ranges(), new SpatialExchange.ListPages(exchange)));
+              file,
+              ask(file.worker(), file.ranges(), new SpatialExchange.ListPages(file.exchange())));
         }
       }
-      listings.forEach((file, listing) -> opened.put(file, open(listing)));
+      listings.forEach((file, listing) -> opened.put(file, open(file.exchange(), listing)));
     } finally {
       listings.values().forEach(BatchSource::close);
     }
     return near.stream().flatMap(file -> opened.get(file).stream()).toList();
   }
 
-  private static List<OpenFile> open(BatchSource listing) {
+  private static List<OpenFile> open(SpatialExchange exchange, BatchSource listing) {
     List<OpenFile> files = new ArrayList<>();
     for (Batch batch = listing.next(); batch != null; batch = listing.next()) {
       for (int row = 0; row < batch.size(); row++) {
@@ -125,6 +127,7 @@ public final class PulledPages implements SidePages {
         List<PageHandle> pages = directory.pages().stream().map(PageHandle::new).toList();
         files.add(
             new OpenFile(
+                exchange,
                 directory.worker(),
                 directory.ranges(),
                 new CoverIndex<>(pages, page -> page.entry.cover())));
@@ -167,7 +170,7 @@ public final class PulledPages implements SidePages {
   private List<SideIndex> fetch(OpenFile file, List<PageHandle> pages) {
     KeyRanges keys =
         pages.stream().map(page -> page.entry.keys()).reduce(KeyRanges.NONE, KeyRanges::union);
-    SpatialExchange.Read read = new SpatialExchange.Read(exchange, keys);
+    SpatialExchange.Read read = new SpatialExchange.Read(file.exchange, keys);
     makeRoom(pages.stream().mapToLong(page -> COPIES * page.entry.bytes()).sum());
     BufferedRows held = new BufferedRows(read.types());
     try (BatchSource rows = ask(file.worker, file.ranges, read)) {

@@ -81,18 +81,23 @@ public record SpatialExchangeOperators(TaskContext context, Function<Plan, Batch
       TaskContext context, String worker, KeyRanges ranges, SpatialExchange.Step step) {
     return context
         .shuffleFiles()
-        .leaseIfHere(step.exchange().id(), ranges)
+        .leaseIfHere(step.exchange().id(), ranges, context)
         .map(lease -> answer(step, lease))
         .orElseGet(() -> context.delegate(ranges, step, worker));
   }
 
   private BatchSource pullAll(SpatialExchange.Pull pull) {
-    SpatialExchange.Read read = new SpatialExchange.Read(pull.exchange(), Section.WHOLE_ROWS);
     List<Integer> columns = PlanBuilder.positions(0, pull.types().size());
     return BatchSource.inSlices(pull.sent())
         .followedBy(
             ConcatenatedSource.each(
-                    pull.kept(), file -> ask(context, file.worker(), file.ranges(), read))
+                    pull.kept(),
+                    file ->
+                        ask(
+                            context,
+                            file.worker(),
+                            file.ranges(),
+                            new SpatialExchange.Read(file.exchange(), Section.WHOLE_ROWS)))
                 .map(rows -> rows.select(columns)));
   }
 }

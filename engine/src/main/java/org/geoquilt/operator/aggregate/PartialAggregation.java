@@ -1,11 +1,12 @@
 package org.geoquilt.operator.aggregate;
 
-import java.util.List;
+import java.util.function.BiConsumer;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.ConcatenatedSource;
 import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.operator.memory.MemoryReservation;
+import org.geoquilt.plan.IntermediateAggregate;
 import org.geoquilt.plan.PartialAggregate;
 
 /**
@@ -22,15 +23,36 @@ public final class PartialAggregation extends ConcatenatedSource {
   private static final double WORTHWHILE_ROWS_PER_GROUP = 1.25;
 
   private final GroupingSpec grouping;
-  private final List<Integer> keys;
+  private final BiConsumer<GroupTable, Batch> adder;
   private final BatchSource input;
   private final MemoryReservation memory;
   private int mostGroups = MAX_GROUPS;
   private boolean drained;
 
   public PartialAggregation(PartialAggregate plan, BatchSource input, MemoryBudget budget) {
-    this.grouping = GroupingSpec.of(plan.input(), plan.keys(), plan.calls());
-    this.keys = plan.keys();
+    this(
+        GroupingSpec.of(plan.input(), plan.keys(), plan.calls()),
+        (table, rows) -> table.addRows(rows, plan.keys()),
+        input,
+        budget);
+  }
+
+  /** From state rows to fewer of them. */
+  public PartialAggregation(IntermediateAggregate plan, BatchSource states, MemoryBudget budget) {
+    this(
+        new GroupingSpec(plan.rowTypes(), plan.types().subList(0, plan.keyCount()), plan.calls()),
+        GroupTable::addStates,
+        states,
+        budget);
+  }
+
+  private PartialAggregation(
+      GroupingSpec grouping,
+      BiConsumer<GroupTable, Batch> adder,
+      BatchSource input,
+      MemoryBudget budget) {
+    this.grouping = grouping;
+    this.adder = adder;
     this.input = input;
     this.memory = budget.reserve("an aggregation");
   }
@@ -47,7 +69,7 @@ public final class PartialAggregation extends ConcatenatedSource {
       Batch rows = input.next();
       drained = rows == null;
       if (!drained) {
-        table.addRows(rows, keys);
+        adder.accept(table, rows);
         rowCount += rows.size();
       }
     } while (!drained && table.size() < mostGroups && memory.tryResize(table.peakBytes()));

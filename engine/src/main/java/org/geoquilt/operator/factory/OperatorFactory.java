@@ -33,12 +33,15 @@ import org.geoquilt.plan.FinalAggregate;
 import org.geoquilt.plan.Gather;
 import org.geoquilt.plan.Generate;
 import org.geoquilt.plan.GroupLimit;
+import org.geoquilt.plan.IntermediateAggregate;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.Limit;
 import org.geoquilt.plan.PartialAggregate;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Project;
+import org.geoquilt.plan.SharedPlan;
 import org.geoquilt.plan.Sort;
+import org.geoquilt.plan.SpatialExchange;
 import org.geoquilt.plan.SpatialJoin;
 import org.geoquilt.plan.SpatialShuffle;
 import org.geoquilt.plan.TableWrite;
@@ -94,9 +97,13 @@ public final class OperatorFactory {
       case FinalAggregate last -> HashAggregation.of(last, open(last.input()), context);
       case PartialAggregate first ->
           new PartialAggregation(first, open(first.input()), context.memory());
-      case Exchange.Step step -> new ExchangeOperators(context, this::open).open(step);
       case FewRows few -> new FewRowsOperator(few, open(few.input()), context);
       case TableWrite write -> TableWriter.open(write, open(write.input()), context);
+      case IntermediateAggregate merge ->
+          new PartialAggregation(merge, open(merge.input()), context.memory());
+      case SharedPlan shared ->
+          ConcatenatedSource.each(List.of(shared), _ -> open(context.resolve(shared)));
+      case Exchange step -> new ExchangeOperators(context, this::open).open(step);
       case Broadcast broadcast -> open(broadcast.input());
       case Gather _ -> stages(plan);
       default -> needsBroadcast(plan) ? stages(plan) : extended(plan);
@@ -137,6 +144,27 @@ public final class OperatorFactory {
   /** Deferred, so that a failure in opening it cannot leave a sibling open. */
   private BatchSource extended(Plan plan) {
     return ConcatenatedSource.each(
-        List.of(plan), node -> extension.open(node, context, this::open));
+        List.of(plan), node -> extension.open(resolved(node), context, this::open));
+  }
+
+  /** A spatial join needs the rows of its broadcast sides in its plan. */
+  private Plan resolved(Plan plan) {
+    if (plan instanceof SpatialExchange.Step) {
+      // Its source is opened by itself, and only if its file is lost.
+      return plan;
+    }
+    if (plan instanceof SharedPlan shared) {
+      return context.resolve(shared);
+    }
+    return hasSharedInput(plan) ? plan.mapInputs(this::resolved) : plan;
+  }
+
+  private static boolean hasSharedInput(Plan plan) {
+    for (Plan input : plan.inputs()) {
+      if (input instanceof SharedPlan || hasSharedInput(input)) {
+        return true;
+      }
+    }
+    return false;
   }
 }

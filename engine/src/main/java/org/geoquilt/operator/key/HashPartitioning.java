@@ -26,7 +26,8 @@ public record HashPartitioning(List<Type> keyTypes, int count, int level) {
     }
   }
 
-  private int[] partitions(Batch keys) {
+  /** The number of each row's partition. */
+  public int[] partitions(Batch keys) {
     long[] hashes = new long[keys.size()];
     for (int column = 0; column < keyTypes.size(); column++) {
       Vector values = keys.column(column).flat();

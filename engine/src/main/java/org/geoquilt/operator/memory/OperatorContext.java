@@ -14,4 +14,9 @@ public interface OperatorContext {
   default <T> T idle(Supplier<T> wait) {
     return wait.get();
   }
+
+  /** The same for all tasks of one query. */
+  default long queryId() {
+    return 0;
+  }
 }

@@ -2,50 +2,46 @@ package org.geoquilt.operator.memory;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Iterator;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.PrimitiveIterator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.ConcatenatedSource;
 import org.geoquilt.geometry.KeyRanges;
-import org.geoquilt.plan.Exchange;
 
 /**
- * A materialised shuffle's files on one node: for an {@link Exchange} and some ranges, the source's
- * rows by partition. A shuffle file can always be computed again, so it is dropped when it has lain
- * unused for a while.
+ * A materialised shuffle's files on one node: for an exchange and some ranges, the source's rows by
+ * partition. A shuffle file is dropped when its query ends. Since it can always be computed again,
+ * it is also dropped when it has lain unused for a while, as when the gateway has died.
  */
 public final class ShuffleFiles implements AutoCloseable {
-  private static final Duration UNREAD_LIFE = Duration.ofMinutes(5);
-
-  /** After every partition has been read, only a retry could want it. */
-  private static final Duration READ_LIFE = Duration.ofSeconds(20);
+  private static final Duration IDLE_LIFE = Duration.ofMinutes(5);
 
   private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(5);
 
-  private record Key(String exchange, KeyRanges ranges) {}
+  private record Key(long query, String exchange, KeyRanges ranges) {}
 
   private static final class ShuffleFile {
     final ReentrantLock filling = new ReentrantLock();
-    final BitSet partitionsRead = new BitSet();
 
     /** Null until some task has filled it to the end. */
     volatile SpillFile file;
 
     int users;
+    boolean released;
     long lastUsedNanos;
 
     boolean hasExpired(long nowNanos) {
-      boolean spent = file == null || partitionsRead.cardinality() == Exchange.PARTITIONS;
-      return users == 0 && nowNanos - lastUsedNanos > (spent ? READ_LIFE : UNREAD_LIFE).toNanos();
+      return users == 0
+          && (released || file == null || nowNanos - lastUsedNanos > IDLE_LIFE.toNanos());
     }
   }
 
@@ -64,18 +60,20 @@ public final class ShuffleFiles implements AutoCloseable {
 
     /** One partition's rows. Closing them closes the lease. */
     public BatchSource read(int partition) {
-      Iterator<BatchSource> rows = List.of(output.file.read(partition)).iterator();
+      return read(partition, partition + 1);
+    }
+
+    /** The rows of the partitions [from, to). Closing them closes the lease. */
+    public BatchSource read(int from, int to) {
+      PrimitiveIterator.OfInt partitions = IntStream.range(from, to).iterator();
       return new ConcatenatedSource() {
         @Override
         protected BatchSource nextPhase() {
-          return rows.hasNext() ? rows.next() : null;
+          return partitions.hasNext() ? output.file.read(partitions.nextInt()) : null;
         }
 
         @Override
         protected void release() {
-          synchronized (ShuffleFiles.this) {
-            output.partitionsRead.set(partition);
-          }
           Lease.this.close();
         }
       };
@@ -99,7 +97,7 @@ public final class ShuffleFiles implements AutoCloseable {
    */
   public Lease lease(
       String exchange, KeyRanges ranges, OperatorContext context, Consumer<SpillFile> filler) {
-    ShuffleFile output = enter(new Key(exchange, ranges));
+    ShuffleFile output = enter(new Key(context.queryId(), exchange, ranges));
     Lease lease = new Lease(output);
     boolean complete = false;
     try {
@@ -117,12 +115,19 @@ public final class ShuffleFiles implements AutoCloseable {
   }
 
   /** The shuffle file, if this node has it complete. */
-  public synchronized Optional<Lease> leaseIfHere(String exchange, KeyRanges ranges) {
-    Key key = new Key(exchange, ranges);
+  public synchronized Optional<Lease> leaseIfHere(
+      String exchange, KeyRanges ranges, OperatorContext context) {
+    Key key = new Key(context.queryId(), exchange, ranges);
     ShuffleFile output = outputs.get(key);
     return output == null || output.file == null
         ? Optional.empty()
         : Optional.of(new Lease(enter(key)));
+  }
+
+  /** Drops the files of a query that has ended, as soon as no task uses them. */
+  public synchronized void release(long query) {
+    outputs.forEach((key, output) -> output.released |= key.query == query);
+    drop(output -> output.hasExpired(System.nanoTime()));
   }
 
   private static void tryToFill(

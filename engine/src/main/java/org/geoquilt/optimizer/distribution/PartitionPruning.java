@@ -93,7 +93,7 @@ public final class PartitionPruning {
       return Pruning.ALL_KEYS;
     }
     Plan rows = side.rows() instanceof Broadcast broadcast ? broadcast.input() : side.rows();
-    List<SpatialExchange.Kept> kept =
+    List<SpatialExchange.File> kept =
         rows instanceof SpatialExchange.Pull pull ? pull.kept() : List.of();
     Batch sent =
         switch (rows) {
@@ -108,7 +108,7 @@ public final class PartitionPruning {
     Set<Integer> srids = new HashSet<>(index.srids());
     List<Box> windows = new ArrayList<>();
     IntStream.range(0, index.size()).mapToObj(index::reach).forEach(windows::add);
-    for (SpatialExchange.Kept file : kept) {
+    for (SpatialExchange.File file : kept) {
       srids.addAll(file.srids());
       windows.addAll(file.cover().boxes());
     }

@@ -1,13 +1,23 @@
 package org.geoquilt.optimizer.distribution;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
+import org.geoquilt.operator.ExchangeLimits;
+import org.geoquilt.plan.Aggregate;
+import org.geoquilt.plan.Broadcast;
 import org.geoquilt.plan.Determinism;
+import org.geoquilt.plan.Filter;
+import org.geoquilt.plan.FinalAggregate;
 import org.geoquilt.plan.Gather;
+import org.geoquilt.plan.Limit;
 import org.geoquilt.plan.Partitioning;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Shuffle;
+import org.geoquilt.plan.Union;
+import org.geoquilt.plan.Values;
 
 /** A plan, and how its rows are spread. Its methods are the ways to spread them otherwise. */
 record Placed(Plan plan, Distribution distribution) {
@@ -40,6 +50,27 @@ record Placed(Plan plan, Distribution distribution) {
         : new Placed(
             new Shuffle(plan, Partitioning.Hash.of(columns, plan.types())),
             new Distribution.Hashed(columns));
+  }
+
+  /** The same rows, as a plan that tasks can have, if they are in tasks or sure to be few. */
+  Optional<Placed> forTasks() {
+    if (inTasks()) {
+      return Optional.of(this);
+    }
+    return isSmall(plan)
+        ? Optional.of(new Placed(new Broadcast(plan), new Distribution.Scattered()))
+        : Optional.empty();
+  }
+
+  private static boolean isSmall(Plan plan) {
+    return switch (plan) {
+      case Values _ -> true;
+      case Limit limit -> limit.count() <= ExchangeLimits.USUAL.broadcastRows();
+      case FinalAggregate groups -> groups.keyCount() == 0;
+      case Project _, Filter _, Aggregate _, Union _ ->
+          plan.inputs().stream().allMatch(Placed::isSmall);
+      default -> false;
+    };
   }
 
   /** A step where the rows are, which leaves their columns in their positions. */

@@ -2,19 +2,32 @@ package org.geoquilt.optimizer.distribution;
 
 import com.google.common.math.LongMath;
 import java.util.function.UnaryOperator;
+import org.geoquilt.plan.Gather;
 import org.geoquilt.plan.Limit;
+import org.geoquilt.plan.Partitioning;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Project;
+import org.geoquilt.plan.Shuffle;
 import org.geoquilt.plan.Sort;
 
-/** Sorts and limits: each task keeps only the rows that may be wanted, and the gateway merges. */
+/**
+ * Sorts and limits. If only the first rows are wanted, each task keeps those, and they are merged.
+ * A whole sort is a range exchange, after which the gateway only concatenates.
+ */
 final class SortPlacement {
   private SortPlacement() {}
 
   static Placed place(Sort sort) {
     UnaryOperator<Plan> sorting = rows -> new Sort(rows, sort.keys(), sort.limit());
-    return ExchangePlanner.place(sort.input())
-        .merged(sort.limit() == Long.MAX_VALUE ? UnaryOperator.identity() : sorting, sorting);
+    Placed input = ExchangePlanner.place(sort.input());
+    if (sort.limit() != Long.MAX_VALUE) {
+      return input.merged(sorting, sorting);
+    }
+    if (!input.canShuffle()) {
+      return input.merged(UnaryOperator.identity(), sorting);
+    }
+    Plan ranges = new Shuffle(input.plan(), new Partitioning.Range(sort.keys()));
+    return Placed.atGateway(new Gather(sorting.apply(ranges), Gather.Pruning.ALL_KEYS));
   }
 
   static Placed place(Limit limit) {

@@ -46,12 +46,14 @@ final class Dispatch implements BatchSource {
   private final TaskTemplate template;
   private final KeyRouting routing;
   private final CrashLimit crashLimit;
+  private final ResourceUsage.Meter meter;
   private final Backpressure backpressure = new Backpressure(BUFFER_AHEAD_BYTES);
   private final Set<TaskAttempt> running = ConcurrentHashMap.newKeySet();
   private final BlockingQueue<TaskAttempt> news = new LinkedBlockingQueue<>();
   private final ResultStream result;
   private final MemoryReservation planMemory;
   private final Set<TaskAttempt> hedges = new HashSet<>();
+  private boolean readsMemo;
   private int completed;
   private long slowestAcceptedNanos;
   private long bulkNanos = HedgingPolicy.NOT_YET;
@@ -71,6 +73,7 @@ final class Dispatch implements BatchSource {
     this.result = new ResultStream(scope);
     this.planMemory = template.reserve(scope.memory());
     this.crashLimit = new CrashLimit(scope);
+    this.meter = scope.dispatchMeter();
     this.routing = scope.newRouting(template.narrow());
   }
 
@@ -87,6 +90,20 @@ final class Dispatch implements BatchSource {
   void start(KeyRanges ranges, String worker) {
     routing.ignoreLoad();
     if (dispatcher.peers().health().usable().contains(worker)) {
+      launch(worker, ranges);
+    } else {
+      send(ranges);
+    }
+  }
+
+  /**
+   * The same, for rows that the worker has made already, and that any other would have to make
+   * again. So it is asked even if suspect, and hedged only when it has long been silent.
+   */
+  void startAtMemo(KeyRanges ranges, String worker) {
+    readsMemo = true;
+    routing.ignoreLoad();
+    if (dispatcher.directory().liveWorkers().contains(worker)) {
       launch(worker, ranges);
     } else {
       send(ranges);
@@ -222,7 +239,7 @@ final class Dispatch implements BatchSource {
     }
     int before = running.size();
     send(orphans);
-    scope.meter().addRetries(running.size() - before);
+    meter.addRetries(running.size() - before);
   }
 
   private void send(KeyRanges ranges) {
@@ -259,6 +276,13 @@ final class Dispatch implements BatchSource {
 
   private void hedgeStragglers() {
     ClusterHealth health = dispatcher.peers().health();
+    if (readsMemo) {
+      running.forEach(each -> dispatcher.peers().watch(each.worker));
+      if (running.stream()
+          .noneMatch(each -> HedgingPolicy.isLost(health, each.worker, each.quietNanos()))) {
+        return;
+      }
+    }
     boolean healthyAreDone = running.stream().noneMatch(other -> health.isHealthy(other.worker));
     HedgingPolicy policy = new HedgingPolicy(health, healthyAreDone, slowestAcceptedNanos);
     int awaited = workersOf(running).size();
@@ -315,7 +339,7 @@ final class Dispatch implements BatchSource {
     Division division = routing.divide(late, better);
     if (division.stranded().isEmpty()) {
       division.shares().forEach((worker, ranges) -> hedges.add(launch(worker, ranges)));
-      scope.meter().addRetries(division.shares().size());
+      meter.addRetries(division.shares().size());
     }
   }
 
@@ -327,10 +351,10 @@ final class Dispatch implements BatchSource {
 
   private TaskAttempt launch(String worker, KeyRanges ranges) {
     TaskAttempt attempt =
-        new TaskAttempt(scope, backpressure, template.streams(), worker, ranges, news::add);
+        new TaskAttempt(scope, meter, backpressure, template.streams(), worker, ranges, news::add);
     attempt.start(scope.task(template, ranges));
     running.add(attempt);
-    scope.meter().addTask();
+    meter.addTask();
     scope.throwIfCancelled();
     return attempt;
   }

@@ -27,6 +27,14 @@ record HedgingPolicy(ClusterHealth health, boolean healthyAreDone, long slowestA
   private static final long LAST_RESORT_GRACE_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long LATE_GRACE_NANOS = Duration.ofMillis(100).toNanos();
 
+  /** Longer than a first packet to a peer may take in a large network. */
+  private static final long MEMO_GRACE_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** Whether a worker has been silent for so long that its shuffle file is best made again. */
+  static boolean isLost(ClusterHealth health, String worker, long quietNanos) {
+    return !health.usable().contains(worker) && quietNanos > MEMO_GRACE_NANOS;
+  }
+
   /** Whether the attempts that still run may be {@link #isLate late}. */
   static boolean areTail(int running, int completed) {
     return running <= LONGEST_TAIL && running * FEW <= completed;

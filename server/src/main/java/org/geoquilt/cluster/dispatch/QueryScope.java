@@ -26,9 +26,12 @@ import org.geoquilt.operator.factory.OperatorFactory;
 import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.operator.memory.ShuffleFiles;
 import org.geoquilt.optimizer.Optimizer;
+import org.geoquilt.plan.Exchange;
 import org.geoquilt.plan.Gather;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.ReferencedTables;
+import org.geoquilt.plan.SharedPlan;
+import org.geoquilt.plan.SpatialExchange;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.routing.ReplicaSelector;
 import org.geoquilt.tiling.routing.ReplicaSelector.Division;
@@ -134,7 +137,14 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
 
   @Override
   public final BatchSource delegate(KeyRanges ranges, Plan plan, String worker) {
-    return dispatch(ranges, plan, dispatch -> dispatch.start(ranges, worker));
+    return dispatch(
+        ranges,
+        plan,
+        plan instanceof Exchange.Read
+                || plan instanceof SpatialExchange.Read
+                || plan instanceof SpatialExchange.ListPages
+            ? dispatch -> dispatch.startAtMemo(ranges, worker)
+            : dispatch -> dispatch.start(ranges, worker));
   }
 
   private BatchSource dispatch(KeyRanges ranges, Plan plan, Consumer<Dispatch> start) {
@@ -149,7 +159,7 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
         new Dispatch(
             this,
             new TaskTemplate(
-                RecordCodec.of(Plan.class).encode(plan),
+                encode(plan, ranges),
                 tables,
                 narrow,
                 queryCpuNanos(),
@@ -159,6 +169,21 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
     dispatches.add(dispatch);
     start.accept(dispatch);
     return dispatch;
+  }
+
+  /** A plan, as the tasks for these ranges carry it. */
+  protected byte[] encode(Plan plan, KeyRanges ranges) {
+    return RecordCodec.of(Plan.class).encode(plan);
+  }
+
+  /** What counts the tasks of a dispatch that starts now, and adds them to {@link #meter}. */
+  protected ResourceUsage.Meter dispatchMeter() {
+    return meter;
+  }
+
+  @Override
+  public final Plan resolve(SharedPlan shared) {
+    return dispatcher.sharedPlans().resolve(shared, this);
   }
 
   @Override
@@ -262,6 +287,7 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
     return origin.principal;
   }
 
+  @Override
   public long queryId() {
     return origin.query;
   }

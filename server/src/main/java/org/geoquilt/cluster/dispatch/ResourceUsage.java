@@ -15,11 +15,24 @@ public record ResourceUsage(Map<String, NodeUsage> nodes, long bytes, int tasks,
   /** A running total. Thread-safe. */
   public static final class Meter {
     private final Map<String, NodeUsage> nodes = new HashMap<>();
+    private final Meter whole;
     private long bytes;
     private int tasks;
     private int retries;
 
+    public Meter() {
+      this(null);
+    }
+
+    /** A part of another meter, which counts its tasks too. */
+    public Meter(Meter whole) {
+      this.whole = whole;
+    }
+
     synchronized void add(ResourceUsage usage) {
+      if (whole != null) {
+        whole.add(usage);
+      }
       usage.nodes.forEach(this::add);
       bytes += usage.bytes;
       tasks += usage.tasks;
@@ -37,6 +50,9 @@ public record ResourceUsage(Map<String, NodeUsage> nodes, long bytes, int tasks,
 
     /** Counts a call's request and replies, at both its ends. */
     synchronized void addCall(String caller, String callee, long more) {
+      if (whole != null) {
+        whole.addCall(caller, callee, more);
+      }
       bytes += more;
       if (!caller.equals(callee)) {
         NodeUsage traffic = new NodeUsage(0, more, 0, 0);
@@ -46,11 +62,11 @@ public record ResourceUsage(Map<String, NodeUsage> nodes, long bytes, int tasks,
     }
 
     synchronized void addTask() {
-      tasks++;
+      add(new ResourceUsage(Map.of(), 0, 1, 0));
     }
 
     synchronized void addRetries(int more) {
-      retries += more;
+      add(new ResourceUsage(Map.of(), 0, 0, more));
     }
 
     /** The mean over all nodes but this one, or 0. */

@@ -24,6 +24,7 @@ final class TaskAttempt implements AutoCloseable {
   final AttemptBuffer rows;
 
   private final QueryScope scope;
+  private final ResourceUsage.Meter meter;
   private final Backpressure backpressure;
   private final boolean streams;
   private final Consumer<TaskAttempt> whenNews;
@@ -43,6 +44,7 @@ final class TaskAttempt implements AutoCloseable {
   /** The listener hears when it {@link #hasEnded}, and if it streams, when rows have come. */
   TaskAttempt(
       QueryScope scope,
+      ResourceUsage.Meter meter,
       Backpressure backpressure,
       boolean streams,
       String worker,
@@ -51,6 +53,7 @@ final class TaskAttempt implements AutoCloseable {
     this.streams = streams;
     this.whenNews = whenNews;
     this.scope = scope;
+    this.meter = meter;
     this.backpressure = backpressure;
     this.share = scope.progress().add();
     this.worker = worker;
@@ -123,7 +126,7 @@ final class TaskAttempt implements AutoCloseable {
   private TaskReply.Outcome receive() {
     try {
       for (TaskReply reply = call.next(); reply != null; reply = call.next()) {
-        scope.meter().add(reply.usage());
+        meter.add(reply.usage());
         share.reach(reply.progress());
         keep(reply.batches());
         if (reply.ending() != null) {
@@ -146,7 +149,7 @@ final class TaskAttempt implements AutoCloseable {
       return new TaskReply.Failed(SqlState.INTERNAL_ERROR, "receiving rows failed: " + e, null);
     } finally {
       backpressure.ended(this);
-      scope.meter().addCall(scope.node(), worker, call.bytesSent() + call.bytesReceived());
+      meter.addCall(scope.node(), worker, call.bytesSent() + call.bytesReceived());
     }
   }
 

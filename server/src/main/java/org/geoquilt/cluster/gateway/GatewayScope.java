@@ -4,16 +4,25 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.dispatch.Dispatcher;
+import org.geoquilt.cluster.dispatch.NodeUsage;
 import org.geoquilt.cluster.dispatch.Principal;
 import org.geoquilt.cluster.dispatch.QueryScope;
+import org.geoquilt.cluster.dispatch.ResourceUsage;
+import org.geoquilt.cluster.dispatch.SharedPlans;
 import org.geoquilt.data.codec.RecordCodec;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.operator.ExchangeLimits;
+import org.geoquilt.operator.Stage;
 import org.geoquilt.operator.memory.MemoryBudget;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.Values;
 import org.geoquilt.runtime.Checkpoint;
 import org.geoquilt.storage.TableSegments;
 import org.geoquilt.tiling.Layout;
@@ -37,6 +46,10 @@ public final class GatewayScope extends QueryScope {
 
   /** The age of the query when its client last got rows, unless that is waiting for more. */
   private volatile long leftAtAge = ATTENDED;
+
+  private ExchangeLimits limits = ExchangeLimits.USUAL;
+  private StageProfile profile;
+  private boolean hasBroadcast;
 
   // Guarded by this.
   private long receivedRows;
@@ -143,5 +156,72 @@ public final class GatewayScope extends QueryScope {
     return rows >= receivedRows
         ? receivedBytes
         : (long) ((double) rows / receivedRows * receivedBytes);
+  }
+
+  @Override
+  public synchronized void unpacked(long rows) {
+    receivedRows += rows - 1;
+  }
+
+  void limitExchanges(ExchangeLimits others) {
+    limits = others;
+  }
+
+  @Override
+  public ExchangeLimits exchangeLimits() {
+    return limits;
+  }
+
+  /** Rows are shared because many tasks need them, and anything else in case one does. */
+  @Override
+  public Plan share(Plan plan) {
+    return share(plan, plan instanceof Values ? super.encode(plan, KeyRanges.NONE) : null);
+  }
+
+  private Plan share(Plan plan, byte[] broadcast) {
+    hasBroadcast |= broadcast != null;
+    return dispatcher().sharedPlans().publish(queryId(), plan, broadcast);
+  }
+
+  /** A large plan for many workers, as one with a broadcast is, goes by reference. */
+  @Override
+  protected byte[] encode(Plan plan, KeyRanges ranges) {
+    byte[] whole = super.encode(plan, ranges);
+    return whole.length > limits.sharedBytes()
+            && (long) workers() * layout().countTouching(ranges)
+                > (long) SharedPlans.CHILDREN * layout().tiles().size()
+        ? super.encode(share(plan, whole), ranges)
+        : whole;
+  }
+
+  void startProfile() {
+    profile = new StageProfile(meter());
+  }
+
+  List<String> profileLines() {
+    return profile == null ? List.of() : profile.lines(node());
+  }
+
+  @Override
+  public void enter(Stage stage) {
+    if (profile != null) {
+      profile.enter(stage);
+    }
+  }
+
+  @Override
+  protected ResourceUsage.Meter dispatchMeter() {
+    return profile == null ? meter() : profile.meter();
+  }
+
+  /** Also tells the workers, if they may keep shuffle files or shared plans for the query. */
+  @Override
+  public void close() {
+    super.close();
+    Map<String, NodeUsage> workers = new HashMap<>(meter().read().nodes());
+    workers.remove(node());
+    boolean keep =
+        hasBroadcast || workers.values().stream().anyMatch(usage -> usage.spilledBytes() > 0);
+    dispatcher().release(queryId(), keep ? workers.keySet() : Set.of());
   }
 }

@@ -13,6 +13,9 @@ public interface Query extends BatchSource {
   /** Stops the tasks, and makes the current or the next call of {@link #next} throw the reason. */
   void cancel(SqlException reason);
 
+  /** Before the first {@link #next}: has {@link #explain} show what each stage uses. */
+  void profile();
+
   /** The lines of EXPLAIN, for the plan as it is run. */
   List<String> explain();
 

@@ -48,8 +48,9 @@ public final class QueryDriver {
     this.memory = memory;
   }
 
-  /** Lets the other gateways list this one's queries. */
+  /** Lets the other gateways list this one's queries, and workers fetch their shared plans. */
   public void serveOn(RpcServer server) {
+    dispatcher.serveOn(server);
     server.serve(QueryLog.READ, _ -> log.read());
     server.serve(QueryLog.STOP, log::stop);
   }
@@ -98,6 +99,7 @@ public final class QueryDriver {
   /** The lines of EXPLAIN ANALYZE: reads the query to its end, and closes it. */
   public List<String> analyze(Query query) {
     try (query) {
+      query.profile();
       long rows = 0;
       for (Batch batch = query.next(); batch != null; batch = query.next()) {
         rows += batch.size();

@@ -2,6 +2,7 @@ package org.geoquilt.cluster.gateway;
 
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.dispatch.Principal;
+import org.geoquilt.operator.ExchangeLimits;
 import org.geoquilt.plan.Plan;
 
 /**
@@ -11,9 +12,14 @@ import org.geoquilt.plan.Plan;
  * @param snapshot which the caller keeps pinned until it has closed the query
  * @param sql the statement's text, for {@code system.queries}
  */
-public record QueryRequest(Plan plan, Snapshot snapshot, Client client, String sql) {
+public record QueryRequest(
+    Plan plan, Snapshot snapshot, Client client, String sql, ExchangeLimits exchangeLimits) {
   /** The session that asks. */
   public record Client(Principal principal, int pid, String applicationName) {}
+
+  public QueryRequest(Plan plan, Snapshot snapshot, Client client, String sql) {
+    this(plan, snapshot, client, sql, ExchangeLimits.USUAL);
+  }
 
   public String user() {
     return client.principal().user();

@@ -18,6 +18,7 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.optimizer.Optimizer;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.runtime.Checkpoint;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,6 +63,7 @@ final class RunningQuery implements Query {
     this.request = request;
     this.plan = plan;
     this.scope = scope;
+    scope.limitExchanges(request.exchangeLimits());
     this.whenEnded = whenEnded;
     unregister = scope.memory().whenPreempted(this::cancel);
   }
@@ -168,7 +170,12 @@ final class RunningQuery implements Query {
 
   @Override
   public List<String> explain() {
-    return Optimizer.explain(plan, request.snapshot());
+    return PlanBuilder.concat(Optimizer.explain(plan, request.snapshot()), scope.profileLines());
+  }
+
+  @Override
+  public void profile() {
+    scope.startProfile();
   }
 
   @Override

@@ -78,6 +78,7 @@ public final class TaskService {
   }
 
   public void serveOn(RpcServer server) {
+    dispatcher.serveOn(server);
     server.serveDetached(Task.RUN, this::queue);
     server.serve(WorkerStatus.ASK, _ -> new WorkerStatus(scheduler.load(), scheduler.cpuNanos()));
   }

@@ -10,6 +10,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.operator.ExchangeLimits;
 import org.geoquilt.security.Ceiling;
 
 /**
@@ -29,6 +30,7 @@ public record Setting(
   public static final String STATEMENT_TIMEOUT = "statement_timeout";
   public static final String IDLE_TIMEOUT = "idle_session_timeout";
   public static final String BUSY_TIMEOUT = "idle_in_transaction_session_timeout";
+  public static final String GATHER_ROWS = "geoquilt.gather_rows";
   static final String LOAD_LABEL = "geoquilt.load_label";
 
   /** A write of at most so many rows passes through the gateway; the workers write a larger one. */
@@ -54,6 +56,7 @@ public record Setting(
               free(STATEMENT_TIMEOUT, "0", DURATION.pattern()),
               free(IDLE_TIMEOUT, "12h", DURATION.pattern()),
               free(BUSY_TIMEOUT, "1h", DURATION.pattern()),
+              free(GATHER_ROWS, Long.toString(ExchangeLimits.USUAL.gatherRows()), "\\d{1,9}"),
               free(LOAD_LABEL, "", "(?s).{0,200}"),
               free(SMALL_WRITE, "32768", "\\d{1,6}"),
               free("default_" + READ_ONLY, "off", ON + "|off|false|no|0"),

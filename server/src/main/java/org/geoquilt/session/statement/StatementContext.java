@@ -20,6 +20,7 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.metadata.SnapshotPin;
+import org.geoquilt.operator.ExchangeLimits;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.security.Accounts;
@@ -251,7 +252,8 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
             transaction.access().principal(),
             signals.pid(),
             settings.get(Setting.APPLICATION_NAME)),
-        text);
+        text,
+        ExchangeLimits.ofRows(Long.parseLong(settings.get(Setting.GATHER_ROWS))));
   }
 
   private static boolean scans(Plan plan) {
@@ -315,6 +317,11 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     @Override
     public void cancel(SqlException reason) {
       query.cancel(reason);
+    }
+
+    @Override
+    public void profile() {
+      query.profile();
     }
 
     @Override

@@ -1,0 +1,50 @@
+package org.geoquilt.operator.exchange;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.geoquilt.plan.Exchange;
+import org.geoquilt.plan.Plan;
+
+/**
+ * One task's rows for an exchange, as the gateway knows them.
+ *
+ * @param all reads all of them, and makes them again if it must
+ */
+record MapOutput(WriteReport report, Exchange.Read all) {
+  PlanFragment.Host host() {
+    return new PlanFragment.Host(report.worker(), report.ranges().firstKey(0));
+  }
+
+  /** Of a shuffle file. */
+  long bytes(Span span) {
+    return Arrays.stream(report.bytes(), span.from(), span.to()).sum();
+  }
+
+  Exchange.Fetch fetch(Span span) {
+    Exchange.Read read =
+        new Exchange.Read(all.id(), all.lineage(), all.types(), span.from(), span.to());
+    return new Exchange.Fetch(report.worker(), report.ranges(), read);
+  }
+
+  /** A leaf with all its rows. */
+  Plan pull() {
+    return new Exchange.Pull(
+        all.types(), List.of(new Exchange.Fetch(report.worker(), report.ranges(), all)));
+  }
+
+  /** The partitions, or any other things in a row, [from, to). */
+  record Span(int from, int to) {
+    /** Cuts a number of things into at most so many spans, as evenly as can be. */
+    static List<Span> cut(int things, int most) {
+      int count = Math.min(things, most);
+      return IntStream.range(0, count)
+          .mapToObj(span -> new Span(span * things / count, (span + 1) * things / count))
+          .toList();
+    }
+
+    <T> List<T> of(List<T> things) {
+      return things.subList(from, to);
+    }
+  }
+}

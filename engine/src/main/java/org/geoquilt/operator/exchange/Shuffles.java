@@ -1,0 +1,130 @@
+package org.geoquilt.operator.exchange;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.geoquilt.operator.ExchangeLimits;
+import org.geoquilt.operator.exchange.MapOutput.Span;
+import org.geoquilt.plan.Exchange;
+import org.geoquilt.plan.Partitioning;
+import org.geoquilt.plan.Plan;
+
+/**
+ * Chooses how rows that were written for an exchange reach their readers, from their measured size:
+ * all at the gateway, straight from worker to worker, through a second level, or up a tree.
+ */
+record Shuffles(StageLauncher stages, ExchangeLimits limits) {
+  /** A stream of this size costs more to copy once more than to open. */
+  private static final long LARGE_STREAM_BYTES = 1 << 20;
+
+  /** A level of a tree that leaves more of its bytes than this is the last. */
+  private static final double WORTHWHILE_REDUCTION = 0.75;
+
+  /** The rows of a {@link Shuffle}: one fragment at the gateway, or one for each span in order. */
+  List<PlanFragment> shuffle(
+      List<PlanFragment> relation, Partitioning partitioning, UnaryOperator<Plan> combiner) {
+    if (PlanFragment.areAtGateway(relation)) {
+      return relation;
+    }
+    int workers = stages.context.workers();
+    Exchange.Size few = limits.ofShuffle(workers);
+    MapOutputs written =
+        partitioning instanceof Partitioning.Range
+            ? stages.write("sample for ranges", relation, partitioning, 1, few)
+            : stages.write("partition by hash", relation, partitioning, workers, few);
+    if (written.size().fitsIn(few)) {
+      return stages.atGateway(written);
+    }
+    List<PlanFragment.Host> hosts = written.hosts();
+    MapOutputs files = stages.inFiles(written, hosts);
+    if (partitioning instanceof Partitioning.Range range) {
+      files = inRanges(files, range, hosts.size());
+    }
+    files = relayed(files, combiner);
+    List<PlanFragment> readers = new ArrayList<>();
+    for (Span span : Span.cut(files.partitions(), hosts.size())) {
+      readers.add(new PlanFragment.OnWorker(files.pull(span), hosts.get(readers.size())));
+    }
+    return readers;
+  }
+
+  /** Each worker reads its own file again, now that the bounds can be known. */
+  private MapOutputs inRanges(MapOutputs sampled, Partitioning.Range range, int count) {
+    List<WriteReport> reports = sampled.outputs().stream().map(MapOutput::report).toList();
+    Partitioning.Range bounded = RangeSample.bounded(range, sampled.types(), reports, count);
+    return stages.write(
+        "partition by ranges",
+        inPlace(sampled),
+        bounded,
+        bounded.bounds().size() + 1,
+        Exchange.Size.NONE);
+  }
+
+  /** The rows of each shuffle file, on its own worker. There must be one. */
+  static List<PlanFragment> inPlace(MapOutputs files) {
+    return files.outputs().stream()
+        .<PlanFragment>map(output -> new PlanFragment.OnWorker(output.pull(), output.host()))
+        .toList();
+  }
+
+  /**
+   * A two-level exchange, as in Lambada, if the direct one would be very many small streams. The
+   * writers form a square. Each takes one band of the partitions from all in its row, and combines
+   * and writes it again. So a reader needs only one column, and n² streams become 2n√n.
+   */
+  MapOutputs relayed(MapOutputs files, UnaryOperator<Plan> combiner) {
+    long streams =
+        files.outputs().stream()
+            .flatMapToLong(output -> Arrays.stream(output.report().bytes()))
+            .filter(bytes -> bytes > 0)
+            .count();
+    if (streams <= (long) limits.directStreams() * files.partitions()
+        || files.size().bytes() >= streams * LARGE_STREAM_BYTES) {
+      return files;
+    }
+    int writers = files.outputs().size();
+    List<PlanFragment> relays = new ArrayList<>();
+    for (Span row : Span.cut(writers, (int) Math.ceil(Math.sqrt(writers)))) {
+      MapOutputs peers = files.with(row.of(files.outputs()));
+      Iterator<MapOutput> relay = peers.outputs().iterator();
+      for (Span band : Span.cut(files.partitions(), peers.outputs().size())) {
+        relays.add(
+            new PlanFragment.OnWorker(combiner.apply(peers.pull(band)), relay.next().host()));
+      }
+    }
+    return stages.write(
+        "second level", relays, files.partitioning(), files.partitions(), Exchange.Size.NONE);
+  }
+
+  /**
+   * A tree of merges: the rows for the gateway, combined by groups of workers for as long as they
+   * are too many for it. Every output is read whole and once, so the rows need not be repeatable.
+   */
+  List<PlanFragment> merged(List<PlanFragment> relation, UnaryOperator<Plan> combiner) {
+    if (PlanFragment.areAtGateway(relation)) {
+      return relation;
+    }
+    Partitioning single = new Partitioning.Single();
+    MapOutputs level = stages.write("gather", relation, single, 1, limits.ofGather());
+    double mostBytes = Double.POSITIVE_INFINITY;
+    while (!level.size().fitsIn(limits.ofGather())
+        && level.outputs().size() > limits.fanIn()
+        && level.size().bytes() <= mostBytes) {
+      mostBytes = WORTHWHILE_REDUCTION * level.size().bytes();
+      MapOutputs files = stages.inFiles(level, level.hosts());
+      List<PlanFragment> merges = new ArrayList<>();
+      int count = files.outputs().size();
+      for (Span group : Span.cut(count, Math.ceilDiv(count, limits.fanIn()))) {
+        List<MapOutput> children = group.of(files.outputs());
+        Plan rows = combiner.apply(files.with(children).pull(new Span(0, 1)));
+        // Another child at each level, so that no worker merges on all of them.
+        PlanFragment.Host host = children.get(count % children.size()).host();
+        merges.add(new PlanFragment.OnWorker(rows, host));
+      }
+      level = stages.write("level of a merge tree", merges, single, 1, Exchange.Size.NONE);
+    }
+    return stages.atGateway(level);
+  }
+}
