@@ -27,6 +27,7 @@ import org.geoquilt.expression.function.Arguments;
 import org.geoquilt.expression.function.BoxedCall;
 import org.geoquilt.expression.function.CastKernels;
 import org.geoquilt.expression.function.Casts;
+import org.geoquilt.expression.function.spatial.DistanceCall;
 import org.geoquilt.expression.ir.Expr;
 
 /**
@@ -100,10 +101,12 @@ public final class ExpressionCompiler {
       case "record" -> record(call, arguments);
       case "fit" -> fit(call, arguments);
       default ->
-          BuiltinFunctions.REGISTRY
-              .resolve(call.function(), call.argumentTypes())
-              .implementation()
-              .compile(call, arguments);
+          DistanceCall.around(
+              call,
+              BuiltinFunctions.REGISTRY
+                  .resolve(call.function(), call.argumentTypes())
+                  .implementation()
+                  .compile(call, arguments));
     };
   }
 

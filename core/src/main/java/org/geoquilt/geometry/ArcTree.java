@@ -29,11 +29,24 @@ final class ArcTree {
 
     void offer(UnitVector one, UnitVector other) {
       double candidate = one.separation(other);
-      if (candidate < separation) {
+      if (candidate < separation
+          || (candidate == separation && first != null && precedes(one, other))) {
         separation = candidate;
         first = one;
         second = other;
       }
+    }
+
+    /**
+     * Pairs that tie on the sphere may differ on the ellipsoid, so the order in which arcs are
+     * searched must not choose among them.
+     */
+    private boolean precedes(UnitVector one, UnitVector other) {
+      UnitVector mine = one.plus(1, other);
+      UnitVector theirs = first.plus(1, second);
+      return mine.z() != theirs.z()
+          ? mine.z() < theirs.z()
+          : mine.y() != theirs.y() ? mine.y() < theirs.y() : mine.x() < theirs.x();
     }
   }
 
@@ -187,7 +200,14 @@ final class ArcTree {
 
   private static void compare(
       UnitVector a, UnitVector b, UnitVector c, UnitVector d, Nearest nearest) {
+    if (c.equals(d) && !a.equals(b)) {
+      compare(c, d, a, b, nearest);
+      return;
+    }
     nearest.offer(a, a.nearestOnArc(c, d));
+    if (a.equals(b)) {
+      return;
+    }
     nearest.offer(b, b.nearestOnArc(c, d));
     nearest.offer(c, c.nearestOnArc(a, b));
     nearest.offer(d, d.nearestOnArc(a, b));

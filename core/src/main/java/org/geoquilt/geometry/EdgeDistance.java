@@ -36,13 +36,6 @@ public final class EdgeDistance {
     return surelyNear > 0 && surelyFar < 1e100;
   }
 
-  public Verdict ofPoint(PreparedShape shape, double x, double y) {
-    least = Double.POSITIVE_INFINITY;
-    Box window = new Box(x, y, x, y).widen(surelyFar, surelyFar);
-    shape.any(window, fragment -> fragment.anyEdge(window, edge -> note(fragment.xy, edge, x, y)));
-    return verdict();
-  }
-
   /** For shapes whose edges do not cross. */
   public Verdict ofShapes(PreparedShape one, PreparedShape other) {
     least = Double.POSITIVE_INFINITY;
@@ -67,6 +60,12 @@ public final class EdgeDistance {
 
   /** Takes in the distance from an edge to a point, and says whether that settles it. */
   private boolean note(double[] xy, int edge, double x, double y) {
+    least = Math.min(least, Math.sqrt(squared(xy, edge, x, y)));
+    return least < surelyNear;
+  }
+
+  /** The square of the distance from an edge to a point, roughly. */
+  static double squared(double[] xy, int edge, double x, double y) {
     double alongX = xy[edge + 2] - xy[edge];
     double alongY = xy[edge + 3] - xy[edge + 1];
     double toX = x - xy[edge];
@@ -75,8 +74,7 @@ public final class EdgeDistance {
     double share = squared == 0 ? 0 : Math.clamp((toX * alongX + toY * alongY) / squared, 0.0, 1.0);
     double offX = toX - share * alongX;
     double offY = toY - share * alongY;
-    least = Math.min(least, Math.sqrt(offX * offX + offY * offY));
-    return least < surelyNear;
+    return offX * offX + offY * offY;
   }
 
   private Verdict verdict() {

@@ -118,7 +118,7 @@ final class EdgePredicates {
   }
 
   /** For a nudged point at an x that the edge spans. */
-  private static boolean isBelow(double[] xy, int edge, double x, double y) {
+  static boolean isBelow(double[] xy, int edge, double x, double y) {
     boolean belowStart = y < xy[edge + 1];
     if (belowStart == (y < xy[edge + 3])) {
       return belowStart;

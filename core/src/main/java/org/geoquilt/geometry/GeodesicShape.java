@@ -5,6 +5,7 @@ import java.util.List;
 import net.sf.geographiclib.Geodesic;
 import net.sf.geographiclib.GeodesicMask;
 import org.geoquilt.geometry.ArcTree.Nearest;
+import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.CoordinateSequence;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.Polygon;
@@ -21,6 +22,9 @@ public final class GeodesicShape {
   private static final double COINCIDENT = 5e-14 * 5e-14;
 
   private static final double ANYWHERE = 5;
+
+  /** Below this, two terms of the series give the arc to one part in a billion. */
+  private static final double SHORT_CHORD = 0.02;
 
   /**
    * One polygon. Of the two sides of its rings, the outside is the one that holds the antipode of
@@ -66,12 +70,16 @@ public final class GeodesicShape {
   /** One place of each connected part. */
   private final List<UnitVector> samples = new ArrayList<>();
 
+  /** The same places, in degrees. */
+  final List<Coordinate> firstVertices = new ArrayList<>();
+
   GeodesicShape(Geometry geometry, Geodesic earth) {
     this.earth = earth;
     List<CoordinateSequence> paths = new ArrayList<>();
     for (Geometry part : Geodesy.simpleParts(geometry)) {
       List<CoordinateSequence> own = Geodesy.paths(part);
       samples.add(UnitVector.of(own.getFirst().getX(0), own.getFirst().getY(0)));
+      firstVertices.add(new Coordinate(own.getFirst().getX(0), own.getFirst().getY(0)));
       if (part instanceof Polygon) {
         trees.add(new ArcTree(own));
         regions.add(Region.of(trees.getLast()));
@@ -90,11 +98,7 @@ public final class GeodesicShape {
     if (contains(place)) {
       return metres >= 0;
     }
-    Nearest nearest = searchWithin(metres);
-    for (ArcTree tree : trees) {
-      tree.search(place, nearest);
-    }
-    return isWithin(nearest, metres);
+    return isWithin(searchEdges(place, searchWithin(metres)), metres);
   }
 
   /** False if either is empty. */
@@ -104,7 +108,64 @@ public final class GeodesicShape {
 
   /** In metres; infinite if either is empty. */
   public double distance(GeodesicShape other) {
-    return metres(search(other, new Nearest(ANYWHERE, COINCIDENT)));
+    return distance(other, earth);
+  }
+
+  double distance(GeodesicShape other, Geodesic on) {
+    return metres(search(other, new Nearest(ANYWHERE, COINCIDENT)), on);
+  }
+
+  double metresToEdges(UnitVector place, Geodesic on) {
+    return metres(searchEdges(place, new Nearest(ANYWHERE, COINCIDENT)), on);
+  }
+
+  /** In degrees of arc; the limit if that is less. */
+  double gapToEdges(UnitVector place, double limit) {
+    return degrees(searchEdges(place, new Nearest(atLeast(limit), 0)), limit);
+  }
+
+  /** Likewise to a shape, but any gap of at most {@code enough} may stand for a smaller one. */
+  double gap(GeodesicShape other, double enough, double limit) {
+    return degrees(search(other, new Nearest(atLeast(limit), atMost(enough))), limit);
+  }
+
+  private Nearest searchEdges(UnitVector place, Nearest nearest) {
+    for (ArcTree tree : trees) {
+      tree.search(place, nearest);
+    }
+    return nearest;
+  }
+
+  /** The separation of places so many degrees apart, or more. */
+  private static double atLeast(double degrees) {
+    return Math.toRadians(degrees) * Math.toRadians(degrees);
+  }
+
+  private static double atMost(double degrees) {
+    double arc = Math.clamp(Math.toRadians(degrees), 0, 2);
+    double chord = arc - arc * arc * arc / 24;
+    return chord * chord;
+  }
+
+  private static double degrees(Nearest nearest, double limit) {
+    if (nearest.first == null) {
+      return limit;
+    }
+    double chord = Math.sqrt(nearest.separation);
+    double arc =
+        chord < SHORT_CHORD
+            ? chord + chord * chord * chord / 24
+            : 2 * Math.asin(Math.min(1, chord / 2));
+    return Math.min(limit, Math.toDegrees(arc));
+  }
+
+  boolean isArea() {
+    return !regions.isEmpty();
+  }
+
+  /** How many arcs it has. */
+  int size() {
+    return trees.stream().mapToInt(ArcTree::size).sum();
   }
 
   private static Nearest searchWithin(double metres) {
@@ -118,7 +179,7 @@ public final class GeodesicShape {
   private boolean isWithin(Nearest nearest, double metres) {
     return metres >= 0
         && nearest.first != null
-        && (nearest.isSettled() || metres(nearest) <= metres);
+        && (nearest.isSettled() || metres(nearest, earth) <= metres);
   }
 
   private Nearest search(GeodesicShape other, Nearest nearest) {
@@ -143,15 +204,16 @@ public final class GeodesicShape {
     return false;
   }
 
-  private double metres(Nearest nearest) {
-    if (nearest.first == null) {
-      return Double.POSITIVE_INFINITY;
-    }
-    UnitVector from = nearest.first;
-    UnitVector to = nearest.second;
-    return nearest.separation <= COINCIDENT
+  private static double metres(Nearest nearest, Geodesic on) {
+    return nearest.first == null
+        ? Double.POSITIVE_INFINITY
+        : metres(nearest.first, nearest.second, on);
+  }
+
+  static double metres(UnitVector from, UnitVector to, Geodesic on) {
+    return from.separation(to) <= COINCIDENT
         ? 0
-        : earth.Inverse(
+        : on.Inverse(
                 from.latitude(),
                 from.longitude(),
                 to.latitude(),

@@ -100,7 +100,19 @@ public final class Geodesy {
     if (!WORLD.contains(box)) {
       return UNBOUNDED;
     }
-    double longest = Math.toRadians(longestEdge(geometry));
+    return bulge(box, longestEdge(geometry));
+  }
+
+  /** The same for the edge that starts at this offset, among coordinates that are in range. */
+  static double bulge(double[] xy, int edge) {
+    double across = xy[edge + 2] - xy[edge];
+    double up = xy[edge + 3] - xy[edge + 1];
+    return bulge(EdgePredicates.box(xy, edge), Math.sqrt(across * across + up * up));
+  }
+
+  /** The same for edges in a box that are at most so many degrees long. */
+  public static double bulge(Box box, double longestEdge) {
+    double longest = Math.toRadians(longestEdge);
     if (longest == 0) {
       return 0;
     }

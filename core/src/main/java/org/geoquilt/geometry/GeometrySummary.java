@@ -64,6 +64,11 @@ public record GeometrySummary(
         : area / ((extent.maxX() - extent.minX()) * (extent.maxY() - extent.minY()));
   }
 
+  /** Whether some giant may lie on a good share of all workers, however many those are. */
+  public boolean hasFarFlungGiants() {
+    return giants > 0 && span > extent.margin() / 16;
+  }
+
   public GeometrySummary withSrids(Set<Integer> others) {
     return new GeometrySummary(
         extent, hasPoints, hasEmpties, shapes, giants, area, span, bulge, others, widest);

@@ -93,7 +93,15 @@ public final class PackedRTree {
     return box(0, leaf);
   }
 
-  private Box box(int level, int node) {
+  /** The square of the distance from a place to a node's box. */
+  double squaredGap(int level, int node, double x, double y) {
+    float[] boxes = levels[level];
+    double across = Math.max(0, Math.max(boxes[4 * node] - x, x - boxes[4 * node + 2]));
+    double up = Math.max(0, Math.max(boxes[4 * node + 1] - y, y - boxes[4 * node + 3]));
+    return across * across + up * up;
+  }
+
+  Box box(int level, int node) {
     float[] boxes = levels[level];
     return new Box(boxes[4 * node], boxes[4 * node + 1], boxes[4 * node + 2], boxes[4 * node + 3]);
   }

@@ -28,7 +28,7 @@ public final class PointTree {
 
   private final double[] x;
   private final double[] y;
-  private final PackedRTree tree;
+  final PackedRTree tree;
 
   // The walk in progress. Each level of it keeps its edges further up the stack.
   private int[] stack = new int[256];
@@ -60,12 +60,21 @@ public final class PointTree {
     tree = new PackedRTree(leaves);
   }
 
-  private int first(int level, int node) {
+  int first(int level, int node) {
     return (node * LEAF_POINTS) << (2 * level);
   }
 
-  private int end(int level, int node) {
+  int end(int level, int node) {
     return Math.min(x.length, first(level, node + 1));
+  }
+
+  public int size() {
+    return x.length;
+  }
+
+  /** A little more than the points' box. */
+  public Box bounds() {
+    return tree.bounds();
   }
 
   public double x(int point) {
@@ -88,6 +97,11 @@ public final class PointTree {
       }
     }
     return false;
+  }
+
+  /** Adds the points in the box. */
+  public void findIn(Box box, IntArrayList points) {
+    tree.search(box, leaf -> addIn(box, first(0, leaf), end(0, leaf), points));
   }
 
   /** Adds the points in the box, less some of those whose surroundings fail the test. */
@@ -251,7 +265,7 @@ public final class PointTree {
   }
 
   @SuppressWarnings("ShortCircuitBoolean") // No branch on the data.
-  private void addIn(Box box, int from, int to, IntArrayList points) {
+  void addIn(Box box, int from, int to, IntArrayList points) {
     int count = points.size();
     points.size(count + to - from);
     int[] added = points.elements();

@@ -42,6 +42,15 @@ public final class PreparedFragment {
     box = cell.intersection(shapeBox);
   }
 
+  public Fragment fragment() {
+    return fragment;
+  }
+
+  /** Its cell, within the shape's box. */
+  public Box box() {
+    return box;
+  }
+
   public Cell cell() {
     return fragment.cell();
   }

@@ -77,6 +77,16 @@ public final class PreparedShape {
     return any(box, fragment -> true);
   }
 
+  /** Whether it is an area with the point inside. One on the boundary may go either way. */
+  boolean holds(double x, double y) {
+    if (tree == null) {
+      PreparedFragment only = fragments.getFirst();
+      return only.isArea && only.box.contains(x, y) && only.isInside(x, y);
+    }
+    return isArea()
+        && any(new Box(x, y, x, y), each -> each.box.contains(x, y) && each.isInside(x, y));
+  }
+
   /** True only if all of the box is in the shape's interior. */
   public boolean encloses(Box box) {
     return any(box, fragment -> fragment.encloses(box));

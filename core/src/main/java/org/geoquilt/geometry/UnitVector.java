@@ -65,7 +65,7 @@ record UnitVector(double x, double y, double z) {
   }
 
   /** The cross product, computed so that it keeps its digits when the two are close. */
-  private static UnitVector normal(UnitVector from, UnitVector to) {
+  static UnitVector normal(UnitVector from, UnitVector to) {
     return from.cross(to.plus(-1, from));
   }
 }

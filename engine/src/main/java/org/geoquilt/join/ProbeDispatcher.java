@@ -18,6 +18,7 @@ import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.SpatialForm;
+import org.geoquilt.join.halo.HaloJoin;
 import org.geoquilt.join.index.PairList;
 import org.geoquilt.join.probe.BatchIndex;
 import org.geoquilt.join.probe.EnvelopeExpansion;
@@ -48,6 +49,7 @@ import org.geoquilt.scan.StoredColumn;
 final class ProbeDispatcher {
   private final JoinEdge edge;
   private final Supplier<LookupSource> side;
+  private final Supplier<HaloJoin> halo;
   private final JoinIndexes joinIndexes;
   private final RemoteTasks remoteTasks;
   private final TaskContext context;
@@ -62,11 +64,13 @@ final class ProbeDispatcher {
   ProbeDispatcher(
       JoinEdge edge,
       Supplier<LookupSource> side,
+      Supplier<HaloJoin> halo,
       JoinIndexes joinIndexes,
       RemoteTasks remoteTasks,
       TaskContext context) {
     this.edge = edge;
     this.side = side;
+    this.halo = halo;
     this.joinIndexes = joinIndexes;
     this.remoteTasks = remoteTasks;
     this.context = context;
@@ -96,6 +100,7 @@ final class ProbeDispatcher {
       case POINT_SEARCH -> searchPoints(stored);
       case COMPUTED_POINT_SEARCH -> searchComputed(probes);
       case SHAPE_JOIN_INDEX -> onceForEachRow(stored, this::lookUpShapes);
+      case HALO_SEARCH -> searchHalo(batch, probes);
       case BROADCAST_SEARCH, REFERENCE_POINT_SEARCH, LOCAL_THEN_REMOTE -> {
         Vector distances = distance == null ? null : distance.evaluate(batch);
         yield stored == null || distanceVaries
@@ -103,6 +108,17 @@ final class ProbeDispatcher {
             : onceForEachRow(stored, some -> search(some, firstOf(distances, some.size())));
       }
     };
+  }
+
+  private Iterator<CandidatePairs> searchHalo(Batch batch, Vector probes) {
+    Vector distances = distance == null ? null : distance.evaluate(batch);
+    HaloJoin.Found found = halo.get().search(batch, probes, distances);
+    int[] left = found.left();
+    if (left.length == 0) {
+      return found.pairs();
+    }
+    Vector theirs = distances == null ? null : distances.take(left);
+    return Iterators.concat(found.pairs(), renumber(search(probes.take(left), theirs), left));
   }
 
   /** Of distances that are all the same, or null. */

@@ -1,11 +1,13 @@
 package org.geoquilt.join;
 
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.join.halo.HaloJoin;
 import org.geoquilt.join.probe.EnvelopeExpansion;
 import org.geoquilt.join.probe.LookupSource;
 import org.geoquilt.join.probe.PointSearch;
 import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.JoinSide;
+import org.geoquilt.plan.JoinStrategy;
 import org.geoquilt.scan.SegmentIndex;
 import org.geoquilt.scan.StoredColumn;
 import org.geoquilt.storage.Segment;
@@ -34,6 +36,9 @@ enum ProbeStrategy {
   /** Each task that has a shape reports the pairs whose reference point it owns. */
   REFERENCE_POINT_SEARCH,
 
+  /** The side's rows near the task are pulled. Probes that do not suit go {@link #bySearch}. */
+  HALO_SEARCH,
+
   /** A search of what is held here, and remote probes for whatever reaches beyond it. */
   LOCAL_THEN_REMOTE;
 
@@ -45,7 +50,9 @@ enum ProbeStrategy {
    */
   static ProbeStrategy choose(
       JoinEdge edge, LookupSource side, StoredColumn probes, KeyRanges ranges) {
-    if (probes == null) {
+    if (edge.strategy() == JoinStrategy.HALO && HaloJoin.serves(edge)) {
+      return HALO_SEARCH;
+    } else if (probes == null) {
       boolean atPoints =
           edge.side() instanceof JoinSide.BroadcastSide || edge.findsIndexedMatchesAtPoints();
       return atPoints && edge.probe().distance() == null && !edge.atReferencePoint()

@@ -4,6 +4,7 @@ import java.util.List;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.join.halo.HaloJoin;
 import org.geoquilt.join.index.JoinIndex;
 import org.geoquilt.join.probe.LookupSource;
 import org.geoquilt.join.remote.ProbeCoalescer;
@@ -12,7 +13,9 @@ import org.geoquilt.operator.TaskContext;
 import org.geoquilt.operator.hashjoin.JoinOutput;
 import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.JoinSide;
+import org.geoquilt.plan.JoinStrategy;
 import org.geoquilt.scan.StoredColumn;
+import org.geoquilt.scan.StoredTable;
 import org.geoquilt.storage.Segment;
 
 /**
@@ -28,6 +31,7 @@ public final class SpatialJoinOperator implements AutoCloseable {
   private final ProbeDispatcher dispatcher;
   private final JoinOutput joinOutput;
   private LookupSource side;
+  private HaloJoin halo;
 
   public SpatialJoinOperator(JoinEdge plan, JoinContext task) {
     this.plan = plan;
@@ -35,7 +39,8 @@ public final class SpatialJoinOperator implements AutoCloseable {
     TaskContext context = task.context;
     joinIndexes = new JoinIndexes(context);
     remoteTasks = new RemoteTasks(context);
-    dispatcher = new ProbeDispatcher(plan, this::side, joinIndexes, remoteTasks, context);
+    dispatcher =
+        new ProbeDispatcher(plan, this::side, this::halo, joinIndexes, remoteTasks, context);
     joinOutput =
         new JoinOutput(plan.kind(), plan.side().types(), plan.residual(), context::checkpoint);
   }
@@ -43,6 +48,19 @@ public final class SpatialJoinOperator implements AutoCloseable {
   public LookupSource side() {
     side = side == null ? LookupSourceFactory.open(plan, task) : side;
     return side;
+  }
+
+  /** Whether the side is searched through a {@link #halo}. */
+  public boolean hasHalo() {
+    return plan.strategy() == JoinStrategy.HALO && HaloJoin.serves(plan);
+  }
+
+  public HaloJoin halo() {
+    if (halo == null) {
+      StoredTable table = task.table(((JoinSide.IndexedSide) plan.side()).scan().table());
+      halo = new HaloJoin(plan, edge -> LookupSourceFactory.open(edge, task), table, task.context);
+    }
+    return halo;
   }
 
   /** Whether a stored point in the task's ranges has all its possible matches at its own key. */
@@ -104,6 +122,9 @@ public final class SpatialJoinOperator implements AutoCloseable {
   @Override
   public void close() {
     remoteTasks.close();
+    if (halo != null) {
+      halo.close();
+    }
     if (side != null) {
       side.close();
     }

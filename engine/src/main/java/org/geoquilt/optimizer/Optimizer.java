@@ -7,6 +7,7 @@ import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.optimizer.adaptive.BroadcastSubjoin;
+import org.geoquilt.optimizer.adaptive.LongEdgeBroadcast;
 import org.geoquilt.optimizer.adaptive.SridResolution;
 import org.geoquilt.optimizer.cost.CardinalityEstimator;
 import org.geoquilt.optimizer.distribution.ExchangePlanner;
@@ -67,6 +68,7 @@ public final class Optimizer {
     long tiles = snapshot.layout().countTouching(ranges);
     int workers = (int) Math.ceilDiv(gateway.workers() * tiles, snapshot.layout().tiles().size());
     Plan task = new BroadcastSubjoin(snapshot, gateway, ranges, workers).addTo(stage.task());
+    task = new LongEdgeBroadcast(snapshot, gateway, LongEdgeBroadcast.BULGES).addTo(task);
     return new Gather(task, new Gather.Pruning(ranges, false));
   }
 }

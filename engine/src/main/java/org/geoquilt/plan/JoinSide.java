@@ -3,9 +3,11 @@ package org.geoquilt.plan;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.Vector;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.KeyRanges;
@@ -41,18 +43,51 @@ public sealed interface JoinSide {
       List<JoinEdge> edges,
       Expr filter,
       List<Expr> outputs,
-      MaterializedSubjoin materialized)
+      MaterializedSubjoin materialized,
+      LongEdgedRows longEdged)
       implements JoinSide {
     public IndexedSide withEdges(List<JoinEdge> others) {
-      return new IndexedSide(scan, geometry, others, filter, outputs, materialized);
+      return new IndexedSide(scan, geometry, others, filter, outputs, materialized, longEdged);
     }
 
     public IndexedSide withSrids(Set<Integer> srids) {
-      return new IndexedSide(scan, geometry.withSrids(srids), edges, filter, outputs, materialized);
+      return new IndexedSide(
+          scan, geometry.withSrids(srids), edges, filter, outputs, materialized, longEdged);
     }
 
     public IndexedSide withMaterialized(MaterializedSubjoin other) {
-      return new IndexedSide(scan, geometry, edges, filter, outputs, other);
+      return new IndexedSide(scan, geometry, edges, filter, outputs, other, longEdged);
+    }
+
+    public IndexedSide withLongEdged(LongEdgedRows other) {
+      return new IndexedSide(scan, geometry, edges, filter, outputs, materialized, other);
+    }
+
+    /** Whether the tiled column is among the outputs, as it is. */
+    public boolean outputsGeometry() {
+      return outputs.stream().anyMatch(IndexedSide::isGeometry);
+    }
+
+    private static boolean isGeometry(Expr output) {
+      return output instanceof Expr.Input(int column, _) && column == 0;
+    }
+
+    /** With NULL for those outputs. */
+    public IndexedSide withoutGeometry() {
+      List<Expr> others =
+          outputs.stream()
+              .map(output -> isGeometry(output) ? new Expr.Constant(null, output.type()) : output)
+              .toList();
+      return new IndexedSide(scan, geometry, edges, filter, others, materialized, longEdged);
+    }
+
+    /** Puts the tiled column back into the outputs of {@link #withoutGeometry}. */
+    public Batch withGeometry(Batch rows, Vector shapes) {
+      return new Batch(
+          rows.size(),
+          IntStream.range(0, outputs.size())
+              .mapToObj(output -> isGeometry(outputs.get(output)) ? shapes : rows.column(output))
+              .toList());
     }
 
     @Override
@@ -81,6 +116,17 @@ public sealed interface JoinSide {
   record MaterializedSubjoin(KeyRanges homes, Batch rows) {
     public static final MaterializedSubjoin NONE =
         new MaterializedSubjoin(KeyRanges.NONE, new Batch(0, List.of()));
+  }
+
+  /**
+   * The rows of an indexed side that have long edges, found beforehand.
+   *
+   * @param bulge in degrees, the farthest that an edge of any other row strays from its arc
+   * @param rows those of a {@link HaloScan} with that bulge
+   */
+  record LongEdgedRows(double bulge, Batch rows) {
+    public static final LongEdgedRows UNKNOWN =
+        new LongEdgedRows(Double.POSITIVE_INFINITY, new Batch(0, List.of()));
   }
 
   /** Any relation, which each task needs whole and indexes in memory. */

@@ -12,6 +12,9 @@ public enum JoinStrategy {
   REFERENCE_POINT,
   /** The side is searched where it lies; a probe that reaches beyond this worker goes to others. */
   REMOTE_PROBE,
+  /** For a distance: the probes stay, and each task pulls the side's rows that are near its own. */
+  HALO,
+
   /** The side is computed first, and sent whole to every task. */
   BROADCAST
 }

@@ -29,24 +29,26 @@ public final class ReferencedTables {
       collect(join.edge(), tables);
     } else if (plan instanceof NearestSearch search) {
       collect(search.edge(), tables);
+    } else if (plan instanceof HaloScan halo) {
+      collect(halo.edge(), tables);
     } else if (plan instanceof RemoteProbe probe) {
       collect(probe.edge(), tables);
-      for (JoinSide side : probe.edge().side().withNested().toList()) {
-        if (side instanceof JoinSide.BroadcastSide computed) {
-          collect(computed.rows(), tables);
-        }
-      }
       if (probe.table() != RemoteProbe.INLINE && probe.table() != RemoteProbe.POINTS) {
         tables.add(probe.table());
       }
     }
-    plan.inputs().forEach(input -> collect(input, tables));
+    boolean joins = plan instanceof SpatialJoin || plan instanceof NearestSearch;
+    plan.inputs().stream()
+        .limit(joins ? 1 : Long.MAX_VALUE)
+        .forEach(input -> collect(input, tables));
   }
 
   private static void collect(JoinEdge edge, Set<Long> tables) {
     for (JoinSide side : edge.side().withNested().toList()) {
       if (side instanceof JoinSide.IndexedSide indexed) {
         tables.add(indexed.scan().table());
+      } else if (side instanceof JoinSide.BroadcastSide computed) {
+        collect(computed.rows(), tables);
       }
     }
   }

@@ -1,13 +1,19 @@
 package org.geoquilt.scan;
 
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.EdgeChains;
 import org.geoquilt.geometry.Fragment;
+import org.geoquilt.geometry.Geodesy;
+import org.geoquilt.geometry.IndexedShape;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.geometry.Metric;
+import org.geoquilt.geometry.PartialGiant.LongEdges;
 import org.geoquilt.geometry.PreparedShape;
 import org.geoquilt.geometry.SpatialForm;
 import org.geoquilt.operator.memory.DerivedDataCache;
@@ -23,8 +29,7 @@ public record DerivedData(Segment segment, DerivedDataCache cache) {
   public PreparedShape shape(int row, Box box) {
     SpatialForm form = segment.form(row);
     if (form == SpatialForm.POINT) {
-      return PreparedShape.of(
-          (Geometry) segment.read(segment.tiledColumn(), new int[] {row}).get(0));
+      return PreparedShape.of(geometry(row));
     }
     return form == SpatialForm.GIANT || segment.shapeBytes(row) >= LEAST_BYTES_TO_KEEP
         ? cache.value(segment, row, () -> prepare(row, form, box), PreparedShape::heapBytes)
@@ -37,6 +42,62 @@ public record DerivedData(Segment segment, DerivedDataCache cache) {
     }
     Fragment whole = EdgeChains.of(segment.wkb(row));
     return whole == null ? null : PreparedShape.of(List.of(whole), box);
+  }
+
+  /** Of a row that is not a giant. Null for a collection on the plane. */
+  IndexedShape indexed(int row, Metric metric) {
+    Supplier<IndexedShape> make =
+        () ->
+            metric.isGeodesic()
+                ? IndexedShape.of(geometry(row), metric)
+                : IndexedShape.onPlane(shape(row, SegmentIndex.box(segment, row)));
+    return segment.form(row) == SpatialForm.POINT || segment.shapeBytes(row) < LEAST_BYTES_TO_KEEP
+        ? make.get()
+        : cache.value(
+            segment, new Indexed(row, metric.isGeodesic()), make, IndexedShape::heapBytes);
+  }
+
+  private record Indexed(int row, boolean onGlobe) {}
+
+  private Geometry geometry(int row) {
+    return (Geometry) segment.read(segment.tiledColumn(), new int[] {row}).get(0);
+  }
+
+  /**
+   * How far a shape's arcs stray from its edges.
+   *
+   * @param bulge in degrees; if it is {@link Geodesy#UNBOUNDED} no edges are given
+   */
+  public record Straying(double bulge, LongEdges edges) {}
+
+  /** The shapes with their home here that have an edge which strays more than so many degrees. */
+  public Map<Integer, Straying> straying(double bulge) {
+    return cache.value(
+        segment,
+        new Straying(bulge, LongEdges.NONE),
+        () -> findStraying(bulge),
+        rows ->
+            rows.values().stream().mapToLong(each -> 128 + 8L * each.edges.ends().length).sum());
+  }
+
+  private Map<Integer, Straying> findStraying(double least) {
+    Map<Integer, Straying> found = new HashMap<>();
+    for (int row = 0; row < segment.rows(); row++) {
+      Box box = SegmentIndex.box(segment, row);
+      // No edge is longer than its shape's box.
+      if (!box.isEmpty()
+          && Geodesy.bulge(box, box.margin()) > least
+          && segment.coverage().contains(segment.homeKey(row))) {
+        Geometry shape = geometry(row);
+        double bulge = Geodesy.bulge(shape);
+        boolean bounded = bulge < Geodesy.UNBOUNDED;
+        LongEdges edges = bounded && bulge > least ? LongEdges.of(shape, least) : LongEdges.NONE;
+        if (!bounded || !edges.isEmpty()) {
+          found.put(row, new Straying(bulge, edges));
+        }
+      }
+    }
+    return found;
   }
 
   /** The rows that a segment of tombstones names. */

@@ -17,7 +17,9 @@ import org.geoquilt.data.vector.HeapSize;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.IndexedShape;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.geometry.Metric;
 import org.geoquilt.geometry.PreparedFragment;
 import org.geoquilt.geometry.PreparedShape;
 import org.geoquilt.geometry.SpatialForm;
@@ -76,6 +78,11 @@ public final class StoredTable {
         : derived(segment).shape(row, box);
   }
 
+  /** Of a row that is not a giant. Null for a collection on the plane. */
+  public IndexedShape indexed(Segment segment, int row, Metric metric) {
+    return derived(segment).indexed(row, metric);
+  }
+
   List<Segment> segmentsOfSamePart(Segment segment) {
     return view.rows().stream()
         .map(Split::segment)
@@ -105,6 +112,19 @@ public final class StoredTable {
     return giant(segment, row, Geometry.class, () -> fetch(segment, row), HeapSize::ofValue);
   }
 
+  /** The same for a giant that may be in no segment here. The column is the tiled one. */
+  public Geometry whole(int column, long home, long rowId) {
+    for (Split split : view.rows()) {
+      int row = SegmentIndex.find(split.segment(), home, rowId);
+      if (row >= 0) {
+        return whole(split.segment(), row);
+      }
+    }
+    List<Expr> itself = List.of(new Expr.Input(0, Type.GEOMETRY));
+    return whileUsed(
+        rowId, Geometry.class, () -> (Geometry) atHome(column, home, rowId, itself).getFirst());
+  }
+
   /** Of a giant, the fragments here if they are all that it has in the box, and else all of it. */
   public PreparedShape shapeAround(Segment segment, int row, Box box) {
     return view.held().contains(box)
@@ -127,10 +147,16 @@ public final class StoredTable {
 
   <V> V giant(Segment segment, int row, Class<V> form, Supplier<V> make, ToLongFunction<V> bytes) {
     WholeGiant key = new WholeGiant(segment.rowId(row), form);
+    return whileUsed(
+        key.rowId, form, () -> context.memory().cache().value(segment, key, make, bytes));
+  }
+
+  private <V> V whileUsed(long rowId, Class<V> form, Supplier<V> make) {
+    WholeGiant key = new WholeGiant(rowId, form);
     SoftReference<?> used = wholeGiants.get(key);
     V value = used == null ? null : form.cast(used.get());
     if (value == null) {
-      value = context.memory().cache().value(segment, key, make, bytes);
+      value = make.get();
       wholeGiants.put(key, new SoftReference<>(value));
     }
     return value;
@@ -150,21 +176,23 @@ public final class StoredTable {
   /** Has a holder of a giant's home compute some values, of which the giant is the one input. */
   List<Object> atHome(Segment segment, int row, List<Expr> values) {
     long home = segment.homeKey(row);
+    return atHome(segment.tiledColumn(), home, segment.rowId(row), values);
+  }
+
+  private List<Object> atHome(int column, long home, long rowId, List<Expr> values) {
     Expr isIt =
         Expressions.call(
-            "=",
-            new Expr.Input(1, Type.BIGINT),
-            new Expr.Constant(segment.rowId(row), Type.BIGINT));
-    List<Integer> columns = List.of(segment.tiledColumn(), Scan.ROW_ID);
+            "=", new Expr.Input(1, Type.BIGINT), new Expr.Constant(rowId, Type.BIGINT));
+    List<Integer> columns = List.of(column, Scan.ROW_ID);
     Scan scan = new Scan(id, "", columns, List.of(Type.GEOMETRY, Type.BIGINT), isIt);
     Plan question = new Project(scan, values);
     try (BatchSource rows = context.delegate(KeyRanges.of(home, home + 1), question)) {
       for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
         if (batch.size() > 0) {
-          return batch.columns().stream().map(column -> column.get(0)).toList();
+          return batch.columns().stream().map(value -> value.get(0)).toList();
         }
       }
     }
-    throw new IllegalStateException("giant " + segment.rowId(row) + " is not at its home");
+    throw new IllegalStateException("giant " + rowId + " is not at its home");
   }
 }

@@ -117,6 +117,12 @@ class ProbeStrategyTest {
   private static JoinSide indexed(RandomTable table) {
     GeometrySummary geometry = table.record().geometry();
     return new JoinSide.IndexedSide(
-        table.scan(), geometry, List.of(), Expr.TRUE, List.of(), JoinSide.MaterializedSubjoin.NONE);
+        table.scan(),
+        geometry,
+        List.of(),
+        Expr.TRUE,
+        List.of(),
+        JoinSide.MaterializedSubjoin.NONE,
+        JoinSide.LongEdgedRows.UNKNOWN);
   }
 }

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -90,6 +91,13 @@ class RandomJoinsTest {
         .forEach(seed -> new Trial(seed, true).run(ScatteredCluster::exchangeFewRows));
   }
 
+  @Test
+  void soItDoesByDistancesOnThePlaneAndAllOverTheGlobe() {
+    LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
+        .parallel()
+        .forEach(seed -> new Trial(seed, seed % 4 == 0, true).run(_ -> {}));
+  }
+
   /** A plan, and its rows. */
   private record Known(Plan plan, List<Object[]> rows) {}
 
@@ -100,13 +108,24 @@ class RandomJoinsTest {
     private final AwkwardShapes shapes;
     private final List<RandomTable> tables;
 
+    /** Null unless every join is by a distance. */
+    private final RandomDistances distances;
+
     Trial(long seed, boolean computesShapes) {
+      this(seed, computesShapes, false);
+    }
+
+    Trial(long seed, boolean computesShapes, boolean byDistances) {
       this.computesShapes = computesShapes;
       this.seed = seed;
       random = new Random(seed * 0x9E3779B97F4A7C15L);
-      shapes = new AwkwardShapes(random);
+      distances = byDistances ? new RandomDistances(random) : null;
+      shapes = byDistances ? distances.shapes : new AwkwardShapes(random);
+      UnaryOperator<Geometry> place = byDistances ? distances::place : shape -> shape;
       tables =
-          LongStream.rangeClosed(1, 3).mapToObj(id -> new RandomTable(id, random, shapes)).toList();
+          LongStream.rangeClosed(1, 3)
+              .mapToObj(id -> new RandomTable(id, random, shapes, place))
+              .toList();
     }
 
     void run(Consumer<ScatteredCluster> prepare) {
@@ -168,7 +187,7 @@ class RandomJoinsTest {
         known =
             left.rows.size() > MOST_ROWS || right.rows.size() > MOST_ROWS
                 ? left
-                : onTheRight == 1 && random.nextInt(8) == 0
+                : onTheRight == 1 && random.nextInt(distances == null ? 8 : 3) == 0
                     ? nearest(left, right)
                     : join(left, right);
       }
@@ -182,7 +201,9 @@ class RandomJoinsTest {
               ? call("<", any(types, 0, RandomTable.N), new Expr.Constant(3L, Type.INTEGER))
               : spatial(
                   any(types, 0, RandomTable.GEOMETRY),
-                  new Expr.Constant(shapes.any(), Type.GEOMETRY),
+                  new Expr.Constant(
+                      distances == null ? shapes.any() : distances.place(shapes.any()),
+                      Type.GEOMETRY),
                   types);
       int[] kept = ExpressionCompiler.compile(condition).select(Batch.ofRows(types, input.rows));
       return new Known(
@@ -206,6 +227,11 @@ class RandomJoinsTest {
                 any(leftTypes, 0, RandomTable.N),
                 any(both, leftTypes.size(), RandomTable.N)));
       }
+      if (distances != null && random.nextInt(3) == 0) {
+        conditions.add(
+            distances.band(
+                any(leftTypes, 0, RandomTable.N), any(both, leftTypes.size(), RandomTable.N)));
+      }
       JoinKind kind = random.nextBoolean() ? JoinKind.INNER : JoinKind.values()[random.nextInt(6)];
       Join join = new Join(kind, left.plan, right.plan, Expr.and(conditions));
       return new Known(join, nestedLoops(join, both, left.rows, right.rows));
@@ -215,11 +241,12 @@ class RandomJoinsTest {
       List<Type> leftTypes = left.plan.types();
       int width = leftTypes.size();
       List<Type> both = Stream.concat(leftTypes.stream(), right.plan.types().stream()).toList();
+      Expr from = any(leftTypes, 0, RandomTable.GEOMETRY);
+      Expr to = column(both, width + RandomTable.GEOMETRY);
       Expr distance =
-          call(
-              "<->",
-              any(leftTypes, 0, RandomTable.GEOMETRY),
-              column(both, width + RandomTable.GEOMETRY));
+          distances == null
+              ? call("<->", from, to)
+              : distances.between(computed(from), computed(to));
       Expr condition =
           random.nextBoolean()
               ? Expr.TRUE
@@ -248,6 +275,9 @@ class RandomJoinsTest {
     }
 
     private Expr spatial(Expr one, Expr second, List<Type> types) {
+      if (distances != null) {
+        return distances.within(computed(one), computed(second), any(types, 0, RandomTable.N));
+      }
       String predicate = PREDICATES.get(random.nextInt(PREDICATES.size()));
       Expr first = computed(one);
       Expr other = random.nextInt(12) == 0 ? call("st_envelope", second) : computed(second);
@@ -263,7 +293,7 @@ class RandomJoinsTest {
     private Expr computed(Expr shape) {
       return switch (computesShapes ? random.nextInt(9) : -1) {
         case 0, 1 -> call("st_reverse", shape);
-        case 2 -> call("st_flipcoordinates", shape);
+        case 2 -> call(distances == null ? "st_flipcoordinates" : "st_centroid", shape);
         case 3 -> call("st_pointonsurface", shape);
         case 4 ->
             call(

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Table;
@@ -37,13 +38,14 @@ public final class RandomTable {
   private final List<Part> records = new ArrayList<>();
   private final List<Presence> presences = new ArrayList<>();
 
-  RandomTable(long id, Random random, AwkwardShapes shapes) {
+  RandomTable(long id, Random random, AwkwardShapes shapes, UnaryOperator<Geometry> place) {
     this.id = id;
     List<Supplier<Geometry>> kinds =
         List.of(shapes::point, shapes::shape, shapes::shape, shapes::any);
     Supplier<Geometry> kind = kinds.get(random.nextInt(kinds.size()));
     for (int part = random.nextInt(2); part < 2; part++) {
-      addPart(random, random.nextInt(8) == 0 ? shapes::point : kind, 45);
+      Supplier<Geometry> own = random.nextInt(8) == 0 ? shapes::point : kind;
+      addPart(random, () -> place.apply(own.get()), 45);
     }
   }
 

@@ -176,7 +176,7 @@ public final class Geometries {
    */
   public static Geometry toGeography(Geometry geometry) {
     int srid = geographySrid(geometry.getSRID());
-    if (srid != WGS_84 && !GEOGRAPHIC.contains(srid)) {
+    if (!canBeGeography(srid)) {
       throw invalid(
           "Only lon/lat coordinate systems on WGS 84 or GRS 80 are supported in geography.");
     }
@@ -184,6 +184,10 @@ public final class Geometries {
       return withSrid(geometry, srid);
     }
     return move(geometry, srid, Geometries::foldIntoRange);
+  }
+
+  public static boolean canBeGeography(int srid) {
+    return srid == 0 || srid == WGS_84 || GEOGRAPHIC.contains(srid);
   }
 
   /** What is out of range only by rounding is moved to the edge of the map, not across it. */

@@ -47,7 +47,7 @@ final class FragmentRunIndex implements GeometryIndex {
       reaches[row] =
           distances != null && distances.isNull(row)
               ? Box.EMPTY
-              : expansion.of(runs[row].boxes().reduce(Box.EMPTY, Box::union), null, distance(row));
+              : expansion.of(runs[row].boxes().reduce(Box.EMPTY, Box::union), 0, distance(row));
     }
   }
 
@@ -61,7 +61,7 @@ final class FragmentRunIndex implements GeometryIndex {
   private Box widened(Box box, int row) {
     return distances == null
         ? box
-        : new EnvelopeExpansion(Reach.PLANAR, GeometrySummary.NONE).of(box, null, distance(row));
+        : new EnvelopeExpansion(Reach.PLANAR, GeometrySummary.NONE).of(box, 0, distance(row));
   }
 
   @Override

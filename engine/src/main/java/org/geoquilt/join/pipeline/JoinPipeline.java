@@ -27,6 +27,7 @@ import org.geoquilt.plan.PreAggregate;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.SpatialJoin;
 import org.geoquilt.plan.SpatialPredicate.Reach;
+import org.geoquilt.scan.BlockFilter;
 import org.geoquilt.scan.RowRanges;
 import org.geoquilt.scan.ScanProgress;
 import org.geoquilt.scan.SegmentScan;
@@ -80,8 +81,7 @@ final class JoinPipeline implements BatchSource {
 
   private Iterator<Batch> homeRows(Scan scan, List<SegmentScan> splits) {
     KeyRanges ranges = task.context.ranges();
-    List<RuntimeFilter> runtimeFilters =
-        splits.isEmpty() ? List.of() : runtimeFilters(scan, splits);
+    List<BlockFilter> runtimeFilters = splits.isEmpty() ? List.of() : runtimeFilters(scan, splits);
     ScanProgress progress = new ScanProgress(splits, ranges);
     task.context.watchScan(progress::fraction);
     return Iterators.concat(
@@ -115,20 +115,25 @@ final class JoinPipeline implements BatchSource {
   }
 
   /** One for each join that drops rows and can tell beforehand which. */
-  private List<RuntimeFilter> runtimeFilters(Scan scan, List<SegmentScan> splits) {
+  private List<BlockFilter> runtimeFilters(Scan scan, List<SegmentScan> splits) {
     int tiled = scan.columns().indexOf(splits.getFirst().segment.tiledColumn());
     boolean points = splits.stream().allMatch(split -> split.segment.onlyPoints());
-    List<RuntimeFilter> runtimeFilters = new ArrayList<>();
+    List<BlockFilter> runtimeFilters = new ArrayList<>();
     for (SpatialJoinOperator join : joins) {
+      if (!join.plan.needsMatch() || !join.plan.probesWith(tiled)) {
+        continue;
+      }
       boolean broadcast = join.plan.side() instanceof JoinSide.BroadcastSide;
-      if (join.plan.needsMatch()
-          && join.plan.probesWith(tiled)
-          && splits.stream().allMatch(split -> join.isLocalForPoints(split.segment))
+      boolean local = splits.stream().allMatch(split -> join.isLocalForPoints(split.segment));
+      if ((local || (points && join.hasHalo()))
           && splits.stream().allMatch(split -> join.side().srids().accepts(split.segment.srids()))
           && (points
               ? !isDense(join.plan.side())
               : broadcast && join.plan.predicate().reach() != Reach.GEODESIC)) {
-        runtimeFilters.add(new RuntimeFilter(join, points ? task.context.ranges() : KeyRanges.ALL));
+        runtimeFilters.add(
+            local
+                ? new RuntimeFilter(join, points ? task.context.ranges() : KeyRanges.ALL)
+                : join.halo().runtimeFilter());
       }
     }
     return runtimeFilters;

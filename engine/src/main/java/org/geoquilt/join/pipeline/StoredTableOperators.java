@@ -5,9 +5,11 @@ import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.join.JoinContext;
 import org.geoquilt.join.LookupSourceFactory;
 import org.geoquilt.join.exchange.SpatialExchangeOperators;
+import org.geoquilt.join.halo.HaloScanOperator;
 import org.geoquilt.join.nearest.NearestJoinOperator;
 import org.geoquilt.join.remote.RemoteProbeHandler;
 import org.geoquilt.operator.TaskContext;
+import org.geoquilt.plan.HaloScan;
 import org.geoquilt.plan.NearestSearch;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.RemoteProbe;
@@ -20,7 +22,8 @@ public final class StoredTableOperators {
   private StoredTableOperators() {}
 
   /**
-   * Opens a {@link Scan}, a {@link SpatialJoin}, a {@link NearestSearch} or a {@link RemoteProbe}.
+   * Opens a {@link Scan}, a {@link SpatialJoin}, a {@link NearestSearch}, a {@link HaloScan} or a
+   * {@link RemoteProbe}.
    *
    * @param opener opens any other plan in the same task
    */
@@ -31,6 +34,8 @@ public final class StoredTableOperators {
       case Scan _, SpatialJoin _ -> new JoinPipeline(plan, task);
       case NearestSearch search -> new NearestJoinOperator(search, task);
       case SpatialExchange.Step step -> new SpatialExchangeOperators(context, opener).open(step);
+      case HaloScan halo ->
+          new HaloScanOperator(halo, () -> LookupSourceFactory.open(halo.edge(), task), context);
       case RemoteProbe request ->
           new RemoteProbeHandler(
               request, () -> LookupSourceFactory.open(request.edge(), task), task::table, context);

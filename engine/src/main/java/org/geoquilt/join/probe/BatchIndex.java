@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.geometry.Box;
@@ -14,6 +15,8 @@ import org.geoquilt.geometry.GeodesicShape;
 import org.geoquilt.geometry.Geodesy;
 import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.Grid;
+import org.geoquilt.geometry.IndexedShape;
+import org.geoquilt.geometry.Metric;
 import org.geoquilt.geometry.PackedRTree;
 import org.geoquilt.geometry.PreparedShape;
 import org.geoquilt.geometry.Presence;
@@ -41,6 +44,10 @@ public final class BatchIndex implements GeometryIndex {
   private final Box[] reaches;
   private final PreparedShape[] shapes;
   private final GeodesicShape[] onSphere;
+  private final IndexedShape[] indexed;
+
+  /** In degrees; all 0 on the plane. */
+  private final double[] bulges;
 
   /** The rows with so many vertices that their box says little. */
   private final BitSet large = new BitSet();
@@ -66,11 +73,18 @@ public final class BatchIndex implements GeometryIndex {
     boxes = new Box[geometry.size()];
     reaches = new Box[boxes.length];
     shapes = new PreparedShape[boxes.length];
+    indexed = new IndexedShape[expansion.reach() == Reach.INTERSECTION ? 0 : boxes.length];
+    bulges = new double[indexed.length];
     onSphere = new GeodesicShape[expansion.needsGeometry() ? boxes.length : 0];
     for (int row = 0; row < boxes.length; row++) {
       boxes[row] = distance != null && distance.isNull(row) ? Box.EMPTY : measure(row);
       double by = distance == null || distance.isNull(row) ? 0 : (Double) distance.get(row);
-      reaches[row] = expansion.of(boxes[row], expansion.needsGeometry() ? decoded(row) : null, by);
+      double bulge = 0;
+      if (expansion.needsGeometry() && !boxes[row].isEmpty()) {
+        bulge = Geodesy.bulge(decoded(row));
+        bulges[row] = bulge;
+      }
+      reaches[row] = expansion.of(boxes[row], bulge, by);
     }
     if (expansion.reach() == Reach.BOXES) {
       large.clear();
@@ -226,6 +240,23 @@ public final class BatchIndex implements GeometryIndex {
       shapes[row] = stored == null ? PreparedShape.of(decoded(row)) : storedShape(row);
     }
     return shapes[row];
+  }
+
+  /** For a distance: holds the row as the metric sees it. */
+  public Box bulgingBox(int row) {
+    return boxes[row].widen(bulges[row], bulges[row]);
+  }
+
+  /** The whole of a row that has a place; null if only SQL's functions can measure it. */
+  public IndexedShape indexed(int row, Metric metric) {
+    if (indexed[row] == null && metric.suits(boxes[row])) {
+      if (!metric.isGeodesic()) {
+        indexed[row] = IndexedShape.onPlane(shape(row));
+      } else if (Geometries.canBeGeography(decoded(row).getSRID())) {
+        indexed[row] = IndexedShape.of(decoded(row), metric);
+      }
+    }
+    return indexed[row];
   }
 
   @Override

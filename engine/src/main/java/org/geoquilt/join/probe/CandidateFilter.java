@@ -3,7 +3,6 @@ package org.geoquilt.join.probe;
 import com.google.common.collect.AbstractIterator;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Iterator;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -12,7 +11,9 @@ import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.DoubleVector;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.geometry.AreaRelation;
+import org.geoquilt.geometry.DistanceRing;
 import org.geoquilt.geometry.EdgeDistance;
+import org.geoquilt.geometry.IndexedShape;
 import org.geoquilt.geometry.PointTree;
 import org.geoquilt.geometry.PointTree.Where;
 import org.geoquilt.geometry.PreparedShape;
@@ -130,16 +131,10 @@ final class CandidateFilter {
       boolean settles = where != null && (where == Where.ANYWHERE || shape.isArea());
       points.findIn(shape, settles ? where : Where.ANYWHERE, found);
       list = settles ? trueHits : candidates;
+    } else if (shapes instanceof BatchIndex whole && findNear(points, whole, row, add)) {
+      return;
     } else {
       points.findIn(shapes.reach(row), box -> shapes.mayReach(row, box), found);
-      EdgeDistance nearness = new EdgeDistance(shapes.distance(row), shapes.reach(row));
-      if (refinement.isPlanarDistance()
-          && nearness.isUsable()
-          && !found.isEmpty()
-          && shapes.shape(row) != null) {
-        sortOutByDistance(points, shapes.shape(row), nearness, add);
-        return;
-      }
     }
     list.reserve(found.size());
     for (int i = 0; i < found.size(); i++) {
@@ -147,22 +142,32 @@ final class CandidateFilter {
     }
   }
 
-  private void sortOutByDistance(
-      PointTree points, PreparedShape shape, EdgeDistance nearness, ObjIntConsumer<PairList> add) {
-    IntArrayList touching = new IntArrayList();
-    points.findIn(shape, Where.ANYWHERE, touching);
-    BitSet touches = new BitSet();
-    touching.forEach(touches::set);
-    for (int i = 0; i < found.size(); i++) {
-      int point = found.getInt(i);
-      PairList list =
-          touches.get(point)
-              ? trueHits
-              : listFor(nearness.ofPoint(shape, points.x(point), points.y(point)));
-      if (list != null) {
-        add.accept(list, point);
-      }
+  /** By a distance, a run of points at a time. False if only the predicate itself can tell. */
+  private boolean findNear(
+      PointTree points, BatchIndex shapes, int row, ObjIntConsumer<PairList> add) {
+    DistanceTest test = refinement.distanceTest;
+    double distance = shapes.distance(row);
+    if (test == null || !DistanceTest.suits(distance) || !test.metric().suits(points.bounds())) {
+      return false;
     }
+    if (!points.mayTouch(shapes.reach(row))) {
+      return true;
+    }
+    IndexedShape shape = shapes.indexed(row, test.metric());
+    if (shape == null) {
+      return false;
+    }
+    DistanceRing ring = test.ring(points, distance);
+    ring.sort(shape, shapes.bulgingBox(row));
+    ring.within.forEach(point -> add.accept(trueHits, point));
+    ring.unsure.forEach(
+        point -> {
+          PairList list = listFor(test.measure(shape, points.x(point), points.y(point), distance));
+          if (list != null) {
+            add.accept(list, point);
+          }
+        });
+    return true;
   }
 
   /** Calls {@code add} for each item, and gives what is found in chunks of about a batch. */

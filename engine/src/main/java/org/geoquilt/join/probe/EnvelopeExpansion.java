@@ -5,7 +5,6 @@ import org.geoquilt.geometry.GeodesicShape;
 import org.geoquilt.geometry.Geodesy;
 import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.plan.SpatialPredicate.Reach;
-import org.locationtech.jts.geom.Geometry;
 
 /**
  * Envelope expansion, which turns a distance join into a search for boxes that intersect: how far
@@ -35,13 +34,13 @@ public record EnvelopeExpansion(Reach reach, GeometrySummary side) {
     return reach != Reach.GEODESIC || GLOBE.contains(extent);
   }
 
-  /** Whether {@link #of} looks at the geometry and not only at its box. */
+  /** Whether {@link #of} needs a shape's bulge and not only its box. */
   boolean needsGeometry() {
     return reach == Reach.GEODESIC;
   }
 
-  /** The geometry may be null unless the reach is geodesic. */
-  public Box of(Box box, Geometry geometry, double distance) {
+  /** The bulge matters only if the reach is geodesic. */
+  public Box of(Box box, double bulge, double distance) {
     if (box.isEmpty()) {
       return box;
     }
@@ -51,7 +50,7 @@ public record EnvelopeExpansion(Reach reach, GeometrySummary side) {
       case BOXES -> widen(box, side.giants() > 0 ? side.span() : 0, FLOAT_ERROR);
       case PLANAR ->
           Double.isNaN(distance) ? Box.EVERYWHERE : widen(box, Math.max(0, distance), DOUBLE_ERROR);
-      case GEODESIC -> onSpheroid(box, geometry, distance);
+      case GEODESIC -> onSpheroid(box, bulge, distance);
     };
   }
 
@@ -84,11 +83,11 @@ public record EnvelopeExpansion(Reach reach, GeometrySummary side) {
   }
 
   /** A reach that wraps around the antimeridian becomes the whole band of its latitudes. */
-  private Box onSpheroid(Box box, Geometry geometry, double metres) {
+  private Box onSpheroid(Box box, double ownBulge, double metres) {
     if (!isFaithful(reach, box.union(side.extent())) || Double.isNaN(metres)) {
       return Box.EVERYWHERE;
     }
-    double bulge = Geodesy.bulge(geometry) + side.bulge();
+    double bulge = ownBulge + side.bulge();
     return Geodesy.reach(box, bulge, Math.max(0, metres) * SPHERE_ERROR).stream()
         .reduce(box, Box::union);
   }

@@ -27,9 +27,13 @@ public final class Refinement {
   private final boolean probeFirst;
   private Evaluator evaluator;
 
+  /** Null unless the predicate only compares a distance. */
+  final DistanceTest distanceTest;
+
   public Refinement(SpatialPredicate predicate) {
     this.predicate = predicate;
     function = predicate.test().function();
+    distanceTest = DistanceTest.of(predicate);
     probeFirst = predicate.test().arguments().getFirst().inputs().get(SpatialPredicate.PROBE);
   }
 
@@ -75,7 +79,7 @@ public final class Refinement {
   }
 
   /** The positions of the pairs for which the predicate holds. The distance may be null. */
-  int[] select(Vector probes, Vector sideRows, Vector distance) {
+  public int[] select(Vector probes, Vector sideRows, Vector distance) {
     evaluator = evaluator == null ? ExpressionCompiler.compile(predicate.test()) : evaluator;
     List<Vector> columns = new ArrayList<>(List.of(probes, sideRows));
     if (distance != null) {

@@ -6,6 +6,7 @@ import org.geoquilt.plan.Fence;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Generate;
 import org.geoquilt.plan.GroupLimit;
+import org.geoquilt.plan.HaloScan;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.Limit;
 import org.geoquilt.plan.NearestJoin;
@@ -53,7 +54,7 @@ public final class ExchangePlanner {
       case Join join -> JoinPlacement.place(join);
       case Union union -> UnionPlacement.place(union);
       case SpatialJoin _, NearestSearch _, NearestJoin _ -> SpatialPlacement.place(plan);
-      case DistributedPlan _, RemoteProbe _ ->
+      case DistributedPlan _, RemoteProbe _, HaloScan _ ->
           throw new IllegalArgumentException("the plan is already distributed");
     };
   }

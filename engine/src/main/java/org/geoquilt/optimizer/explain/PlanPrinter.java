@@ -20,6 +20,7 @@ import org.geoquilt.plan.FinalAggregate;
 import org.geoquilt.plan.Gather;
 import org.geoquilt.plan.Generate;
 import org.geoquilt.plan.GroupLimit;
+import org.geoquilt.plan.HaloScan;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.JoinKind;
@@ -103,6 +104,7 @@ public record PlanPrinter(Snapshot snapshot) {
           NearestJoin _,
           NearestSearch _,
           SpatialJoin _,
+          HaloScan _,
           RemoteProbe _ ->
           plan.getClass().getSimpleName();
     };
@@ -180,6 +182,7 @@ public record PlanPrinter(Snapshot snapshot) {
           case REMOTE_PROBE ->
               "only rows of the first input whose search reaches another worker's tiles";
           case BROADCAST -> "the second input, to the tasks that need it";
+          case HALO -> "only rows of the second input that are near another worker's tiles";
         };
     return List.of(
         "Strategy: " + strategy.name().toLowerCase(Locale.ROOT).replace('_', ' '),

@@ -36,6 +36,10 @@ record BaseRelation(
     return geometry != null && geometry.shapes() == 0;
   }
 
+  boolean hasGiants() {
+    return geometry != null && geometry.giants() > 0;
+  }
+
   /** How many matches a typical place has here. */
   double matchesPerProbe() {
     return geometry == null ? 1 : geometry.cover() * rows / Math.max(1, storedRows);

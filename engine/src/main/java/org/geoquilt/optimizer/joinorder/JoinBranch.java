@@ -166,7 +166,8 @@ final class JoinBranch {
         edges,
         Expr.and(filters),
         outputs.stream().map(this::bind).toList(),
-        JoinSide.MaterializedSubjoin.NONE);
+        JoinSide.MaterializedSubjoin.NONE,
+        JoinSide.LongEdgedRows.UNKNOWN);
   }
 
   /** For the root, once it has followed its edges. */

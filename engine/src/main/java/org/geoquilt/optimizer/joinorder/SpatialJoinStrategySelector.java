@@ -1,5 +1,6 @@
 package org.geoquilt.optimizer.joinorder;
 
+import org.geoquilt.join.probe.DistanceTest;
 import org.geoquilt.optimizer.rule.SpatialCondition;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.JoinEdge;
@@ -21,30 +22,29 @@ final class SpatialJoinStrategySelector {
   /** A side with more rows is broadcast only if it cannot be searched where it lies. */
   private static final double MOST_ROWS_BY_CHOICE = 5_000;
 
-  /** Or, up to this many, if searching it would be little better than comparing all pairs. */
-  private static final double MOST_ROWS_OF_NEED = 200_000;
-
-  private static final double STRAYS_BORNE = 10;
-
   private SpatialJoinStrategySelector() {}
 
   /**
-   * For a side that could be searched where it lies. A search by distance sends probes away, so a
-   * small side had better come to them.
+   * For a side that could be searched where it lies. A search by distance asks other workers, so a
+   * small side had better come to the probes. A giant is small only in rows.
    */
   static boolean prefersBroadcast(
       BaseRelation probes, SpatialCondition condition, BaseRelation side) {
-    double broadcast = NetworkCost.ofBroadcast(side.rows());
-    boolean strays = NetworkCost.strayPairs(probes, condition, side) > STRAYS_BORNE * broadcast;
     return condition.reach() != Reach.INTERSECTION
-        && side.rows() <= (strays ? MOST_ROWS_OF_NEED : MOST_ROWS_BY_CHOICE)
-        && broadcast < NetworkCost.ofSearch(probes, condition, side);
+        && side.rows() <= MOST_ROWS_BY_CHOICE
+        && (!side.hasGiants() || condition.reach() == Reach.BOXES)
+        && NetworkCost.ofBroadcast(side.rows()) < NetworkCost.ofSearch(probes, condition, side);
   }
 
   /** For an edge that is followed from the input, a plan that has grown from the relation. */
   static JoinStrategy choose(BaseRelation probes, Plan input, JoinEdge edge) {
     if (edge.side() instanceof JoinSide.BroadcastSide) {
       return JoinStrategy.BROADCAST;
+    } else if (DistanceTest.of(edge.predicate()) != null) {
+      // Few shapes have many points near them, so they had better go to those.
+      boolean shapesProbe = edge.probesWith(0) && probes.geometry() != null && !probes.isPoints();
+      boolean amongPoints = ((JoinSide.IndexedSide) edge.side()).geometry().shapes() == 0;
+      return shapesProbe && amongPoints ? JoinStrategy.REMOTE_PROBE : JoinStrategy.HALO;
     }
     return probes.isPoints()
             && staysAtHome(input)

@@ -12,6 +12,7 @@ import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Project;
+import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.SpatialPredicate.Reach;
 import org.geoquilt.plan.Union;
 
@@ -59,8 +60,16 @@ public record OuterJoinRewrite(CardinalityEstimator estimates) {
 
   private boolean isWorthSplitting(Join join) {
     return estimates.largestTable(join.right()) > LOPSIDED * estimates.largestTable(join.left())
-        && searchable(join).stream().anyMatch(condition -> condition.reach() == Reach.INTERSECTION)
+        && (searchable(join).stream().anyMatch(condition -> condition.reach() == Reach.INTERSECTION)
+            || hasGiants(join.left()))
         && Determinism.isRepeatable(join);
+  }
+
+  /** By a distance, ordinary shapes find their matches nearby. A giant's would all come to it. */
+  private boolean hasGiants(Plan plan) {
+    return plan instanceof Scan scan
+        ? estimates.table(scan).geometry().hasFarFlungGiants()
+        : plan.inputs().stream().anyMatch(this::hasGiants);
   }
 
   private boolean needsNoAntiJoin(Aggregate grouping) {

@@ -1,11 +1,14 @@
 package org.geoquilt.optimizer.rule;
 
+import static org.geoquilt.expression.function.spatial.DistanceFunction.uncast;
+
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.function.spatial.DistanceFunction;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.JoinOperand;
@@ -32,6 +35,9 @@ public record SpatialCondition(
           "st_touches",
           "st_overlaps",
           "st_crosses");
+
+  /** Stands for any comparison of a distance in metres, of geometries too. It is never called. */
+  private static final String WITHIN_METRES = "within_metres";
 
   /** Both directions of the condition; none if it can hold for geometries that are far apart. */
   public static List<SpatialCondition> of(Expr condition) {
@@ -75,11 +81,13 @@ public record SpatialCondition(
     if (side < 0) {
       return call;
     }
-    if (call.arguments().get(side) instanceof Expr.Call(String function, List<Expr> shapes, _)
-        && (function.equals("st_distance") || function.equals("<->"))) {
-      List<Expr> arguments = new ArrayList<>(shapes);
+    if (call.arguments().get(side) instanceof Expr.Call measure
+        && DistanceFunction.of(measure) != null) {
+      List<Expr> arguments = new ArrayList<>(measure.arguments());
       arguments.add(2, call.arguments().get(1 - side));
-      return new Expr.Call("st_dwithin", arguments, Type.BOOLEAN);
+      String name =
+          DistanceFunction.of(measure).metric().isGeodesic() ? WITHIN_METRES : "st_dwithin";
+      return new Expr.Call(name, arguments, Type.BOOLEAN);
     }
     return null;
   }
@@ -92,7 +100,9 @@ public record SpatialCondition(
       return null;
     }
     boolean planar = arguments.get(0).type() == Type.GEOMETRY;
-    if (call.function().equals("st_dwithin")
+    if (call.function().equals(WITHIN_METRES)) {
+      return arguments.get(2).type() == Type.DOUBLE ? Reach.GEODESIC : null;
+    } else if (call.function().equals("st_dwithin")
         && arguments.get(2).type() == Type.DOUBLE
         && arguments.stream().skip(3).allMatch(Expr.Constant.class::isInstance)) {
       return planar ? Reach.PLANAR : Reach.GEODESIC;
@@ -140,17 +150,6 @@ public record SpatialCondition(
         condition.function().replace('>', '<'),
         List.of(new Expr.Call(written.function(), measured, Type.DOUBLE), limit),
         Type.BOOLEAN);
-  }
-
-  /** A cast to geography keeps the coordinates, so the stored column can be searched through it. */
-  private static Expr uncast(Expr shape) {
-    return shape instanceof Expr.Call(String function, List<Expr> arguments, Type type)
-            && function.equals("cast")
-            && type == Type.GEOGRAPHY
-            && arguments.size() == 1
-            && arguments.getFirst().type() == Type.GEOMETRY
-        ? arguments.getFirst()
-        : shape;
   }
 
   /** The distance, or one of two terms that add up to it, that these columns give; else null. */

@@ -28,6 +28,7 @@ import org.geoquilt.operator.memory.DerivedDataCache;
 import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.operator.memory.ShuffleFiles;
 import org.geoquilt.optimizer.adaptive.BroadcastSubjoin;
+import org.geoquilt.optimizer.adaptive.LongEdgeBroadcast;
 import org.geoquilt.plan.Gather;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.ReferencedTables;
@@ -223,8 +224,9 @@ public final class ScatteredCluster {
     private BatchSource gather(Gather stage) {
       int size = List.of(1, 4, 1000).get(random.nextInt(3));
       KeyRanges wanted = PartitionPruning.atRunTime(stage, snapshot);
-      return delegate(
-          wanted, new BroadcastSubjoin(snapshot, this, wanted, size).addTo(stage.task()));
+      Plan task = new BroadcastSubjoin(snapshot, this, wanted, size).addTo(stage.task());
+      List<Double> bulges = LongEdgeBroadcast.BULGES.subList(random.nextInt(5), 4);
+      return delegate(wanted, new LongEdgeBroadcast(snapshot, this, bulges).addTo(task));
     }
 
     @Override

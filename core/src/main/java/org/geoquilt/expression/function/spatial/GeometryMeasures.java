@@ -17,6 +17,7 @@ import org.geoquilt.expression.function.FunctionRegistry;
 import org.geoquilt.expression.function.spatial.algorithm.PreparedPair;
 import org.geoquilt.expression.function.spatial.algorithm.ShapeBuilders;
 import org.geoquilt.expression.function.spatial.algorithm.ShapeChecks;
+import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Geodesy;
 import org.locationtech.jts.algorithm.distance.DistanceToPoint;
@@ -28,9 +29,6 @@ import org.locationtech.jts.geom.Point;
 
 /** Areas, lengths, distances and directions: planar on geometry, in metres on geography. */
 public final class GeometryMeasures {
-  /** PostGIS rounds a distance on geography to hundredths of a micrometre. */
-  private static final double STEPS_PER_METRE = 1e8;
-
   private static final Pattern SPHEROID =
       Pattern.compile("SPHEROID.\"[^\"]*\", *([1-9]\\d*\\.?\\d*), *([1-9]\\d+\\.?\\d*) *.");
 
@@ -136,15 +134,25 @@ public final class GeometryMeasures {
 
   /** True, or else an error. GRS 80 passes too: its axes differ by a tenth of a millimetre. */
   private static boolean isWgs84(Geodesic earth) {
-    if (earth.EquatorialRadius() != Geodesic.WGS84.EquatorialRadius()
-        || Math.abs(earth.Flattening() - Geodesic.WGS84.Flattening()) > 1e-10) {
+    if (!isLikeWgs84(earth)) {
       throw SqlException.unsupported("a distance on another spheroid than WGS 84");
     }
     return true;
   }
 
+  private static boolean isLikeWgs84(Geodesic earth) {
+    return earth.EquatorialRadius() == Geodesic.WGS84.EquatorialRadius()
+        && Math.abs(earth.Flattening() - Geodesic.WGS84.Flattening()) <= 1e-10;
+  }
+
+  static boolean namesWgs84(Expr spheroid) {
+    return spheroid instanceof Expr.Constant(String text, _)
+        && SPHEROID.matcher(text).matches()
+        && isLikeWgs84(spheroid(text));
+  }
+
   private static Double rounded(Double metres) {
-    return metres == null ? null : Math.rint(metres * STEPS_PER_METRE) / STEPS_PER_METRE;
+    return metres == null ? null : DistanceFunction.round(metres);
   }
 
   private static Double hausdorff(Geometry one, Geometry other) {

@@ -1,0 +1,56 @@
+package org.geoquilt.geometry;
+
+import org.locationtech.jts.geom.Geometry;
+
+/**
+ * A shape that is not empty, indexed for distances on the plane or on the globe. It may be only the
+ * part of a giant that lies in some region. Then it speaks for the giant as far as that region
+ * reaches. Immutable.
+ *
+ * <p>Law: a distance that it gives is, to the bit, that of SQL's function before any rounding. NaN
+ * means that only the function itself can tell, from the whole geometry.
+ */
+public sealed interface IndexedShape permits PlanarShape, GlobeShape {
+  /** Where a place lies. One that is within rounding of an edge may be given either side. */
+  enum Side {
+    INSIDE,
+    OUTSIDE,
+    UNKNOWN
+  }
+
+  /** For this metric, and on the globe for both. Null for a collection on the plane. */
+  static IndexedShape of(Geometry geometry, Metric metric) {
+    return metric.isGeodesic()
+        ? new GlobeShape(Geodesy.prepare(geometry), null)
+        : onPlane(PreparedShape.of(geometry));
+  }
+
+  /** Of a whole shape; null for null. */
+  static IndexedShape onPlane(PreparedShape whole) {
+    return whole == null ? null : new PlanarShape(whole, null);
+  }
+
+  static IndexedShape of(PartialGiant giant, Metric metric) {
+    return metric.isGeodesic()
+        ? new GlobeShape(Geodesy.prepare(giant.edges()), giant)
+        : new PlanarShape(giant.fragments(), giant);
+  }
+
+  /** The gap from a place to the nearest edge or point that is known, or the limit if less. */
+  double gapToEdges(double x, double y, double limit);
+
+  Side sideOf(double x, double y);
+
+  /** Whether every edge that passes through the box is known. */
+  boolean isKnownIn(Box box);
+
+  double distance(double x, double y, Metric metric);
+
+  /** To a whole shape that was indexed alike. */
+  double distance(IndexedShape other, Metric metric);
+
+  /** How the distance to such a shape compares with this one, where gaps can tell. */
+  EdgeDistance.Verdict compare(IndexedShape other, Metric metric, double distance);
+
+  long heapBytes();
+}

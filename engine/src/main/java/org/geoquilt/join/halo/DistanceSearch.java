@@ -1,0 +1,226 @@
+package org.geoquilt.join.halo;
+
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.geoquilt.data.type.Geometries;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.DoubleVector;
+import org.geoquilt.data.vector.ObjectVector;
+import org.geoquilt.data.vector.RowNumbers;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.DistanceRing;
+import org.geoquilt.geometry.EdgeDistance.Verdict;
+import org.geoquilt.geometry.IndexedShape;
+import org.geoquilt.geometry.PointTree;
+import org.geoquilt.join.index.PairList;
+import org.geoquilt.join.probe.DistanceTest;
+import org.geoquilt.operator.hashjoin.CandidatePairs;
+import org.locationtech.jts.geom.Geometry;
+
+/** Filter and refine for one batch of probes, in a {@link Neighbourhood} that covers them. */
+final class DistanceSearch {
+  /** Items between two checkpoints. */
+  private static final int ITEMS_A_STEP = 256;
+
+  /** The pairs that a probe which needs one match is offered, before it is offered all. */
+  private static final int FIRST_OFFER = 3;
+
+  private final HaloJoin join;
+  private final DistanceTest test;
+  private final Probes probes;
+  private final Places places;
+  private final Residual.OfBatch residual;
+  private final PairList hits = new PairList();
+  private final PairList unsure = new PairList();
+
+  DistanceSearch(HaloJoin join, Probes probes, Residual.OfBatch residual) {
+    this.join = join;
+    this.probes = probes;
+    this.residual = residual;
+    test = join.test;
+    places = probes.places;
+  }
+
+  Iterator<CandidatePairs> pairs() {
+    Iterator<Iterator<CandidatePairs>> all =
+        Iterators.concat(
+            Iterators.transform(join.side.shapes().iterator(), this::withShapes),
+            Iterators.transform(join.side.points(probes::mayReach), this::withPoints));
+    return Iterators.filter(
+        Iterators.transform(Iterators.concat(all), residual::sift), pairs -> pairs.size() > 0);
+  }
+
+  /** Calls {@code add} for each item, and drains what is found in chunks of about a batch. */
+  private Iterator<CandidatePairs> collect(
+      int count, IntConsumer add, Supplier<Iterator<CandidatePairs>> drain) {
+    return Iterators.concat(
+        new AbstractIterator<Iterator<CandidatePairs>>() {
+          private int next;
+
+          @Override
+          protected Iterator<CandidatePairs> computeNext() {
+            while (next < count && hits.size + unsure.size < Batch.TARGET_ROWS) {
+              if (next % ITEMS_A_STEP == 0) {
+                join.checkpoint.run();
+              }
+              add.accept(next++);
+            }
+            return hits.size + unsure.size == 0 ? endOfData() : drain.get();
+          }
+        });
+  }
+
+  private Iterator<CandidatePairs> withShapes(Neighbours source) {
+    int[] rows = source.near(probes::mayReach);
+    Neighbour[] shapes = new Neighbour[rows.length];
+    return collect(
+        rows.length,
+        at -> {
+          Neighbour shape = source.get(rows[at]);
+          int before = hits.size + unsure.size;
+          addPairsWith(shape, at);
+          shapes[at] = hits.size + unsure.size > before ? shape : null;
+        },
+        () -> {
+          refine(at -> shapes[at].geometry());
+          int[] at = Arrays.copyOf(hits.rows, hits.size);
+          Neighbour[] found = new Neighbour[join.side.side.outputsGeometry() ? at.length : 0];
+          Arrays.setAll(found, pair -> shapes[at[pair]]);
+          Arrays.fill(shapes, null);
+          return join.side.expand(source, drainProbes(), RowNumbers.take(rows, at), found);
+        });
+  }
+
+  private void addPairsWith(Neighbour neighbour, int at) {
+    IndexedShape shape = neighbour.shape();
+    DistanceRing ring = probes.ring;
+    if (ring != null && shape != null) {
+      ring.sort(shape, neighbour.box);
+      hits.reserve(ring.within.size());
+      for (int i = 0; i < ring.within.size(); i++) {
+        add(Verdict.NEARER, ring.within.getInt(i), at);
+      }
+      for (int i = 0; i < ring.unsure.size(); i++) {
+        int probe = ring.unsure.getInt(i);
+        if (!residual.isSettled(probe)) {
+          add(
+              test.measure(shape, places.x[probe], places.y[probe], probes.distance(probe)),
+              probe,
+              at);
+        }
+      }
+      return;
+    }
+    for (int probe : probes.near(neighbour.box)) {
+      if (!residual.isSettled(probe)) {
+        add(decide(probe, shape, neighbour.box), probe, at);
+      }
+    }
+  }
+
+  private Verdict decide(int probe, IndexedShape shape, Box box) {
+    if (shape == null || (places.isShape(probe) && places.shape(probe) == null)) {
+      return Verdict.TOO_CLOSE_TO_CALL;
+    }
+    return places.isShape(probe)
+        ? test.decide(shape, places.shape(probe), probes.distance(probe))
+        : test.decide(shape, box, places.x[probe], places.y[probe], probes.distance(probe));
+  }
+
+  private void add(Verdict verdict, int probe, int row) {
+    if (verdict != Verdict.FARTHER && !residual.isSettled(probe)) {
+      (verdict == Verdict.NEARER ? hits : unsure).add(probe, row);
+    }
+  }
+
+  private Iterator<CandidatePairs> withPoints(PointChunk chunk) {
+    int[] near = chunk.points.bounds().isEmpty() ? new int[0] : probes.near(chunk.points.bounds());
+    PointPairs pairs =
+        near.length == 0 ? null : new PointPairs(test, probes, chunk, residual.bounds());
+    List<Iterator<CandidatePairs>> rounds = new ArrayList<>();
+    for (int most :
+        residual.wantsOneMatch()
+            ? List.of(FIRST_OFFER, Integer.MAX_VALUE)
+            : List.of(Integer.MAX_VALUE)) {
+      IntConsumer add =
+          at -> {
+            if (residual.isSettled(near[at])) {
+              return;
+            } else if (places.isShape(near[at])) {
+              addPointsNear(near[at], chunk.points);
+            } else {
+              pairs.add(near[at], most, hits);
+            }
+          };
+      rounds.add(collect(near.length, add, () -> drain(chunk)));
+    }
+    return Iterators.concat(rounds.iterator());
+  }
+
+  private void addPointsNear(int probe, PointTree points) {
+    IndexedShape shape = places.shape(probe);
+    double distance = probes.distance(probe);
+    DistanceRing ring = test.ring(points, distance);
+    Box box = places.box(probe).widen(places.bulge(probe), places.bulge(probe));
+    if (shape == null) {
+      points.findIn(ring.around(box), ring.unsure);
+    } else {
+      ring.sort(shape, box);
+    }
+    ring.within.forEach(row -> hits.add(probe, row));
+    ring.unsure.forEach(
+        row ->
+            add(
+                shape == null
+                    ? Verdict.TOO_CLOSE_TO_CALL
+                    : test.measure(shape, points.x(row), points.y(row), distance),
+                probe,
+                row));
+  }
+
+  private Iterator<CandidatePairs> drain(PointChunk chunk) {
+    refine(
+        row ->
+            Geometries.point(
+                chunk.points.x(row),
+                chunk.points.y(row),
+                join.side.side.geometry().srids().iterator().next()));
+    int[] rows = Arrays.copyOf(hits.rows, hits.size);
+    return Iterators.singletonIterator(new CandidatePairs(drainProbes(), chunk.outputs, rows));
+  }
+
+  private int[] drainProbes() {
+    int[] left = Arrays.copyOf(hits.probes, hits.size);
+    hits.size = 0;
+    return left;
+  }
+
+  /** Evaluates the predicate itself for the pairs that are unsure. */
+  private void refine(IntFunction<Geometry> geometryOfRow) {
+    if (unsure.size == 0) {
+      return;
+    }
+    int[] left = Arrays.copyOf(unsure.probes, unsure.size);
+    Object[] shapes = new Object[left.length];
+    double[] distances = new double[left.length];
+    for (int pair = 0; pair < left.length; pair++) {
+      boolean repeats = pair > 0 && unsure.rows[pair] == unsure.rows[pair - 1];
+      shapes[pair] = repeats ? shapes[pair - 1] : geometryOfRow.apply(unsure.rows[pair]);
+      distances[pair] = probes.distance(left[pair]);
+    }
+    Vector side = new ObjectVector(shapes);
+    for (int pair :
+        join.refinement.select(places.geometry(left), side, new DoubleVector(distances))) {
+      hits.add(left[pair], unsure.rows[pair]);
+    }
+    unsure.size = 0;
+  }
+}

@@ -1,0 +1,165 @@
+package org.geoquilt.join.halo;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.geoquilt.data.type.Geometries;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.RowNumbers;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.GeometrySummary;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.geometry.Metric;
+import org.geoquilt.geometry.PackedRTree;
+import org.geoquilt.join.probe.DistanceTest;
+import org.geoquilt.join.probe.LookupSource;
+import org.geoquilt.join.probe.Refinement;
+import org.geoquilt.operator.TaskContext;
+import org.geoquilt.operator.hashjoin.CandidatePairs;
+import org.geoquilt.plan.JoinEdge;
+import org.geoquilt.plan.JoinSide;
+import org.geoquilt.scan.BlockFilter;
+import org.geoquilt.scan.SegmentIndex;
+import org.geoquilt.scan.StoredTable;
+
+/** One task's distance join with a {@link Neighbourhood}, which it extends for each batch. */
+public final class HaloJoin implements AutoCloseable {
+  /** With so many probes in one batch, others are likely to follow all along the task's rim. */
+  private static final int MANY_PROBES = 256;
+
+  /** Cells this much finer than a probe's reach hold little else. */
+  private static final int DETAIL = 2;
+
+  /**
+   * What a batch found.
+   *
+   * @param left the rows that were not searched for, and must send remote probes
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  public record Found(Iterator<CandidatePairs> pairs, int[] left) {}
+
+  public final Neighbourhood side;
+  final JoinEdge edge;
+  final DistanceTest test;
+  final Refinement refinement;
+  final Runnable checkpoint;
+  private final KeyRanges ranges;
+  private Residual residual;
+  private int pulls;
+  private boolean hasRim;
+
+  /** For an edge that this {@link #serves}. The opener opens an edge's side, which this closes. */
+  public HaloJoin(
+      JoinEdge edge,
+      Function<JoinEdge, LookupSource> opener,
+      StoredTable table,
+      TaskContext context) {
+    this.edge = edge;
+    checkpoint = context::checkpoint;
+    ranges = context.ranges();
+    test = DistanceTest.of(edge.predicate());
+    side = new Neighbourhood(edge, test.metric(), opener, table, context);
+    refinement = new Refinement(edge.predicate());
+  }
+
+  /** Whether the edge tests a distance, and its side's coordinates mean what the metric needs. */
+  public static boolean serves(JoinEdge edge) {
+    DistanceTest test = DistanceTest.of(edge.predicate());
+    return test != null
+        && edge.side() instanceof JoinSide.IndexedSide indexed
+        && suits(test.metric(), indexed.geometry());
+  }
+
+  private static boolean suits(Metric metric, GeometrySummary side) {
+    Set<Integer> srids = side.srids();
+    return metric.suits(side.extent())
+        && (!metric.isGeodesic() || srids.stream().allMatch(Geometries::canBeGeography));
+  }
+
+  /** The distances may be null, for none. */
+  public Found search(Batch batch, Vector geometry, Vector distances) {
+    Probes probes = new Probes(geometry, distances, side, test);
+    if (!cover(probes)) {
+      return new Found(Collections.emptyIterator(), RowNumbers.range(0, batch.size()));
+    }
+    residual = residual == null ? new Residual(edge, batch.columns().size()) : residual;
+    return new Found(
+        new DistanceSearch(this, probes, residual.forBatch(batch)).pairs(),
+        probes.unsuited.toIntArray());
+  }
+
+  /** One pull for the whole task, if it has many probes, saves a wait for each batch on its rim. */
+  private boolean cover(Probes probes) {
+    int[] open = probes.uncovered();
+    if (open.length > 0 && (probes.places.size() >= MANY_PROBES || pulls++ > 0)) {
+      double[] sizes =
+          Arrays.stream(open)
+              .mapToDouble(row -> probes.places.box(row).margin())
+              .sorted()
+              .toArray();
+      open = coverRim(sizes[sizes.length / 2]) ? probes.uncovered() : open;
+    }
+    return open.length == 0 || side.cover(probes.reachOf(open), DETAIL);
+  }
+
+  /** Tries once, and only if all probes have the same distance. */
+  private boolean coverRim(double margin) {
+    double distance = constantDistance();
+    boolean isFirst = !hasRim;
+    hasRim = true;
+    return isFirst && DistanceTest.suits(distance) && side.coverRim(margin, distance);
+  }
+
+  /** NaN if it is none. */
+  private double constantDistance() {
+    return switch (edge.probe().distance()) {
+      case null -> 0;
+      case Expr.Constant(Double distance, _) -> distance;
+      default -> Double.NaN;
+    };
+  }
+
+  /** For a scan of points in the task's ranges: rules out the groups that are near no shape. */
+  public BlockFilter runtimeFilter() {
+    if (side.side.geometry().hasPoints() || !coverRim(0)) {
+      return (_, _) -> {};
+    }
+    PackedRTree near = boxesOfMatches();
+    return (scan, groups) -> {
+      if (test.metric().suits(SegmentIndex.of(scan.segment).runs.bounds())) {
+        BitSet far = (BitSet) groups.clone();
+        SegmentIndex.of(scan.segment).runs.clearGroupsMeeting(near, far);
+        groups.andNot(far);
+      }
+    };
+  }
+
+  private PackedRTree boxesOfMatches() {
+    Predicate<Box> meetsRanges = ranges::intersects;
+    double distance = constantDistance();
+    List<Box> boxes = new ArrayList<>();
+    for (Neighbours source : side.shapes()) {
+      for (int row :
+          source.near(box -> side.reach(box, 0, distance).stream().anyMatch(meetsRanges))) {
+        Neighbour shape = source.get(row);
+        for (Box box : shape.isPartial ? side.giants.boxesOf(shape) : List.of(shape.box)) {
+          boxes.addAll(side.reach(box, 0, distance));
+        }
+      }
+    }
+    return PackedRTree.over(boxes.toArray(Box[]::new));
+  }
+
+  @Override
+  public void close() {
+    side.close();
+  }
+}

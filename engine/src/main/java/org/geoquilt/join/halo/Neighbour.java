@@ -1,0 +1,43 @@
+package org.geoquilt.join.halo;
+
+import java.util.function.Supplier;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.IndexedShape;
+import org.locationtech.jts.geom.Geometry;
+
+/** The shape of one row of a side, which is read and indexed only when that is needed. */
+public final class Neighbour {
+  /** Holds the shape as the join's metric sees it. */
+  public final Box box;
+
+  /** Whether {@link #shape} is only as much of a giant as lies in the neighbourhood. */
+  final boolean isPartial;
+
+  private final Supplier<Geometry> whole;
+  private final Supplier<IndexedShape> index;
+  private IndexedShape shape;
+
+  public Neighbour(
+      Box box, boolean isPartial, Supplier<Geometry> whole, Supplier<IndexedShape> index) {
+    this.box = box;
+    this.isPartial = isPartial;
+    this.whole = whole;
+    this.index = index;
+  }
+
+  /** Null if only SQL's functions can measure it. */
+  public IndexedShape shape() {
+    shape = shape == null ? index.get() : shape;
+    return shape;
+  }
+
+  /** For a giant of which more has become known. */
+  void forgetShape() {
+    shape = null;
+  }
+
+  /** A giant's may have to be fetched. */
+  public Geometry geometry() {
+    return whole.get();
+  }
+}

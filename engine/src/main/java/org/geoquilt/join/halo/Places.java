@@ -1,0 +1,166 @@
+package org.geoquilt.join.halo;
+
+import java.util.Arrays;
+import java.util.Set;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.Geodesy;
+import org.geoquilt.geometry.IndexedShape;
+import org.geoquilt.geometry.Metric;
+import org.geoquilt.geometry.SpatialForm;
+import org.geoquilt.join.probe.SridCheck;
+import org.geoquilt.scan.SegmentIndex;
+import org.geoquilt.scan.StoredColumn;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.Point;
+
+/**
+ * A column of geometries as a metric sees them: points as coordinates, and other shapes indexed
+ * when that is needed. Stored ones are not decoded if that can be helped.
+ */
+public final class Places {
+  /** NaN unless the row is a point. */
+  public final double[] x;
+
+  public final double[] y;
+
+  private final Metric metric;
+  private final Vector geometry;
+  private final StoredColumn stored;
+
+  /** Null for a row that is a point or has no place; and as a whole if all rows are so. */
+  private Shape[] shapes;
+
+  private final class Shape {
+    final int row;
+    final Box box;
+    final boolean isGiant;
+    final double bulge;
+    IndexedShape indexed;
+
+    Shape(int row, Box box, boolean isGiant) {
+      this.row = row;
+      this.box = box;
+      this.isGiant = isGiant;
+      bulge = !metric.isGeodesic() || isGiant ? 0 : measureBulge();
+    }
+
+    /** No edge is longer than the box, which for a small shape is bound enough. */
+    private double measureBulge() {
+      double rough = Geodesy.bulge(box, box.margin());
+      return rough < box.margin() / 100 ? rough : Geodesy.bulge(decoded(row));
+    }
+  }
+
+  public Places(Vector column, Metric metric) {
+    this.metric = metric;
+    stored = StoredColumn.tiledBehind(column);
+    geometry = stored == null ? column.flat() : stored;
+    x = new double[column.size()];
+    y = new double[x.length];
+    if (stored != null && stored.segment.onlyPoints()) {
+      stored.segment.readPoints(stored.rows, x, y);
+      return;
+    }
+    Arrays.fill(x, Double.NaN);
+    Arrays.fill(y, Double.NaN);
+    for (int row = 0; row < x.length; row++) {
+      if (row > 0 && isShape(row - 1) && repeats(row)) {
+        shapes[row] = shapes[row - 1];
+      } else if (stored != null && stored.rows[row] >= 0) {
+        SpatialForm form = stored.segment.form(stored.rows[row]);
+        Box box = SegmentIndex.box(stored.segment, stored.rows[row]);
+        add(row, box, form == SpatialForm.POINT, form == SpatialForm.GIANT);
+      } else if (stored == null && geometry.get(row) instanceof Geometry shape) {
+        add(row, Box.of(shape), shape instanceof Point, false);
+      }
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Comparing vertices would cost what it saves.
+  private boolean repeats(int row) {
+    return stored == null
+        ? geometry.get(row) == geometry.get(row - 1)
+        : stored.rows[row] == stored.rows[row - 1];
+  }
+
+  private void add(int row, Box box, boolean isPoint, boolean isGiant) {
+    if (box.isEmpty()) {
+      return;
+    }
+    if (isPoint && !Double.isNaN(box.minX()) && !Double.isNaN(box.minY())) {
+      x[row] = box.minX();
+      y[row] = box.minY();
+    } else {
+      shapes = shapes == null ? new Shape[x.length] : shapes;
+      shapes[row] = new Shape(row, box, isGiant);
+    }
+  }
+
+  private Geometry decoded(int row) {
+    return (Geometry) geometry(new int[] {row}).get(0);
+  }
+
+  public Vector geometry(int[] rows) {
+    return geometry.take(rows);
+  }
+
+  /** At least those of the rows that have a place. */
+  public Set<Integer> srids() {
+    return stored == null ? SridCheck.sridsOf(geometry) : stored.segment.srids();
+  }
+
+  public int size() {
+    return x.length;
+  }
+
+  public boolean hasShapes() {
+    return shapes != null;
+  }
+
+  public boolean isPoint(int row) {
+    return !Double.isNaN(x[row]);
+  }
+
+  public boolean isShape(int row) {
+    return shapes != null && shapes[row] != null;
+  }
+
+  /** Whether the row has a place, and can be searched for and measured here. */
+  public boolean suits(int row) {
+    if (!isShape(row)) {
+      return metric.suits(x[row], y[row]);
+    }
+    Shape shape = shapes[row];
+    return !shape.isGiant && metric.suits(shape.box) && shape.bulge < Geodesy.UNBOUNDED;
+  }
+
+  /** Of its coordinates. */
+  public Box box(int row) {
+    return isShape(row) ? shapes[row].box : new Box(x[row], y[row], x[row], y[row]);
+  }
+
+  public double bulge(int row) {
+    return isShape(row) ? shapes[row].bulge : 0;
+  }
+
+  /** Of a row that is a shape; null if only SQL's functions can measure it. */
+  public IndexedShape shape(int row) {
+    Shape shape = shapes[row];
+    if (shape.indexed == null) {
+      shape.indexed =
+          stored == null
+              ? IndexedShape.of(decoded(row), metric)
+              : stored.table.indexed(stored.segment, stored.rows[row], metric);
+    }
+    return shape.indexed;
+  }
+
+  /** From a row that {@link #suits}, as {@link IndexedShape} gives it. */
+  public double distance(int row, IndexedShape other, Metric by) {
+    if (!isShape(row)) {
+      return other.distance(x[row], y[row], by);
+    }
+    return shape(row) == null ? Double.NaN : other.distance(shape(row), by);
+  }
+}

@@ -1,0 +1,123 @@
+package org.geoquilt.join.halo;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.geoquilt.data.vector.DoubleVector;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.DistanceRing;
+import org.geoquilt.geometry.PackedRTree;
+import org.geoquilt.geometry.PointTree;
+import org.geoquilt.join.probe.DistanceTest;
+
+/**
+ * A batch of a distance join's probes under a tree. Points that all have the same distance are a
+ * {@link DistanceRing}; otherwise each probe has a box of its own.
+ */
+final class Probes {
+  final Places places;
+
+  /** The rows that may have matches, but cannot be searched for in a neighbourhood. */
+  final IntArrayList unsuited = new IntArrayList();
+
+  /** Null unless the probes are points with one distance. */
+  final DistanceRing ring;
+
+  private final Neighbourhood side;
+  private final double[] distances;
+  private final PointTree points;
+
+  /** Where the matches of each row are present; empty for a row that is not searched for. */
+  private final Box[] reaches;
+
+  private final PackedRTree tree;
+
+  /** The distances may be null, for none. */
+  Probes(Vector geometry, Vector given, Neighbourhood side, DistanceTest test) {
+    this.side = side;
+    places = new Places(geometry, test.metric());
+    DoubleVector limits =
+        given == null ? new DoubleVector(new double[places.size()]) : (DoubleVector) given.flat();
+    distances = limits.values();
+    boolean[] searched = new boolean[places.size()];
+    boolean alike = !places.hasShapes() && DistanceTest.suits(distances[0]);
+    // Few shapes have many points near them, so they had better go to those.
+    boolean shapesStay = side.side.geometry().shapes() > 0;
+    for (int row = 0; row < searched.length; row++) {
+      boolean matters = (places.isPoint(row) || places.isShape(row)) && !limits.isNull(row);
+      searched[row] =
+          matters
+              && places.suits(row)
+              && DistanceTest.suits(distances[row])
+              && (shapesStay || !places.isShape(row));
+      alike &= !searched[row] || distances[row] == distances[0];
+      if (matters && !searched[row]) {
+        unsuited.add(row);
+      }
+      if (!searched[row]) {
+        places.x[row] = Double.NaN;
+      }
+    }
+    points = alike ? new PointTree(places.x, places.y) : null;
+    ring = alike ? test.ring(points, distances[0]) : null;
+    reaches = new Box[alike ? 0 : searched.length];
+    Arrays.setAll(
+        reaches,
+        row -> searched[row] ? reachOf(row).stream().reduce(Box.EMPTY, Box::union) : Box.EMPTY);
+    tree = alike ? null : PackedRTree.over(reaches);
+  }
+
+  double distance(int row) {
+    return distances[row];
+  }
+
+  List<Box> reachOf(int row) {
+    return side.reach(places.box(row), places.bulge(row), distances[row]);
+  }
+
+  /** Whether a row of the side that is present in the box may match some probe. */
+  boolean mayReach(Box box) {
+    if (box.isEmpty()) {
+      return false;
+    }
+    return ring == null
+        ? tree.any(box, row -> !reaches[row].isEmpty())
+        : points.mayTouch(ring.around(box.widen(side.bulge, side.bulge)));
+  }
+
+  /** The probes that may match something in the box, and few others. */
+  int[] near(Box box) {
+    IntArrayList rows = new IntArrayList();
+    if (ring != null) {
+      points.findIn(ring.around(box), rows);
+    } else {
+      tree.search(box, row -> rows.add(row));
+      rows.removeIf(row -> reaches[row].isEmpty());
+    }
+    return rows.toIntArray();
+  }
+
+  /** The probes that reach keys which the neighbourhood does not cover. */
+  int[] uncovered() {
+    IntArrayList rows = new IntArrayList();
+    if (ring != null) {
+      points.findIn(
+          Box.EVERYWHERE, box -> !box.isEmpty() && !side.covers(box, 0, distances[0]), rows);
+    } else {
+      tree.search(0, reaches.length, 1, box -> !side.covers(box), (row, _) -> rows.add(row));
+    }
+    rows.removeIf(
+        row ->
+            (ring == null && reaches[row].isEmpty())
+                || side.covers(places.box(row), places.bulge(row), distances[row]));
+    return rows.toIntArray();
+  }
+
+  List<Box> reachOf(int[] rows) {
+    List<Box> boxes = new ArrayList<>();
+    Arrays.stream(rows).forEach(row -> boxes.addAll(reachOf(row)));
+    return boxes;
+  }
+}
