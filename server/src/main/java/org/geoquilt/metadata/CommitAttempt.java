@@ -33,7 +33,9 @@ final class CommitAttempt {
       CatalogChange change) {
     this.entries = entries;
     this.versions = versions;
-    writer = new VersionWriter(versions.load(head.value()), change.next());
+    var base = versions.load(head.value());
+    DefinitionQuota.check(base.snapshot(), change.next());
+    writer = new VersionWriter(base, change.next());
     operations.add(
         new StoreOperation.Replace(
             CatalogEntries.HEAD, CatalogEntries.encode(writer.root()), head.revision()));

@@ -290,6 +290,19 @@ class AdministrationTest {
     assertThat(administrator.failure(sql)).isEqualTo("42501");
   }
 
+  @Test
+  void definitionsCannotSwellTheCatalog() throws SQLException {
+    String view = "CREATE VIEW %s AS SELECT '%s' AS a";
+    assertThat(administrator.failure(view.formatted("wide", "€".repeat(6 << 20))))
+        .isEqualTo("54000");
+    for (String name : List.of("one", "two", "three")) {
+      administrator.run(view.formatted(name, "x".repeat(5 << 20)));
+    }
+    assertThat(administrator.failure(view.formatted("four", "x".repeat(2 << 20))))
+        .isEqualTo("54000");
+    administrator.run("DROP VIEW one, two, three");
+  }
+
   /** Release 0.1 let a loader define these. */
   @Test
   void norCanOneThatIsAlreadyInTheCatalog() throws SQLException {

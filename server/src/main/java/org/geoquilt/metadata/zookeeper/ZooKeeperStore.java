@@ -156,6 +156,12 @@ public final class ZooKeeperStore implements MetadataStore {
 
   @Override
   public Outcome apply(List<StoreOperation> operations) {
+    if (operations.stream().mapToLong(ZooKeeperStore::bytesOf).sum() > MAX_TRANSACTION_BYTES) {
+      // ZooKeeper would hang up, on everybody who uses this connection.
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "one transaction can write at most 16 MiB to the catalog");
+    }
     List<Op> multi = operations.stream().map(ZooKeeperStore::operationOf).toList();
     return send(
         zooKeeper -> {
@@ -173,6 +179,17 @@ public final class ZooKeeperStore implements MetadataStore {
             return Outcome.UNKNOWN;
           }
         });
+  }
+
+  /** With the operation's header. */
+  private static long bytesOf(StoreOperation operation) {
+    return 64L
+        + switch (operation) {
+          case StoreOperation.Create create -> create.path().length() + create.data().length;
+          case StoreOperation.Replace replace -> replace.path().length() + replace.data().length;
+          case StoreOperation.Delete delete -> delete.path().length();
+          case StoreOperation.Check check -> check.path().length();
+        };
   }
 
   private static Op operationOf(StoreOperation operation) {
