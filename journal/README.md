@@ -18,4 +18,4 @@ An entry tells how things stood when it was written; [docs](../docs/architecture
 - **Keeping data:** [the catalog](catalog.md), [commit and simulation](commit-and-simulation.md), [the controller](controller.md), [dead links](dead-links.md),
   [many writers](bulk-load.md), [writes where the rows lie](parallel-writes.md), [stored formats](stored-formats.md), [load labels](load-labels.md).
 - **Clients:** [the protocol](postgresql-protocol.md), [files](files.md), [the console](console.md).
-- **Operating:** [backups, stops and monitors](operating.md), [security](security.md), [fuzzing](fuzzing.md), [faults on disks](faults-on-disks.md).
+- **Operating:** [backups, stops and monitors](operating.md), [security](security.md), [administration](administration.md), [fuzzing](fuzzing.md), [faults on disks](faults-on-disks.md).
