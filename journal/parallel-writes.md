@@ -28,6 +28,12 @@ which took a sort at the gateway. Now one scan finds the few spans in which the 
 **Small writes keep the old way**, which has the fewest round trips. No estimate decides that: a task that finds too many rows says so and stops.
 For `save_a_join` that trial cost 46 ms.
 
+## Reading in parallel
+
+An export has the same limit in the other direction. Sessions share a snapshot as in PostgreSQL, and each reads a *shard*: the same plan, over a run of the keys.
+Any division of the keys among tasks gives each row once, so that needs no new operator. A filter on row ids would have needed no setting,
+but every session would have scanned the whole table. Workers that write the files themselves would need storage that they share.
+
 ## Measured
 
 `save_a_join` with 10 million sightings for each of three workers (scale 0.0075; one core and 1 GiB each), first run, once, on a busy machine:

@@ -2,13 +2,15 @@ package org.geoquilt.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.concurrent.Callable;
+import org.geoquilt.bench.mix.BenchServer;
+import org.geoquilt.client.SnapshotReaders;
 import org.geoquilt.client.backup.Backup;
 import org.geoquilt.client.backup.Manifest;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -18,14 +20,23 @@ final class BackupCommand implements Callable<Integer> {
   @Parameters(paramLabel = "BACKUP", description = "A directory that is new or empty.")
   Path backup;
 
+  @Option(
+      names = "--jobs",
+      paramLabel = "N",
+      description =
+          "Connections that read side by side, through all gateways. Default: ${DEFAULT-VALUE}")
+  int jobs = 4;
+
   @Mixin ServerOption target;
 
   @Override
-  public Integer call() throws IOException, SQLException {
+  public Integer call() throws IOException, SQLException, InterruptedException {
     Manifest manifest;
-    try (Connection connection = target.server().open("geoquilt backup");
+    BenchServer server = target.server();
+    try (SnapshotReaders readers =
+            new SnapshotReaders(number -> server.open(number, "geoquilt backup"), jobs);
         RowBar progress = new RowBar()) {
-      manifest = new Backup(connection, backup, progress).run();
+      manifest = new Backup(readers, backup, progress).run();
     }
     System.out.printf("Wrote %s to %s.%n", describe(manifest), backup);
     return 0;
@@ -33,6 +44,9 @@ final class BackupCommand implements Callable<Integer> {
 
   static String describe(Manifest manifest) {
     return "snapshot %d (%d tables, %s)"
-        .formatted(manifest.snapshot(), manifest.tables().size(), RowBar.rows(manifest.rows()));
+        .formatted(
+            manifest.snapshot(),
+            manifest.tables().stream().map(Manifest.Rows::table).distinct().count(),
+            RowBar.rows(manifest.rows()));
   }
 }

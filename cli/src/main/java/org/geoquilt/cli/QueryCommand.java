@@ -10,12 +10,17 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
+import org.geoquilt.bench.mix.BenchServer;
+import org.geoquilt.client.SnapshotReaders;
 import org.geoquilt.client.export.Export;
 import org.geoquilt.client.export.ExportFormat;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 @Command(
     name = "query",
@@ -31,6 +36,8 @@ import picocli.CommandLine.Parameters;
     },
     footer = "%nExample:%n  ./geoquilt query 'SELECT name, geom FROM reserves' -o reserves.parquet")
 final class QueryCommand implements Callable<Integer> {
+  private static final int MOST_FILES = 1000;
+
   @Parameters(paramLabel = "SQL", description = "One query, or - to read it from standard input.")
   String sql;
 
@@ -47,15 +54,30 @@ final class QueryCommand implements Callable<Integer> {
           "table, csv, geojson or geoparquet. Default: by the file's extension, or table.")
   ExportFormat format;
 
+  @Option(
+      names = "--files",
+      paramLabel = "N",
+      description = "Write N files side by side, through all gateways, as FILE-1-of-N and so on.")
+  Integer files;
+
   @Mixin ServerOption target;
+  @Spec CommandSpec spec;
 
   @Override
-  public Integer call() throws IOException, SQLException {
+  public Integer call() throws IOException, SQLException, InterruptedException {
+    if (files != null && (output == null || files < 1 || files > MOST_FILES)) {
+      throw new ParameterException(
+          spec.commandLine(), "--files needs --output, and is from 1 to " + MOST_FILES);
+    }
     String text = sql.equals("-") ? new String(System.in.readAllBytes(), UTF_8) : sql;
     ExportFormat chosen =
         format != null ? format : output == null ? ExportFormat.TABLE : ExportFormat.of(output);
     Export export = new Export(text, chosen);
     String application = "geoquilt query %08x".formatted(ThreadLocalRandom.current().nextInt());
+    if (files != null) {
+      writeFiles(export, application);
+      return 0;
+    }
     long rows;
     try (Connection connection = target.server().open(application);
         QueryBar progress = new QueryBar(target.server(), application, output != null)) {
@@ -69,5 +91,21 @@ final class QueryCommand implements Callable<Integer> {
       System.out.printf("Wrote %s to %s.%n", RowBar.rows(rows), output);
     }
     return 0;
+  }
+
+  private void writeFiles(Export export, String application)
+      throws IOException, SQLException, InterruptedException {
+    BenchServer server = target.server();
+    long rows;
+    try (SnapshotReaders readers =
+            new SnapshotReaders(number -> server.open(number, application), files);
+        RowBar progress = new RowBar()) {
+      rows = export.toFiles(readers, output, progress);
+    }
+    System.out.printf(
+        "Wrote %s to %s ... %s.%n",
+        RowBar.rows(rows),
+        Export.numbered(output, 1, files),
+        Export.numbered(output, files, files).getFileName());
   }
 }

@@ -7,5 +7,6 @@ public interface RowCounter {
   /** Ends the task before it, if any. */
   void begin(String task, long rows);
 
+  /** Several threads may call this at once. */
   void row();
 }

@@ -141,6 +141,11 @@ public final class Catalog implements AutoCloseable {
     return pins.pin();
   }
 
+  /** A version that some node keeps pinned meanwhile. Nothing if none does. */
+  public Optional<SnapshotPin> pin(long version) {
+    return pins.pin(version);
+  }
+
   /** A recent snapshot, not pinned, and no older than any that this node has pinned or written. */
   public Snapshot latest() {
     return versions.load(versions.head().value()).snapshot();

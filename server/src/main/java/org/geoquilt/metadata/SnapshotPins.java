@@ -2,6 +2,7 @@ package org.geoquilt.metadata;
 
 import com.google.common.collect.TreeMultiset;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.locks.ReentrantLock;
@@ -73,6 +74,31 @@ final class SnapshotPins {
       throw round.failure;
     }
     return new SnapshotPin(round.snapshot, () -> release(round.snapshot.version()));
+  }
+
+  /**
+   * An older version, if some node has it pinned. That pin must last until this returns; if it does
+   * not, the new one is as good as that of a node that was cut off.
+   */
+  Optional<SnapshotPin> pin(long version) {
+    writing.lock();
+    try {
+      // The write makes the reads that follow it linearizable.
+      publish(entry(NONE));
+      long head = versions.head().value().getVersion();
+      if (version > head || !anywhere(head).includes(version)) {
+        return Optional.empty();
+      }
+      publish(entry(version));
+      Snapshot snapshot =
+          versions.load(versions.root(version).orElseThrow(VersionReader::forgotten)).snapshot();
+      synchronized (this) {
+        held.add(version);
+      }
+      return Optional.of(new SnapshotPin(snapshot, () -> release(version)));
+    } finally {
+      writing.unlock();
+    }
   }
 
   private synchronized Round join() {

@@ -258,6 +258,8 @@ public final class Session implements Backend.Target, AutoCloseable {
       case Statement.Rollback _ -> endBlock(false);
       case Statement.Set set -> done(set.value() == null ? "RESET" : "SET", () -> set(set));
       case Statement.SetModes set -> done("SET", () -> set.modes().forEach(this::set));
+      case Statement.ImportSnapshot snapshot ->
+          done("SET", () -> transaction.importSnapshot(snapshot.name()));
       case Statement.Call call ->
           done("CALL", () -> procedures.call(call, context, status != TransactionStatus.IDLE));
       case Statement.UserManagement change -> {

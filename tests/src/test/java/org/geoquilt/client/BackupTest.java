@@ -91,6 +91,7 @@ class BackupTest {
   void aClusterOfAnotherSizeGetsOneSnapshotAndGivesTheSameAnswers() throws Exception {
     Manifest manifest = backUp("whole", beforeEachTable("INSERT INTO last VALUES (1)"));
     assertThat(manifest.labels()).containsExactly("before");
+    assertThat(manifest.tables()).filteredOn(file -> file.table().equals("points")).hasSize(2);
     restore("whole");
 
     for (String question : QUESTIONS) {
@@ -197,7 +198,10 @@ class BackupTest {
     try (Connection ann = logInAsAnn(source)) {
       assertThat(new SqlClient(ann).run("SELECT 1 FROM system.definitions WHERE kind = 'user'"))
           .isEmpty();
-      assertThatThrownBy(new Backup(ann, directory.resolve("ann"), Workspace.SILENT)::run)
+      assertThatThrownBy(
+              new Backup(
+                      new SnapshotReaders(_ -> ann, 1), directory.resolve("ann"), Workspace.SILENT)
+                  ::run)
           .hasMessageContaining("needs an administrator");
     }
   }
@@ -223,9 +227,9 @@ class BackupTest {
   }
 
   private static Manifest backUp(String name, RowCounter progress)
-      throws IOException, SQLException {
-    try (Connection connection = source.connect()) {
-      Manifest manifest = new Backup(connection, directory.resolve(name), progress).run();
+      throws IOException, SQLException, InterruptedException {
+    try (SnapshotReaders readers = new SnapshotReaders(_ -> source.connect(), 3)) {
+      Manifest manifest = new Backup(readers, directory.resolve(name), progress).run();
       atSource.run("TRUNCATE last");
       return manifest;
     }

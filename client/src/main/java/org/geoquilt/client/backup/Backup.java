@@ -17,19 +17,23 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.geoquilt.client.AtomicFile;
 import org.geoquilt.client.RowCounter;
+import org.geoquilt.client.SnapshotReaders;
 import org.geoquilt.client.TextResults;
 import org.geoquilt.data.format.Quoting;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
 
-/** Writes one snapshot of every table to a directory. Loads and queries go on meanwhile. */
-public record Backup(Connection connection, Path directory, RowCounter progress) {
+/**
+ * Writes one snapshot of every table to a directory. A large table has a file for each reader.
+ * Loads and queries go on meanwhile.
+ */
+public record Backup(SnapshotReaders readers, Path directory, RowCounter progress) {
   private static final int BUFFER_BYTES = 1 << 16;
+  private static final long LEAST_ROWS_A_FILE = 2000;
 
   /** The directory must be new or empty. If this throws, it has no manifest. */
-  public Manifest run() throws IOException, SQLException {
-    connection.setAutoCommit(false);
-    connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+  public Manifest run() throws IOException, SQLException, InterruptedException {
+    Connection connection = readers.first();
     long snapshot =
         Long.parseLong(TextResults.values(connection, "TABLE system.snapshot").getFirst());
     String taken = Instant.now().toString();
@@ -42,10 +46,10 @@ public record Backup(Connection connection, Path directory, RowCounter progress)
     List<Manifest.Rows> tables = new ArrayList<>();
     for (Manifest.Definition definition : definitions) {
       if (definition.kind().equals("table")) {
-        tables.add(save(definition.name(), (tables.size() + 1) + ".copy.zst"));
+        tables.addAll(save(definition.name(), tables.size() + 1));
       }
     }
-    connection.rollback();
+
     Manifest manifest = new Manifest(snapshot, taken, definitions, tables, labels);
     manifest.writeTo(directory);
     return manifest;
@@ -54,7 +58,8 @@ public record Backup(Connection connection, Path directory, RowCounter progress)
   private List<Manifest.Definition> definitions() throws SQLException {
     List<Manifest.Definition> definitions =
         TextResults.rows(
-                connection, "SELECT kind, name, sql FROM system.definitions ORDER BY \"position\"")
+                readers.first(),
+                "SELECT kind, name, sql FROM system.definitions ORDER BY \"position\"")
             .stream()
             .map(row -> new Manifest.Definition(row.get(0), row.get(1), row.get(2)))
             .toList();
@@ -75,8 +80,30 @@ public record Backup(Connection connection, Path directory, RowCounter progress)
     AtomicFile.syncName(directory);
   }
 
-  private Manifest.Rows save(String table, String file) throws IOException, SQLException {
-    progress.begin(table, RowCounter.UNKNOWN_TOTAL);
+  private List<Manifest.Rows> save(String table, int firstFile)
+      throws IOException, SQLException, InterruptedException {
+    String name = "public." + Quoting.name(table);
+    long rows =
+        Long.parseLong(
+            TextResults.values(readers.first(), "SELECT count(*) FROM " + name).getFirst());
+    progress.begin(table, rows);
+    Manifest.Rows[] files =
+        new Manifest.Rows[Math.clamp(rows / LEAST_ROWS_A_FILE, 1, readers.count())];
+    readers.inShards(
+        "TABLE " + name,
+        files.length,
+        (number, reader) ->
+            files[number] = save(reader, table, (firstFile + number) + ".copy.zst"));
+    long saved = Stream.of(files).mapToLong(Manifest.Rows::count).sum();
+    if (saved != rows) {
+      throw new IllegalStateException(
+          "%s has %d rows, but %d were read".formatted(name, rows, saved));
+    }
+    return List.of(files);
+  }
+
+  private Manifest.Rows save(Connection connection, String table, String file)
+      throws IOException, SQLException {
     String sql = "COPY public." + Quoting.name(table) + " TO STDOUT";
     CopyOut copy = connection.unwrap(PGConnection.class).getCopyAPI().copyOut(sql);
     try (AtomicFile unpublished = new AtomicFile(directory.resolve(file))) {

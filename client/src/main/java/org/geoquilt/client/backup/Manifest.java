@@ -50,7 +50,7 @@ public record Manifest(
     }
   }
 
-  /** One table's file: the text of COPY, compressed with Zstandard. */
+  /** One of a table's files: the text of COPY, compressed with Zstandard. */
   public record Rows(String table, String file, long count, String sha256) {}
 
   public long rows() {

@@ -1,5 +1,8 @@
 package org.geoquilt.client.export;
 
+import com.google.common.base.Strings;
+import com.google.common.io.Closer;
+import com.google.common.io.MoreFiles;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -12,8 +15,10 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import org.geoquilt.client.AtomicFile;
 import org.geoquilt.client.RowCounter;
+import org.geoquilt.client.SnapshotReaders;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
@@ -28,22 +33,73 @@ public record Export(String sql, ExportFormat format) {
   public long toFile(Connection connection, Path file, RowCounter progress)
       throws IOException, SQLException {
     try (AtomicFile unpublished = new AtomicFile(file)) {
-      long rows;
-      try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(unpublished.path()))) {
-        rows = to(connection, out, progress);
-      }
+      begin(connection, progress);
+      long rows = fill(unpublished, connection, progress);
       unpublished.publish();
       return rows;
+    }
+  }
+
+  /**
+   * Writes a file for each reader, named as by {@link #numbered}, and says how many rows they have
+   * together. None is touched until all are complete.
+   */
+  public long toFiles(SnapshotReaders readers, Path name, RowCounter progress)
+      throws IOException, SQLException, InterruptedException {
+    List<AtomicFile> files = new ArrayList<>();
+    try (Closer closer = Closer.create()) {
+      while (files.size() < readers.count()) {
+        files.add(new AtomicFile(numbered(name, files.size() + 1, readers.count())));
+        closer.register(files.getLast()::close);
+      }
+      progress.begin("Querying", RowCounter.UNKNOWN_TOTAL);
+      LongAdder rows = new LongAdder();
+      readers.inShards(
+          sql,
+          files.size(),
+          (number, reader) -> rows.add(fill(files.get(number), reader, progress)));
+      for (AtomicFile file : files) {
+        file.publish();
+      }
+      return rows.sum();
+    }
+  }
+
+  /** Such as {@code name-03-of-16.csv}, so that a smaller export cannot be mixed with a larger. */
+  public static Path numbered(Path name, int number, int count) {
+    String extension = MoreFiles.getFileExtension(name);
+    return name.resolveSibling(
+        "%s-%s-of-%d%s"
+            .formatted(
+                MoreFiles.getNameWithoutExtension(name),
+                Strings.padStart(Integer.toString(number), Integer.toString(count).length(), '0'),
+                count,
+                extension.isEmpty() ? "" : "." + extension));
+  }
+
+  private long fill(AtomicFile file, Connection connection, RowCounter progress)
+      throws IOException, SQLException {
+    try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(file.path()))) {
+      return run(connection, out, progress);
     }
   }
 
   /** Says how many rows it wrote. */
   public long to(Connection connection, OutputStream out, RowCounter progress)
       throws IOException, SQLException {
+    begin(connection, progress);
+    return run(connection, out, progress);
+  }
+
+  private static void begin(Connection connection, RowCounter progress) throws SQLException {
     // The driver fetches rows a few at a time only inside a transaction.
     connection.setAutoCommit(false);
     connection.setReadOnly(true);
     progress.begin("Querying", RowCounter.UNKNOWN_TOTAL);
+  }
+
+  private long run(Connection connection, OutputStream out, RowCounter progress)
+      throws IOException, SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
       statement.setFetchSize(FETCHED_ROWS);

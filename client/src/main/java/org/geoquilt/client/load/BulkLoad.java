@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
+import org.geoquilt.client.Connections;
 import org.geoquilt.client.ParallelClients;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -24,11 +25,6 @@ public final class BulkLoad {
 
   /** How long a machine waits for another that shows no sign of life. */
   private static final Duration PATIENCE = Duration.ofMinutes(15);
-
-  /** Connects to the gateway of some number, or to the next one that answers. */
-  public interface Connections {
-    Connection open(int number) throws SQLException;
-  }
 
   /** Who takes part: this is the {@code machine}-th, from 1, of all that use the label. */
   public record WriterGroup(String label, int machine, int machines) {

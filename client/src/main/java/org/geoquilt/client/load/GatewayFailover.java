@@ -8,9 +8,10 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
+import org.geoquilt.client.Connections;
 
 /** Failover: does work that is safe to repeat, through one gateway after another. Thread-safe. */
-record GatewayFailover(BulkLoad.Connections connections, LoadProgress tally) {
+record GatewayFailover(Connections connections, LoadProgress tally) {
   /** With the pauses, these outlast an election or the restart of a node. */
   private static final int ATTEMPTS = 8;
 

@@ -54,7 +54,9 @@ public final class PartitionPruning {
 
   /** The keys for a gather whose broadcasts have become values. */
   public static KeyRanges atRunTime(Gather stage, Snapshot snapshot) {
-    return (stage.pruning().dynamic() ? prune(stage.task(), snapshot) : stage.pruning()).ranges();
+    Pruning planned = stage.pruning();
+    return (planned.dynamic() ? planned.intersection(prune(stage.task(), snapshot)) : planned)
+        .ranges();
   }
 
   private static Pruning prune(Plan plan, Snapshot snapshot) {

@@ -19,6 +19,12 @@ final class SessionGrammar {
     }
     tokens.refuse("session", "authorization");
     boolean local = !tokens.accept("session") && tokens.accept("local");
+    if (tokens.accept("transaction", "snapshot")) {
+      if (tokens.peek().kind() != Kind.STRING) {
+        throw tokens.unexpected();
+      }
+      return new Statement.ImportSnapshot(tokens.next().text());
+    }
     if (tokens.accept("transaction")) {
       return new Statement.SetModes(modes("transaction_", tokens));
     }

@@ -141,6 +141,9 @@ public sealed interface Statement {
   /** SET TRANSACTION or SET SESSION CHARACTERISTICS. */
   record SetModes(List<Set> modes) implements Statement {}
 
+  /** SET TRANSACTION SNAPSHOT. */
+  record ImportSnapshot(String name) implements Statement {}
+
   record Commit() implements Statement {}
 
   record Rollback() implements Statement {}

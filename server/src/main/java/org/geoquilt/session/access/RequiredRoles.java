@@ -39,6 +39,7 @@ public final class RequiredRoles {
               Statement.Rollback _,
               Statement.Set _,
               Statement.SetModes _,
+              Statement.ImportSnapshot _,
               Statement.Show _,
               Statement.Close _,
               Statement.Deallocate _,

@@ -36,6 +36,9 @@ public record Setting(
   /** A write of at most so many rows passes through the gateway; the workers write a larger one. */
   public static final String SMALL_WRITE = "geoquilt.small_write_rows";
 
+  /** Such as 3/8: queries give only that shard of their rows. */
+  public static final String RESULT_SHARD = "geoquilt.result_shard";
+
   static final String READ_ONLY = "transaction_read_only";
   static final String ISOLATION = "transaction_isolation";
   public static final String USER = "session_authorization";
@@ -58,6 +61,7 @@ public record Setting(
               free(BUSY_TIMEOUT, "1h", DURATION.pattern()),
               free(GATHER_ROWS, Long.toString(ExchangeLimits.USUAL.gatherRows()), "\\d{1,9}"),
               free(LOAD_LABEL, "", "(?s).{0,200}"),
+              free(RESULT_SHARD, "", "|[1-9]\\d{0,3}/[1-9]\\d{0,3}"),
               free(SMALL_WRITE, "32768", "\\d{1,6}"),
               free("default_" + READ_ONLY, "off", ON + "|off|false|no|0"),
               free("default_" + ISOLATION, "read committed", "read (un)?committed|repeatable read"),

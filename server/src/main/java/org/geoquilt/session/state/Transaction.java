@@ -1,11 +1,14 @@
 package org.geoquilt.session.state;
 
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.write.Load;
@@ -27,11 +30,12 @@ import org.slf4j.LoggerFactory;
 public final class Transaction implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Transaction.class);
   private static final int SPARE_SNAPSHOTS = 10;
+  private static final Pattern SNAPSHOT_NAME = Pattern.compile("(\\d{1,18})-(\\d{1,17})");
 
   private final GatewayServices services;
   private final Settings settings;
   private final AccessControl access;
-  private final Instant started = Instant.now();
+  private Instant started = Instant.now();
 
   private SnapshotPin pin;
   private Load load;
@@ -58,6 +62,35 @@ public final class Transaction implements AutoCloseable {
   /** Whether its statements read {@link #definitions} and {@link #contents}, and not the latest. */
   public boolean hasOwnSnapshot() {
     return pin != null || settings.get(Setting.ISOLATION).equalsIgnoreCase("repeatable read");
+  }
+
+  /**
+   * A name by which other transactions, at any gateway, can share its snapshot while it is open.
+   */
+  public String exportSnapshot() {
+    return pinned().version() + "-" + ChronoUnit.MICROS.between(Instant.EPOCH, started);
+  }
+
+  /** Takes over an exported snapshot, and with it the time that {@code now()} gives. */
+  public void importSnapshot(String name) {
+    if (pin != null) {
+      throw new SqlException(
+          SqlState.ACTIVE_TRANSACTION, "SET TRANSACTION SNAPSHOT must be called before any query");
+    } else if (!hasOwnSnapshot()) {
+      throw SqlException.unsupported("importing a snapshot at any level but REPEATABLE READ");
+    }
+    access.confirm();
+    Matcher parts = SNAPSHOT_NAME.matcher(name);
+    pin =
+        Optional.of(parts)
+            .filter(Matcher::matches)
+            .flatMap(_ -> services.catalog().pin(Long.parseLong(parts.group(1))))
+            .orElseThrow(
+                () ->
+                    new SqlException(
+                        SqlState.INVALID_PARAMETER_VALUE,
+                        "invalid snapshot identifier: \"" + name + "\""));
+    started = Instant.EPOCH.plus(Long.parseLong(parts.group(2)), ChronoUnit.MICROS);
   }
 
   /** Its tables, for looking up names: rows that it has written may be missing. */

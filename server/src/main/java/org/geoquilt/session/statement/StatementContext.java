@@ -9,6 +9,7 @@ import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.gateway.Query;
+import org.geoquilt.cluster.gateway.QueryDriver;
 import org.geoquilt.cluster.gateway.QueryRequest;
 import org.geoquilt.cluster.gateway.QueryStatus;
 import org.geoquilt.cluster.write.Load;
@@ -21,6 +22,8 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.metadata.SnapshotPin;
 import org.geoquilt.operator.ExchangeLimits;
+import org.geoquilt.optimizer.distribution.ResultShard;
+import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.security.Accounts;
@@ -73,6 +76,9 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   private SnapshotPin pin;
   private SystemCatalog database;
   private boolean refreshing;
+
+  /** Whether the queries that ran while it was planned would give any session the same rows. */
+  private boolean repeatable = true;
 
   public StatementContext(
       GatewayServices services,
@@ -263,30 +269,46 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   @Override
   public BatchSource run(Plan plan) {
     cancellation.check();
-    Query query = services.driver().start(request(plan));
-    return new PinnedQuery(
-        query, null, cancellation.listen(query::cancel, transaction.access().timeLimit()));
+    repeatable &= Determinism.isRepeatable(plan);
+    return watched(services.driver().start(request(plan)), null);
   }
 
   /** The rows of a distributed plan, which must be closed before this context is. */
   public BatchSource run(QueryRequest request, Plan distributed) {
     cancellation.check();
-    Query query = services.driver().start(request, () -> distributed);
-    return new PinnedQuery(query, null, cancellation.listen(query::cancel));
+    return watched(services.driver().start(request, () -> distributed), null);
+  }
+
+  private Query watched(Query query, SnapshotPin own) {
+    return new PinnedQuery(
+        query, own, cancellation.listen(query::cancel, transaction.access().timeLimit()));
   }
 
   public String setting(String name) {
     return settings.get(name);
   }
 
-  /** The plan's rows. They take over this context's pin, and so may outlive it. */
+  /**
+   * The plan's rows for the client, or the shard of them that it has asked for. They take over this
+   * context's pin, and so may outlive it.
+   */
   public Query start(Plan plan) {
-    Query query = services.driver().start(request(plan));
-    Query running =
-        new PinnedQuery(
-            query, pin, cancellation.listen(query::cancel, transaction.access().timeLimit()));
+    QueryRequest request = request(plan);
+    String shard = settings.get(Setting.RESULT_SHARD);
+    Query query =
+        shard.isEmpty()
+            ? services.driver().start(request)
+            : services.driver().start(request, () -> sharded(request, ResultShard.parse(shard)));
+    Query running = watched(query, pin);
     pin = null;
     return running;
+  }
+
+  private Plan sharded(QueryRequest request, ResultShard shard) {
+    return shard.of(
+        QueryDriver.plan(request),
+        repeatable && Determinism.isRepeatable(request.plan()),
+        request.snapshot().layout());
   }
 
   @Override

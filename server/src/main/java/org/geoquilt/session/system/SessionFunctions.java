@@ -51,6 +51,7 @@ public record SessionFunctions(Settings settings, Transaction transaction) {
           new Constant(settings.get(Setting.USER), Type.NAME);
       case "current_database", "current_catalog" -> new Constant(settings.database(), Type.NAME);
       case "current_schema" -> new Constant("public", Type.NAME);
+      case "pg_export_snapshot" -> new Constant(transaction.exportSnapshot(), Type.TEXT);
       case "pg_client_encoding" -> new Constant("UTF8", Type.NAME);
       case "pg_is_in_recovery" -> new Constant(0L, Type.BOOLEAN);
       case "version" ->

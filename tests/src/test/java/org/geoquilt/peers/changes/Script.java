@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.geoquilt.client.SnapshotReaders;
 import org.geoquilt.client.Workspace;
 import org.geoquilt.client.backup.Backup;
 import org.geoquilt.client.backup.Restore;
@@ -185,8 +186,12 @@ final class Script {
   private void backUpAndRestore() throws IOException, SQLException {
     log.add("-- back up and restore");
     Path directory = stage.scratch.resolve("backup-" + seed);
+    try (SnapshotReaders readers = new SnapshotReaders(_ -> stage.cluster.connect(), 2)) {
+      new Backup(readers, directory, Workspace.SILENT).run();
+    } catch (InterruptedException e) {
+      throw new IllegalStateException(e);
+    }
     try (Connection connection = stage.cluster.connect()) {
-      new Backup(connection, directory, Workspace.SILENT).run();
       dropAll(ours);
       ours.analyst().run("DROP TABLE probes");
       new Restore(connection, directory).run();

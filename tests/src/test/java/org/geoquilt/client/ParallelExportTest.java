@@ -1,0 +1,152 @@
+package org.geoquilt.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.geoquilt.client.export.Export;
+import org.geoquilt.client.export.ExportFormat;
+import org.geoquilt.node.TestCluster;
+import org.geoquilt.session.SqlClient;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ParallelExportTest {
+  private static final int FILES = 3;
+
+  private static TestCluster cluster;
+  private static SqlClient client;
+  @TempDir Path directory;
+
+  @BeforeAll
+  static void start() throws SQLException {
+    cluster = new TestCluster(3, 4);
+    client = new SqlClient(cluster.connect());
+    cluster.catalog().setMinTiles(64);
+    client.run(
+        """
+        CREATE TABLE spots AS SELECT i AS id, i % 7 AS kind, ST_Point(i * 37 % 101, i * 53 % 83) AS geom
+        FROM generate_series(1, 3000) i;
+        CREATE TABLE zones AS SELECT x * 100 + y AS zone, ST_MakeEnvelope(x, y, x + 12, y + 12) AS geom
+        FROM generate_series(0, 120, 10) x, generate_series(0, 80, 10) y;
+        CREATE TABLE plain AS SELECT generate_series(1, 500) AS n""");
+    client.run("CALL system.rebalance()");
+  }
+
+  @AfterAll
+  static void stop() throws SQLException {
+    client.close();
+    cluster.close();
+  }
+
+  private static SnapshotReaders readers() throws SQLException {
+    return new SnapshotReaders(number -> cluster.connect(number + 1), FILES);
+  }
+
+  /** The lines of each file, without its header. */
+  private List<List<String>> export(SnapshotReaders readers, String query) throws Exception {
+    Path name = directory.resolve("rows.csv");
+    try (readers) {
+      new Export(query, ExportFormat.CSV).toFiles(readers, name, Workspace.SILENT);
+    }
+    List<List<String>> files = new ArrayList<>();
+    for (int number = 1; number <= FILES; number++) {
+      files.add(Files.readAllLines(Export.numbered(name, number, FILES)).stream().skip(1).toList());
+    }
+    return files;
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          true;  TABLE spots
+          true;  SELECT id, zone FROM spots s JOIN zones z ON ST_Intersects(z.geom, s.geom)
+          true;  SELECT id, zone FROM zones z LEFT JOIN spots s ON ST_Intersects(z.geom, s.geom)
+          true;  SELECT a.zone, b.zone FROM zones a JOIN zones b ON ST_DWithin(a.geom, b.geom, 9)
+          true;  SELECT id, zone FROM spots s JOIN zones z ON ST_Intersects(ST_Buffer(z.geom, 3), s.geom)
+          false; SELECT id FROM spots WHERE ST_Intersects(geom, (SELECT ST_Buffer(geom, 40) FROM zones WHERE zone = 5040))
+          true;  SELECT id FROM spots WHERE id > (SELECT avg(n) FROM plain) AND now() IS NOT NULL
+          true;  SELECT id FROM spots UNION ALL SELECT zone FROM zones UNION ALL SELECT 0
+          false; SELECT id, n FROM spots JOIN plain ON n = id
+          false; SELECT id, n FROM spots FULL JOIN plain ON n = id - 2900
+          false; SELECT id, zone FROM spots s FULL JOIN zones z ON ST_Intersects(z.geom, s.geom)
+          false; SELECT id, (SELECT zone FROM zones z ORDER BY z.geom <-> s.geom, zone LIMIT 1) FROM spots s
+          false; SELECT kind, count(*) FROM spots GROUP BY 1
+          false; SELECT zone, count(*) FROM spots s JOIN zones z ON ST_Intersects(z.geom, s.geom) GROUP BY 1
+          false; SELECT id, rank() OVER (PARTITION BY kind ORDER BY id) FROM spots
+          false; SELECT id FROM spots ORDER BY id LIMIT 10
+          false; TABLE plain
+          false; SELECT 1
+          """)
+  void theFilesHaveEachRowOnce(boolean spread, String query) throws Exception {
+    List<List<String>> files = export(readers(), query);
+    assertThat(files.stream().flatMap(List::stream).sorted())
+        .isEqualTo(new Workspace(cluster, directory).csv(query).stream().sorted().toList());
+    if (spread) {
+      assertThat(files).noneMatch(List::isEmpty);
+    }
+  }
+
+  @Test
+  void rowsThatChanceChoseAreChosenOnce() throws Exception {
+    String chosen = "(SELECT n FROM plain ORDER BY random() LIMIT 1)";
+    for (String query :
+        List.of(
+            "SELECT n FROM spots, " + chosen + " one",
+            "WITH RECURSIVE r(n) AS (" + chosen + " UNION SELECT n FROM r) SELECT n FROM spots, r")) {
+      assertThat(export(readers(), query).stream().flatMap(List::stream).distinct()).hasSize(1);
+    }
+  }
+
+  @Test
+  void allFilesAreOfOneSnapshot() throws Exception {
+    client.run("CREATE TABLE fleeting AS TABLE spots");
+    SnapshotReaders readers = readers();
+    client.run("DROP TABLE fleeting");
+    assertThat(export(readers, "TABLE fleeting").stream().flatMap(List::stream)).hasSize(3000);
+  }
+
+  @Test
+  void aSnapshotIsSharedOnlyWhileItIsHeld() throws Exception {
+    String begin = "BEGIN ISOLATION LEVEL REPEATABLE READ;";
+    try (SqlClient other = new SqlClient(cluster.connect(2))) {
+      String join;
+      try (SqlClient exporter = new SqlClient(cluster.connect(3))) {
+        exporter.run(begin);
+        join =
+            "SET TRANSACTION SNAPSHOT '%s'"
+                .formatted(exporter.run("SELECT pg_export_snapshot()").getFirst());
+        client.run("CREATE TABLE later ()");
+        other.run(begin + join);
+        assertThat(other.run("SELECT now()")).isEqualTo(exporter.run("SELECT now()"));
+        assertThat(other.failure("TABLE later")).isEqualTo("42P01");
+        other.run("ROLLBACK");
+        assertThat(other.failure(begin + "TABLE plain;" + join)).isEqualTo("25001");
+        other.run("ROLLBACK");
+        assertThat(other.failure("BEGIN;" + join)).isEqualTo("0A000");
+      }
+      for (String name : List.of("x", "0-0", "999999-0")) {
+        other.run("ROLLBACK");
+        assertThat(other.failure(begin + "SET TRANSACTION SNAPSHOT '" + name + "'"))
+            .isEqualTo("22023");
+      }
+    }
+  }
+
+  @Test
+  void aFailureInOneShardLeavesNoFile() {
+    assertThatThrownBy(() -> export(readers(), "SELECT 1 / (id - 77) FROM spots"))
+        .hasMessageContaining("division by zero");
+    assertThat(directory).isEmptyDirectory();
+  }
+}
