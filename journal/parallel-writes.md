@@ -23,6 +23,7 @@ file sent the rows through the gateway after three attempts.
 
 **Row ids** need no coordination: each worker has a range, from which its tasks take blocks. An `UPDATE` must keep [the order of loading](row-order.md),
 which took a sort at the gateway. Now one scan finds the few spans in which the table's ids lie, and each span is shifted. `ALTER TABLE` keeps the ids.
+Where that will not do (`ORDER BY`, a new serial column, spans that many updates have left sparse), a range exchange sorts the rows, and each range counts on from the one before.
 **Serial numbers** count from 0 in each spool, and get their offset as they are fetched, so they have no gaps.
 
 **Small writes keep the old way**, which has the fewest round trips. No estimate decides that: a task that finds too many rows says so and stops.

@@ -2,14 +2,27 @@ package org.geoquilt.plan;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 
 /** How the tasks of a {@link TableWrite} find ids for new rows without asking anybody. */
 public sealed interface RowIds {
+  /** The length of the range of one worker, or of one task. */
+  long EACH = 1L << 30;
+
   /**
    * Each of these workers has a range of its own, in their order, from which its tasks take blocks.
    */
-  record Allotted(List<String> workers, long first) implements RowIds {
-    public static final long EACH = 1L << 30;
+  record Allotted(List<String> workers, long first) implements RowIds {}
+
+  /**
+   * For rows that are sorted by ranges: the task for each range counts up from where the ids of the
+   * one before it end. There is room for so many tasks.
+   */
+  record Consecutive(long first, int tasks) implements RowIds {
+    /** The ids of one task, by its position. */
+    public Consecutive of(int task) {
+      return new Consecutive(first + Objects.checkIndex(task, tasks) * EACH, 1);
+    }
   }
 
   /**

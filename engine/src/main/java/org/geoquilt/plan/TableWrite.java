@@ -26,6 +26,19 @@ public record TableWrite(
    */
   public record Additions(RowConstraints constraints, boolean numbered, RowIds ids) {}
 
+  /** Whether its tasks must be told their positions, by {@link #at}. */
+  public boolean isPositional() {
+    return additions.filter(each -> each.ids instanceof RowIds.Consecutive).isPresent();
+  }
+
+  /** This write of other rows, which are the task's at a position. */
+  public TableWrite at(int position, Plan rows) {
+    Additions all = additions.orElseThrow();
+    Additions own =
+        new Additions(all.constraints, all.numbered, ((RowIds.Consecutive) all.ids).of(position));
+    return new TableWrite(rows, id, Optional.of(own), removes, shunned);
+  }
+
   @Override
   public List<Type> types() {
     return PlanBuilder.concat(input.types(), List.of(Type.BYTEA));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,7 +49,14 @@ class ParallelExportTest {
   }
 
   private static SnapshotReaders readers() throws SQLException {
-    return new SnapshotReaders(number -> cluster.connect(number + 1), FILES);
+    return new SnapshotReaders(
+        number -> {
+          Connection reader = cluster.connect(number + 1);
+          // With these few rows, the exchanges would otherwise all end at the gateway.
+          new SqlClient(reader).run("SET geoquilt.gather_rows = 16");
+          return reader;
+        },
+        FILES);
   }
 
   /** The lines of each file, without its header. */
@@ -76,7 +84,8 @@ class ParallelExportTest {
           true;  SELECT id, zone FROM spots s JOIN zones z ON ST_Intersects(ST_Buffer(z.geom, 3), s.geom)
           false; SELECT id FROM spots WHERE ST_Intersects(geom, (SELECT ST_Buffer(geom, 40) FROM zones WHERE zone = 5040))
           true;  SELECT id FROM spots WHERE id > (SELECT avg(n) FROM plain) AND now() IS NOT NULL
-          true;  SELECT id FROM spots UNION ALL SELECT zone FROM zones UNION ALL SELECT 0
+          true;  SELECT id FROM spots UNION ALL SELECT zone FROM zones
+          false; SELECT id FROM spots UNION ALL SELECT 0 UNION ALL SELECT count(*) FROM zones
           false; SELECT id, n FROM spots JOIN plain ON n = id
           false; SELECT id, n FROM spots FULL JOIN plain ON n = id - 2900
           false; SELECT id, zone FROM spots s FULL JOIN zones z ON ST_Intersects(z.geom, s.geom)
@@ -103,7 +112,9 @@ class ParallelExportTest {
     for (String query :
         List.of(
             "SELECT n FROM spots, " + chosen + " one",
-            "WITH RECURSIVE r(n) AS (" + chosen + " UNION SELECT n FROM r) SELECT n FROM spots, r")) {
+            "WITH RECURSIVE r(n) AS ("
+                + chosen
+                + " UNION SELECT n FROM r) SELECT n FROM spots, r")) {
       assertThat(export(readers(), query).stream().flatMap(List::stream).distinct()).hasSize(1);
     }
   }

@@ -42,7 +42,8 @@ class ParallelWritesTest {
   void reset() throws SQLException {
     cluster.disk(GATEWAY).failWrites("No space left on device");
     client.run("ROLLBACK");
-    client.run("SET geoquilt.small_write_rows = 0; DROP TABLE IF EXISTS t");
+    client.run(
+        "SET geoquilt.small_write_rows = 0; SET geoquilt.gather_rows = 100; DROP TABLE IF EXISTS t");
   }
 
   @AfterAll
@@ -64,7 +65,7 @@ class ParallelWritesTest {
         "SELECT id, note, zone, p.geom FROM track p JOIN zones z ON ST_Intersects(z.geom, p.geom)",
         "SELECT id, note, ST_Translate(geom, -40, 7) AS geom FROM track",
         "SELECT id, note FROM track",
-        "SELECT left(note, 2) AS note, count(*) AS id FROM track GROUP BY 1",
+        "SELECT note, count(*) AS id FROM track GROUP BY 1",
         "SELECT id, note, ST_Buffer(geom, CASE WHEN id % 5001 = 0 THEN 60 ELSE 0.01 END, 1) AS geom FROM track",
         "SELECT id, note, geom FROM track UNION ALL SELECT 0, 'at the gateway', ST_Point(1, 1)",
         "SELECT id, note, geom FROM track WHERE id < 0"
@@ -136,16 +137,31 @@ class ParallelWritesTest {
 
   @Test
   void rewritesKeepTheOrderOfLoading() throws SQLException {
-    cluster.disk(GATEWAY).heal();
     client.run("CREATE TABLE t AS SELECT * FROM track ORDER BY id");
-    cluster.disk(GATEWAY).failWrites("No space left on device");
     client.run("ALTER TABLE t ADD speed int DEFAULT 1");
     client.run("UPDATE t SET geom = ST_Translate(geom, 1, 1)");
-    cluster.disk(GATEWAY).heal();
     client.run("UPDATE t SET speed = 2 FROM generate_series(1, 2)");
+    client.run("ALTER TABLE t ADD place serial");
+    cluster.disk(GATEWAY).heal();
     assertThat(
-            client.run("SELECT bool_and(n = id) FROM (SELECT id, row_number() OVER () n FROM t) r"))
+            client.run(
+                "SELECT bool_and(n = id AND place = id) FROM (SELECT id, place, row_number() OVER () n FROM t) r"))
         .containsExactly("t");
+  }
+
+  @Test
+  void updatesOfScatteredRowsGoOnWhenTheirIdsHaveGrownSparse() throws SQLException {
+    client.run("CREATE TABLE t AS SELECT *, 0 AS round FROM track WHERE id <= 12000 ORDER BY id");
+    for (int round = 1; round <= 18; round++) {
+
+      client.run("UPDATE t SET round = %d WHERE id %% 20 > %<d OR id %% 20 = 0".formatted(round));
+    }
+    client.run("UPDATE t SET round = round");
+    cluster.disk(GATEWAY).heal();
+    assertThat(
+            client.run(
+                "SELECT count(*), bool_and(n = m) FROM (SELECT row_number() OVER () n, row_number() OVER (ORDER BY round, id) m FROM t) r"))
+        .containsExactly("12000|t");
   }
 
   @Test

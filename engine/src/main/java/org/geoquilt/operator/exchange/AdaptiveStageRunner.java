@@ -1,5 +1,6 @@
 package org.geoquilt.operator.exchange;
 
+import com.google.common.base.Preconditions;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -19,6 +20,7 @@ import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.Shuffle;
 import org.geoquilt.plan.SpatialShuffle;
+import org.geoquilt.plan.TableWrite;
 import org.geoquilt.plan.Union;
 import org.geoquilt.plan.Values;
 
@@ -93,6 +95,8 @@ public final class AdaptiveStageRunner extends ConcatenatedSource {
           List.of(
               new PlanFragment.AtGateway(
                   SpatialExchanges.write(side, beforeGather(side.input()), stages)));
+      case TableWrite write when write.isPositional() ->
+          inTurn(write, prepare(write.input(), pruning));
       case Union union -> union(union, pruning);
       case Join join -> join(join, pruning);
       default -> rowWise(plan, prepare(plan.inputs().getFirst(), pruning));
@@ -114,6 +118,16 @@ public final class AdaptiveStageRunner extends ConcatenatedSource {
           Iterator<Plan> inputs = PlanBuilder.concat(List.of(rows), others).iterator();
           return step.mapInputs(_ -> inputs.next());
         });
+  }
+
+  /** Each fragment must be one task, or two would give out the same row ids. */
+  private static List<PlanFragment> inTurn(TableWrite write, List<PlanFragment> ranges) {
+    List<PlanFragment> writers = new ArrayList<>();
+    for (PlanFragment range : ranges) {
+      Preconditions.checkState(!(range instanceof PlanFragment.OverKeys));
+      writers.add(range.then(rows -> write.at(writers.size(), rows)));
+    }
+    return writers;
   }
 
   private List<PlanFragment> join(Join join, Pruning pruning) {

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
@@ -138,7 +139,7 @@ public final class TableWriter extends ConcatenatedSource {
     final ConstraintChecker checker;
     final PartSorter sorter;
 
-    /** Null unless the ids are allotted. */
+    /** Null if the ids are shifted. */
     final RowIdBlocks blocks;
 
     long greatestSerial;
@@ -151,9 +152,22 @@ public final class TableWriter extends ConcatenatedSource {
       checker = new ConstraintChecker(additions.constraints());
       sorter = newSorter(SegmentSchema.of(columns));
       blocks =
-          additions.ids() instanceof RowIds.Allotted allotment
-              ? new RowIdBlocks(allotment, context.node(), () -> spools.nextBlock(plan.id()))
-              : null;
+          switch (additions.ids()) {
+            case RowIds.Allotted allotment ->
+                new RowIdBlocks(ownRange(allotment), () -> spools.nextBlock(plan.id()));
+            case RowIds.Consecutive own ->
+                new RowIdBlocks(own.first(), new AtomicLong()::getAndIncrement);
+            case RowIds.Shifted _ -> null;
+          };
+    }
+
+    private long ownRange(RowIds.Allotted allotment) {
+      int place = allotment.workers().indexOf(context.node());
+      if (place < 0) {
+        throw new SqlException(
+            SqlState.UNAVAILABLE, context.node() + " joined after the write began");
+      }
+      return allotment.first() + place * RowIds.EACH;
     }
 
     void add(Batch given) {
@@ -162,7 +176,7 @@ public final class TableWriter extends ConcatenatedSource {
       sorter.append(
           rows,
           switch (additions.ids()) {
-            case RowIds.Allotted _ -> blocks.take(rows.size());
+            case RowIds.Allotted _, RowIds.Consecutive _ -> blocks.take(rows.size());
             case RowIds.Shifted shift ->
                 shift.of(((LongVector) given.column(all.size()).flat()).values());
           });

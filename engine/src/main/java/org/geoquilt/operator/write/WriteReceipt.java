@@ -10,7 +10,7 @@ import org.geoquilt.tiling.sampling.Sample;
  * What one task of a {@code TableWrite} has left on its worker.
  *
  * @param sample of the added rows
- * @param firstRowId by which receipts are put in order; 0 unless ids are allotted
+ * @param firstRowId by which receipts are put in order; 0 if ids are shifted
  * @param greatestSerial of the values that the rows brought for a serial column; at least 0
  */
 public record WriteReceipt(

@@ -12,6 +12,7 @@ import org.geoquilt.plan.Gather;
 import org.geoquilt.plan.Generate;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Project;
+import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.Shuffle;
 import org.geoquilt.plan.SpatialShuffle;
 import org.geoquilt.plan.Union;
@@ -58,11 +59,16 @@ public record ResultShard(int number, int count) {
     };
   }
 
+  /** Whether each row stems from one stored row, and from others only by joins that have all. */
   private static boolean isDivisible(Plan task, boolean repeatable) {
     return switch (task) {
-      case Broadcast _, SpatialShuffle _ -> repeatable;
-      case Shuffle _ -> false;
-      default -> task.inputs().stream().allMatch(input -> isDivisible(input, repeatable));
+      case Scan _ -> true;
+      case Union _ -> task.inputs().stream().allMatch(branch -> isDivisible(branch, repeatable));
+      case Shuffle _, Gather _, Broadcast _, SpatialShuffle _ -> false;
+      default ->
+          !task.inputs().isEmpty()
+              && isDivisible(task.inputs().getFirst(), repeatable)
+              && (repeatable || task.inputs().size() == 1);
     };
   }
 

@@ -5,6 +5,7 @@ import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.FinalAggregate;
 import org.geoquilt.plan.Gather;
+import org.geoquilt.plan.Partitioning;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Shuffle;
@@ -35,6 +36,17 @@ public final class WritePlacement {
       case Gather _ -> plan.mapInputs(step);
       case Union _ -> plan.mapInputs(branch -> whereMade(branch, step));
       default -> whereMade(plan.inputs().getFirst(), rows -> step.apply(plan.mapInputs(_ -> rows)));
+    };
+  }
+
+  /** Whether a distributed plan ends in tasks that each sort one range of its rows. */
+  public static boolean endsInRanges(Plan plan) {
+    return switch (plan) {
+      case Project _, Filter _, Gather _ -> endsInRanges(plan.inputs().getFirst());
+      case Sort sort ->
+          sort.input() instanceof Shuffle shuffle
+              && shuffle.partitioning() instanceof Partitioning.Range;
+      default -> false;
     };
   }
 

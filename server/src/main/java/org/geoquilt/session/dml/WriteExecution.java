@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.gateway.QueryDriver;
 import org.geoquilt.cluster.gateway.QueryRequest;
@@ -36,7 +37,7 @@ import org.geoquilt.sql.planner.RowRules;
  *   <li>The workers write them where they arise, as a {@link ParallelWrite}. If a writer is lost
  *       before the replicas have its rows, the statement runs again on the same snapshot, without
  *       it.
- *   <li>They all pass through the gateway. So do rows that must be seen in order or by the client.
+ *   <li>They all pass through the gateway. So do rows that the client must see.
  * </ol>
  */
 final class WriteExecution {
@@ -78,20 +79,35 @@ final class WriteExecution {
     distributed = QueryDriver.plan(request);
   }
 
+  /**
+   * How the workers can write.
+   *
+   * @param plan distributed
+   * @param rowIds how many must be reserved
+   * @param ids given the first of those; null if no rows are added
+   */
+  private record Route(Plan plan, long rowIds, LongFunction<RowIds> ids) {}
+
   /** Returns the number of rows. */
   long run() {
-    OptionalLong rows = suitsWorkers() ? ifFew() : OptionalLong.empty();
-    if (rows.isEmpty() && suitsWorkers()) {
-      rows = inParallel();
+    // Serial numbers come after a task has ended, so nothing in it can depend on them.
+    if (!WritePlacement.endsInTasks(distributed)
+        || (changes.numbered() && rules.constraints().reads(serial()))) {
+      return throughGateway(_ -> {});
+    }
+    OptionalLong rows = isSorted() ? OptionalLong.empty() : ifFew();
+    for (int attempt = 0; attempt < ATTEMPTS && rows.isEmpty(); attempt++) {
+      Optional<Route> route = route();
+      if (route.isEmpty()) {
+        break;
+      }
+      rows = attempt(route.get());
     }
     return rows.orElseGet(() -> throughGateway(_ -> {}));
   }
 
-  /** Serial numbers come after a task has ended, so nothing in it can depend on them. */
-  private boolean suitsWorkers() {
-    return WritePlacement.endsInTasks(distributed)
-        && !(changes.kind() == RowChanges.Kind.INSERT && WritePlacement.isSorted(changes.plan()))
-        && !(changes.numbered() && (changes.keepsOrder() || rules.constraints().reads(serial())));
+  private boolean isSorted() {
+    return changes.kind() == RowChanges.Kind.INSERT && WritePlacement.isSorted(changes.plan());
   }
 
   private int serial() {
@@ -132,50 +148,62 @@ final class WriteExecution {
     return tooMany[0] ? OptionalLong.empty() : OptionalLong.of(count);
   }
 
-  private OptionalLong inParallel() {
-    Optional<RowIds.Shifted> spans = Optional.empty();
-    if (changes.kind() == RowChanges.Kind.UPDATE) {
-      Table table = request.snapshot().table(changes.table().id()).orElseThrow();
-      Plan plan = Optimizer.plan(RowIdSpans.of(table), request.snapshot());
-      spans = RowIdSpans.shift(context.run(request, plan), table.rows());
-      if (spans.isEmpty()) {
-        return OptionalLong.empty();
-      }
-    }
-    OptionalLong rows = OptionalLong.empty();
-    for (int attempt = 0; attempt < ATTEMPTS && rows.isEmpty(); attempt++) {
-      rows = attempt(spans);
-    }
-    return rows;
+  /** Nothing if the rows have an order that only the gateway can keep. */
+  private Optional<Route> route() {
+    List<String> workers = load.workers();
+    return switch (changes.kind()) {
+      case DELETE -> Optional.of(new Route(distributed, 0, _ -> null));
+      case INSERT ->
+          isSorted()
+              ? byRanges(distributed)
+              : Optional.of(
+                  new Route(
+                      distributed,
+                      workers.size() * RowIds.EACH,
+                      first -> new RowIds.Allotted(workers, first)));
+      case UPDATE -> byShifting().or(this::bySorting);
+      case COPY ->
+          changes.numbered()
+              ? bySorting()
+              : Optional.of(new Route(distributed, 0, _ -> RowIds.Shifted.KEPT));
+    };
   }
 
-  private OptionalLong attempt(Optional<RowIds.Shifted> spans) {
-    List<String> workers = load.workers();
-    long rowIds =
-        changes.kind() == RowChanges.Kind.INSERT
-            ? workers.size() * RowIds.Allotted.EACH
-            : spans.map(RowIds.Shifted::length).orElse(0L);
-    try (ParallelWrite write = load.beginParallelWrite(changes.table().id(), rowIds)) {
-      Optional<RowIds> ids =
-          switch (changes.kind()) {
-            case INSERT -> Optional.of(new RowIds.Allotted(workers, write.firstRowId()));
-            case UPDATE -> spans.map(shift -> shift.plus(write.firstRowId()));
-            case COPY -> Optional.of(RowIds.Shifted.KEPT);
-            case DELETE -> Optional.empty();
-          };
+  private Optional<Route> byShifting() {
+    Table table = request.snapshot().table(changes.table().id()).orElseThrow();
+    Plan spans = Optimizer.plan(RowIdSpans.of(table), request.snapshot());
+    return RowIdSpans.shift(context.run(request, spans), table.rows())
+        .map(shift -> new Route(distributed, shift.length(), shift::plus));
+  }
+
+  private Optional<Route> bySorting() {
+    return byRanges(Optimizer.plan(inOrder(changes.plan()), request.snapshot()));
+  }
+
+  /** There is a range for each worker, and room for as many more workers. */
+  private Optional<Route> byRanges(Plan sorted) {
+    int tasks = 2 * load.workers().size();
+    return Optional.of(
+            new Route(sorted, tasks * RowIds.EACH, first -> new RowIds.Consecutive(first, tasks)))
+        .filter(_ -> WritePlacement.endsInRanges(sorted));
+  }
+
+  private OptionalLong attempt(Route route) {
+    try (ParallelWrite write = load.beginParallelWrite(changes.table().id(), route.rowIds)) {
+      Optional<RowIds> ids = Optional.ofNullable(route.ids.apply(write.firstRowId()));
       Optional<TableWrite.Additions> additions =
           ids.map(each -> new TableWrite.Additions(rules.constraints(), changes.numbered(), each));
       List<WriteReceipt> receipts = new ArrayList<>();
       long resultRows =
           drain(
               WritePlacement.whereMade(
-                  distributed,
+                  route.plan,
                   rows -> new TableWrite(rows, write.id(), additions, changes.removes(), shunned)),
               rows -> receive(rows, ids, receipts));
       long spooled = receipts.stream().mapToLong(WriteReceipt::rows).sum();
       long firstNumber = spooled > 0 && changes.adds() ? noteKeys(receipts, spooled) : 0;
       Optional<String> loser = write.finish(receipts, firstNumber, checkpoint);
-      shunned = loser.filter(_ -> workers.size() > 1);
+      shunned = loser.filter(_ -> load.workers().size() > 1);
       return loser.isEmpty()
           ? OptionalLong.of(resultRows - receipts.size() + spooled)
           : OptionalLong.empty();

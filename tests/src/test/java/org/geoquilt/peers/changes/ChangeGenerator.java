@@ -149,14 +149,17 @@ record ChangeGenerator(RandomValues values, Map<String, List<Field>> relations) 
   private String insertSelect(String table, String other) {
     List<Field> fields = some(table);
     List<Field> theirs = relations.get(other);
-    return "INSERT INTO %s (%s) SELECT %s FROM %s WHERE %s AND (SELECT count(*) FROM %s) < 200"
+    return "INSERT INTO %s (%s) SELECT %s FROM %s WHERE %s AND (SELECT count(*) FROM %s) < 200%s"
         .formatted(
             table,
             each(fields, Field::name),
             each(fields, field -> values.computed(field, "", theirs)),
             other,
             values.condition("", theirs),
-            other);
+            other,
+            theirs.getFirst().isNumber()
+                ? " ORDER BY " + other + "." + theirs.getFirst().name()
+                : "");
   }
 
   /** New values come from the row itself, since it may have several matches. */

@@ -57,7 +57,9 @@ final class Script {
       for (int step = 0; step < STEPS; step++) {
         // Mostly the workers write, however few the rows; with 2, after the gateway has tried.
         String few = "SET geoquilt.small_write_rows = " + List.of(0, 0, 2, 0, 1000).get(step % 5);
-        List.of(ours, stage.rival).forEach(side -> assertThat(noted(side, few).failed()).isFalse());
+        String exchanged = "; SET geoquilt.gather_rows = " + List.of(0, 1_000_000, 4).get(step % 3);
+        List.of(ours, stage.rival)
+            .forEach(side -> assertThat(noted(side, few + exchanged).failed()).isFalse());
         switch (values.random().nextInt(10)) {
           case 0, 1 -> block();
           case 2, 3 -> race();
