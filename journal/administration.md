@@ -21,12 +21,13 @@ So about 0.2 ms and 0.05 ms, where a query of the Atlas mix takes about 35. The 
 
 ## That did not protect the catalog
 
-The guess was that it would, with a reserve on the gateways' disks. Attacks on a running cluster found three more ways:
+The guess was that it would, with a reserve on the gateways' disks. Attacks on a running cluster found four more ways:
 
 | attack | before | now |
 |---|---|---|
 | `INSERT`s into a cluster of `up` on a disk of 900 MiB | the workers took it to 0 free; the coordinators lived by luck | 112 MiB stay free |
 | views with constants of 800 kB, for 15 s | 307 views; a coordinator grew from 250 to 840 MiB of memory and to 1.6 GB of disk | 54000 at 16 million characters |
+| with that quota, replacing one such view for 20 s | 512 old versions, and the same growth | a token bucket at each gateway; 53400 |
 | one view of 20 MiB | ZooKeeper hung up on the gateway, and so on all its users; 08007 | 54000 before anything is sent |
 
 ## Sessions are not in the catalog

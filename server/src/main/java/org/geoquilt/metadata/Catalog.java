@@ -38,6 +38,7 @@ public final class Catalog implements AutoCloseable {
   private final UserStore users;
   private final CatalogMigration migration;
   private volatile UUID cluster;
+  private final DefinitionQuota definitions = new DefinitionQuota();
 
   public Catalog(MetadataStore store) {
     entries = new CatalogEntries(store);
@@ -289,7 +290,9 @@ public final class Catalog implements AutoCloseable {
       Lease lease,
       LoadRequest request,
       Function<Snapshot, CatalogChange> decide) {
-    CatalogChange change = decide.apply(versions.load(head.value()).snapshot());
+    Snapshot base = versions.load(head.value()).snapshot();
+    CatalogChange change = decide.apply(base);
+    definitions.charge(base, change.next(), System.nanoTime());
     CommitAttempt commit = new CommitAttempt(entries, versions, head, change);
     LoadRecord load = LoadRecord.committed(lease.id(), commit.version(), request);
     List<StoreOperation> alongside = new ArrayList<>(LoadRecords.store(load));

@@ -1,5 +1,7 @@
 package org.geoquilt.metadata;
 
+import com.google.common.collect.Maps;
+import java.util.Map;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
@@ -19,7 +21,39 @@ final class DefinitionQuota {
 
   private static final int PER_ELEMENT = 4;
 
-  private DefinitionQuota() {}
+  /** Of each commit, so many are not counted against the rate: all, for ordinary tables. */
+  private static final int FREE_CHARACTERS = 16 << 10;
+
+  private static final long BURST_CHARACTERS = 2 * MAX_CHARACTERS;
+  private static final double CHARACTERS_A_NANOSECOND = (32 << 10) / 1e9;
+
+  private double tokens = BURST_CHARACTERS;
+  private long counted = System.nanoTime();
+
+  /** A token bucket on the text that this node rewrites, since old versions stay for a while. */
+  synchronized void charge(Snapshot base, Snapshot next, long now) {
+    if (size(next) <= FREE_CHARACTERS) {
+      return;
+    }
+    Map<String, Table> before = Maps.uniqueIndex(base.tables(), Table::name);
+    long written =
+        next.tables().stream()
+            .filter(table -> !table.equals(before.get(table.name())))
+            .mapToLong(DefinitionQuota::size)
+            .sum();
+    tokens =
+        Math.min(BURST_CHARACTERS, tokens + Math.max(0, now - counted) * CHARACTERS_A_NANOSECOND);
+    counted = now;
+    long cost = Math.max(0, written - FREE_CHARACTERS);
+    if (cost > tokens) {
+      throw new SqlException(
+          SqlState.CONFIGURATION_LIMIT_EXCEEDED,
+          "tables and views with long definitions are being changed too often",
+          "Try again later. Keep long constants in rows.",
+          null);
+    }
+    tokens -= cost;
+  }
 
   /** A catalog that is over the quota already takes every change that adds nothing. */
   static void check(Snapshot base, Snapshot next) {
@@ -36,15 +70,16 @@ final class DefinitionQuota {
   }
 
   private static long size(Snapshot snapshot) {
-    long size = 0;
-    for (Table table : snapshot.tables()) {
-      size += PER_TABLE + table.name().length();
-      for (Column column : table.columns()) {
-        size += PER_ELEMENT + column.name().length();
-      }
-      for (TableRule rule : table.rules()) {
-        size += PER_ELEMENT + size(rule);
-      }
+    return snapshot.tables().stream().mapToLong(DefinitionQuota::size).sum();
+  }
+
+  private static long size(Table table) {
+    long size = PER_TABLE + (long) table.name().length();
+    for (Column column : table.columns()) {
+      size += PER_ELEMENT + column.name().length();
+    }
+    for (TableRule rule : table.rules()) {
+      size += PER_ELEMENT + size(rule);
     }
     return size;
   }

@@ -301,6 +301,16 @@ class AdministrationTest {
     assertThat(administrator.failure(view.formatted("four", "x".repeat(2 << 20))))
         .isEqualTo("54000");
     administrator.run("DROP VIEW one, two, three");
+    assertThatThrownBy(
+            () -> {
+              for (char letter = 'a'; letter <= 'z'; letter++) {
+                administrator.run(
+                    view.replace("CREATE", "CREATE OR REPLACE")
+                        .formatted("again", String.valueOf(letter).repeat(5 << 20)));
+              }
+            })
+        .hasFieldOrPropertyWithValue("SQLState", "53400");
+    administrator.run("DROP VIEW IF EXISTS again; CREATE VIEW small AS SELECT 1");
   }
 
   /** Release 0.1 let a loader define these. */
