@@ -1,5 +1,7 @@
 package org.geoquilt.expression;
 
+import org.geoquilt.expression.function.spatial.PartitioningFunctions;
+
 import org.geoquilt.expression.function.FunctionRegistry;
 import org.geoquilt.expression.function.RaiseError;
 import org.geoquilt.expression.function.RecordFields;
@@ -77,7 +79,7 @@ public final class BuiltinFunctions {
     GeometryAccessors.defineIn(registry);
     SpatialPredicates.defineIn(registry);
     GeometryMeasures.defineIn(registry);
-    GeometryProcessing.defineIn(registry);
+    GeometryProcessing.defineIn(registry);PartitioningFunctions.defineIn(registry);
     BufferFunctions.defineIn(registry);
     LinearReferencingFunctions.defineIn(registry);
     SimplificationFunctions.defineIn(registry);

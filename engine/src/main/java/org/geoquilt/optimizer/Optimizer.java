@@ -38,7 +38,7 @@ public final class Optimizer {
     Plan oneSided = new OuterJoinRewrite(estimates).rewrite(filtered);
     Plan ordered = new JoinReorderer(estimates).order(ColumnPruning.apply(oneSided));
     return distribute(
-        EagerAggregation.rewrite(HolisticRewrites.rewrite(ordered), estimates), snapshot);
+        EagerAggregation.rewrite(new HolisticRewrites(estimates, HolisticRewrites.Thresholds.DEFAULT).rewrite(ordered), estimates), snapshot);
   }
 
   private static Plan distribute(Plan plan, Snapshot snapshot) {

@@ -1,5 +1,8 @@
 package org.geoquilt.plan;
 
+import java.util.function.IntUnaryOperator;
+import java.util.stream.Stream;
+
 import java.util.List;
 import java.util.stream.Collectors;
 import org.geoquilt.data.type.Type;
@@ -23,6 +26,22 @@ public record AggregateCall(
 
   /** The same for {@code st_union}. */
   public static final String HULL_OF_UNION = "hull_of_union";
+
+  /** An interval that holds a percentile, whose arguments it takes. Only the optimiser calls it. */
+  public static final String PERCENTILE_BOUNDS = "bounds_of_percentile";
+
+  /** The input columns that it reads, each once. */
+  public List<Integer> columns() {
+    return Stream.of(arguments.stream(), order.stream().map(SortKey::column), Stream.of(filter))
+        .flatMap(some -> some).filter(column -> column >= 0).distinct().toList();
+  }
+
+  /** The same call, after its input's columns have moved. */
+  public AggregateCall renumber(IntUnaryOperator position) {
+    return new AggregateCall(function, arguments.stream().map(position::applyAsInt).toList(), distinct,
+        filter < 0 ? -1 : position.applyAsInt(filter),
+        order.stream().map(key -> key.on(position.applyAsInt(key.column()))).toList(), type);
+  }
 
   static String describe(int keyCount, List<AggregateCall> calls) {
     String keys = keyCount == 0 ? "" : " by " + keyCount + (keyCount == 1 ? " key" : " keys");

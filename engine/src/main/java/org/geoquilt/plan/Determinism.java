@@ -81,7 +81,6 @@ public final class Determinism {
           GroupLimit _,
           Shuffle _,
           PartialAggregate _,
-          Aggregate _,
           Sort _,
           Fence _ ->
           true;
@@ -93,13 +92,17 @@ public final class Determinism {
               && isRepeatable(edge.side().asPlan())
               && (!(edge.side() instanceof JoinSide.BroadcastSide side) || canMove(side.operand()));
       // Merged rows are put in order, if it shows.
-      case FinalAggregate groups ->
-          groups.calls().stream().noneMatch(call -> call.function().equals("any_value"));
+      case FinalAggregate groups -> choosesNoRow(groups.calls());
+case Aggregate groups -> choosesNoRow(groups.calls());
       case Window window ->
           !window.tieBreaks().isEmpty()
               || window.calls().stream().allMatch(WindowCall::treatsPeersAlike);
       default -> false;
     };
+  }
+
+  private static boolean choosesNoRow(List<AggregateCall> calls) {
+    return calls.stream().noneMatch(call -> call.function().equals("any_value"));
   }
 
   /** Those of one logical operator, and not of its inputs. */

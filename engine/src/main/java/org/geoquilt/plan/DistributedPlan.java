@@ -12,6 +12,8 @@ public sealed interface DistributedPlan extends Plan
         Gather,
         PartialAggregate,
         Shuffle,
+        WindowRange,
+        WindowRange.Summary,
         Exchange,
         IntermediateAggregate,
         SharedPlan,

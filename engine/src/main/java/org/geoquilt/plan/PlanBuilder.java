@@ -92,17 +92,25 @@ public final class PlanBuilder {
   }
 
   public static AggregateCall shift(AggregateCall call, int by) {
-    return new AggregateCall(
-        call.function(),
-        shift(call.arguments(), by),
-        call.distinct(),
-        call.filter() < 0 ? -1 : call.filter() + by,
-        shiftOrder(call.order(), by),
-        call.type());
+    return call.renumber(column -> column + by);
   }
 
   public static List<SortKey> shiftOrder(List<SortKey> order, int by) {
     return order.stream().map(key -> key.on(key.column() + by)).toList();
+  }
+
+  /** The value of a column that is plainly a constant; otherwise null. */
+  public static Object constantAt(Plan plan, int column) {
+    return switch (plan) {
+      case Project(Plan input, List<Expr> columns) -> switch (columns.get(column)) {
+        case Expr.Constant constant -> constant.value();
+        case Expr.Input below -> constantAt(input, below.index());
+        default -> null;
+      };
+      case Window _, Filter _, Sort _, GroupLimit _, Shuffle _ when column < width(plan.inputs().getFirst()) ->
+          constantAt(plan.inputs().getFirst(), column);
+      default -> null;
+    };
   }
 
   public static Expr bigint(long value) {

@@ -30,6 +30,8 @@ public final class Accumulators {
     List<Type> types = AccumulatorInput.columns(call).stream().map(rowTypes::get).toList();
     if (ValueCounts.computes(call)) {
       return new ValueCounts(call, types.getFirst(), checkpoint);
+    } else if (call.function().equals(AggregateCall.PERCENTILE_BOUNDS)) {
+      return new PercentileBounds(call, types.getFirst());
     } else if (HullAccumulator.computes(call)) {
       return new HullAccumulator(call, types, unordered, checkpoint);
     }

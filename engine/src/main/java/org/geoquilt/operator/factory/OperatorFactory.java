@@ -1,5 +1,11 @@
 package org.geoquilt.operator.factory;
 
+import org.geoquilt.plan.SpatialExchange;
+import org.geoquilt.plan.IntermediateAggregate;
+import org.geoquilt.plan.SharedPlan;
+import org.geoquilt.operator.window.WindowOperator;
+import org.geoquilt.plan.WindowRange;
+
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -21,9 +27,9 @@ import org.geoquilt.operator.hashjoin.HashJoin;
 import org.geoquilt.operator.order.ExternalSort;
 import org.geoquilt.operator.order.GroupLimitOperator;
 import org.geoquilt.operator.order.LimitOperator;
-import org.geoquilt.operator.order.WindowOperator;
 import org.geoquilt.operator.write.FewRowsOperator;
 import org.geoquilt.operator.write.TableWriter;
+
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.Broadcast;
 import org.geoquilt.plan.Exchange;
@@ -91,7 +97,8 @@ public final class OperatorFactory {
       case Limit limit -> new LimitOperator(open(limit.input()), limit.offset(), limit.count());
       case Sort sort -> new ExternalSort(sort, open(sort.input()), context);
       case GroupLimit limit -> new GroupLimitOperator(limit, open(limit.input()), context);
-      case Window window -> new WindowOperator(window, open(window.input()), context);
+      case Window window -> open(WindowRange.whole(window));
+case WindowRange range -> new WindowOperator(range, open(range.window().input()), context);
       case Join join -> new HashJoin(join, open(join.left()), open(join.right()), context, 0);
       case Aggregate whole -> HashAggregation.of(whole, open(whole.input()), context);
       case FinalAggregate last -> HashAggregation.of(last, open(last.input()), context);

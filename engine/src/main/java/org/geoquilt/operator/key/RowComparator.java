@@ -1,5 +1,7 @@
 package org.geoquilt.operator.key;
 
+import java.util.BitSet;
+
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,6 +57,21 @@ public final class RowComparator {
   /** The numbers of the rows, in order. Ties keep theirs. */
   public int[] sort(Batch rows, Runnable checkpoint) {
     return RadixSort.sort(List.of(keys), types, rows, checkpoint);
+  }
+
+  /** The rows of a flat batch that differ from the one before. Only the first batch follows null. */
+  public BitSet changes(Batch previous, Batch rows) {
+    BitSet changes = new BitSet(rows.size());
+    changes.set(0, previous == null || compare(previous, previous.size() - 1, rows, 0) != 0);
+    for (SortKey key : keys) {
+      Vector column = rows.column(key.column());
+      for (int row = 1; row < rows.size(); row++) {
+        if (compare(key, column, row - 1, column, row) != 0) {
+          changes.set(row);
+        }
+      }
+    }
+    return changes;
   }
 
   /** The same rows, fit to be compared. Their other columns stay unread. */

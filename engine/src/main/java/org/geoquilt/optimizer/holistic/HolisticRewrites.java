@@ -1,27 +1,144 @@
 package org.geoquilt.optimizer.holistic;
 
-import java.util.Optional;
 import org.geoquilt.plan.Aggregate;
+import org.geoquilt.plan.AggregateCall;
+import java.util.ArrayList;
+import org.geoquilt.optimizer.cost.CardinalityEstimator;
+import org.geoquilt.optimizer.rule.ColumnPruning;
+import org.geoquilt.plan.Determinism;
+import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Filter;
+import java.util.stream.IntStream;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
+import java.util.function.Predicate;
+import org.geoquilt.plan.Window;
 
-/** Applies this package's rewrites to a plan whose joins are already ordered. */
-public final class HolisticRewrites {
-  private HolisticRewrites() {}
+/**
+ * Applies this package's rewrites to a plan whose joins are already ordered. Hulls and group limits
+ * always pay. The others read their input more than once, so they wait for large tables.
+ */
+public record HolisticRewrites(CardinalityEstimator estimates, Thresholds thresholds) {
+  /**
+   * What one node should be given of one group.
+   *
+   * @param shapes to unite
+   * @param points to cluster
+   * @param values to keep apart; one histogram narrows 256 times as many down to these
+   */
+  public record Thresholds(long shapes, long points, long values) {
+    public static final Thresholds DEFAULT = new Thresholds(1 << 13, 1 << 21, 1 << 18);
 
-  public static Plan rewrite(Plan plan) {
+    /** Every rewrite, wherever it is right. */
+    public static final Thresholds NONE = new Thresholds(0, 0, 0);
+  }
+
+  /** Below this share of a table's rows, guesses say too little to give up the one-step plan. */
+  private static final double UNSELECTIVE = 0.05;
+
+  public Plan rewrite(Plan plan) {
     Optional<AggregateUses> uses = AggregateUses.of(plan);
     if (uses.isPresent()) {
-      Plan grouping = HullPushdown.rewrite(uses.get()).grouping();
-      return withGrouping(plan, grouping.mapInputs(HolisticRewrites::rewrite));
+      return ofShapes(plan, HullPushdown.rewrite(uses.get()));
     }
-    Plan below = plan.mapInputs(HolisticRewrites::rewrite);
-    return below instanceof Filter filter ? GroupLimitPushdown.rewrite(filter) : below;
+    return switch (plan.mapInputs(this::rewrite)) {
+      case Filter filter -> GroupLimitPushdown.rewrite(filter);
+      case Aggregate grouping -> ofValues(grouping);
+      case Window window -> ofWindow(window);
+      case Plan other -> other;
+    };
+  }
+
+  private Plan ofShapes(Plan plan, AggregateUses uses) {
+    Aggregate grouping = (Aggregate) uses.grouping().mapInputs(this::rewrite);
+    Plan partitioned =
+        isLarge(grouping.input(), thresholds.shapes) && mayHaveFewGroups(grouping)
+            ? PartitionedUnion.rewrite(new AggregateUses(grouping, uses.condition(), uses.columns()), this::ofValues)
+            : null;
+    return partitioned != null ? partitioned : withGrouping(plan, ofValues(grouping));
   }
 
   private static Plan withGrouping(Plan plan, Plan grouping) {
-    return plan instanceof Aggregate
-        ? grouping
-        : plan.mapInputs(input -> withGrouping(input, grouping));
+    return plan instanceof Aggregate ? grouping : plan.mapInputs(input -> withGrouping(input, grouping));
+  }
+
+  private Plan ofValues(Aggregate grouping) {
+    Map<Object, List<Integer>> kinds = new LinkedHashMap<>();
+    for (int call : callsOfManyValues(grouping, GroupingByValue::canCompute)) {
+      kinds.computeIfAbsent(GroupingByValue.kindOf(grouping.calls().get(call)), _ -> new ArrayList<>()).add(call);
+    }
+    Plan input = grouping.input();
+    if (isSelective(input) || !mayHaveFewGroups(grouping)) {
+      return grouping;
+    } else if (kinds.isEmpty()) {
+      return ofPercentiles(grouping);
+    }
+    // These need no pass of their own.
+    IntStream.range(0, grouping.calls().size())
+        .filter(call -> GroupingByValue.canCarry(grouping.calls().get(call)))
+        .forEach(kinds.values().stream().filter(calls -> grouping.calls().get(calls.getFirst()).distinct()).findFirst().orElseGet(ArrayList::new)::add);
+    AggregateSplit split = new AggregateSplit(grouping);
+    for (List<Integer> calls : kinds.values()) {
+      split.addResults(
+          calls,
+          GroupingByValue.rewrite(new Aggregate(input, grouping.keys(), calls.stream().map(grouping.calls()::get).toList())));
+    }
+    Plan joined = split.finish(this::ofPercentiles);
+    List<Expr> results = IntStream.range(0, grouping.calls().size()).mapToObj(split::resultOf).toList();
+    return ColumnPruning.apply(
+        PlanBuilder.project(
+            joined, PlanBuilder.concat(PlanBuilder.columns(joined).subList(0, grouping.keys().size()), results)));
+  }
+
+  private Plan ofPercentiles(Aggregate grouping) {
+    List<Integer> calls =
+        callsOfManyValues(grouping, call -> PercentileNarrowing.canNarrow(call, grouping.input()));
+    if (calls.isEmpty()) {
+      return grouping;
+    }
+    int passes = estimates.largestTable(grouping.input()) > 256.0 * thresholds.values ? 2 : 1;
+    return ColumnPruning.apply(PercentileNarrowing.rewrite(grouping, calls, passes, thresholds.values));
+  }
+
+  /** The positions of the calls of some kind whose argument may have more values than fit. */
+  private List<Integer> callsOfManyValues(Aggregate grouping, Predicate<AggregateCall> kind) {
+    List<Integer> calls = new ArrayList<>();
+    for (int i = 0; i < grouping.calls().size(); i++) {
+      AggregateCall call = grouping.calls().get(i);
+      if (kind.test(call)
+          && !ColumnFacts.hasFewValues(grouping.input(), call.arguments().getFirst())
+          && isLarge(grouping.input(), thresholds.values)) {
+        calls.add(i);
+      }
+    }
+    return calls;
+  }
+
+  private Plan ofWindow(Window window) {
+    AggregateCall call = window.calls().getFirst().function();
+    return window.calls().size() == 1
+            && call.function().equals("st_clusterdbscan")
+            
+            && isLarge(window.input(), thresholds.points)
+            && ColumnFacts.arePoints(window.input(), call.arguments().getFirst(), estimates)
+        ? ColumnPruning.apply(PartitionedDbscan.rewrite(window))
+        : window;
+  }
+
+  private boolean isSelective(Plan input) {
+    return estimates.rows(input) < UNSELECTIVE * estimates.largestTable(input);
+  }
+
+  private static boolean mayHaveFewGroups(Aggregate grouping) {
+    return grouping.keys().stream().noneMatch(key -> ColumnFacts.isIdentifier(grouping.input(), key));
+  }
+
+  /** Whether a plan may have more than so many rows, and can be read more than once. */
+  private boolean isLarge(Plan input, long rows) {
+    return estimates.largestTable(input) > rows && Determinism.isRepeatable(input);
   }
 }

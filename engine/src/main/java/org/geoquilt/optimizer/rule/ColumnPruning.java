@@ -120,10 +120,10 @@ public final class ColumnPruning {
   private static Plan prune(Aggregate aggregate) {
     BitSet read = new BitSet();
     aggregate.keys().forEach(read::set);
-    aggregate.calls().forEach(call -> addInputs(call, read));
+    aggregate.calls().forEach(call -> call.columns().forEach(read::set));
     IntUnaryOperator position = among(read);
     List<AggregateCall> calls =
-        aggregate.calls().stream().map(call -> renumber(call, position)).toList();
+        aggregate.calls().stream().map(call -> call.renumber(position)).toList();
     return new Aggregate(prune(aggregate.input(), read), moved(aggregate.keys(), position), calls);
   }
 
@@ -133,7 +133,7 @@ public final class ColumnPruning {
       return prune(window.input(), read);
     }
     window.sortKeys().forEach(key -> read.set(key.column()));
-    window.calls().forEach(call -> addInputs(call.function(), read));
+    window.calls().forEach(call -> call.function().columns().forEach(read::set));
     read.set(width, window.types().size());
     IntUnaryOperator position = among(read);
     return new Window(
@@ -145,7 +145,7 @@ public final class ColumnPruning {
             .map(
                 call ->
                     new WindowCall(
-                        renumber(call.function(), position), call.unit(), call.start(), call.end()))
+                        call.function().renumber(position), call.unit(), call.start(), call.end()))
             .toList());
   }
 
@@ -160,24 +160,6 @@ public final class ColumnPruning {
         generate.type(),
         read.get(width + 1),
         generate.outer());
-  }
-
-  private static void addInputs(AggregateCall call, BitSet read) {
-    call.arguments().forEach(read::set);
-    call.order().forEach(key -> read.set(key.column()));
-    if (call.filter() >= 0) {
-      read.set(call.filter());
-    }
-  }
-
-  private static AggregateCall renumber(AggregateCall call, IntUnaryOperator position) {
-    return new AggregateCall(
-        call.function(),
-        moved(call.arguments(), position),
-        call.distinct(),
-        call.filter() < 0 ? -1 : position.applyAsInt(call.filter()),
-        renumber(call.order(), position),
-        call.type());
   }
 
   private static List<Integer> moved(List<Integer> columns, IntUnaryOperator position) {

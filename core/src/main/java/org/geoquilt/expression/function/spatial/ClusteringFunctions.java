@@ -39,7 +39,7 @@ public final class ClusteringFunctions {
   }
 
   private static List<Geometry> collections(List<Geometry> shapes, double distance) {
-    int[] cluster = Dbscan.of(ShapeChecks.shapes(shapes), distance, 1);
+    int[] cluster = Dbscan.of(ShapeChecks.shapes(shapes), new int[shapes.size()], distance, 1);
     Map<Integer, List<Geometry>> groups = new LinkedHashMap<>();
     for (int i = 0; i < cluster.length; i++) {
       groups

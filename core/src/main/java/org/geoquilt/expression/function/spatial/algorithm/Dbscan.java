@@ -1,72 +1,93 @@
 package org.geoquilt.expression.function.spatial.algorithm;
 
-import java.util.ArrayDeque;
-import java.util.Arrays;
-import java.util.Deque;
-import java.util.List;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.geoquilt.expression.function.Arguments;
+import java.util.Arrays;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
+import java.util.stream.IntStream;
+import java.util.List;
 import org.locationtech.jts.index.strtree.STRtree;
+import java.util.function.ToDoubleFunction;
 
-/** Density-based clusters of shapes (DBSCAN). */
+import org.locationtech.jts.geom.Point;
+
+/**
+ * Density-based clusters of shapes (DBSCAN). A shape is <em>core</em> if it has so many within the
+ * distance, itself included, and core shapes within the distance share a cluster. Any other shape
+ * joins its earliest core neighbour, as in PostGIS: by rank, and then by place. Clusters are numbered
+ * by their least core shapes, so the order among shapes of one rank decides nothing.
+ */
 public final class Dbscan {
   /** The cluster of a shape that is in none. */
   public static final int NOISE = -1;
 
+  /** Those that are not empty, in the order of their places. */
   private final List<Geometry> shapes;
+
   private final double distance;
   private final STRtree index = new STRtree();
 
   private Dbscan(List<Geometry> shapes, double distance) {
-    if (!(distance >= 0)) {
-      throw Arguments.invalid("the distance must not be negative");
-    }
     this.shapes = shapes;
     this.distance = distance;
-    present().forEach(i -> index.insert(shapes.get(i).getEnvelopeInternal(), i));
+    IntStream.range(0, shapes.size()).forEach(i -> index.insert(shapes.get(i).getEnvelopeInternal(), i));
   }
 
   /**
-   * The cluster of each shape, from 0. A cluster grows from each shape that has so many within the
-   * distance, itself included. The shapes' places decide the numbers, and their order does not.
+   * The cluster of each shape, from 0.
    *
    * @param shapes some may be null
    */
-  public static int[] of(List<Geometry> shapes, double distance, long leastNeighbours) {
-    Dbscan clusters = new Dbscan(shapes, distance);
-    int[] cluster = new int[shapes.size()];
-    Arrays.fill(cluster, NOISE);
-    int count = 0;
-    for (int seed :
-        clusters.present().sorted((a, b) -> shapes.get(a).compareTo(shapes.get(b))).toList()) {
-      count +=
-          cluster[seed] == NOISE && clusters.grow(seed, count, leastNeighbours, cluster) ? 1 : 0;
+  public static int[] of(List<Geometry> shapes, int[] ranks, double distance, long leastNeighbours) {
+    if (!(distance >= 0)) {
+      throw Arguments.invalid("the distance must not be negative");
+    } else if (shapes.stream().allMatch(shape -> shape == null || shape instanceof Point)) {
+      PointDbscan points = new PointDbscan(ordinates(shapes, Point::getX), ordinates(shapes, Point::getY), ranks, distance, leastNeighbours);
+      return IntStream.range(0, shapes.size()).map(points::clusterOf).toArray();
     }
-    return cluster;
+    List<Integer> byPlace =
+        IntStream.range(0, shapes.size())
+            .filter(i -> shapes.get(i) != null && !shapes.get(i).isEmpty())
+            .boxed()
+            .sorted((a, b) -> shapes.get(a).compareTo(shapes.get(b)))
+            .toList();
+    int[] found = new Dbscan(byPlace.stream().map(shapes::get).toList(), distance)
+            .clusters(byPlace.stream().mapToInt(i -> ranks[i]).toArray(), leastNeighbours);
+    int[] clusters = new int[shapes.size()];
+    Arrays.fill(clusters, NOISE);
+    IntStream.range(0, found.length).forEach(i -> clusters[byPlace.get(i)] = found[i]);
+    return clusters;
   }
 
-  private Stream<Integer> present() {
-    return IntStream.range(0, shapes.size())
-        .filter(i -> shapes.get(i) != null && !shapes.get(i).isEmpty())
-        .boxed();
+  private static double[] ordinates(List<Geometry> points, ToDoubleFunction<Point> axis) {
+    return points.stream()
+        .mapToDouble(each -> each == null || each.isEmpty() ? Double.NaN : axis.applyAsDouble((Point) each))
+        .toArray();
   }
 
-  /** Whether the seed had enough neighbours to start a cluster. */
-  private boolean grow(int seed, int number, long leastNeighbours, int[] cluster) {
-    Deque<Integer> open = new ArrayDeque<>(List.of(seed));
-    while (!open.isEmpty()) {
-      List<Integer> near = neighbours(shapes.get(open.pop()));
-      for (int other : near.size() >= leastNeighbours ? near : List.<Integer>of()) {
-        if (cluster[other] == NOISE) {
-          cluster[other] = number;
-          open.push(other);
+  private int[] clusters(int[] ranks, long leastNeighbours) {
+    boolean[] core = new boolean[shapes.size()];
+    int[] earliestCore = new int[shapes.size()];
+    Arrays.fill(earliestCore, -1);
+    DisjointSets sets = new DisjointSets(shapes.size());
+    for (int shape = 0; shape < core.length; shape++) {
+      List<Integer> near = neighbours(shapes.get(shape));
+      core[shape] = near.size() >= leastNeighbours;
+      for (int other : core[shape] ? near : List.<Integer>of()) {
+        if (core[other]) {
+          sets.union(shape, other);
+        } else if (earliestCore[other] < 0 || ranks[shape] < ranks[earliestCore[other]]) {
+          earliestCore[other] = shape;
         }
       }
     }
-    return cluster[seed] == number;
+    int[] clusters = sets.numbers(shape -> core[shape]);
+    for (int shape = 0; shape < core.length; shape++) {
+      if (!core[shape] && earliestCore[shape] >= 0) {
+        clusters[shape] = clusters[earliestCore[shape]];
+      }
+    }
+    return clusters;
   }
 
   private List<Integer> neighbours(Geometry shape) {

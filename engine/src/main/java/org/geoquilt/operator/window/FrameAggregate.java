@@ -1,0 +1,186 @@
+package org.geoquilt.operator.window;
+
+import org.geoquilt.operator.aggregate.Accumulator;
+import org.geoquilt.operator.aggregate.AccumulatorInput;
+import org.geoquilt.operator.aggregate.Accumulators;
+import org.geoquilt.plan.AggregateCall;
+import java.util.ArrayList;
+import java.util.Arrays;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.runtime.HeapGuard;
+import org.geoquilt.data.vector.HeapSize;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
+import org.geoquilt.data.vector.RowNumbers;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.plan.WindowCall;
+
+/**
+ * An aggregate over each row's frame, as a grouping in which each distinct frame is a group. A
+ * short frame is given its rows. A long one is given a <em>prefix</em>, which is the state of a
+ * running value that is saved every few rows, and the rows after that. When a long frame's start
+ * moves, the running value begins afresh.
+ */
+final class FrameAggregate implements WindowFunction {
+  private static final int MOST_ROWS_AFTER_PREFIX = 16;
+  private static final int MOST_ROWS_WITHOUT_PREFIX = 64;
+
+  /** For states that grow with their frames, such as arrays. */
+  private static final long MOST_BYTES_AT_ONCE = 1 << 20;
+
+  private final int index;
+  private final WindowCall call;
+  private final SortedPartitions source;
+  private final List<Type> rowTypes;
+  private final Runnable checkpoint;
+
+  /** The columns that the call reads, and the call over just those. */
+  private final List<Integer> columns;
+
+  private final AggregateCall function;
+  private final AccumulatorInput feed;
+  private final FrameBound start;
+  private final FrameBound end;
+  private final HeapGuard guard = new HeapGuard();
+  private Accumulator running;
+  private int runningStart = -1;
+  private int runningEnd;
+  private Batch prefix;
+
+  /** The last frame's bounds and result, which the next rows may share. */
+  private int lastStart = -1;
+
+  private int lastEnd;
+  private Batch lastResult;
+
+  FrameAggregate(int index, SortedPartitions source, Runnable checkpoint) {
+    this.index = index;
+    this.call = source.window.calls().get(index);
+    this.source = source;
+    this.checkpoint = checkpoint;
+    this.columns = call.function().columns();
+    this.function = call.function().renumber(columns::indexOf);
+    this.rowTypes = columns.stream().map(source.window.input().types()::get).toList();
+    this.feed = new AccumulatorInput(function);
+    this.start = FrameBound.start(call, source);
+    this.end = FrameBound.end(call, source);
+  }
+
+  @Override
+  public Vector results(int from, int to) {
+    List<Batch> parts = new ArrayList<>();
+    if (lastResult != null) {
+      parts.add(lastResult);
+    }
+    int count = parts.size();
+    int[] frameOfRow = new int[to - from];
+    Frames frames = new Frames();
+    for (int row = from; row < to; row++) {
+      int first = start.at(row);
+      int after = Math.max(first, end.at(row));
+      if (first != lastStart || after != lastEnd) {
+        lastStart = first;
+        lastEnd = after;
+        if (frames.bytes > MOST_BYTES_AT_ONCE) {
+          parts.add(frames.results());
+          frames = new Frames();
+        }
+        frames.add(first, after);
+        count++;
+      }
+      frameOfRow[row - from] = count - 1;
+    }
+    parts.add(frames.results());
+    Batch results = Batch.concat(List.of(function.type()), parts);
+    lastResult = results.slice(count - 1, count);
+    return results.column(0).take(frameOfRow);
+  }
+
+  private Accumulator newAccumulator(int groups) {
+    Accumulator accumulator = Accumulators.of(function, rowTypes, false, checkpoint);
+    accumulator.grow(groups);
+    return accumulator;
+  }
+
+  /** Brings the prefix near enough to the end of a frame. */
+  private void extendPrefix(int first, int after, boolean carried) {
+    boolean restarts = first != runningStart;
+    if (restarts) {
+      running = newAccumulator(1);
+      runningStart = first;
+      runningEnd = carried ? source.firstOwn() : first;
+      if (carried) {
+        mergeAll(source.before.states().get(index), 0, running);
+      }
+    }
+    if (restarts || after - runningEnd > MOST_ROWS_AFTER_PREFIX) {
+      while (runningEnd < after) {
+        checkpoint.run();
+        int[] rows = RowNumbers.range(runningEnd, (int) Math.min(after, (long) runningEnd + Batch.TARGET_ROWS));
+        feed.add(source.rows.take(columns, rows), new int[rows.length], running);
+        runningEnd += rows.length;
+      }
+      prefix = new Batch(1, running.states(0, 1));
+    }
+  }
+
+  private static void mergeAll(Batch states, int group, Accumulator accumulator) {
+    int[] groups = new int[states.size()];
+    Arrays.fill(groups, group);
+    accumulator.merge(groups, states.columns());
+  }
+
+  /** Some frames, to be computed together. */
+  private final class Frames {
+    private final List<Batch> prefixes = new ArrayList<>();
+    private final IntArrayList framesWithPrefix = new IntArrayList();
+    private final IntArrayList prefixOfEach = new IntArrayList();
+    private final IntArrayList framesCarriedOn = new IntArrayList();
+    private final IntArrayList rows = new IntArrayList();
+    private final IntArrayList frameOfEachRow = new IntArrayList();
+    private int count;
+    private long prefixBytes;
+    private long bytes;
+
+    @SuppressWarnings("ReferenceEquality") // The same saved state, not merely an equal one.
+    void add(int first, int after) {
+      boolean carriedIn = first == 0 && source.before.rows() > 0 && call.start() == WindowCall.UNBOUNDED_PRECEDING;
+      boolean carriedOn = after == source.rows.size() && source.after.rows() > 0 && call.end() == WindowCall.UNBOUNDED_FOLLOWING;
+      int to = carriedOn ? source.ownEnd() : after;
+      int from = first;
+      if (carriedIn || to - first > MOST_ROWS_WITHOUT_PREFIX) {
+        extendPrefix(first, to, carriedIn);
+        if (prefixes.isEmpty() || prefixes.getLast() != prefix) {
+          prefixes.add(prefix);
+          prefixBytes = running.bytes();
+        }
+        framesWithPrefix.add(count);
+        prefixOfEach.add(prefixes.size() - 1);
+        bytes += prefixBytes;
+        from = runningEnd;
+      }
+      for (int row = from; row < to; row++) {
+        rows.add(row);
+        frameOfEachRow.add(count);
+      }
+      bytes += (long) Long.BYTES * (to - from);
+      if (carriedOn) {
+        framesCarriedOn.add(count);
+      }
+      count++;
+    }
+
+    Batch results() {
+      checkpoint.run();
+      Accumulator frames = newAccumulator(count);
+      Batch states = Batch.concat(frames.stateTypes(), prefixes).take(prefixOfEach.toIntArray());
+      frames.merge(framesWithPrefix.toIntArray(), states.columns());
+      feed.add(source.rows.take(columns, rows.toIntArray()), frameOfEachRow.toIntArray(), frames);
+      framesCarriedOn.forEach(frame -> mergeAll(source.after.states().get(index), frame, frames));
+      Batch results = new Batch(count, List.of(frames.results(0, count)));
+      guard.took(HeapSize.of(results));
+      return results;
+    }
+  }
+}
