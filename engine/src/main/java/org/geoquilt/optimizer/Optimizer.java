@@ -1,5 +1,7 @@
 package org.geoquilt.optimizer;
 
+import org.geoquilt.operator.ExchangeLimits;
+
 import java.util.List;
 import java.util.function.Function;
 import org.geoquilt.catalog.Snapshot;
@@ -33,12 +35,17 @@ public final class Optimizer {
 
   /** A distributed plan for the gateway, with the same rows and columns. */
   public static Plan plan(Plan logical, Snapshot snapshot) {
+    return plan(logical, snapshot, ExchangeLimits.USUAL);
+  }
+
+  /** The same, with other limits to what one node is given. */
+  public static Plan plan(Plan logical, Snapshot snapshot, ExchangeLimits limits) {
     CardinalityEstimator estimates = new CardinalityEstimator(snapshot);
     Plan filtered = new ImpliedConditions(estimates).rewrite(PredicatePushdown.apply(logical));
     Plan oneSided = new OuterJoinRewrite(estimates).rewrite(filtered);
     Plan ordered = new JoinReorderer(estimates).order(ColumnPruning.apply(oneSided));
     return distribute(
-        EagerAggregation.rewrite(new HolisticRewrites(estimates, HolisticRewrites.Thresholds.DEFAULT).rewrite(ordered), estimates), snapshot);
+        EagerAggregation.rewrite(new HolisticRewrites(estimates, limits.gatherRows()).rewrite(ordered), estimates), snapshot);
   }
 
   private static Plan distribute(Plan plan, Snapshot snapshot) {

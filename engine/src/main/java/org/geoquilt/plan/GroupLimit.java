@@ -1,5 +1,7 @@
 package org.geoquilt.plan;
 
+import java.util.Optional;
+
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.geoquilt.data.type.Type;
@@ -11,12 +13,17 @@ import org.geoquilt.data.type.Type;
  */
 public record GroupLimit(
     Plan input, List<Integer> partition, List<SortKey> order, Ranking ranking, int count)
-    implements Plan {
+    implements Plan, Combinable {
   /** The window function that the count limits. */
   public enum Ranking {
     ROW_NUMBER,
     RANK,
     DENSE_RANK
+  }
+
+  @Override
+  public Optional<UnaryOperator<Plan>> combiner() {
+    return Optional.of(rows -> mapInputs(_ -> rows));
   }
 
   @Override

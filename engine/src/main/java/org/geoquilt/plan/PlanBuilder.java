@@ -107,7 +107,7 @@ public final class PlanBuilder {
         case Expr.Input below -> constantAt(input, below.index());
         default -> null;
       };
-      case Window _, Filter _, Sort _, GroupLimit _, Shuffle _ when column < width(plan.inputs().getFirst()) ->
+      case Window _, Filter _, Sort _, GroupLimit _, Shuffle _, Fence _ when column < width(plan.inputs().getFirst()) ->
           constantAt(plan.inputs().getFirst(), column);
       default -> null;
     };

@@ -42,6 +42,11 @@ public record WindowCall(AggregateCall function, Unit unit, long start, long end
     this(function, Unit.GROUPS, UNBOUNDED_PRECEDING, 0);
   }
 
+  /** Whether the frame goes to an end of its partition. */
+  public boolean isUnbounded() {
+    return start == UNBOUNDED_PRECEDING || end == UNBOUNDED_FOLLOWING;
+  }
+
   /** Whether each row's result is sure to be the same in whatever order peers come. */
   public boolean treatsPeersAlike() {
     return switch (function.function()) {

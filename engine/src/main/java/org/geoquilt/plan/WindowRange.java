@@ -13,11 +13,39 @@ public record WindowRange(Window window, Carry before, Carry after) implements D
   /**
    * The rows of a partition that lie on one side of a range.
    *
-   * @param nearest those of them that a frame or an offset can reach, in order
+   * @param peerSets how many sets of peers they form, if a call needs that
+   * @param nearest the first and the last of them, as many as a call can reach, in order
    * @param states for each call, aggregate states that add up to all these rows, if it needs them
    */
-  public record Carry(long rows, Batch nearest, List<Batch> states) {
-    public static final Carry NONE = new Carry(0, new Batch(0, List.of()), List.of());
+  public record Carry(long rows, long peerSets, Batch nearest, List<Batch> states) {
+    public static final Carry NONE = new Carry(0, 0, new Batch(0, List.of()), List.of());
+  }
+
+  /**
+   * One row that tells of a range's first and last partition, from which the carries are made.
+   *
+   * @param reach see {@link RangeDivision#reach}
+   */
+  public record Summary(Window window, int reach) implements DistributedPlan {
+    @Override
+    public List<Type> types() {
+      return List.of(Type.BYTEA);
+    }
+
+    @Override
+    public List<Plan> inputs() {
+      return window.inputs();
+    }
+
+    @Override
+    public Plan mapInputs(UnaryOperator<Plan> rewrite) {
+      return new Summary((Window) window.mapInputs(rewrite), reach);
+    }
+
+    @Override
+    public String describe() {
+      return "Summary of one range";
+    }
   }
 
   /** The window over all of its rows. */

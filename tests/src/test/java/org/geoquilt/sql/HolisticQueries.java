@@ -77,7 +77,7 @@ final class HolisticQueries {
   }
 
   private String ofValues() {
-    String fraction = pick("0", "0.01", "0.5", "0.5", "0.77", "1", "NULL");
+    String fraction = pick("0", "0.01", "0.5", "0.5", "0.77", "1", "NULL::float8");
     String direction = pick("", " DESC");
     return switch (random.nextInt(7)) {
           case 0 -> "percentile_cont(%s) WITHIN GROUP (ORDER BY %s%s)".formatted(fraction, pick("n", "ST_X(g)"), direction);
@@ -105,12 +105,13 @@ final class HolisticQueries {
   /** A row's cluster is told by its least id. Only an order decides where a border belongs. */
   private String clusters() {
     boolean byKey = oneIn(2);
-    boolean ofPoints = !oneIn(4);
+    int least = 1 + random.nextInt(5);
+    // PostGIS spends a number on each NULL that is a cluster by itself.
+    String points = least == 1 ? "spots WHERE g IS NOT NULL" : "spots" + where();
     return """
         SELECT id, CASE WHEN c IS NOT NULL THEN min(id) OVER (PARTITION BY %1$s c) END, max(c) OVER (%2$s)
         FROM (SELECT id, k, ST_ClusterDBSCAN(g, %3$s, %4$d) OVER (%2$s ORDER BY id) AS c FROM %5$s) t"""
-        .formatted(byKey ? "k, " : "", byKey ? "PARTITION BY k" : "", pick("0.125", "0.2", "0.25", "0.5"), 1 + random.nextInt(5),
-            ofPoints ? "spots" + where() : "patches WHERE NOT ST_IsEmpty(g)");
+        .formatted(byKey ? "k, " : "", byKey ? "PARTITION BY k" : "", pick("0.125", "0.2", "0.25", "0.5"), least, oneIn(4) ? "patches WHERE NOT ST_IsEmpty(g)" : points);
   }
 
   private String firstRows() {

@@ -1,6 +1,8 @@
 package org.geoquilt.operator.exchange;
 
 import com.google.common.base.Preconditions;
+import org.geoquilt.plan.Window;
+
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -97,6 +99,8 @@ public final class AdaptiveStageRunner extends ConcatenatedSource {
                   SpatialExchanges.write(side, beforeGather(side.input()), stages)));
       case TableWrite write when write.isPositional() ->
           inTurn(write, prepare(write.input(), pruning));
+      case Window window when window.input() instanceof Shuffle(Plan input, Partitioning.Range _) ->
+          new AdaptiveWindow(window, shuffles).run(prepare(input, pruning));
       case Union union -> union(union, pruning);
       case Join join -> join(join, pruning);
       default -> rowWise(plan, prepare(plan.inputs().getFirst(), pruning));

@@ -42,7 +42,12 @@ record Shuffles(StageLauncher stages, ExchangeLimits limits) {
     if (partitioning instanceof Partitioning.Range range) {
       files = inRanges(files, range, hosts.size());
     }
-    files = relayed(files, combiner);
+    return readers(files, hosts, combiner);
+  }
+
+  /** One fragment for each span of the files' partitions, in order. */
+  List<PlanFragment> readers(MapOutputs written, List<PlanFragment.Host> hosts, UnaryOperator<Plan> combiner) {
+    MapOutputs files = relayed(written, combiner);
     List<PlanFragment> readers = new ArrayList<>();
     for (Span span : Span.cut(files.partitions(), hosts.size())) {
       readers.add(new PlanFragment.OnWorker(files.pull(span), hosts.get(readers.size())));

@@ -1,5 +1,7 @@
 package org.geoquilt.operator.factory;
 
+import org.geoquilt.operator.window.RangeCarries;
+
 import org.geoquilt.plan.SpatialExchange;
 import org.geoquilt.plan.IntermediateAggregate;
 import org.geoquilt.plan.SharedPlan;
@@ -98,7 +100,8 @@ public final class OperatorFactory {
       case Sort sort -> new ExternalSort(sort, open(sort.input()), context);
       case GroupLimit limit -> new GroupLimitOperator(limit, open(limit.input()), context);
       case Window window -> open(WindowRange.whole(window));
-case WindowRange range -> new WindowOperator(range, open(range.window().input()), context);
+case WindowRange.Summary summary -> new RangeCarries(summary, context).summarize(open(summary.window().input()));
+ case WindowRange range -> new WindowOperator(range, open(range.window().input()), context);
       case Join join -> new HashJoin(join, open(join.left()), open(join.right()), context, 0);
       case Aggregate whole -> HashAggregation.of(whole, open(whole.input()), context);
       case FinalAggregate last -> HashAggregation.of(last, open(last.input()), context);

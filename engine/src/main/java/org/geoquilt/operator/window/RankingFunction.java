@@ -32,13 +32,19 @@ final class RankingFunction implements WindowFunction {
       case "row_number" -> longs(from, to, row -> position(row, row) + 1);
       case "rank" -> longs(from, to, row -> position(row, peers.at(row).start()) + 1);
       case "dense_rank" ->
-          longs(from, to, row -> peers.at(row).index() - firstPeers.at(partitions.at(row).start()).index() + 1L);
+          longs(from, to, this::denseRank);
       case "percent_rank" ->
           doubles(from, to, row -> position(row, peers.at(row).start()) / Math.max(1.0, size() - 1.0));
       case "cume_dist" ->
           doubles(from, to, row -> position(row, peers.at(row).end()) / (double) size());
       default -> buckets(from, to);
     };
+  }
+
+  private long denseRank(int row) {
+    int start = partitions.at(row).start();
+    long carried = start == 0 ? source.before.peerSets() : 0;
+    return carried + peers.at(row).index() - firstPeers.at(Math.max(start, source.firstOwn())).index() + 1;
   }
 
   /** That of another row in a row's partition. */

@@ -21,21 +21,15 @@ import org.geoquilt.plan.Window;
 /**
  * Applies this package's rewrites to a plan whose joins are already ordered. Hulls and group limits
  * always pay. The others read their input more than once, so they wait for large tables.
+ *
+ * @param mostValues of one group that one node should be given
  */
-public record HolisticRewrites(CardinalityEstimator estimates, Thresholds thresholds) {
-  /**
-   * What one node should be given of one group.
-   *
-   * @param shapes to unite
-   * @param points to cluster
-   * @param values to keep apart; one histogram narrows 256 times as many down to these
-   */
-  public record Thresholds(long shapes, long points, long values) {
-    public static final Thresholds DEFAULT = new Thresholds(1 << 13, 1 << 21, 1 << 18);
+public record HolisticRewrites(CardinalityEstimator estimates, long mostValues) {
+  /** Uniting a shape costs at least as much as counting so many values. */
+  private static final int VALUES_PER_SHAPE = 32;
 
-    /** Every rewrite, wherever it is right. */
-    public static final Thresholds NONE = new Thresholds(0, 0, 0);
-  }
+  /** One histogram narrows at least so many values down to one. */
+  private static final double NARROWING = 256;
 
   /** Below this share of a table's rows, guesses say too little to give up the one-step plan. */
   private static final double UNSELECTIVE = 0.05;
@@ -56,7 +50,7 @@ public record HolisticRewrites(CardinalityEstimator estimates, Thresholds thresh
   private Plan ofShapes(Plan plan, AggregateUses uses) {
     Aggregate grouping = (Aggregate) uses.grouping().mapInputs(this::rewrite);
     Plan partitioned =
-        isLarge(grouping.input(), thresholds.shapes) && mayHaveFewGroups(grouping)
+        isLarge(grouping.input(), mostValues / VALUES_PER_SHAPE) && mayHaveFewGroups(grouping)
             ? PartitionedUnion.rewrite(new AggregateUses(grouping, uses.condition(), uses.columns()), this::ofValues)
             : null;
     return partitioned != null ? partitioned : withGrouping(plan, ofValues(grouping));
@@ -100,8 +94,8 @@ public record HolisticRewrites(CardinalityEstimator estimates, Thresholds thresh
     if (calls.isEmpty()) {
       return grouping;
     }
-    int passes = estimates.largestTable(grouping.input()) > 256.0 * thresholds.values ? 2 : 1;
-    return ColumnPruning.apply(PercentileNarrowing.rewrite(grouping, calls, passes, thresholds.values));
+    int passes = estimates.largestTable(grouping.input()) > NARROWING * mostValues ? 2 : 1;
+    return ColumnPruning.apply(PercentileNarrowing.rewrite(grouping, calls, passes, mostValues));
   }
 
   /** The positions of the calls of some kind whose argument may have more values than fit. */
@@ -111,7 +105,7 @@ public record HolisticRewrites(CardinalityEstimator estimates, Thresholds thresh
       AggregateCall call = grouping.calls().get(i);
       if (kind.test(call)
           && !ColumnFacts.hasFewValues(grouping.input(), call.arguments().getFirst())
-          && isLarge(grouping.input(), thresholds.values)) {
+          && isLarge(grouping.input(), mostValues)) {
         calls.add(i);
       }
     }
@@ -123,7 +117,7 @@ public record HolisticRewrites(CardinalityEstimator estimates, Thresholds thresh
     return window.calls().size() == 1
             && call.function().equals("st_clusterdbscan")
             
-            && isLarge(window.input(), thresholds.points)
+            && isLarge(window.input(), mostValues)
             && ColumnFacts.arePoints(window.input(), call.arguments().getFirst(), estimates)
         ? ColumnPruning.apply(PartitionedDbscan.rewrite(window))
         : window;

@@ -121,6 +121,9 @@ record WindowTranslator(RowScope row) {
       throw new SqlException(
           SqlState.WINDOWING_ERROR, "RANGE with an offset requires exactly one ORDER BY column");
     }
+    if (order.isEmpty() && unit == Unit.GROUPS && !offsets) {
+      return new WindowCall(function, unit, WindowCall.UNBOUNDED_PRECEDING, WindowCall.UNBOUNDED_FOLLOWING);
+    }
     Type measured = unit == Unit.RANGE ? order.getFirst() : Type.BIGINT;
     return new WindowCall(
         function, unit, position(frame.start(), measured), position(frame.end(), measured));

@@ -88,7 +88,7 @@ public final class QueryDriver {
 
   /** The distributed plan that {@link #start(QueryRequest)} would run. */
   public static Plan plan(QueryRequest request) {
-    return Optimizer.plan(request.plan(), request.snapshot());
+    return Optimizer.plan(request.plan(), request.snapshot(), request.exchangeLimits());
   }
 
   /** The lines of EXPLAIN: the join order, what runs where and what moves. */
