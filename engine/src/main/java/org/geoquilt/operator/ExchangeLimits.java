@@ -29,7 +29,10 @@ public record ExchangeLimits(
 
   /** For a gateway with this budget. Decoded rows are several times as large. */
   public ExchangeLimits within(MemoryBudget memory) {
-    long room = Math.min(bytes, memory.limit() / 16);
+    return withBytes(Math.min(bytes, memory.limit() / 16));
+  }
+
+  public ExchangeLimits withBytes(long room) {
     return new ExchangeLimits(gatherRows, broadcastRows, room, fanIn, sharedBytes, hotBytes);
   }
 

@@ -93,7 +93,10 @@ final class HolisticQueries {
   private String ofShapes() {
     String areas = "CASE WHEN ST_Dimension(g) = 2 THEN g END";
     String union = "ST_Union(%s)%s".formatted(pick("g", areas, "ST_Centroid(ST_Envelope(g))"), filter());
-    return switch (random.nextInt(6)) {
+    String collection = "ST_Collect(%s)%s".formatted(pick("g", "CASE WHEN ST_Dimension(g) < 2 THEN g END", "ST_Centroid(g)"), filter());
+    return switch (random.nextInt(8)) {
+      case 6 -> pick("ST_Area", "ST_Length", "ST_Perimeter", "ST_NPoints") + "(" + collection + ")";
+      case 7 -> "round(%s(ST_Centroid(%s)) * 1000 + 0.123)".formatted(pick("ST_X", "ST_Y"), collection);
       case 0, 1 -> pick("ST_Area", "ST_Length", "ST_Perimeter") + "(" + union + ")";
       case 2 -> "ST_NumGeometries(ST_Union(%s)%s)".formatted(areas, filter());
       case 3 -> "ST_Area(ST_ClipByBox2D(ST_Union(%s)%s, 'BOX(-90 -9, 70 9)'))".formatted(areas, filter());

@@ -1,6 +1,8 @@
 package org.geoquilt.operator.exchange;
 
 import com.google.common.base.Preconditions;
+import org.geoquilt.plan.PartialAggregate;
+
 import org.geoquilt.plan.Window;
 
 import java.util.ArrayList;
@@ -88,9 +90,7 @@ public final class AdaptiveStageRunner extends ConcatenatedSource {
       case Gather _, Values _ -> List.of(new PlanFragment.AtGateway(plan));
       case Broadcast(Plan input, _) ->
           List.of(new PlanFragment.AtGateway(stages.collect(input.types(), gathered(input))));
-      case Shuffle(Plan input, Partitioning partitioning) ->
-          shuffles.shuffle(
-              prepare(input, pruning),
+      case Shuffle(Plan input, Partitioning partitioning) -> (isCostlyToFinish(input) ? shuffles.sparingTheGateway() : shuffles).shuffle( prepare(input, pruning),
               partitioning,
               Combinable.combinerOf(input).orElse(UnaryOperator.identity()));
       case SpatialShuffle side ->
@@ -107,9 +107,12 @@ public final class AdaptiveStageRunner extends ConcatenatedSource {
     };
   }
 
-  /**
-   * A step on each fragment of its first input. Its other inputs are at the gateway, or broadcast.
-   */
+  /** A byte of shapes takes a hundred times as long to unite as one of other states to merge. */
+  private static boolean isCostlyToFinish(Plan states) {
+    return states instanceof PartialAggregate groups && groups.calls().stream().anyMatch(call -> call.function().equals("st_union"));
+  }
+
+  /** A step on each fragment of its first input. Its other inputs are at the gateway, or broadcast. */
   private List<PlanFragment> rowWise(Plan step, List<PlanFragment> streamed) {
     List<Plan> others =
         step.inputs().stream()

@@ -22,6 +22,11 @@ record Shuffles(StageLauncher stages, ExchangeLimits limits) {
   /** A level of a tree that leaves more of its bytes than this is the last. */
   private static final double WORTHWHILE_REDUCTION = 0.75;
 
+  /** The same, for rows of which the gateway takes only a hundredth as many bytes. */
+  Shuffles sparingTheGateway() {
+    return new Shuffles(stages, limits.withBytes(limits.bytes() / 100));
+  }
+
   /** The rows of a {@link Shuffle}: one fragment at the gateway, or one for each span in order. */
   List<PlanFragment> shuffle(
       List<PlanFragment> relation, Partitioning partitioning, UnaryOperator<Plan> combiner) {

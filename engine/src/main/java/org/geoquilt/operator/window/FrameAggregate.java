@@ -1,5 +1,7 @@
 package org.geoquilt.operator.window;
 
+import org.geoquilt.plan.AggregateSignature;
+
 import org.geoquilt.operator.aggregate.Accumulator;
 import org.geoquilt.operator.aggregate.AccumulatorInput;
 import org.geoquilt.operator.aggregate.Accumulators;
@@ -19,14 +21,17 @@ import org.geoquilt.plan.WindowCall;
 /**
  * An aggregate over each row's frame, as a grouping in which each distinct frame is a group. A
  * short frame is given its rows. A long one is given a <em>prefix</em>, which is the state of a
- * running value that is saved every few rows, and the rows after that. When a long frame's start
- * moves, the running value begins afresh.
+ * running value that is saved every few rows, and the rows after that. If a long frame's start moves, it is also given
+ * a <em>suffix</em> of the rows before the running value's first, as in the two-stacks algorithm. Only an
+ * aggregate that depends on the order of its rows must begin afresh for each start.
  */
 final class FrameAggregate implements WindowFunction {
   private static final int MOST_ROWS_AFTER_PREFIX = 16;
   private static final int MOST_ROWS_WITHOUT_PREFIX = 64;
 
-  /** For states that grow with their frames, such as arrays. */
+  private static final int MOST_SUFFIXES = 1 << 15;
+
+/** For states that grow with their frames, such as arrays. */
   private static final long MOST_BYTES_AT_ONCE = 1 << 20;
 
   private final int index;
@@ -47,6 +52,13 @@ final class FrameAggregate implements WindowFunction {
   private int runningStart = -1;
   private int runningEnd;
   private Batch prefix;
+private long prefixBytes;
+
+  /** The states of the last 1, 2, ... blocks of rows before the running value's first. */
+  private final List<Batch> suffixes = new ArrayList<>();
+
+  private int blockRows;
+  private int suffixEnd = -1;
 
   /** The last frame's bounds and result, which the next rows may share. */
   private int lastStart = -1;
@@ -122,6 +134,19 @@ final class FrameAggregate implements WindowFunction {
         runningEnd += rows.length;
       }
       prefix = new Batch(1, running.states(0, 1));
+prefixBytes = running.bytes();
+    }
+  }
+
+  private void saveSuffixes(int first, int after) {
+    suffixes.clear();
+    suffixEnd = after;
+    blockRows = Math.max(MOST_ROWS_AFTER_PREFIX, (after - first) / MOST_SUFFIXES);
+    Accumulator suffix = newAccumulator(1);
+    for (int to = after; to - blockRows >= first; to -= blockRows) {
+      checkpoint.run();
+      feed.add(source.rows.take(columns, RowNumbers.range(to - blockRows, to)), new int[blockRows], suffix);
+      suffixes.add(new Batch(1, suffix.states(0, 1)));
     }
   }
 
@@ -131,52 +156,97 @@ final class FrameAggregate implements WindowFunction {
     accumulator.merge(groups, states.columns());
   }
 
-  /** Some frames, to be computed together. */
-  private final class Frames {
-    private final List<Batch> prefixes = new ArrayList<>();
-    private final IntArrayList framesWithPrefix = new IntArrayList();
-    private final IntArrayList prefixOfEach = new IntArrayList();
-    private final IntArrayList framesCarriedOn = new IntArrayList();
-    private final IntArrayList rows = new IntArrayList();
-    private final IntArrayList frameOfEachRow = new IntArrayList();
-    private int count;
-    private long prefixBytes;
-    private long bytes;
+  /** Saved states, each for some frames in a row. */
+  private static final class SharedStates {
+    private final List<Batch> states = new ArrayList<>();
+    private final IntArrayList frames = new IntArrayList();
+    private final IntArrayList stateOfEach = new IntArrayList();
 
     @SuppressWarnings("ReferenceEquality") // The same saved state, not merely an equal one.
+    void add(int frame, Batch state) {
+      if (states.isEmpty() || states.getLast() != state) {
+        states.add(state);
+      }
+      frames.add(frame);
+      stateOfEach.add(states.size() - 1);
+    }
+
+    void mergeInto(Accumulator totals) {
+      Batch each = Batch.concat(totals.stateTypes(), states).take(stateOfEach.toIntArray());
+      totals.merge(frames.toIntArray(), each.columns());
+    }
+  }
+
+  /** Some frames, to be computed together. */
+  private final class Frames {
+    private final SharedStates ofPrefixes = new SharedStates();
+    private final SharedStates ofSuffixes = new SharedStates();
+    private final IntArrayList framesCarriedOn = new IntArrayList();
+
+    /** Each is a frame, a first row and the row after the last. */
+    private final IntArrayList runs = new IntArrayList();
+
+    private int rowCount;
+    private int count;
+    private long bytes;
+
     void add(int first, int after) {
-      boolean carriedIn = first == 0 && source.before.rows() > 0 && call.start() == WindowCall.UNBOUNDED_PRECEDING;
+      boolean fromStart = call.start() == WindowCall.UNBOUNDED_PRECEDING;
+      boolean carriedIn = fromStart && first == 0 && source.before.rows() > 0;
       boolean carriedOn = after == source.rows.size() && source.after.rows() > 0 && call.end() == WindowCall.UNBOUNDED_FOLLOWING;
       int to = carriedOn ? source.ownEnd() : after;
       int from = first;
       if (carriedIn || to - first > MOST_ROWS_WITHOUT_PREFIX) {
-        extendPrefix(first, to, carriedIn);
-        if (prefixes.isEmpty() || prefixes.getLast() != prefix) {
-          prefixes.add(prefix);
-          prefixBytes = running.bytes();
-        }
-        framesWithPrefix.add(count);
-        prefixOfEach.add(prefixes.size() - 1);
+        boolean slides = !fromStart && AggregateSignature.isOrderInsensitive(function.function());
+        extendPrefix(slides ? addSuffix(first, to) : first, to, carriedIn);
+        ofPrefixes.add(count, prefix);
         bytes += prefixBytes;
         from = runningEnd;
       }
-      for (int row = from; row < to; row++) {
-        rows.add(row);
-        frameOfEachRow.add(count);
-      }
-      bytes += (long) Long.BYTES * (to - from);
+      addRows(from, to);
       if (carriedOn) {
         framesCarriedOn.add(count);
       }
       count++;
     }
 
+    /** Gives the frame its rows up to the one that this returns. */
+    private int addSuffix(int first, int after) {
+      if (first > suffixEnd) {
+        saveSuffixes(first, after);
+      }
+      int blocks = (suffixEnd - first) / blockRows;
+      if (blocks > 0) {
+        ofSuffixes.add(count, suffixes.get(blocks - 1));
+      }
+      addRows(first, suffixEnd - blocks * blockRows);
+      return suffixEnd;
+    }
+
+    private void addRows(int from, int to) {
+      if (from < to) {
+        runs.add(count);
+        runs.add(from);
+        runs.add(to);
+        rowCount += to - from;
+        bytes += (long) Long.BYTES * (to - from);
+      }
+    }
+
     Batch results() {
       checkpoint.run();
+      int[] rows = new int[rowCount];
+      int[] frameOfRow = new int[rowCount];
+      for (int run = 0, next = 0; run < runs.size(); run += 3) {
+        for (int row = runs.getInt(run + 1), to = runs.getInt(run + 2); row < to; row++) {
+          rows[next] = row;
+          frameOfRow[next++] = runs.getInt(run);
+        }
+      }
       Accumulator frames = newAccumulator(count);
-      Batch states = Batch.concat(frames.stateTypes(), prefixes).take(prefixOfEach.toIntArray());
-      frames.merge(framesWithPrefix.toIntArray(), states.columns());
-      feed.add(source.rows.take(columns, rows.toIntArray()), frameOfEachRow.toIntArray(), frames);
+      ofSuffixes.mergeInto(frames);
+      ofPrefixes.mergeInto(frames);
+      feed.add(source.rows.take(columns, rows), frameOfRow, frames);
       framesCarriedOn.forEach(frame -> mergeAll(source.after.states().get(index), frame, frames));
       Batch results = new Batch(count, List.of(frames.results(0, count)));
       guard.took(HeapSize.of(results));

@@ -85,7 +85,7 @@ record AggregateUses(Aggregate grouping, Expr condition, List<Expr> columns) {
         columns.stream().map(column -> replace(column, replacements)).toList());
   }
 
-  private static Expr replace(Expr expression, Map<Expr, Expr> replacements) {
+  static Expr replace(Expr expression, Map<Expr, Expr> replacements) {
     if (replacements.containsKey(expression)) {
       return replacements.get(expression);
     }

@@ -37,7 +37,9 @@ public record HolisticRewrites(CardinalityEstimator estimates, long mostValues) 
   public Plan rewrite(Plan plan) {
     Optional<AggregateUses> uses = AggregateUses.of(plan);
     if (uses.isPresent()) {
-      return ofShapes(plan, HullPushdown.rewrite(uses.get()));
+      AggregateUses hulls = HullPushdown.rewrite(uses.get());
+      Plan input = hulls.grouping().input();
+      return ofShapes(estimates.largestTable(input) > mostValues / VALUES_PER_SHAPE ? CollectionTotals.rewrite(hulls, estimates) : hulls);
     }
     return switch (plan.mapInputs(this::rewrite)) {
       case Filter filter -> GroupLimitPushdown.rewrite(filter);
@@ -47,17 +49,14 @@ public record HolisticRewrites(CardinalityEstimator estimates, long mostValues) 
     };
   }
 
-  private Plan ofShapes(Plan plan, AggregateUses uses) {
-    Aggregate grouping = (Aggregate) uses.grouping().mapInputs(this::rewrite);
+  private Plan ofShapes(AggregateUses given) {
+    Aggregate grouping = (Aggregate) given.grouping().mapInputs(this::rewrite);
+    AggregateUses uses = new AggregateUses(grouping, given.condition(), given.columns());
     Plan partitioned =
         isLarge(grouping.input(), mostValues / VALUES_PER_SHAPE) && mayHaveFewGroups(grouping)
-            ? PartitionedUnion.rewrite(new AggregateUses(grouping, uses.condition(), uses.columns()), this::ofValues)
+            ? PartitionedUnion.rewrite(uses, this::ofValues)
             : null;
-    return partitioned != null ? partitioned : withGrouping(plan, ofValues(grouping));
-  }
-
-  private static Plan withGrouping(Plan plan, Plan grouping) {
-    return plan instanceof Aggregate ? grouping : plan.mapInputs(input -> withGrouping(input, grouping));
+    return partitioned != null ? partitioned : uses.over(ofValues(grouping), Map.of());
   }
 
   private Plan ofValues(Aggregate grouping) {
@@ -124,7 +123,7 @@ public record HolisticRewrites(CardinalityEstimator estimates, long mostValues) 
   }
 
   private boolean isSelective(Plan input) {
-    return estimates.rows(input) < UNSELECTIVE * estimates.largestTable(input);
+    return estimates.rows(input) < Math.min(UNSELECTIVE * estimates.largestTable(input), NARROWING * mostValues);
   }
 
   private static boolean mayHaveFewGroups(Aggregate grouping) {

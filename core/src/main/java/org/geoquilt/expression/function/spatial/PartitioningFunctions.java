@@ -46,7 +46,8 @@ public final class PartitioningFunctions {
     registry
         .define("squared_span", GEOMETRY)
         .returns(DOUBLE, row -> Math.min(0x1p900, StrictMath.pow(span(Box.of(row.shape(0))), 2)));
-    registry.define("cell_side", DOUBLE, BOX2D, BIGINT).returnsGivenNulls(DOUBLE, PartitioningFunctions::side);
+    registry.define("centroid_weight", GEOMETRY, BIGINT).returns(DOUBLE, row -> weight(row.shape(0), row.integer(1)));
+registry.define("cell_side", DOUBLE, BOX2D, BIGINT).returnsGivenNulls(DOUBLE, PartitioningFunctions::side);
     registry
         .define("parts_apart_from", GEOMETRY, GEOMETRY_ARRAY)
         .returnsGivenNulls(GEOMETRY, row -> row.get(0) == null ? null : together(parts(row, false)));
@@ -56,6 +57,11 @@ public final class PartitioningFunctions {
     registry
         .define("disjoint_union", GEOMETRY, GEOMETRY_ARRAY)
         .returnsGivenNulls(GEOMETRY, DimensionRule.KEEP_Z.on(PartitioningFunctions::disjointUnion));
+  }
+
+  /** What a shape weighs in a centroid, if nothing has weight in a higher dimension. */
+  private static double weight(Geometry shape, long dimension) {
+    return dimension == 2 ? shape.getArea() : dimension == 1 ? shape.getLength() : Geodesy.simpleParts(shape).stream().filter(part -> !part.isEmpty()).count();
   }
 
   /** The point's own cell, and then the others that lie within a distance of it. */
