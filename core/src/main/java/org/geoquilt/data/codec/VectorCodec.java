@@ -1,5 +1,13 @@
 package org.geoquilt.data.codec;
 
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Set;
+
+import java.util.ArrayList;
+import java.util.List;
+
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.geoquilt.data.vector.DictionaryVector;
@@ -15,6 +23,7 @@ import org.geoquilt.data.vector.Vector;
  *
  * <pre>
  * vector := LONGS integers nulls | DOUBLES doubles nulls | OBJECTS values | DICTIONARY values ids
+ *         | REPEATS values ids
  * nulls  := false | true booleans
  * </pre>
  */
@@ -23,6 +32,11 @@ final class VectorCodec {
   private static final int DOUBLES = 1;
   private static final int OBJECTS = 2;
   private static final int DICTIONARY = 3;
+
+  /** A dictionary that stands for a flat vector. */
+  private static final int REPEATS = 4;
+
+  private static final int ROWS_SAMPLED = 64;
 
   private VectorCodec() {}
 
@@ -40,11 +54,38 @@ final class VectorCodec {
         ArrayCodec.writeDoubles(doubles.values(), sink);
         writeNulls(doubles.nulls(), sink);
       }
+      case ObjectVector objects when repeatsObjects(objects.values()) -> writeRepeats(objects.values(), sink);
       case ObjectVector objects -> {
         sink.writeUnsigned(OBJECTS);
         ValueCodec.writeAll(objects.values(), sink);
       }
     }
+  }
+
+  /** So it is once a sort or a window has flattened what a join repeated. */
+  private static boolean repeatsObjects(Object[] values) {
+    if (values.length <= ROWS_SAMPLED) {
+return false;
+}
+Set<Object> sample = Collections.newSetFromMap(new IdentityHashMap<>(ROWS_SAMPLED));
+sample.addAll(Arrays.asList(values).subList(0, ROWS_SAMPLED));
+return sample.size() <= ROWS_SAMPLED / 2;
+  }
+
+  private static void writeRepeats(Object[] values, ByteSink sink) {
+    IdentityHashMap<Object, Integer> idOfEntry = new IdentityHashMap<>();
+    List<Object> entries = new ArrayList<>();
+    int[] ids = new int[values.length];
+    for (int row = 0; row < ids.length; row++) {
+      Integer known = idOfEntry.get(values[row]);
+ids[row] = known == null ? entries.size() : known;
+if (known == null) { idOfEntry.put(values[row], entries.size());
+        entries.add(values[row]);
+      }
+    }
+    sink.writeUnsigned(REPEATS);
+    ValueCodec.writeAll(entries.toArray(), sink);
+    ArrayCodec.writeInts(ids, sink);
   }
 
   private static void writeDictionary(DictionaryVector vector, ByteSink sink) {
@@ -96,7 +137,8 @@ final class VectorCodec {
       case DICTIONARY ->
           new DictionaryVector(
               new ObjectVector(ValueCodec.readAll(source)), ArrayCodec.readInts(source));
-      default -> throw new IllegalArgumentException("a vector with tag " + tag);
+      case REPEATS -> new ObjectVector(ValueCodec.readAll(source)).take(ArrayCodec.readInts(source)).flat();
+ default -> throw new IllegalArgumentException("a vector with tag " + tag);
     };
   }
 
