@@ -26,7 +26,7 @@ import org.geoquilt.plan.Window;
  */
 public record HolisticRewrites(CardinalityEstimator estimates, long mostValues) {
   /** Uniting a shape costs at least as much as counting so many values. */
-  private static final int VALUES_PER_SHAPE = 32;
+  private static final int VALUES_PER_SHAPE = 64;
 
   /** One histogram narrows at least so many values down to one. */
   private static final double NARROWING = 256;

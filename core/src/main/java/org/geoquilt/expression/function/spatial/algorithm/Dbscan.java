@@ -1,5 +1,7 @@
 package org.geoquilt.expression.function.spatial.algorithm;
 
+import java.util.Iterator;
+
 import org.geoquilt.expression.function.Arguments;
 import java.util.Arrays;
 import org.locationtech.jts.geom.Envelope;
@@ -26,6 +28,7 @@ public final class Dbscan {
 
   private final double distance;
   private final STRtree index = new STRtree();
+private final PreparedPair pair = new PreparedPair();
 
   private Dbscan(List<Geometry> shapes, double distance) {
     this.shapes = shapes;
@@ -65,38 +68,52 @@ public final class Dbscan {
         .toArray();
   }
 
+  /** A distance is measured only if it can change something. */
   private int[] clusters(int[] ranks, long leastNeighbours) {
     boolean[] core = new boolean[shapes.size()];
+    for (int shape = 0; shape < core.length; shape++) {
+      core[shape] = hasNeighbours(shape, leastNeighbours);
+    }
     int[] earliestCore = new int[shapes.size()];
     Arrays.fill(earliestCore, -1);
     DisjointSets sets = new DisjointSets(shapes.size());
     for (int shape = 0; shape < core.length; shape++) {
-      List<Integer> near = neighbours(shapes.get(shape));
-      core[shape] = near.size() >= leastNeighbours;
-      for (int other : core[shape] ? near : List.<Integer>of()) {
+      for (int other : core[shape] ? candidates(shape) : List.<Integer>of()) {
         if (core[other]) {
-          sets.union(shape, other);
-        } else if (earliestCore[other] < 0 || ranks[shape] < ranks[earliestCore[other]]) {
+          if (other > shape && sets.find(shape) != sets.find(other) && areNear(shape, other)) {
+            sets.union(shape, other);
+          }
+        } else if ((earliestCore[other] < 0 || ranks[shape] < ranks[earliestCore[other]]) && areNear(shape, other)) {
           earliestCore[other] = shape;
         }
       }
     }
     int[] clusters = sets.numbers(shape -> core[shape]);
     for (int shape = 0; shape < core.length; shape++) {
-      if (!core[shape] && earliestCore[shape] >= 0) {
+      if (earliestCore[shape] >= 0) {
         clusters[shape] = clusters[earliestCore[shape]];
       }
     }
     return clusters;
   }
 
-  private List<Integer> neighbours(Geometry shape) {
-    Envelope reach = shape.getEnvelopeInternal();
+  private boolean hasNeighbours(int shape, long least) {
+    long found = 1;
+    for (Iterator<Integer> others = candidates(shape).iterator(); found < least && others.hasNext(); ) {
+      found += areNear(shape, others.next()) ? 1 : 0;
+    }
+    return found >= least;
+  }
+
+  /** The other shapes whose boxes are near. */
+  private List<Integer> candidates(int shape) {
+    Envelope reach = shapes.get(shape).getEnvelopeInternal();
     reach.expandBy(distance);
-    List<?> candidates = index.query(reach);
-    return candidates.stream()
-        .map(Integer.class::cast)
-        .filter(i -> shape.isWithinDistance(shapes.get(i), distance))
-        .toList();
+    List<?> found = index.query(reach);
+    return found.stream().map(Integer.class::cast).filter(other -> other != shape).toList();
+  }
+
+  private boolean areNear(int shape, int other) {
+    return pair.of(shapes.get(shape), shapes.get(other)).distance() <= distance;
   }
 }

@@ -108,11 +108,16 @@ public final class PreparedPair {
       PreparedPair pair = new PreparedPair();
       return row -> {
         ShapeChecks.requireSameSrid(row.shape(0), row.shape(1));
-        pair.first = pair.next(pair.first, row.shape(0));
-        pair.second = pair.next(pair.second, row.shape(1));
-        return function.apply(pair, row);
+        return function.apply(pair.of(row.shape(0), row.shape(1)), row);
       };
     };
+  }
+
+  /** Moves on to these shapes. */
+  PreparedPair of(Geometry one, Geometry other) {
+    first = next(first, one);
+    second = next(second, other);
+    return this;
   }
 
   private static void requireRoomToIndex(Geometry shape) {
