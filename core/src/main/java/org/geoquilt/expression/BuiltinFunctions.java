@@ -1,7 +1,5 @@
 package org.geoquilt.expression;
 
-import org.geoquilt.expression.function.spatial.PartitioningFunctions;
-
 import org.geoquilt.expression.function.FunctionRegistry;
 import org.geoquilt.expression.function.RaiseError;
 import org.geoquilt.expression.function.RecordFields;
@@ -26,6 +24,7 @@ import org.geoquilt.expression.function.spatial.GridFunctions;
 import org.geoquilt.expression.function.spatial.HullFunctions;
 import org.geoquilt.expression.function.spatial.LinearReferencingFunctions;
 import org.geoquilt.expression.function.spatial.LineworkFunctions;
+import org.geoquilt.expression.function.spatial.PartitioningFunctions;
 import org.geoquilt.expression.function.spatial.SimplificationFunctions;
 import org.geoquilt.expression.function.spatial.SpatialPredicates;
 import org.geoquilt.expression.function.spatial.TransformFunctions;
@@ -79,7 +78,8 @@ public final class BuiltinFunctions {
     GeometryAccessors.defineIn(registry);
     SpatialPredicates.defineIn(registry);
     GeometryMeasures.defineIn(registry);
-    GeometryProcessing.defineIn(registry);PartitioningFunctions.defineIn(registry);
+    GeometryProcessing.defineIn(registry);
+    PartitioningFunctions.defineIn(registry);
     BufferFunctions.defineIn(registry);
     LinearReferencingFunctions.defineIn(registry);
     SimplificationFunctions.defineIn(registry);

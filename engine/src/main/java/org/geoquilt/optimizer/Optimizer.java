@@ -1,12 +1,11 @@
 package org.geoquilt.optimizer;
 
-import org.geoquilt.operator.ExchangeLimits;
-
 import java.util.List;
 import java.util.function.Function;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.operator.ExchangeLimits;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.optimizer.adaptive.BroadcastSubjoin;
 import org.geoquilt.optimizer.adaptive.LongEdgeBroadcast;
@@ -45,7 +44,9 @@ public final class Optimizer {
     Plan oneSided = new OuterJoinRewrite(estimates).rewrite(filtered);
     Plan ordered = new JoinReorderer(estimates).order(ColumnPruning.apply(oneSided));
     return distribute(
-        EagerAggregation.rewrite(new HolisticRewrites(estimates, limits.gatherRows()).rewrite(ordered), estimates), snapshot);
+        EagerAggregation.rewrite(
+            new HolisticRewrites(estimates, limits.gatherRows()).rewrite(ordered), estimates),
+        snapshot);
   }
 
   private static Plan distribute(Plan plan, Snapshot snapshot) {

@@ -1,10 +1,9 @@
 package org.geoquilt.plan;
 
-import java.util.function.IntUnaryOperator;
-import java.util.stream.Stream;
-
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.geoquilt.data.type.Type;
 
 /**
@@ -33,14 +32,21 @@ public record AggregateCall(
   /** The input columns that it reads, each once. */
   public List<Integer> columns() {
     return Stream.of(arguments.stream(), order.stream().map(SortKey::column), Stream.of(filter))
-        .flatMap(some -> some).filter(column -> column >= 0).distinct().toList();
+        .flatMap(some -> some)
+        .filter(column -> column >= 0)
+        .distinct()
+        .toList();
   }
 
   /** The same call, after its input's columns have moved. */
   public AggregateCall renumber(IntUnaryOperator position) {
-    return new AggregateCall(function, arguments.stream().map(position::applyAsInt).toList(), distinct,
+    return new AggregateCall(
+        function,
+        arguments.stream().map(position::applyAsInt).toList(),
+        distinct,
         filter < 0 ? -1 : position.applyAsInt(filter),
-        order.stream().map(key -> key.on(position.applyAsInt(key.column()))).toList(), type);
+        order.stream().map(key -> key.on(position.applyAsInt(key.column()))).toList(),
+        type);
   }
 
   static String describe(int keyCount, List<AggregateCall> calls) {

@@ -93,7 +93,7 @@ public final class Determinism {
               && (!(edge.side() instanceof JoinSide.BroadcastSide side) || canMove(side.operand()));
       // Merged rows are put in order, if it shows.
       case FinalAggregate groups -> choosesNoRow(groups.calls());
-case Aggregate groups -> choosesNoRow(groups.calls());
+      case Aggregate groups -> choosesNoRow(groups.calls());
       case Window window ->
           !window.tieBreaks().isEmpty()
               || window.calls().stream().allMatch(WindowCall::treatsPeersAlike);

@@ -102,12 +102,14 @@ public final class PlanBuilder {
   /** The value of a column that is plainly a constant; otherwise null. */
   public static Object constantAt(Plan plan, int column) {
     return switch (plan) {
-      case Project(Plan input, List<Expr> columns) -> switch (columns.get(column)) {
-        case Expr.Constant constant -> constant.value();
-        case Expr.Input below -> constantAt(input, below.index());
-        default -> null;
-      };
-      case Window _, Filter _, Sort _, GroupLimit _, Shuffle _, Fence _ when column < width(plan.inputs().getFirst()) ->
+      case Project(Plan input, List<Expr> columns) ->
+          switch (columns.get(column)) {
+            case Expr.Constant constant -> constant.value();
+            case Expr.Input below -> constantAt(input, below.index());
+            default -> null;
+          };
+      case Window _, Filter _, Sort _, GroupLimit _, Shuffle _, Fence _
+          when column < width(plan.inputs().getFirst()) ->
           constantAt(plan.inputs().getFirst(), column);
       default -> null;
     };

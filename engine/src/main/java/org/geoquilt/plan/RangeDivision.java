@@ -1,8 +1,8 @@
 package org.geoquilt.plan;
 
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.data.type.Type;
 
@@ -22,33 +22,48 @@ public record RangeDivision(List<SortKey> keys, int reach, List<SortKey> tieBrea
 
   /** Nothing if a call needs more of other ranges than a carry tells. */
   public static Optional<RangeDivision> of(Window window) {
-    long reach = window.calls().stream().mapToLong(call -> reach(call, window.input())).max().orElse(0);
+    long reach =
+        window.calls().stream().mapToLong(call -> reach(call, window.input())).max().orElse(0);
     if (reach > MOST_REACH) {
       return Optional.empty();
     }
-    List<SortKey> leading = PlanBuilder.concat(SortKey.ascending(window.partition()), window.order());
+    List<SortKey> leading =
+        PlanBuilder.concat(SortKey.ascending(window.partition()), window.order());
     List<SortKey> tieBreaks = window.tieBreaks();
     if (reach > 0) {
-      Stream<Integer> read = window.calls().stream().flatMap(call -> call.function().columns().stream());
+      Stream<Integer> read =
+          window.calls().stream().flatMap(call -> call.function().columns().stream());
       tieBreaks = PlanBuilder.concat(tieBreaks, notAmong(window.sortKeys(), read));
     }
     List<SortKey> keys = leading;
     if (window.calls().stream().noneMatch(RangeDivision::needsPeers)) {
       keys = PlanBuilder.concat(leading, tieBreaks);
-      keys = PlanBuilder.concat(keys, notAmong(keys, cheapToCompare(window.input().types())).stream().limit(MOST_EXTRA_KEYS).toList());
+      keys =
+          PlanBuilder.concat(
+              keys,
+              notAmong(keys, cheapToCompare(window.input().types())).stream()
+                  .limit(MOST_EXTRA_KEYS)
+                  .toList());
     }
-    return keys.isEmpty() ? Optional.empty() : Optional.of(new RangeDivision(keys, (int) reach, tieBreaks));
+    return keys.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new RangeDivision(keys, (int) reach, tieBreaks));
   }
 
   private static Stream<Integer> cheapToCompare(List<Type> types) {
     return IntStream.range(0, types.size())
-        .filter(column -> types.get(column).storage() != Type.Storage.OBJECT || types.get(column).isString())
+        .filter(
+            column ->
+                types.get(column).storage() != Type.Storage.OBJECT || types.get(column).isString())
         .boxed();
   }
 
   private static List<SortKey> notAmong(List<SortKey> keys, Stream<Integer> columns) {
     return SortKey.ascending(
-        columns.distinct().filter(column -> keys.stream().noneMatch(key -> key.column() == column)).toList());
+        columns
+            .distinct()
+            .filter(column -> keys.stream().noneMatch(key -> key.column() == column))
+            .toList());
   }
 
   private static boolean needsPeers(WindowCall call) {
@@ -69,7 +84,10 @@ public record RangeDivision(List<SortKey> keys, int reach, List<SortKey> tieBrea
       case "first_value", "last_value" -> ofFrame(call) + 1;
       case "nth_value" -> ofFrame(call) + count(input, arguments.get(1));
       case "st_clusterdbscan", WindowCall.CLUSTER_IN_CELL, WindowCall.CLUSTER_NUMBER -> TOO_FAR;
-      default -> !call.isUnbounded() || AggregateSignature.isOrderInsensitive(function) ? ofFrame(call) : TOO_FAR;
+      default ->
+          !call.isUnbounded() || AggregateSignature.isOrderInsensitive(function)
+              ? ofFrame(call)
+              : TOO_FAR;
     };
   }
 
@@ -77,12 +95,15 @@ public record RangeDivision(List<SortKey> keys, int reach, List<SortKey> tieBrea
     return PlanBuilder.constantAt(input, column) instanceof Long count ? Math.abs(count) : TOO_FAR;
   }
 
-  /** A carry's state is of all the rows on its side, so an unbounded frame must hold its own row. */
+  /**
+   * A carry's state is of all the rows on its side, so an unbounded frame must hold its own row.
+   */
   private static long ofFrame(WindowCall call) {
     long back = call.start() == WindowCall.UNBOUNDED_PRECEDING ? 0 : Math.abs(call.start());
     long ahead = call.end() == WindowCall.UNBOUNDED_FOLLOWING ? 0 : Math.abs(call.end());
     long rows = Math.min(TOO_FAR, Math.max(back, ahead));
-    return (rows > 0 && call.unit() != WindowCall.Unit.ROWS) || (call.isUnbounded() && (call.start() > 0 || call.end() < 0))
+    return (rows > 0 && call.unit() != WindowCall.Unit.ROWS)
+            || (call.isUnbounded() && (call.start() > 0 || call.end() < 0))
         ? TOO_FAR
         : rows;
   }

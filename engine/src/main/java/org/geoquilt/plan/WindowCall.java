@@ -15,16 +15,16 @@ public record WindowCall(AggregateCall function, Unit unit, long start, long end
   public static final long UNBOUNDED_FOLLOWING = Long.MAX_VALUE;
 
   /**
-   * DBSCAN within one cell, of {@code (x, y, distance, least neighbours, cell)}: a label that no other
-   * cell gives, times {@link #ROLES}, plus the point's role. Only the optimiser calls it.
+   * DBSCAN within one cell, of {@code (x, y, distance, least neighbours, cell)}: a label that no
+   * other cell gives, times {@link #ROLES}, plus the point's role. Only the optimiser calls it.
    */
   public static final String CLUSTER_IN_CELL = "cluster_in_cell";
 
   public static final int ROLES = 3;
 
   /**
-   * Of links {@code (label, other label)}: the number of the first's connected component, counted in
-   * the order of the rows. Only the optimiser calls it.
+   * Of links {@code (label, other label)}: the number of the first's connected component, counted
+   * in the order of the rows. Only the optimiser calls it.
    */
   public static final String CLUSTER_NUMBER = "cluster_number";
 
@@ -50,7 +50,8 @@ public record WindowCall(AggregateCall function, Unit unit, long start, long end
   /** Whether each row's result is sure to be the same in whatever order peers come. */
   public boolean treatsPeersAlike() {
     return switch (function.function()) {
-      case "rank", "dense_rank", "percent_rank", "cume_dist", "st_clusterdbscan", CLUSTER_IN_CELL -> true;
+      case "rank", "dense_rank", "percent_rank", "cume_dist", "st_clusterdbscan", CLUSTER_IN_CELL ->
+          true;
       default -> unit != Unit.ROWS && AggregateSignature.isOrderInsensitive(function.function());
     };
   }

@@ -1,9 +1,9 @@
 package org.geoquilt.plan;
 
-import org.geoquilt.data.vector.Batch;
 import java.util.List;
-import org.geoquilt.data.type.Type;
 import java.util.function.UnaryOperator;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
 
 /**
  * A window over one range of its sort order. The range's first partition may begin before it, and

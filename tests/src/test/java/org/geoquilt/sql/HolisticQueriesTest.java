@@ -1,19 +1,17 @@
 package org.geoquilt.sql;
 
 import com.google.common.collect.HashMultiset;
-import java.util.List;
-import org.geoquilt.peers.Postgis;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
 import java.sql.SQLException;
+import java.util.List;
+import org.assertj.core.api.SoftAssertions;
+import org.geoquilt.node.TestCluster;
+import org.geoquilt.peers.Postgis;
 import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.geoquilt.node.TestCluster;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import org.assertj.core.api.SoftAssertions;
-import com.google.common.collect.Multiset;
-import com.google.common.collect.Multisets;
 /** Whichever way a large group is divided, the answer is that of computing it in one place. */
 class HolisticQueriesTest {
   private static final int FIRST_SEED = Integer.getInteger("firstSeed", 0);
@@ -50,14 +48,20 @@ class HolisticQueriesTest {
     }
   }
 
-  private static void load(TestCluster cluster, SqlClient analyst, String tables) throws SQLException {
+  private static void load(TestCluster cluster, SqlClient analyst, String tables)
+      throws SQLException {
     analyst.run(tables);
     cluster.catalog().setMinTiles(32);
     analyst.run("CALL system.rebalance()");
   }
 
   private static void compare(
-      int seed, HolisticQueries queries, int count, List<Integer> limits, SqlClient reference, SqlClient analyst)
+      int seed,
+      HolisticQueries queries,
+      int count,
+      List<Integer> limits,
+      SqlClient reference,
+      SqlClient analyst)
       throws SQLException {
     SoftAssertions all = new SoftAssertions();
     for (int i = 0; i < count; i++) {

@@ -1,15 +1,13 @@
 package org.geoquilt.data.codec;
 
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.IdentityHashMap;
-import java.util.Set;
-
-import java.util.ArrayList;
 import java.util.List;
-
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Set;
 import org.geoquilt.data.vector.DictionaryVector;
 import org.geoquilt.data.vector.DoubleVector;
 import org.geoquilt.data.vector.LazyVector;
@@ -54,7 +52,8 @@ final class VectorCodec {
         ArrayCodec.writeDoubles(doubles.values(), sink);
         writeNulls(doubles.nulls(), sink);
       }
-      case ObjectVector objects when repeatsObjects(objects.values()) -> writeRepeats(objects.values(), sink);
+      case ObjectVector objects when repeatsObjects(objects.values()) ->
+          writeRepeats(objects.values(), sink);
       case ObjectVector objects -> {
         sink.writeUnsigned(OBJECTS);
         ValueCodec.writeAll(objects.values(), sink);
@@ -65,11 +64,11 @@ final class VectorCodec {
   /** So it is once a sort or a window has flattened what a join repeated. */
   private static boolean repeatsObjects(Object[] values) {
     if (values.length <= ROWS_SAMPLED) {
-return false;
-}
-Set<Object> sample = Collections.newSetFromMap(new IdentityHashMap<>(ROWS_SAMPLED));
-sample.addAll(Arrays.asList(values).subList(0, ROWS_SAMPLED));
-return sample.size() <= ROWS_SAMPLED / 2;
+      return false;
+    }
+    Set<Object> sample = Collections.newSetFromMap(new IdentityHashMap<>(ROWS_SAMPLED));
+    sample.addAll(Arrays.asList(values).subList(0, ROWS_SAMPLED));
+    return sample.size() <= ROWS_SAMPLED / 2;
   }
 
   private static void writeRepeats(Object[] values, ByteSink sink) {
@@ -78,8 +77,9 @@ return sample.size() <= ROWS_SAMPLED / 2;
     int[] ids = new int[values.length];
     for (int row = 0; row < ids.length; row++) {
       Integer known = idOfEntry.get(values[row]);
-ids[row] = known == null ? entries.size() : known;
-if (known == null) { idOfEntry.put(values[row], entries.size());
+      ids[row] = known == null ? entries.size() : known;
+      if (known == null) {
+        idOfEntry.put(values[row], entries.size());
         entries.add(values[row]);
       }
     }
@@ -137,8 +137,9 @@ if (known == null) { idOfEntry.put(values[row], entries.size());
       case DICTIONARY ->
           new DictionaryVector(
               new ObjectVector(ValueCodec.readAll(source)), ArrayCodec.readInts(source));
-      case REPEATS -> new ObjectVector(ValueCodec.readAll(source)).take(ArrayCodec.readInts(source)).flat();
- default -> throw new IllegalArgumentException("a vector with tag " + tag);
+      case REPEATS ->
+          new ObjectVector(ValueCodec.readAll(source)).take(ArrayCodec.readInts(source)).flat();
+      default -> throw new IllegalArgumentException("a vector with tag " + tag);
     };
   }
 

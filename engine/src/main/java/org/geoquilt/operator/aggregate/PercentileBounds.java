@@ -1,15 +1,15 @@
 package org.geoquilt.operator.aggregate;
 
-import org.geoquilt.plan.AggregateCall;
-import java.util.Arrays;
-import org.geoquilt.data.vector.DoubleVector;
-import java.util.List;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import org.geoquilt.data.vector.LongVector;
-import org.geoquilt.operator.key.OrderedBits;
-import org.geoquilt.data.type.Type;
-import org.geoquilt.data.vector.Vector;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.DoubleVector;
+import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.operator.key.OrderedBits;
+import org.geoquilt.plan.AggregateCall;
 
 /**
  * An interval that holds a percentile, from an exact histogram of bounded size. A bucket is the
@@ -48,7 +48,11 @@ final class PercentileBounds implements Accumulator {
       if (newShift > shift) {
         Long2LongOpenHashMap finer = counts;
         counts = new Long2LongOpenHashMap(finer.size());
-        finer.long2LongEntrySet().fastForEach(entry -> counts.addTo(entry.getLongKey() >> (newShift - shift), entry.getLongValue()));
+        finer
+            .long2LongEntrySet()
+            .fastForEach(
+                entry ->
+                    counts.addTo(entry.getLongKey() >> (newShift - shift), entry.getLongValue()));
         shift = newShift;
       }
     }
@@ -99,7 +103,8 @@ final class PercentileBounds implements Accumulator {
     for (int row = 0; row < groups.length; row++) {
       if (states.getFirst().get(row) instanceof byte[] packed) {
         long[] state = ((LongVector) PackedValues.unpack(Type.BIGINT, packed)).values();
-        Histogram histogram = widened(groups[row], state[1], state[2], Double.longBitsToDouble(state[3]));
+        Histogram histogram =
+            widened(groups[row], state[1], state[2], Double.longBitsToDouble(state[3]));
         int before = histogram.counts.size();
         histogram.coarsen((int) state[0]);
         long bucket = 0;
@@ -114,12 +119,21 @@ final class PercentileBounds implements Accumulator {
 
   @Override
   public List<Vector> states(int from, int to) {
-    return List.of(Accumulator.tabulate(Type.BYTEA, from, to, group -> histograms[group] == null ? null : state(histograms[group])));
+    return List.of(
+        Accumulator.tabulate(
+            Type.BYTEA,
+            from,
+            to,
+            group -> histograms[group] == null ? null : state(histograms[group])));
   }
 
   private static byte[] state(Histogram histogram) {
     LongArrayList state =
-        LongArrayList.of(histogram.shift, histogram.least, histogram.greatest, Double.doubleToLongBits(histogram.fraction));
+        LongArrayList.of(
+            histogram.shift,
+            histogram.least,
+            histogram.greatest,
+            Double.doubleToLongBits(histogram.fraction));
     long previous = 0;
     for (long bucket : buckets(histogram)) {
       state.add(bucket - previous);
@@ -137,7 +151,11 @@ final class PercentileBounds implements Accumulator {
 
   @Override
   public Vector results(int from, int to) {
-    return Accumulator.tabulate(call.type(), from, to, group -> histograms[group] == null ? null : interval(histograms[group]));
+    return Accumulator.tabulate(
+        call.type(),
+        from,
+        to,
+        group -> histograms[group] == null ? null : interval(histograms[group]));
   }
 
   /** Two ranks to spare on each side cover both kinds of percentile, and the rounding. */
@@ -162,7 +180,9 @@ final class PercentileBounds implements Accumulator {
   }
 
   private Object value(long bits) {
-    return type.storage() == Type.Storage.LONG ? (Object) bits : (Object) Double.longBitsToDouble(OrderedBits.flip(bits));
+    return type.storage() == Type.Storage.LONG
+        ? (Object) bits
+        : (Object) Double.longBitsToDouble(OrderedBits.flip(bits));
   }
 
   @Override

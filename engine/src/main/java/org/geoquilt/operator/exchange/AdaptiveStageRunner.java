@@ -18,6 +18,7 @@ import org.geoquilt.plan.Combinable;
 import org.geoquilt.plan.Gather;
 import org.geoquilt.plan.Gather.Pruning;
 import org.geoquilt.plan.Join;
+import org.geoquilt.plan.PartialAggregate;
 import org.geoquilt.plan.Partitioning;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
@@ -27,6 +28,7 @@ import org.geoquilt.plan.SpatialShuffle;
 import org.geoquilt.plan.TableWrite;
 import org.geoquilt.plan.Union;
 import org.geoquilt.plan.Values;
+import org.geoquilt.plan.Window;
 
 /**
  * Adaptive query execution: the gateway's part in a plan that has a {@link Gather}, a {@link
@@ -90,9 +92,12 @@ public final class AdaptiveStageRunner extends ConcatenatedSource {
       case Gather _, Values _ -> List.of(new PlanFragment.AtGateway(plan));
       case Broadcast(Plan input, _) ->
           List.of(new PlanFragment.AtGateway(stages.collect(input.types(), gathered(input))));
-      case Shuffle(Plan input, Partitioning partitioning) -> (isCostlyToFinish(input) ? shuffles.sparingTheGateway() : shuffles).shuffle( prepare(input, pruning),
-              partitioning,
-              Combinable.combinerOf(input).orElse(UnaryOperator.identity()));
+      case Shuffle(Plan input, Partitioning partitioning) ->
+          (isCostlyToFinish(input) ? shuffles.sparingTheGateway() : shuffles)
+              .shuffle(
+                  prepare(input, pruning),
+                  partitioning,
+                  Combinable.combinerOf(input).orElse(UnaryOperator.identity()));
       case SpatialShuffle side ->
           List.of(
               new PlanFragment.AtGateway(
@@ -109,10 +114,13 @@ public final class AdaptiveStageRunner extends ConcatenatedSource {
 
   /** A byte of shapes takes a hundred times as long to unite as one of other states to merge. */
   private static boolean isCostlyToFinish(Plan states) {
-    return states instanceof PartialAggregate groups && groups.calls().stream().anyMatch(call -> call.function().equals("st_union"));
+    return states instanceof PartialAggregate groups
+        && groups.calls().stream().anyMatch(call -> call.function().equals("st_union"));
   }
 
-  /** A step on each fragment of its first input. Its other inputs are at the gateway, or broadcast. */
+  /**
+   * A step on each fragment of its first input. Its other inputs are at the gateway, or broadcast.
+   */
   private List<PlanFragment> rowWise(Plan step, List<PlanFragment> streamed) {
     List<Plan> others =
         step.inputs().stream()

@@ -1,17 +1,16 @@
 package org.geoquilt.operator.exchange;
 
-import org.geoquilt.plan.Exchange;
 import java.util.Iterator;
 import java.util.List;
-import org.geoquilt.plan.Partitioning;
-import org.geoquilt.operator.window.RangeCarries;
-import org.geoquilt.plan.RangeDivision;
 import java.util.function.UnaryOperator;
+import org.geoquilt.operator.exchange.MapOutput.Span;
+import org.geoquilt.operator.window.RangeCarries;
+import org.geoquilt.plan.Exchange;
+import org.geoquilt.plan.Partitioning;
+import org.geoquilt.plan.RangeDivision;
 import org.geoquilt.plan.Values;
 import org.geoquilt.plan.Window;
 import org.geoquilt.plan.WindowRange;
-
-import org.geoquilt.operator.exchange.MapOutput.Span;
 
 /**
  * Chooses the exchange of a window from its measured rows. Whole partitions go to the workers by
@@ -31,7 +30,9 @@ record AdaptiveWindow(Window window, Shuffles shuffles) {
       return whole(stages.atGateway(written));
     }
     MapOutputs files = stages.inFiles(written, written.hosts());
-    return isEven(files) ? whole(shuffles.readers(files, written.hosts(), UnaryOperator.identity())) : overRanges(Shuffles.inPlace(files));
+    return isEven(files)
+        ? whole(shuffles.readers(files, written.hosts(), UnaryOperator.identity()))
+        : overRanges(Shuffles.inPlace(files));
   }
 
   /** Ranges cost about as much again, so they wait for a worker with twice its share. */
@@ -47,16 +48,27 @@ record AdaptiveWindow(Window window, Shuffles shuffles) {
 
   private List<PlanFragment> overRanges(List<PlanFragment> relation) {
     RangeDivision division = RangeDivision.of(window).orElseThrow();
-    List<PlanFragment> ranges = shuffles.shuffle(relation, new Partitioning.Range(division.keys()), UnaryOperator.identity());
+    List<PlanFragment> ranges =
+        shuffles.shuffle(
+            relation, new Partitioning.Range(division.keys()), UnaryOperator.identity());
     if (ranges.size() == 1) {
       return whole(ranges);
     }
     WindowRange.Summary summary =
         new WindowRange.Summary(
-            new Window(window.input(), window.partition(), window.order(), division.tieBreaks(), window.calls()), division.reach());
+            new Window(
+                window.input(),
+                window.partition(),
+                window.order(),
+                division.tieBreaks(),
+                window.calls()),
+            division.reach());
     StageLauncher stages = shuffles.stages();
-    Values summaries = stages.collect(summary.types(), PlanFragment.then(ranges, rows -> summary.mapInputs(_ -> rows)));
-    Iterator<WindowRange> steps = new RangeCarries(summary, stages.context).ranges(summaries.rows()).iterator();
+    Values summaries =
+        stages.collect(
+            summary.types(), PlanFragment.then(ranges, rows -> summary.mapInputs(_ -> rows)));
+    Iterator<WindowRange> steps =
+        new RangeCarries(summary, stages.context).ranges(summaries.rows()).iterator();
     return PlanFragment.then(ranges, rows -> steps.next().mapInputs(_ -> rows));
   }
 }

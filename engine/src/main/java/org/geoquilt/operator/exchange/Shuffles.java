@@ -51,7 +51,8 @@ record Shuffles(StageLauncher stages, ExchangeLimits limits) {
   }
 
   /** One fragment for each span of the files' partitions, in order. */
-  List<PlanFragment> readers(MapOutputs written, List<PlanFragment.Host> hosts, UnaryOperator<Plan> combiner) {
+  List<PlanFragment> readers(
+      MapOutputs written, List<PlanFragment.Host> hosts, UnaryOperator<Plan> combiner) {
     MapOutputs files = relayed(written, combiner);
     List<PlanFragment> readers = new ArrayList<>();
     for (Span span : Span.cut(files.partitions(), hosts.size())) {

@@ -1,13 +1,5 @@
 package org.geoquilt.operator.factory;
 
-import org.geoquilt.operator.window.RangeCarries;
-
-import org.geoquilt.plan.SpatialExchange;
-import org.geoquilt.plan.IntermediateAggregate;
-import org.geoquilt.plan.SharedPlan;
-import org.geoquilt.operator.window.WindowOperator;
-import org.geoquilt.plan.WindowRange;
-
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -29,9 +21,10 @@ import org.geoquilt.operator.hashjoin.HashJoin;
 import org.geoquilt.operator.order.ExternalSort;
 import org.geoquilt.operator.order.GroupLimitOperator;
 import org.geoquilt.operator.order.LimitOperator;
+import org.geoquilt.operator.window.RangeCarries;
+import org.geoquilt.operator.window.WindowOperator;
 import org.geoquilt.operator.write.FewRowsOperator;
 import org.geoquilt.operator.write.TableWriter;
-
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.Broadcast;
 import org.geoquilt.plan.Exchange;
@@ -56,6 +49,7 @@ import org.geoquilt.plan.TableWrite;
 import org.geoquilt.plan.Union;
 import org.geoquilt.plan.Values;
 import org.geoquilt.plan.Window;
+import org.geoquilt.plan.WindowRange;
 
 /**
  * Local execution planning: turns a plan into a tree of operators that pull batches from each
@@ -100,8 +94,9 @@ public final class OperatorFactory {
       case Sort sort -> new ExternalSort(sort, open(sort.input()), context);
       case GroupLimit limit -> new GroupLimitOperator(limit, open(limit.input()), context);
       case Window window -> open(WindowRange.whole(window));
-case WindowRange.Summary summary -> new RangeCarries(summary, context).summarize(open(summary.window().input()));
- case WindowRange range -> new WindowOperator(range, open(range.window().input()), context);
+      case WindowRange.Summary summary ->
+          new RangeCarries(summary, context).summarize(open(summary.window().input()));
+      case WindowRange range -> new WindowOperator(range, open(range.window().input()), context);
       case Join join -> new HashJoin(join, open(join.left()), open(join.right()), context, 0);
       case Aggregate whole -> HashAggregation.of(whole, open(whole.input()), context);
       case FinalAggregate last -> HashAggregation.of(last, open(last.input()), context);

@@ -1,9 +1,8 @@
 package org.geoquilt.operator.key;
 
-import java.util.BitSet;
-
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.geoquilt.data.order.ValueOrder;
 import org.geoquilt.data.type.Type;
@@ -59,7 +58,9 @@ public final class RowComparator {
     return RadixSort.sort(List.of(keys), types, rows, checkpoint);
   }
 
-  /** The rows of a flat batch that differ from the one before. Only the first batch follows null. */
+  /**
+   * The rows of a flat batch that differ from the one before. Only the first batch follows null.
+   */
   public BitSet changes(Batch previous, Batch rows) {
     BitSet changes = new BitSet(rows.size());
     changes.set(0, previous == null || compare(previous, previous.size() - 1, rows, 0) != 0);

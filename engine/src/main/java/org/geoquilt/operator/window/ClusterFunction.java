@@ -1,24 +1,24 @@
 package org.geoquilt.operator.window;
 
-import org.geoquilt.plan.AggregateCall;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
-import org.geoquilt.operator.key.ColumnCoder;
+import org.geoquilt.data.vector.DoubleVector;
+import org.geoquilt.data.vector.HeapSize;
+import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.data.vector.RowNumbers;
+import org.geoquilt.data.vector.Vector;
 import org.geoquilt.expression.function.spatial.algorithm.Dbscan;
 import org.geoquilt.expression.function.spatial.algorithm.DisjointSets;
-import org.geoquilt.data.vector.DoubleVector;
-import org.locationtech.jts.geom.Geometry;
-import org.geoquilt.data.vector.HeapSize;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.geoquilt.data.vector.LongVector;
-import org.geoquilt.operator.memory.MemoryReservation;
 import org.geoquilt.expression.function.spatial.algorithm.PointDbscan;
-import org.geoquilt.data.vector.RowNumbers;
-import org.geoquilt.data.type.Type;
-import org.geoquilt.data.vector.Vector;
+import org.geoquilt.operator.key.ColumnCoder;
+import org.geoquilt.operator.memory.MemoryReservation;
+import org.geoquilt.plan.AggregateCall;
 import org.geoquilt.plan.WindowCall;
+import org.locationtech.jts.geom.Geometry;
 
 /**
  * ST_ClusterDBSCAN, and the two steps into which the optimiser divides it. Each needs its arguments
@@ -32,8 +32,8 @@ final class ClusterFunction implements WindowFunction {
   private final PagedRows rows;
   private final RunCursor partitions;
   private final RunCursor peers;
- private final boolean breaksTies;
- private final MemoryReservation memory;
+  private final boolean breaksTies;
+  private final MemoryReservation memory;
 
   /** The current partition's, with -1 for NULL. */
   private long[] results;
@@ -44,7 +44,9 @@ final class ClusterFunction implements WindowFunction {
     this.call = call;
     this.rows = source.rows;
     this.partitions = source.partitions();
-    this.peers = source.peers(); this.breaksTies = !source.window.tieBreaks().isEmpty(); this.memory = memory;
+    this.peers = source.peers();
+    this.breaksTies = !source.window.tieBreaks().isEmpty();
+    this.memory = memory;
   }
 
   @Override
@@ -77,19 +79,23 @@ final class ClusterFunction implements WindowFunction {
 
   private long[] clusters(int[] members) {
     Batch first = rows.take(call.arguments(), Arrays.copyOf(members, 1));
-    if (!(first.column(1).get(0) instanceof Double distance && first.column(2).get(0) instanceof Long least)) {
+    if (!(first.column(1).get(0) instanceof Double distance
+        && first.column(2).get(0) instanceof Long least)) {
       long[] none = new long[members.length];
       Arrays.fill(none, -1);
       return none;
     }
     List<Geometry> shapes = new ArrayList<>();
     for (int from = 0; from < members.length; from += Batch.TARGET_ROWS) {
-      int[] some = Arrays.copyOfRange(members, from, Math.min(members.length, from + Batch.TARGET_ROWS));
+      int[] some =
+          Arrays.copyOfRange(members, from, Math.min(members.length, from + Batch.TARGET_ROWS));
       Batch read = rows.take(call.arguments().subList(0, 1), some);
       hold(bytes + HeapSize.of(read));
       IntStream.range(0, some.length).forEach(i -> shapes.add((Geometry) read.column(0).get(i)));
     }
-    return Arrays.stream(Dbscan.of(shapes, ranks(members), distance, least)).asLongStream().toArray();
+    return Arrays.stream(Dbscan.of(shapes, ranks(members), distance, least))
+        .asLongStream()
+        .toArray();
   }
 
   private long[] labels(int[] members) {
@@ -97,7 +103,8 @@ final class ClusterFunction implements WindowFunction {
     PointDbscan clusters =
         new PointDbscan(
             ordinates(0, members),
-            ordinates(1, members), ranks(members),
+            ordinates(1, members),
+            ranks(members),
             (Double) first.column(2).get(0),
             (Long) first.column(3).get(0));
     long cell = first.column(4).get(0) instanceof Long number ? number : 0;
@@ -107,13 +114,16 @@ final class ClusterFunction implements WindowFunction {
         row ->
             clusters.clusterOf(row) == Dbscan.NOISE
                 ? -1
-                : (cell << 31 | clusters.clusterOf(row)) * WindowCall.ROLES + clusters.roleOf(row).ordinal());
+                : (cell << 31 | clusters.clusterOf(row)) * WindowCall.ROLES
+                    + clusters.roleOf(row).ordinal());
     return labels;
   }
 
   /** Rows that come in no promised order share a rank. */
   private int[] ranks(int[] members) {
-    return breaksTies ? members : Arrays.stream(members).map(row -> peers.at(row).index()).toArray();
+    return breaksTies
+        ? members
+        : Arrays.stream(members).map(row -> peers.at(row).index()).toArray();
   }
 
   private double[] ordinates(int axis, int[] members) {

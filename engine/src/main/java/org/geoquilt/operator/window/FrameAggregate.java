@@ -1,29 +1,29 @@
 package org.geoquilt.operator.window;
 
-import org.geoquilt.plan.AggregateSignature;
-
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.HeapSize;
+import org.geoquilt.data.vector.RowNumbers;
+import org.geoquilt.data.vector.Vector;
 import org.geoquilt.operator.aggregate.Accumulator;
 import org.geoquilt.operator.aggregate.AccumulatorInput;
 import org.geoquilt.operator.aggregate.Accumulators;
 import org.geoquilt.plan.AggregateCall;
-import java.util.ArrayList;
-import java.util.Arrays;
-import org.geoquilt.data.vector.Batch;
-import org.geoquilt.runtime.HeapGuard;
-import org.geoquilt.data.vector.HeapSize;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.List;
-import org.geoquilt.data.vector.RowNumbers;
-import org.geoquilt.data.type.Type;
-import org.geoquilt.data.vector.Vector;
+import org.geoquilt.plan.AggregateSignature;
 import org.geoquilt.plan.WindowCall;
+import org.geoquilt.runtime.HeapGuard;
 
 /**
  * An aggregate over each row's frame, as a grouping in which each distinct frame is a group. A
  * short frame is given its rows. A long one is given a <em>prefix</em>, which is the state of a
- * running value that is saved every few rows, and the rows after that. If a long frame's start moves, it is also given
- * a <em>suffix</em> of the rows before the running value's first, as in the two-stacks algorithm. Only an
- * aggregate that depends on the order of its rows must begin afresh for each start.
+ * running value that is saved every few rows, and the rows after that. If a long frame's start
+ * moves, it is also given a <em>suffix</em> of the rows before the running value's first, as in the
+ * two-stacks algorithm. Only an aggregate that depends on the order of its rows must begin afresh
+ * for each start.
  */
 final class FrameAggregate implements WindowFunction {
   private static final int MOST_ROWS_AFTER_PREFIX = 16;
@@ -31,7 +31,7 @@ final class FrameAggregate implements WindowFunction {
 
   private static final int MOST_SUFFIXES = 1 << 15;
 
-/** For states that grow with their frames, such as arrays. */
+  /** For states that grow with their frames, such as arrays. */
   private static final long MOST_BYTES_AT_ONCE = 1 << 20;
 
   private final int index;
@@ -52,7 +52,7 @@ final class FrameAggregate implements WindowFunction {
   private int runningStart = -1;
   private int runningEnd;
   private Batch prefix;
-private long prefixBytes;
+  private long prefixBytes;
 
   /** The states of the last 1, 2, ... blocks of rows before the running value's first. */
   private final List<Batch> suffixes = new ArrayList<>();
@@ -129,12 +129,14 @@ private long prefixBytes;
     if (restarts || after - runningEnd > MOST_ROWS_AFTER_PREFIX) {
       while (runningEnd < after) {
         checkpoint.run();
-        int[] rows = RowNumbers.range(runningEnd, (int) Math.min(after, (long) runningEnd + Batch.TARGET_ROWS));
+        int[] rows =
+            RowNumbers.range(
+                runningEnd, (int) Math.min(after, (long) runningEnd + Batch.TARGET_ROWS));
         feed.add(source.rows.take(columns, rows), new int[rows.length], running);
         runningEnd += rows.length;
       }
       prefix = new Batch(1, running.states(0, 1));
-prefixBytes = running.bytes();
+      prefixBytes = running.bytes();
     }
   }
 
@@ -145,7 +147,10 @@ prefixBytes = running.bytes();
     Accumulator suffix = newAccumulator(1);
     for (int to = after; to - blockRows >= first; to -= blockRows) {
       checkpoint.run();
-      feed.add(source.rows.take(columns, RowNumbers.range(to - blockRows, to)), new int[blockRows], suffix);
+      feed.add(
+          source.rows.take(columns, RowNumbers.range(to - blockRows, to)),
+          new int[blockRows],
+          suffix);
       suffixes.add(new Batch(1, suffix.states(0, 1)));
     }
   }
@@ -193,7 +198,10 @@ prefixBytes = running.bytes();
     void add(int first, int after) {
       boolean fromStart = call.start() == WindowCall.UNBOUNDED_PRECEDING;
       boolean carriedIn = fromStart && first == 0 && source.before.rows() > 0;
-      boolean carriedOn = after == source.rows.size() && source.after.rows() > 0 && call.end() == WindowCall.UNBOUNDED_FOLLOWING;
+      boolean carriedOn =
+          after == source.rows.size()
+              && source.after.rows() > 0
+              && call.end() == WindowCall.UNBOUNDED_FOLLOWING;
       int to = carriedOn ? source.ownEnd() : after;
       int from = first;
       if (carriedIn || to - first > MOST_ROWS_WITHOUT_PREFIX) {

@@ -2,8 +2,8 @@ package org.geoquilt.operator.window;
 
 import com.google.common.math.LongMath;
 import org.geoquilt.data.vector.LongVector;
-import org.geoquilt.plan.SortKey;
 import org.geoquilt.error.SqlException;
+import org.geoquilt.plan.SortKey;
 import org.geoquilt.plan.WindowCall;
 
 /**
@@ -66,7 +66,9 @@ final class FrameBound {
   /** The first row whose key is at least so far beyond the own one. */
   private int byDistance(long steps) {
     SortKey key = source.window.order().getFirst();
-    for (rangeBound = Math.max(rangeBound, partitions.start()); rangeBound < partitions.end(); rangeBound++) {
+    for (rangeBound = Math.max(rangeBound, partitions.start());
+        rangeBound < partitions.end();
+        rangeBound++) {
       long other = boundKey.at(rangeBound).value();
       long distance =
           key.descending()

@@ -1,19 +1,19 @@
 package org.geoquilt.operator.window;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import org.geoquilt.data.vector.Batch;
-import org.geoquilt.data.vector.HeapSize;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.HeapSize;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.operator.memory.MemoryReservation;
 import org.geoquilt.operator.memory.SpillFile;
-import org.geoquilt.error.SqlException;
-import org.geoquilt.error.SqlState;
-import org.geoquilt.data.type.Type;
-import org.geoquilt.data.vector.Vector;
 
 /** Numbered rows, in pages that go to disk when the budget is spent. A few are cached. */
 final class PagedRows implements AutoCloseable {

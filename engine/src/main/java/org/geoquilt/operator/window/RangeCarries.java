@@ -1,30 +1,29 @@
 package org.geoquilt.operator.window;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.geoquilt.data.codec.RecordCodec;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.data.vector.ObjectVector;
 import org.geoquilt.operator.aggregate.Accumulator;
 import org.geoquilt.operator.aggregate.AccumulatorInput;
 import org.geoquilt.operator.aggregate.Accumulators;
-import org.geoquilt.plan.AggregateSignature;
-import java.util.ArrayList;
-import org.geoquilt.data.vector.Batch;
-import org.geoquilt.data.vector.BatchSource;
-import java.util.function.BiConsumer;
-import java.util.BitSet;
-import org.geoquilt.operator.order.ExternalSort;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.geoquilt.data.vector.ObjectVector;
-import org.geoquilt.operator.memory.OperatorContext;
-import org.geoquilt.plan.PlanBuilder;
-import org.geoquilt.data.codec.RecordCodec;
 import org.geoquilt.operator.key.RowComparator;
+import org.geoquilt.operator.memory.OperatorContext;
+import org.geoquilt.operator.order.ExternalSort;
+import org.geoquilt.plan.AggregateSignature;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Sort;
 import org.geoquilt.plan.SortKey;
-import org.geoquilt.data.type.Type;
 import org.geoquilt.plan.Window;
 import org.geoquilt.plan.WindowCall;
 import org.geoquilt.plan.WindowRange;
-
 import org.geoquilt.plan.WindowRange.Carry;
 
 /**
@@ -61,10 +60,15 @@ public final class RangeCarries {
     // Only to count the sets of peers must the rows be in order.
     BatchSource rows =
         window.calls().stream().anyMatch(call -> call.function().function().equals("dense_rank"))
-            ? new ExternalSort(new Sort(window.input(), window.sortKeys(), Long.MAX_VALUE), input, context)
+            ? new ExternalSort(
+                new Sort(window.input(), window.sortKeys(), Long.MAX_VALUE), input, context)
             : input;
     BatchSource summary =
-        BatchSource.inSlices(1, 1, (_, _) -> new Batch(1, List.of(new ObjectVector(new Object[] {CODEC.encode(endsOf(rows))}))));
+        BatchSource.inSlices(
+            1,
+            1,
+            (_, _) ->
+                new Batch(1, List.of(new ObjectVector(new Object[] {CODEC.encode(endsOf(rows))}))));
     return new BatchSource() {
       @Override
       public Batch next() {
@@ -79,7 +83,9 @@ public final class RangeCarries {
   }
 
   private Ends endsOf(BatchSource input) {
-    RowComparator peerOrder = new RowComparator(PlanBuilder.concat(SortKey.ascending(window.partition()), window.order()), types);
+    RowComparator peerOrder =
+        new RowComparator(
+            PlanBuilder.concat(SortKey.ascending(window.partition()), window.order()), types);
     BatchSource rows = input.withoutEmptyBatches();
     Piece first = null;
     Piece last = null;
@@ -87,7 +93,8 @@ public final class RangeCarries {
     for (Batch next = rows.next(); next != null; next = rows.next()) {
       context.checkpoint();
       Batch batch = rowOrder.withFlatKeys(next);
-      BitSet newPeers = input instanceof ExternalSort ? peerOrder.changes(previous, batch) : new BitSet();
+      BitSet newPeers =
+          input instanceof ExternalSort ? peerOrder.changes(previous, batch) : new BitSet();
       first = outermost(first, batch, newPeers, 1);
       last = window.partition().isEmpty() ? first : outermost(last, batch, newPeers, -1);
       previous = batch;
@@ -116,8 +123,14 @@ public final class RangeCarries {
     }
     Batch own = rows.take(members.toIntArray());
     Carry more =
-        new Carry(own.size(), members.intStream().filter(newPeers::get).count(), bothEnds(own),
-            states((call, total) -> new AccumulatorInput(window.calls().get(call).function()).add(own, new int[own.size()], total)));
+        new Carry(
+            own.size(),
+            members.intStream().filter(newPeers::get).count(),
+            bothEnds(own),
+            states(
+                (call, total) ->
+                    new AccumulatorInput(window.calls().get(call).function())
+                        .add(own, new int[own.size()], total)));
     return new Piece(sample.flat(), kept == null ? more : sum(kept.sum, more));
   }
 
@@ -126,7 +139,12 @@ public final class RangeCarries {
       return Carry.NONE.nearest();
     }
     int[] sorted = rowOrder.sort(rowOrder.withFlatKeys(rows), context::checkpoint);
-    return rows.take(IntStream.range(0, sorted.length).filter(i -> i < reach || i >= sorted.length - reach).map(i -> sorted[i]).toArray()).flat();
+    return rows.take(
+            IntStream.range(0, sorted.length)
+                .filter(i -> i < reach || i >= sorted.length - reach)
+                .map(i -> sorted[i])
+                .toArray())
+        .flat();
   }
 
   /** For each call one state, of what the filler gives it; or no row if it needs none. */
@@ -149,8 +167,11 @@ public final class RangeCarries {
     return new Carry(
         one.rows() + other.rows(),
         one.peerSets() + other.peerSets(),
-        reach == 0 ? one.nearest() : bothEnds(Batch.concat(types, List.of(one.nearest(), other.nearest()))),
-        states((call, total) -> {
+        reach == 0
+            ? one.nearest()
+            : bothEnds(Batch.concat(types, List.of(one.nearest(), other.nearest()))),
+        states(
+            (call, total) -> {
               total.merge(new int[1], one.states().get(call).columns());
               total.merge(new int[1], other.states().get(call).columns());
             }));
@@ -159,10 +180,14 @@ public final class RangeCarries {
   /** The window over each range, from the ranges' summaries in their order. */
   public List<WindowRange> ranges(Batch summaries) {
     List<List<Piece>> ends =
-        IntStream.range(0, summaries.size()).mapToObj(row -> CODEC.decode((byte[]) summaries.column(0).get(row)).pieces).toList();
+        IntStream.range(0, summaries.size())
+            .mapToObj(row -> CODEC.decode((byte[]) summaries.column(0).get(row)).pieces)
+            .toList();
     List<Carry> before = carries(ends);
     List<Carry> after = carries(ends.reversed().stream().map(List::reversed).toList()).reversed();
-    return IntStream.range(0, ends.size()).mapToObj(range -> new WindowRange(window, before.get(range), after.get(range))).toList();
+    return IntStream.range(0, ends.size())
+        .mapToObj(range -> new WindowRange(window, before.get(range), after.get(range)))
+        .toList();
   }
 
   /** For each range, the rows that earlier ones have of its first partition. */
@@ -170,11 +195,15 @@ public final class RangeCarries {
     List<Carry> carries = new ArrayList<>();
     Piece open = null;
     for (List<Piece> range : ends) {
-      boolean continues = open != null && !range.isEmpty() && areOfOnePartition(open, range.getFirst());
+      boolean continues =
+          open != null && !range.isEmpty() && areOfOnePartition(open, range.getFirst());
       carries.add(continues ? open.sum : Carry.NONE);
       if (!range.isEmpty()) {
         Piece last = range.getLast();
-        open = continues && areOfOnePartition(open, last) ? new Piece(last.sample, sum(open.sum, last.sum)) : last;
+        open =
+            continues && areOfOnePartition(open, last)
+                ? new Piece(last.sample, sum(open.sum, last.sum))
+                : last;
       }
     }
     return carries;

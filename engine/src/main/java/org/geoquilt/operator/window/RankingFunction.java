@@ -1,12 +1,12 @@
 package org.geoquilt.operator.window;
 
-import org.geoquilt.plan.AggregateCall;
 import java.util.Arrays;
-import org.geoquilt.data.vector.DoubleVector;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.IntToLongFunction;
+import org.geoquilt.data.vector.DoubleVector;
 import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.Vector;
-import java.util.function.IntToDoubleFunction;
+import org.geoquilt.plan.AggregateCall;
 
 /** The window functions that depend only on a row's place in its partition. */
 final class RankingFunction implements WindowFunction {
@@ -31,10 +31,10 @@ final class RankingFunction implements WindowFunction {
     return switch (call.function()) {
       case "row_number" -> longs(from, to, row -> position(row, row) + 1);
       case "rank" -> longs(from, to, row -> position(row, peers.at(row).start()) + 1);
-      case "dense_rank" ->
-          longs(from, to, this::denseRank);
+      case "dense_rank" -> longs(from, to, this::denseRank);
       case "percent_rank" ->
-          doubles(from, to, row -> position(row, peers.at(row).start()) / Math.max(1.0, size() - 1.0));
+          doubles(
+              from, to, row -> position(row, peers.at(row).start()) / Math.max(1.0, size() - 1.0));
       case "cume_dist" ->
           doubles(from, to, row -> position(row, peers.at(row).end()) / (double) size());
       default -> buckets(from, to);
@@ -44,7 +44,10 @@ final class RankingFunction implements WindowFunction {
   private long denseRank(int row) {
     int start = partitions.at(row).start();
     long carried = start == 0 ? source.before.peerSets() : 0;
-    return carried + peers.at(row).index() - firstPeers.at(Math.max(start, source.firstOwn())).index() + 1;
+    return carried
+        + peers.at(row).index()
+        - firstPeers.at(Math.max(start, source.firstOwn())).index()
+        + 1;
   }
 
   /** That of another row in a row's partition. */
@@ -73,7 +76,8 @@ final class RankingFunction implements WindowFunction {
       long largerCount = sizes[i] % buckets;
       long inLarger = largerCount * (smaller + 1);
       long row = results[i];
-      results[i] = 1 + (row < inLarger ? row / (smaller + 1) : largerCount + (row - inLarger) / smaller);
+      results[i] =
+          1 + (row < inLarger ? row / (smaller + 1) : largerCount + (row - inLarger) / smaller);
     }
     return new LongVector(results, counts.nulls());
   }

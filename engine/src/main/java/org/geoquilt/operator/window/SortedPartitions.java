@@ -1,7 +1,7 @@
 package org.geoquilt.operator.window;
 
-import org.geoquilt.data.vector.Batch;
 import java.util.BitSet;
+import org.geoquilt.data.vector.Batch;
 import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.plan.Window;
 import org.geoquilt.plan.WindowRange.Carry;
@@ -28,7 +28,9 @@ final class SortedPartitions implements AutoCloseable {
   void add(Batch batch, int from, int to, BitSet newPartition, BitSet newPeers) {
     int shift = rows.size() - from;
     rows.add(batch.slice(from, to));
-    for (int row = newPeers.nextSetBit(from); row >= 0 && row < to; row = newPeers.nextSetBit(row + 1)) {
+    for (int row = newPeers.nextSetBit(from);
+        row >= 0 && row < to;
+        row = newPeers.nextSetBit(row + 1)) {
       peerStarts.set(row + shift);
       partitionStarts.set(row + shift, newPartition.get(row));
     }

@@ -1,12 +1,12 @@
 package org.geoquilt.operator.window;
 
-import org.geoquilt.plan.AggregateCall;
 import java.util.Arrays;
-import org.geoquilt.data.vector.Batch;
 import java.util.List;
+import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
+import org.geoquilt.plan.AggregateCall;
 import org.geoquilt.plan.WindowCall;
 
 /** The window functions whose result is their first argument at another row. */
@@ -47,7 +47,8 @@ final class ValueFunction implements WindowFunction {
     int[] chosen = new int[own.length];
     Arrays.setAll(chosen, i -> others[i] < 0 && !counts.isNull(i) ? own.length + i : i);
     Batch defaults = rows.take(arguments.subList(2, 3), own);
-    return Batch.concat(List.of(call.type()), List.of(new Batch(own.length, List.of(values)), defaults))
+    return Batch.concat(
+            List.of(call.type()), List.of(new Batch(own.length, List.of(values)), defaults))
         .column(0)
         .take(chosen);
   }
@@ -61,7 +62,9 @@ final class ValueFunction implements WindowFunction {
     int first = start.at(row);
     int after = end.at(row);
     long other =
-        call.function().equals("last_value") ? after - 1 : first + WindowFunction.positive(count, call) - 1;
+        call.function().equals("last_value")
+            ? after - 1
+            : first + WindowFunction.positive(count, call) - 1;
     return between(other, first, after);
   }
 

@@ -1,10 +1,10 @@
 package org.geoquilt.operator.window;
 
-import org.geoquilt.plan.AggregateCall;
-import org.geoquilt.operator.memory.MemoryReservation;
+import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.data.vector.Vector;
+import org.geoquilt.operator.memory.MemoryReservation;
+import org.geoquilt.plan.AggregateCall;
 import org.geoquilt.plan.WindowCall;
 
 /** One call's results. It must be asked about the rows in order, a batch at a time. */
@@ -18,7 +18,8 @@ interface WindowFunction {
     return switch (call.function().function()) {
       case "row_number", "rank", "dense_rank", "percent_rank", "cume_dist", "ntile" ->
           new RankingFunction(call.function(), source);
-      case "lag", "lead", "first_value", "last_value", "nth_value" -> new ValueFunction(call, source);
+      case "lag", "lead", "first_value", "last_value", "nth_value" ->
+          new ValueFunction(call, source);
       case "st_clusterdbscan", WindowCall.CLUSTER_IN_CELL, WindowCall.CLUSTER_NUMBER ->
           new ClusterFunction(call.function(), source, memory);
       default -> new FrameAggregate(index, source, checkpoint);

@@ -1,19 +1,19 @@
 package org.geoquilt.operator.window;
 
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
-import java.util.BitSet;
 import org.geoquilt.data.vector.ConcatenatedSource;
-import org.geoquilt.operator.order.ExternalSort;
-import java.util.stream.IntStream;
-import java.util.List;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.operator.key.RowComparator;
 import org.geoquilt.operator.memory.MemoryReservation;
 import org.geoquilt.operator.memory.OperatorContext;
-import org.geoquilt.operator.key.RowComparator;
+import org.geoquilt.operator.order.ExternalSort;
 import org.geoquilt.plan.Sort;
 import org.geoquilt.plan.SortKey;
-import org.geoquilt.data.type.Type;
-import org.geoquilt.data.vector.Vector;
 import org.geoquilt.plan.Window;
 import org.geoquilt.plan.WindowRange;
 
@@ -45,7 +45,8 @@ public final class WindowOperator extends ConcatenatedSource {
     BatchSource own =
         window.sortKeys().isEmpty()
             ? input
-            : new ExternalSort(new Sort(window.input(), window.sortKeys(), Long.MAX_VALUE), input, context);
+            : new ExternalSort(
+                new Sort(window.input(), window.sortKeys(), Long.MAX_VALUE), input, context);
     this.sorted =
         BatchSource.inSlices(plan.before().nearest())
             .followedBy(own)
@@ -104,7 +105,11 @@ public final class WindowOperator extends ConcatenatedSource {
             return Batch.concat(window.types(), List.of());
           }
           List<Vector> results = functions.stream().map(each -> each.results(from, to)).toList();
-          return source.rows.page(page).slice(from - start, to - start).beside(new Batch(to - from, results));
+          return source
+              .rows
+              .page(page)
+              .slice(from - start, to - start)
+              .beside(new Batch(to - from, results));
         });
   }
 

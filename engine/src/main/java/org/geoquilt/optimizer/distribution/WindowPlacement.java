@@ -1,7 +1,7 @@
 package org.geoquilt.optimizer.distribution;
 
-import org.geoquilt.plan.GroupLimit;
 import java.util.Optional;
+import org.geoquilt.plan.GroupLimit;
 import org.geoquilt.plan.Partitioning;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.RangeDivision;

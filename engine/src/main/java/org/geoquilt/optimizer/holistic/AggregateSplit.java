@@ -1,17 +1,17 @@
 package org.geoquilt.optimizer.holistic;
 
-import org.geoquilt.plan.Aggregate;
-import org.geoquilt.expression.ir.Expr;
-import java.util.function.Function;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.stream.IntStream;
-import org.geoquilt.plan.JoinKind;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Aggregate;
+import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
-import java.util.Set;
 
 /**
  * Computes a grouping's calls by several plans, and joins their groups. Each plan reads the input
@@ -56,11 +56,17 @@ final class AggregateSplit {
   /** The join, with the remaining calls computed by a plan that the function makes of them. */
   Plan finish(Function<Aggregate, Plan> planner) {
     List<Integer> rest =
-        PlanBuilder.positions(0, grouping.calls().size()).stream().filter(call -> !taken.contains(call)).toList();
+        PlanBuilder.positions(0, grouping.calls().size()).stream()
+            .filter(call -> !taken.contains(call))
+            .toList();
     if (!rest.isEmpty()) {
       addResults(
           rest,
-          planner.apply(new Aggregate(grouping.input(), grouping.keys(), rest.stream().map(grouping.calls()::get).toList())));
+          planner.apply(
+              new Aggregate(
+                  grouping.input(),
+                  grouping.keys(),
+                  rest.stream().map(grouping.calls()::get).toList())));
     }
     return joined.plan();
   }

@@ -1,24 +1,26 @@
 package org.geoquilt.optimizer.holistic;
 
-import org.geoquilt.plan.Aggregate;
-import org.geoquilt.plan.AggregateCall;
 import java.util.ArrayList;
-import org.geoquilt.optimizer.cost.CardinalityEstimator;
-import org.geoquilt.expression.ir.Expr;
-import org.geoquilt.expression.Expressions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.geoquilt.plan.PlanBuilder;
 import java.util.Set;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.Expressions;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.optimizer.cost.CardinalityEstimator;
+import org.geoquilt.plan.Aggregate;
+import org.geoquilt.plan.AggregateCall;
+import org.geoquilt.plan.PlanBuilder;
 
 /**
- * Where a collection is read only for its centroid or for measures that add up, has the grouping keep
- * sums over the shapes in its place. They are exact, and so may differ from PostGIS's in the last digit.
+ * Where a collection is read only for its centroid or for measures that add up, has the grouping
+ * keep sums over the shapes in its place. They are exact, and so may differ from PostGIS's in the
+ * last digit.
  */
 final class CollectionTotals {
-  private static final Set<String> ADDITIVE = Set.of("st_area", "st_length", "st_perimeter", "st_npoints");
+  private static final Set<String> ADDITIVE =
+      Set.of("st_area", "st_length", "st_perimeter", "st_npoints");
 
   private final Rows rows;
   private final List<AggregateCall> calls;
@@ -37,16 +39,22 @@ final class CollectionTotals {
     for (int i = 0; i < grouping.calls().size(); i++) {
       AggregateCall call = grouping.calls().get(i);
       Expr collection = uses.result(i);
-      List<Expr> readers = call.function().equals("st_collect") && !call.distinct() ? uses.readersOf(i, use -> addsUp(use, collection)) : List.of();
+      List<Expr> readers =
+          call.function().equals("st_collect") && !call.distinct()
+              ? uses.readersOf(i, use -> addsUp(use, collection))
+              : List.of();
       if (!readers.isEmpty()) {
-        boolean arePoints = ColumnFacts.arePoints(grouping.input(), call.arguments().getFirst(), estimates);
+        boolean arePoints =
+            ColumnFacts.arePoints(grouping.input(), call.arguments().getFirst(), estimates);
         totals.replace(i, readers, arePoints ? 0 : 2, replacements);
       }
     }
     return new AggregateUses(
         new Aggregate(totals.rows.plan(), grouping.keys(), List.copyOf(totals.calls)),
         AggregateUses.replace(uses.condition(), replacements),
-        uses.columns().stream().map(column -> AggregateUses.replace(column, replacements)).toList());
+        uses.columns().stream()
+            .map(column -> AggregateUses.replace(column, replacements))
+            .toList());
   }
 
   private static boolean addsUp(Expr use, Expr collection) {
@@ -55,11 +63,13 @@ final class CollectionTotals {
         && (ADDITIVE.contains(function) || function.equals("st_centroid"));
   }
 
-  private void replace(int position, List<Expr> readers, int dimension, Map<Expr, Expr> replacements) {
+  private void replace(
+      int position, List<Expr> readers, int dimension, Map<Expr, Expr> replacements) {
     AggregateCall call = calls.get(position);
     Expr given = rows.at(call.arguments().getFirst());
     // The filter also guards what is computed from the shape.
-    Expr shape = call.filter() < 0 ? given : rows.at(rows.add("case", rows.at(call.filter()), given));
+    Expr shape =
+        call.filter() < 0 ? given : rows.at(rows.add("case", rows.at(call.filter()), given));
     int srid = rows.add("st_srid", shape);
     calls.set(position, rows.call("min", srid, -1));
     Expr least = new Expr.Input(keyCount + position, Type.INTEGER);
@@ -75,7 +85,9 @@ final class CollectionTotals {
     }
   }
 
-  /** The mean of the shapes' centroids by weight, in the highest dimension in which they have any. */
+  /**
+   * The mean of the shapes' centroids by weight, in the highest dimension in which they have any.
+   */
   private Expr centroid(Expr shape, int highestDimension) {
     Expr centre = highestDimension == 0 ? shape : rows.at(rows.add("st_centroid", shape));
     Expr x = rows.at(rows.add("st_x", centre));
@@ -88,7 +100,11 @@ final class CollectionTotals {
     for (long dimension = 0; dimension <= highestDimension; dimension++) {
       Expr weight = rows.at(rows.add("centroid_weight", shape, PlanBuilder.bigint(dimension)));
       Expr all = total("sum", weight);
-      Expr mean = call("st_makepoint", call("/", total("sum", call("*", weight, x)), all), call("/", total("sum", call("*", weight, y)), all));
+      Expr mean =
+          call(
+              "st_makepoint",
+              call("/", total("sum", call("*", weight, x)), all),
+              call("/", total("sum", call("*", weight, y)), all));
       centroid = call("case", call(">", all, new Expr.Constant(0.0, Type.DOUBLE)), mean, centroid);
     }
     return centroid;

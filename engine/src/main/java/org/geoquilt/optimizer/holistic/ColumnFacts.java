@@ -1,32 +1,35 @@
 package org.geoquilt.optimizer.holistic;
 
-import org.geoquilt.optimizer.cost.CardinalityEstimator;
+import java.util.List;
+import java.util.Set;
+import org.geoquilt.catalog.Table;
 import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.optimizer.cost.CardinalityEstimator;
 import org.geoquilt.plan.Fence;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Generate;
 import org.geoquilt.plan.GroupLimit;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.Limit;
-import java.util.List;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Scan;
-import java.util.Set;
 import org.geoquilt.plan.Sort;
 import org.geoquilt.plan.SpatialJoin;
-import org.geoquilt.catalog.Table;
-import org.geoquilt.data.type.Type;
 import org.geoquilt.plan.Window;
 
 /** What can be told of a column from where it comes: column lineage, and the types on the way. */
 final class ColumnFacts {
-  private static final Set<Type> NARROW = Set.of(Type.BOOLEAN, Type.SMALLINT, Type.INTEGER, Type.DATE);
+  private static final Set<Type> NARROW =
+      Set.of(Type.BOOLEAN, Type.SMALLINT, Type.INTEGER, Type.DATE);
 
-  private static final Set<String> MAKE_POINTS = Set.of("st_point", "st_makepoint", "st_centroid", "st_pointonsurface");
-  private static final Set<String> KEEP_POINTS = Set.of("st_transform", "st_setsrid", "st_translate");
+  private static final Set<String> MAKE_POINTS =
+      Set.of("st_point", "st_makepoint", "st_centroid", "st_pointonsurface");
+  private static final Set<String> KEEP_POINTS =
+      Set.of("st_transform", "st_setsrid", "st_translate");
 
   private ColumnFacts() {}
 
@@ -35,11 +38,20 @@ final class ColumnFacts {
     static Origin of(Plan plan, int column) {
       return switch (plan) {
         case Project(Plan input, List<Expr> columns) -> of(input, columns.get(column));
-        case Filter _, Sort _, Limit _, Fence _, Window _, Generate _, GroupLimit _, Join _, SpatialJoin _
+        case Filter _,
+            Sort _,
+            Limit _,
+            Fence _,
+            Window _,
+            Generate _,
+            GroupLimit _,
+            Join _,
+            SpatialJoin _
             when column < PlanBuilder.width(plan.inputs().getFirst()) ->
             of(plan.inputs().getFirst(), column);
         case Join join -> of(join.right(), column - PlanBuilder.width(join.left()));
-        case SpatialJoin join -> of(join.edge().side().asPlan(), column - PlanBuilder.width(join.input()));
+        case SpatialJoin join ->
+            of(join.edge().side().asPlan(), column - PlanBuilder.width(join.input()));
         default -> new Origin(plan, new Expr.Input(column, plan.types().get(column)));
       };
     }

@@ -1,17 +1,17 @@
 package org.geoquilt.optimizer.holistic;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.AggregateCall;
-import java.util.ArrayList;
-import org.geoquilt.expression.Expressions;
 import org.geoquilt.plan.Filter;
-import java.util.List;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.PreAggregate;
-import java.util.Set;
 import org.geoquilt.plan.SortKey;
-import org.geoquilt.data.type.Type;
 
 /**
  * Two-level aggregation, for DISTINCT and the mode of values that hardly repeat. One group's set of
@@ -22,7 +22,9 @@ final class GroupingByValue {
 
   static boolean canCompute(AggregateCall call) {
     return call.function().equals("mode")
-        || (call.distinct() && call.order().isEmpty() && Set.of("count", "sum", "avg").contains(call.function()));
+        || (call.distinct()
+            && call.order().isEmpty()
+            && Set.of("count", "sum", "avg").contains(call.function()));
   }
 
   /** Calls that agree in this can share a grouping. */
@@ -32,12 +34,14 @@ final class GroupingByValue {
 
   /** Whether a call can be computed for each value of a DISTINCT call, and then added up. */
   static boolean canCarry(AggregateCall call) {
-    return !call.distinct() && call.order().isEmpty() && switch (call.function()) {
-      case "count", "min", "max", "bool_and", "bool_or" -> true;
-      // A sum of rounded sums would be another number.
-      case "sum" -> call.type().storage() != Type.Storage.DOUBLE;
-      default -> false;
-    };
+    return !call.distinct()
+        && call.order().isEmpty()
+        && switch (call.function()) {
+          case "count", "min", "max", "bool_and", "bool_or" -> true;
+          // A sum of rounded sums would be another number.
+          case "sum" -> call.type().storage() != Type.Storage.DOUBLE;
+          default -> false;
+        };
   }
 
   /** The rows of a grouping whose calls are all of one kind, and then some that can be carried. */
@@ -45,21 +49,29 @@ final class GroupingByValue {
     AggregateCall first = grouping.calls().getFirst();
     Rows rows = new Rows(grouping.input());
     int given = first.arguments().getFirst();
-    int argument = first.filter() < 0 ? given : rows.add("case", rows.at(first.filter()), rows.at(given));
+    int argument =
+        first.filter() < 0 ? given : rows.add("case", rows.at(first.filter()), rows.at(given));
     boolean isMode = first.function().equals("mode");
-    List<AggregateCall> carried = grouping.calls().stream().filter(GroupingByValue::canCarry).toList();
+    List<AggregateCall> carried =
+        grouping.calls().stream().filter(GroupingByValue::canCarry).toList();
     Rows values =
         rows.groupBy(
             PlanBuilder.concat(grouping.keys(), List.of(argument)),
             isMode ? List.of(rows.call("count", argument, -1)) : carried);
     int value = grouping.keys().size();
     List<Integer> keys = PlanBuilder.positions(0, value);
-    Plan wanted = isMode ? commonest(values.plan(), keys, first.order().getFirst().on(value)) : values.plan();
+    Plan wanted =
+        isMode ? commonest(values.plan(), keys, first.order().getFirst().on(value)) : values.plan();
     List<AggregateCall> calls = new ArrayList<>();
     for (AggregateCall call : grouping.calls()) {
       boolean isCarried = canCarry(call);
-      String function = isCarried && call.function().equals("count") ? PreAggregate.WEIGHTED_COUNT : call.function();
-      calls.add(PlanBuilder.call(function, call.type(), isCarried ? value + 1 + carried.indexOf(call) : value));
+      String function =
+          isCarried && call.function().equals("count")
+              ? PreAggregate.WEIGHTED_COUNT
+              : call.function();
+      calls.add(
+          PlanBuilder.call(
+              function, call.type(), isCarried ? value + 1 + carried.indexOf(call) : value));
     }
     return new Aggregate(wanted, keys, calls);
   }
@@ -68,6 +80,8 @@ final class GroupingByValue {
     List<SortKey> byCount = List.of(new SortKey(value.column() + 1, true, false));
     Plan numbered = PlanBuilder.numbered(counts, keys, byCount, List.of(value));
     return GroupLimitPushdown.rewrite(
-        new Filter(numbered, Expressions.call("=", PlanBuilder.lastColumn(numbered), PlanBuilder.bigint(1))));
+        new Filter(
+            numbered,
+            Expressions.call("=", PlanBuilder.lastColumn(numbered), PlanBuilder.bigint(1))));
   }
 }

@@ -1,21 +1,21 @@
 package org.geoquilt.optimizer.holistic;
 
-import org.geoquilt.plan.Aggregate;
-import org.geoquilt.plan.AggregateCall;
 import java.util.ArrayList;
-import org.geoquilt.optimizer.cost.CardinalityEstimator;
-import org.geoquilt.optimizer.rule.ColumnPruning;
-import org.geoquilt.plan.Determinism;
-import org.geoquilt.expression.ir.Expr;
-import org.geoquilt.plan.Filter;
-import java.util.stream.IntStream;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.optimizer.cost.CardinalityEstimator;
+import org.geoquilt.optimizer.rule.ColumnPruning;
+import org.geoquilt.plan.Aggregate;
+import org.geoquilt.plan.AggregateCall;
+import org.geoquilt.plan.Determinism;
+import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
-import java.util.function.Predicate;
 import org.geoquilt.plan.Window;
 
 /**
@@ -39,7 +39,10 @@ public record HolisticRewrites(CardinalityEstimator estimates, long mostValues) 
     if (uses.isPresent()) {
       AggregateUses hulls = HullPushdown.rewrite(uses.get());
       Plan input = hulls.grouping().input();
-      return ofShapes(estimates.largestTable(input) > mostValues / VALUES_PER_SHAPE ? CollectionTotals.rewrite(hulls, estimates) : hulls);
+      return ofShapes(
+          estimates.largestTable(input) > mostValues / VALUES_PER_SHAPE
+              ? CollectionTotals.rewrite(hulls, estimates)
+              : hulls);
     }
     return switch (plan.mapInputs(this::rewrite)) {
       case Filter filter -> GroupLimitPushdown.rewrite(filter);
@@ -62,7 +65,10 @@ public record HolisticRewrites(CardinalityEstimator estimates, long mostValues) 
   private Plan ofValues(Aggregate grouping) {
     Map<Object, List<Integer>> kinds = new LinkedHashMap<>();
     for (int call : callsOfManyValues(grouping, GroupingByValue::canCompute)) {
-      kinds.computeIfAbsent(GroupingByValue.kindOf(grouping.calls().get(call)), _ -> new ArrayList<>()).add(call);
+      kinds
+          .computeIfAbsent(
+              GroupingByValue.kindOf(grouping.calls().get(call)), _ -> new ArrayList<>())
+          .add(call);
     }
     Plan input = grouping.input();
     if (isSelective(input) || !mayHaveFewGroups(grouping)) {
@@ -73,18 +79,28 @@ public record HolisticRewrites(CardinalityEstimator estimates, long mostValues) 
     // These need no pass of their own.
     IntStream.range(0, grouping.calls().size())
         .filter(call -> GroupingByValue.canCarry(grouping.calls().get(call)))
-        .forEach(kinds.values().stream().filter(calls -> grouping.calls().get(calls.getFirst()).distinct()).findFirst().orElseGet(ArrayList::new)::add);
+        .forEach(
+            kinds.values().stream()
+                    .filter(calls -> grouping.calls().get(calls.getFirst()).distinct())
+                    .findFirst()
+                    .orElseGet(ArrayList::new)
+                ::add);
     AggregateSplit split = new AggregateSplit(grouping);
     for (List<Integer> calls : kinds.values()) {
       split.addResults(
           calls,
-          GroupingByValue.rewrite(new Aggregate(input, grouping.keys(), calls.stream().map(grouping.calls()::get).toList())));
+          GroupingByValue.rewrite(
+              new Aggregate(
+                  input, grouping.keys(), calls.stream().map(grouping.calls()::get).toList())));
     }
     Plan joined = split.finish(this::ofPercentiles);
-    List<Expr> results = IntStream.range(0, grouping.calls().size()).mapToObj(split::resultOf).toList();
+    List<Expr> results =
+        IntStream.range(0, grouping.calls().size()).mapToObj(split::resultOf).toList();
     return ColumnPruning.apply(
         PlanBuilder.project(
-            joined, PlanBuilder.concat(PlanBuilder.columns(joined).subList(0, grouping.keys().size()), results)));
+            joined,
+            PlanBuilder.concat(
+                PlanBuilder.columns(joined).subList(0, grouping.keys().size()), results)));
   }
 
   private Plan ofPercentiles(Aggregate grouping) {
@@ -115,7 +131,6 @@ public record HolisticRewrites(CardinalityEstimator estimates, long mostValues) 
     AggregateCall call = window.calls().getFirst().function();
     return window.calls().size() == 1
             && call.function().equals("st_clusterdbscan")
-            
             && isLarge(window.input(), mostValues)
             && ColumnFacts.arePoints(window.input(), call.arguments().getFirst(), estimates)
         ? ColumnPruning.apply(PartitionedDbscan.rewrite(window))
@@ -123,11 +138,13 @@ public record HolisticRewrites(CardinalityEstimator estimates, long mostValues) 
   }
 
   private boolean isSelective(Plan input) {
-    return estimates.rows(input) < Math.min(UNSELECTIVE * estimates.largestTable(input), NARROWING * mostValues);
+    return estimates.rows(input)
+        < Math.min(UNSELECTIVE * estimates.largestTable(input), NARROWING * mostValues);
   }
 
   private static boolean mayHaveFewGroups(Aggregate grouping) {
-    return grouping.keys().stream().noneMatch(key -> ColumnFacts.isIdentifier(grouping.input(), key));
+    return grouping.keys().stream()
+        .noneMatch(key -> ColumnFacts.isIdentifier(grouping.input(), key));
   }
 
   /** Whether a plan may have more than so many rows, and can be read more than once. */

@@ -1,20 +1,20 @@
 package org.geoquilt.optimizer.holistic;
 
-import org.geoquilt.plan.Aggregate;
-import org.geoquilt.plan.AggregateCall;
 import java.util.ArrayList;
-import org.geoquilt.optimizer.rule.ColumnPruning;
-import org.geoquilt.expression.ir.Expr;
-import org.geoquilt.expression.Expressions;
-import java.util.function.Function;
 import java.util.HashMap;
-import org.geoquilt.plan.JoinKind;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.Expressions;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.optimizer.rule.ColumnPruning;
+import org.geoquilt.plan.Aggregate;
+import org.geoquilt.plan.AggregateCall;
+import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
-import java.util.Set;
-import org.geoquilt.data.type.Type;
 
 /**
  * A union cell by cell, on ever coarser grids. Each cell unites the shapes that lie inside it. A
@@ -73,7 +73,9 @@ final class PartitionedUnion {
   }
 
   private static boolean isAdditive(Expr use, Expr union) {
-    return use instanceof Expr.Call call && ADDITIVE.contains(call.function()) && readsParts(call, union);
+    return use instanceof Expr.Call call
+        && ADDITIVE.contains(call.function())
+        && readsParts(call, union);
   }
 
   /** Whether the first argument is the union, with at most its vertices moved one by one. */
@@ -91,7 +93,8 @@ final class PartitionedUnion {
   private Plan plan(Aggregate grouping, AggregateCall call) {
     Rows rows = new Rows(grouping.input());
     int given = call.arguments().getFirst();
-    int shape = call.filter() < 0 ? given : rows.add("case", rows.at(call.filter()), rows.at(given));
+    int shape =
+        call.filter() < 0 ? given : rows.add("case", rows.at(call.filter()), rows.at(given));
     int side = rows.join(JoinKind.INNER, List.of(), side(new Rows(rows.plan()), shape));
     Plan level = rows.select(PlanBuilder.concat(grouping.keys(), List.of(side, shape)));
     for (double scale : LEVELS) {
@@ -105,8 +108,12 @@ final class PartitionedUnion {
     Rows totals =
         rows.groupBy(
             List.of(),
-            List.of(rows.call("avg", span, -1), rows.call("st_extent", shape, -1), rows.call("count", shape, -1)));
-    return totals.select(List.of(totals.add("cell_side", totals.at(0), totals.at(1), totals.at(2))));
+            List.of(
+                rows.call("avg", span, -1),
+                rows.call("st_extent", shape, -1),
+                rows.call("count", shape, -1)));
+    return totals.select(
+        List.of(totals.add("cell_side", totals.at(0), totals.at(1), totals.at(2))));
   }
 
   private Plan level(Rows rows, double scale) {
@@ -114,7 +121,8 @@ final class PartitionedUnion {
     List<Integer> finished = PlanBuilder.positions(shape + 1, PlanBuilder.width(rows.plan()));
     Expr side = Expressions.call("*", rows.at(keyCount), new Expr.Constant(scale, Type.DOUBLE));
     int cells = rows.add("cells_touching", rows.at(shape), side);
-    int crosses = rows.add(">", Expressions.call("cardinality", rows.at(cells)), PlanBuilder.bigint(1));
+    int crosses =
+        rows.add(">", Expressions.call("cardinality", rows.at(cells)), PlanBuilder.bigint(1));
     int box = rows.add("case", rows.at(crosses), Expressions.call("st_envelope", rows.at(shape)));
     int cell = rows.unnest(cells);
     int first = rows.add(rows.isFirst(cell));
@@ -124,15 +132,19 @@ final class PartitionedUnion {
     calls.add(rows.call("array_agg", shape, rows.add("and", rows.at(crosses), rows.at(first))));
     finished.forEach(column -> calls.add(gather(rows, column, rows.at(first))));
 
-    Rows groups = rows.groupBy(PlanBuilder.concat(PlanBuilder.positions(0, shape), List.of(cell)), calls);
+    Rows groups =
+        rows.groupBy(PlanBuilder.concat(PlanBuilder.positions(0, shape), List.of(cell)), calls);
     int union = shape + 1;
     int apart = groups.add("parts_apart_from", groups.at(union), groups.at(union + 1));
     List<Integer> totals = totals(groups, apart, finished.isEmpty() ? -1 : union + 3);
     int open =
-        groups.unnest(groups.add("parts_to_unite", groups.at(union), groups.at(union + 1), groups.at(union + 2)));
+        groups.unnest(
+            groups.add(
+                "parts_to_unite", groups.at(union), groups.at(union + 1), groups.at(union + 2)));
     List<Integer> columns = new ArrayList<>(PlanBuilder.positions(0, shape));
     columns.add(open);
-    totals.forEach(total -> columns.add(groups.add("case", groups.isFirst(open), groups.at(total))));
+    totals.forEach(
+        total -> columns.add(groups.add("case", groups.isFirst(open), groups.at(total))));
     return groups.select(columns);
   }
 
@@ -154,7 +166,8 @@ final class PartitionedUnion {
   /** Adds newly finished parts to the columns that begin at {@code earlier}, if there are any. */
   private List<Integer> totals(Rows groups, int parts, int earlier) {
     if (measures.isEmpty()) {
-      return List.of(earlier < 0 ? parts : groups.add("disjoint_union", groups.at(parts), groups.at(earlier)));
+      return List.of(
+          earlier < 0 ? parts : groups.add("disjoint_union", groups.at(parts), groups.at(earlier)));
     }
     List<Integer> totals = new ArrayList<>();
     for (Expr measure : measures) {

@@ -1,15 +1,15 @@
 package org.geoquilt.optimizer.holistic;
 
+import java.util.ArrayList;
+import java.util.List;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.Expressions;
+import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.AggregateCall;
-import java.util.ArrayList;
-import org.geoquilt.expression.ir.Expr;
-import org.geoquilt.expression.Expressions;
 import org.geoquilt.plan.JoinKind;
-import java.util.List;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
-import org.geoquilt.data.type.Type;
 
 /**
  * Selection by histograms, for exact percentiles of values that hardly repeat. A first pass finds,
@@ -42,15 +42,25 @@ final class PercentileNarrowing {
       AggregateCall call = grouping.calls().get(position);
       wanted.add(
           new AggregateCall(
-              AggregateCall.PERCENTILE_BOUNDS, call.arguments(), false, call.filter(), call.order(), call.type().array()));
+              AggregateCall.PERCENTILE_BOUNDS,
+              call.arguments(),
+              false,
+              call.filter(),
+              call.order(),
+              call.type().array()));
     }
     wanted.add(PlanBuilder.call("count", Type.BIGINT));
     int keyCount = grouping.keys().size();
     Rows groups = new Rows(grouping.input()).groupBy(grouping.keys(), wanted);
-    groups.filter(Expressions.call(">", groups.at(keyCount + calls.size()), PlanBuilder.bigint(mostRows)));
+    groups.filter(
+        Expressions.call(">", groups.at(keyCount + calls.size()), PlanBuilder.bigint(mostRows)));
     List<Integer> columns = new ArrayList<>(PlanBuilder.positions(0, keyCount));
     for (int i = 0; i < 2 * calls.size(); i++) {
-      columns.add(groups.add("subscript", groups.at(keyCount + i / 2), new Expr.Constant(i % 2 + 1L, Type.INTEGER)));
+      columns.add(
+          groups.add(
+              "subscript",
+              groups.at(keyCount + i / 2),
+              new Expr.Constant(i % 2 + 1L, Type.INTEGER)));
     }
     return groups.select(columns);
   }
@@ -65,7 +75,13 @@ final class PercentileNarrowing {
       Expr least = rows.at(first + 2 * i);
       Expr greatest = rows.at(first + 2 * i + 1);
       int within =
-          rows.add("case", Expressions.call("<", value, least), least, Expressions.call(">", value, greatest), greatest, value);
+          rows.add(
+              "case",
+              Expressions.call("<", value, least),
+              least,
+              Expressions.call(">", value, greatest),
+              greatest,
+              value);
       all.set(
           calls.get(i),
           new AggregateCall(

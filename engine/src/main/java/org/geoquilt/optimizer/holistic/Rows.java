@@ -1,19 +1,19 @@
 package org.geoquilt.optimizer.holistic;
 
+import java.util.List;
+import java.util.stream.IntStream;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.Expressions;
+import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.AggregateCall;
 import org.geoquilt.plan.AggregateSignature;
-import org.geoquilt.expression.ir.Expr;
-import org.geoquilt.expression.Expressions;
 import org.geoquilt.plan.Generate;
-import java.util.stream.IntStream;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinKind;
-import java.util.List;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.SortKey;
-import org.geoquilt.data.type.Type;
 import org.geoquilt.plan.Window;
 import org.geoquilt.plan.WindowCall;
 
@@ -47,9 +47,17 @@ final class Rows {
   }
 
   /** Appends a window function over whole partitions. */
-  int add(AggregateCall function, List<Integer> partition, List<SortKey> order, List<SortKey> tieBreaks) {
+  int add(
+      AggregateCall function,
+      List<Integer> partition,
+      List<SortKey> order,
+      List<SortKey> tieBreaks) {
     WindowCall call =
-        new WindowCall(function, WindowCall.Unit.GROUPS, WindowCall.UNBOUNDED_PRECEDING, WindowCall.UNBOUNDED_FOLLOWING);
+        new WindowCall(
+            function,
+            WindowCall.Unit.GROUPS,
+            WindowCall.UNBOUNDED_PRECEDING,
+            WindowCall.UNBOUNDED_FOLLOWING);
     return advance(new Window(plan, partition, order, tieBreaks, List.of(call)));
   }
 
@@ -59,7 +67,9 @@ final class Rows {
    */
   int unnest(int array) {
     Type element = plan.types().get(array).element();
-    return advance(new Generate(plan, Generate.Function.ELEMENTS, List.of(array), element, true, true)) - 1;
+    return advance(
+            new Generate(plan, Generate.Function.ELEMENTS, List.of(array), element, true, true))
+        - 1;
   }
 
   /** True for one of the rows that {@link #unnest} made of each. */

@@ -122,7 +122,8 @@ record WindowTranslator(RowScope row) {
           SqlState.WINDOWING_ERROR, "RANGE with an offset requires exactly one ORDER BY column");
     }
     if (order.isEmpty() && unit == Unit.GROUPS && !offsets) {
-      return new WindowCall(function, unit, WindowCall.UNBOUNDED_PRECEDING, WindowCall.UNBOUNDED_FOLLOWING);
+      return new WindowCall(
+          function, unit, WindowCall.UNBOUNDED_PRECEDING, WindowCall.UNBOUNDED_FOLLOWING);
     }
     Type measured = unit == Unit.RANGE ? order.getFirst() : Type.BIGINT;
     return new WindowCall(

@@ -1,21 +1,21 @@
 package org.geoquilt.expression.function.spatial;
 
-import org.geoquilt.expression.function.Arguments;
-import java.util.ArrayList;
-import org.geoquilt.geometry.Box;
-import java.util.Collections;
-import org.geoquilt.expression.function.FunctionRegistry;
-import org.geoquilt.geometry.Geodesy;
-import org.locationtech.jts.geom.Geometry;
-import java.util.List;
-import org.locationtech.jts.index.strtree.STRtree;
-
 import static org.geoquilt.data.type.Type.BIGINT;
 import static org.geoquilt.data.type.Type.BIGINT_ARRAY;
 import static org.geoquilt.data.type.Type.BOX2D;
 import static org.geoquilt.data.type.Type.DOUBLE;
 import static org.geoquilt.data.type.Type.GEOMETRY;
 import static org.geoquilt.data.type.Type.GEOMETRY_ARRAY;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.geoquilt.expression.function.Arguments;
+import org.geoquilt.expression.function.FunctionRegistry;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.Geodesy;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.index.strtree.STRtree;
 
 /**
  * The functions with which the optimiser divides a union or a clustering among the cells of a
@@ -39,18 +39,24 @@ public final class PartitioningFunctions {
   public static void defineIn(FunctionRegistry registry) {
     registry
         .define("cells_around", DOUBLE, DOUBLE, DOUBLE, DOUBLE)
-        .returns(BIGINT_ARRAY, row -> cellsAround(row.real(0), row.real(1), row.real(2), row.real(3)));
+        .returns(
+            BIGINT_ARRAY, row -> cellsAround(row.real(0), row.real(1), row.real(2), row.real(3)));
     registry
         .define("cells_touching", GEOMETRY, DOUBLE)
         .returns(BIGINT_ARRAY, row -> cells(Box.of(row.shape(0)), row.real(1)));
     registry
         .define("squared_span", GEOMETRY)
         .returns(DOUBLE, row -> Math.min(0x1p900, StrictMath.pow(span(Box.of(row.shape(0))), 2)));
-    registry.define("centroid_weight", GEOMETRY, BIGINT).returns(DOUBLE, row -> weight(row.shape(0), row.integer(1)));
-registry.define("cell_side", DOUBLE, BOX2D, BIGINT).returnsGivenNulls(DOUBLE, PartitioningFunctions::side);
+    registry
+        .define("centroid_weight", GEOMETRY, BIGINT)
+        .returns(DOUBLE, row -> weight(row.shape(0), row.integer(1)));
+    registry
+        .define("cell_side", DOUBLE, BOX2D, BIGINT)
+        .returnsGivenNulls(DOUBLE, PartitioningFunctions::side);
     registry
         .define("parts_apart_from", GEOMETRY, GEOMETRY_ARRAY)
-        .returnsGivenNulls(GEOMETRY, row -> row.get(0) == null ? null : together(parts(row, false)));
+        .returnsGivenNulls(
+            GEOMETRY, row -> row.get(0) == null ? null : together(parts(row, false)));
     registry
         .define("parts_to_unite", GEOMETRY, GEOMETRY_ARRAY, GEOMETRY_ARRAY)
         .returnsGivenNulls(GEOMETRY_ARRAY, PartitioningFunctions::partsToUnite);
@@ -61,7 +67,11 @@ registry.define("cell_side", DOUBLE, BOX2D, BIGINT).returnsGivenNulls(DOUBLE, Pa
 
   /** What a shape weighs in a centroid, if nothing has weight in a higher dimension. */
   private static double weight(Geometry shape, long dimension) {
-    return dimension == 2 ? shape.getArea() : dimension == 1 ? shape.getLength() : Geodesy.simpleParts(shape).stream().filter(part -> !part.isEmpty()).count();
+    return dimension == 2
+        ? shape.getArea()
+        : dimension == 1
+            ? shape.getLength()
+            : Geodesy.simpleParts(shape).stream().filter(part -> !part.isEmpty()).count();
   }
 
   /** The point's own cell, and then the others that lie within a distance of it. */
@@ -117,7 +127,9 @@ registry.define("cell_side", DOUBLE, BOX2D, BIGINT).returnsGivenNulls(DOUBLE, Pa
                 SPANS_PER_CELL * Math.sqrt(row.real(0)),
                 span(extent) * Math.sqrt(SHAPES_PER_CELL / (double) row.integer(2)))
             : 0;
-    return side > 0x1p400 ? Double.POSITIVE_INFINITY : side > 0x1p-400 ? Math.scalb(1.0, Math.getExponent(side)) : 1;
+    return side > 0x1p400
+        ? Double.POSITIVE_INFINITY
+        : side > 0x1p-400 ? Math.scalb(1.0, Math.getExponent(side)) : 1;
   }
 
   /** The parts of a union whose boxes meet one of some other shapes, or those that do not. */
@@ -125,7 +137,9 @@ registry.define("cell_side", DOUBLE, BOX2D, BIGINT).returnsGivenNulls(DOUBLE, Pa
     STRtree others = new STRtree();
     shapes(row.array(1)).forEach(shape -> others.insert(shape.getEnvelopeInternal(), shape));
     return Geodesy.simpleParts(row.shape(0)).stream()
-        .filter(part -> !part.isEmpty() && others.query(part.getEnvelopeInternal()).isEmpty() != meeting)
+        .filter(
+            part ->
+                !part.isEmpty() && others.query(part.getEnvelopeInternal()).isEmpty() != meeting)
         .toList();
   }
 

@@ -1,23 +1,21 @@
 package org.geoquilt.expression.function.spatial.algorithm;
 
-import java.util.Iterator;
-
-import org.geoquilt.expression.function.Arguments;
 import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+import org.geoquilt.expression.function.Arguments;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.locationtech.jts.index.strtree.STRtree;
-import java.util.function.ToDoubleFunction;
-
 import org.locationtech.jts.geom.Point;
+import org.locationtech.jts.index.strtree.STRtree;
 
 /**
  * Density-based clusters of shapes (DBSCAN). A shape is <em>core</em> if it has so many within the
  * distance, itself included, and core shapes within the distance share a cluster. Any other shape
- * joins its earliest core neighbour, as in PostGIS: by rank, and then by place. Clusters are numbered
- * by their least core shapes, so the order among shapes of one rank decides nothing.
+ * joins its earliest core neighbour, as in PostGIS: by rank, and then by place. Clusters are
+ * numbered by their least core shapes, so the order among shapes of one rank decides nothing.
  */
 public final class Dbscan {
   /** The cluster of a shape that is in none. */
@@ -28,12 +26,13 @@ public final class Dbscan {
 
   private final double distance;
   private final STRtree index = new STRtree();
-private final PreparedPair pair = new PreparedPair();
+  private final PreparedPair pair = new PreparedPair();
 
   private Dbscan(List<Geometry> shapes, double distance) {
     this.shapes = shapes;
     this.distance = distance;
-    IntStream.range(0, shapes.size()).forEach(i -> index.insert(shapes.get(i).getEnvelopeInternal(), i));
+    IntStream.range(0, shapes.size())
+        .forEach(i -> index.insert(shapes.get(i).getEnvelopeInternal(), i));
   }
 
   /**
@@ -41,11 +40,18 @@ private final PreparedPair pair = new PreparedPair();
    *
    * @param shapes some may be null
    */
-  public static int[] of(List<Geometry> shapes, int[] ranks, double distance, long leastNeighbours) {
+  public static int[] of(
+      List<Geometry> shapes, int[] ranks, double distance, long leastNeighbours) {
     if (!(distance >= 0)) {
       throw Arguments.invalid("the distance must not be negative");
     } else if (shapes.stream().allMatch(shape -> shape == null || shape instanceof Point)) {
-      PointDbscan points = new PointDbscan(ordinates(shapes, Point::getX), ordinates(shapes, Point::getY), ranks, distance, leastNeighbours);
+      PointDbscan points =
+          new PointDbscan(
+              ordinates(shapes, Point::getX),
+              ordinates(shapes, Point::getY),
+              ranks,
+              distance,
+              leastNeighbours);
       return IntStream.range(0, shapes.size()).map(points::clusterOf).toArray();
     }
     List<Integer> byPlace =
@@ -54,7 +60,8 @@ private final PreparedPair pair = new PreparedPair();
             .boxed()
             .sorted((a, b) -> shapes.get(a).compareTo(shapes.get(b)))
             .toList();
-    int[] found = new Dbscan(byPlace.stream().map(shapes::get).toList(), distance)
+    int[] found =
+        new Dbscan(byPlace.stream().map(shapes::get).toList(), distance)
             .clusters(byPlace.stream().mapToInt(i -> ranks[i]).toArray(), leastNeighbours);
     int[] clusters = new int[shapes.size()];
     Arrays.fill(clusters, NOISE);
@@ -64,7 +71,8 @@ private final PreparedPair pair = new PreparedPair();
 
   private static double[] ordinates(List<Geometry> points, ToDoubleFunction<Point> axis) {
     return points.stream()
-        .mapToDouble(each -> each == null || each.isEmpty() ? Double.NaN : axis.applyAsDouble((Point) each))
+        .mapToDouble(
+            each -> each == null || each.isEmpty() ? Double.NaN : axis.applyAsDouble((Point) each))
         .toArray();
   }
 
@@ -83,7 +91,8 @@ private final PreparedPair pair = new PreparedPair();
           if (other > shape && sets.find(shape) != sets.find(other) && areNear(shape, other)) {
             sets.union(shape, other);
           }
-        } else if ((earliestCore[other] < 0 || ranks[shape] < ranks[earliestCore[other]]) && areNear(shape, other)) {
+        } else if ((earliestCore[other] < 0 || ranks[shape] < ranks[earliestCore[other]])
+            && areNear(shape, other)) {
           earliestCore[other] = shape;
         }
       }
@@ -99,7 +108,8 @@ private final PreparedPair pair = new PreparedPair();
 
   private boolean hasNeighbours(int shape, long least) {
     long found = 1;
-    for (Iterator<Integer> others = candidates(shape).iterator(); found < least && others.hasNext(); ) {
+    for (Iterator<Integer> others = candidates(shape).iterator();
+        found < least && others.hasNext(); ) {
       found += areNear(shape, others.next()) ? 1 : 0;
     }
     return found >= least;

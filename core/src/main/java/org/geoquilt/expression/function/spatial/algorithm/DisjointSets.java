@@ -26,12 +26,16 @@ public final class DisjointSets {
     parents[Math.max(first, second)] = Math.min(first, second);
   }
 
-  /** For each member its set's number. They count from 0, in the order of their least members. Those that are not counted, which must be alone, get -1. */
+  /**
+   * For each member its set's number. They count from 0, in the order of their least members. Those
+   * that are not counted, which must be alone, get -1.
+   */
   public int[] numbers(IntPredicate counted) {
     int[] numbers = new int[parents.length];
     int count = 0;
     for (int member = 0; member < parents.length; member++) {
-      numbers[member] = !counted.test(member) ? -1 : find(member) == member ? count++ : numbers[find(member)];
+      numbers[member] =
+          !counted.test(member) ? -1 : find(member) == member ? count++ : numbers[find(member)];
     }
     return numbers;
   }

@@ -37,6 +37,9 @@ public final class Overlays {
         }
       };
 
+  /** Fewer are united as by JTS, and so mostly begin each ring where PostGIS does. */
+  private static final int MANY_SHAPES = 16;
+
   private Overlays() {}
 
   /** The operation is one of {@link OverlayNG}'s. */
@@ -85,9 +88,22 @@ public final class Overlays {
   }
 
   public static Geometry union(Collection<Geometry> shapes, GeometryFactory factory) {
-    UnaryUnionOp union = new UnaryUnionOp(shapes, factory);
-    union.setUnionFunction(PAIRWISE);
+    boolean sparse =
+        shapes.size() >= MANY_SHAPES
+            && shapes.stream()
+                .allMatch(shape -> Dimensions.of(shape) == Dimensions.XY && shape.isValid());
+    UnaryUnionOp union = new UnaryUnionOp(sparse ? partsAsOverlaid(shapes) : shapes, factory);
+    union.setUnionFunction(sparse ? new SparseUnion() : PAIRWISE);
     return union.union();
+  }
+
+  /** So a polygon that is never overlaid runs the same way round as the others. */
+  private static List<Geometry> partsAsOverlaid(Collection<Geometry> shapes) {
+    return shapes.stream()
+        .flatMap(shape -> Geodesy.simpleParts(shape).stream())
+        .map(
+            part -> part instanceof Polygon polygon && !part.isEmpty() ? asOverlaid(polygon) : part)
+        .toList();
   }
 
   public static Geometry sortedUnion(List<Geometry> shapes, Geometry like) {

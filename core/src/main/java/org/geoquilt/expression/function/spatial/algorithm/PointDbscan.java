@@ -1,13 +1,13 @@
 package org.geoquilt.expression.function.spatial.algorithm;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import org.geoquilt.geometry.Box;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.stream.IntStream;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.geoquilt.data.vector.RowNumbers;
+import org.geoquilt.geometry.Box;
 
 /**
  * DBSCAN of points on a box graph (de Berg, Gunawan and Roeloffzen, 2017). Equal points become one
@@ -36,9 +36,9 @@ public final class PointDbscan {
   private final double[] x;
   private final double[] y;
   private final int[] weights;
-  
-/** The least rank of a point at each place. */
-private final int[] ranks;
+
+  /** The least rank of a point at each place. */
+  private final int[] ranks;
 
   private final boolean[] core;
   private final int[] clusters;
@@ -54,16 +54,18 @@ private final int[] ranks;
   private record PlaceBox(int[] places, Box bounds, int strip) {}
 
   /** Clusters the points. One that is not finite is noise. */
-  public PointDbscan(double[] pointX, double[] pointY, int[] pointRanks, double distance, long leastNeighbours) {
+  public PointDbscan(
+      double[] pointX, double[] pointY, int[] pointRanks, double distance, long leastNeighbours) {
     this.distance = distance;
     int size = pointX.length;
     placeOfPoint = new int[size];
     x = new double[size];
     y = new double[size];
     weights = new int[size];
-    ranks = new int[size]; findPlaces(pointX, pointY, pointRanks);
+    ranks = new int[size];
+    findPlaces(pointX, pointY, pointRanks);
     core = new boolean[placeCount];
-    
+
     sets = new DisjointSets(placeCount);
     cutIntoBoxes();
     boxes.forEach(box -> findCores(box, leastNeighbours));
@@ -82,7 +84,7 @@ private final int[] ranks;
     if (!core[place]) {
       return Role.BORDER;
     }
-    return  sets.find(place) == place ? Role.SEED : Role.CORE;
+    return sets.find(place) == place ? Role.SEED : Role.CORE;
   }
 
   private void findPlaces(double[] pointX, double[] pointY, int[] pointRanks) {
@@ -90,9 +92,12 @@ private final int[] ranks;
     double[] xs = Arrays.stream(pointX).map(value -> value + 0.0).toArray();
     double[] ys = Arrays.stream(pointY).map(value -> value + 0.0).toArray();
     int[] sorted =
-        IntStream.range(0, xs.length).filter(i -> Double.isFinite(xs[i]) && Double.isFinite(ys[i])).toArray();
+        IntStream.range(0, xs.length)
+            .filter(i -> Double.isFinite(xs[i]) && Double.isFinite(ys[i]))
+            .toArray();
     IntArrays.quickSort(
-        sorted, (a, b) -> xs[a] != xs[b] ? Double.compare(xs[a], xs[b]) : Double.compare(ys[a], ys[b]));
+        sorted,
+        (a, b) -> xs[a] != xs[b] ? Double.compare(xs[a], xs[b]) : Double.compare(ys[a], ys[b]));
     for (int point : sorted) {
       if (placeCount == 0 || xs[point] != x[placeCount - 1] || ys[point] != y[placeCount - 1]) {
         x[placeCount] = xs[point];
@@ -146,7 +151,9 @@ private final int[] ranks;
       strip--;
     }
     List<PlaceBox> near = new ArrayList<>();
-    for (; strip < stripBounds.size() && stripBounds.get(strip).minX() - own.maxX() <= distance; strip++) {
+    for (;
+        strip < stripBounds.size() && stripBounds.get(strip).minX() - own.maxX() <= distance;
+        strip++) {
       int end = stripStarts.getInt(strip + 1);
       int low = stripStarts.getInt(strip);
       for (int high = end; low < high; ) {
@@ -172,7 +179,9 @@ private final int[] ranks;
 
   private boolean isNear(int place, Box box) {
     return isNear(
-        place, Math.clamp(x[place], box.minX(), box.maxX()), Math.clamp(y[place], box.minY(), box.maxY()));
+        place,
+        Math.clamp(x[place], box.minX(), box.maxX()),
+        Math.clamp(y[place], box.minY(), box.maxY()));
   }
 
   private void findCores(PlaceBox box, long leastNeighbours) {
@@ -240,7 +249,8 @@ private final int[] ranks;
         long earliest = Long.MAX_VALUE;
         for (PlaceBox other : near) {
           for (int second : other.places) {
-            long order = (long) ranks[second] << Integer.SIZE | second; if (core[second] && order < earliest && isNear(place, x[second], y[second])) {
+            long order = (long) ranks[second] << Integer.SIZE | second;
+            if (core[second] && order < earliest && isNear(place, x[second], y[second])) {
               earliest = order;
               clusters[place] = clusters[second];
             }
