@@ -1,10 +1,6 @@
 package org.geoquilt.operator.exchange;
 
 import com.google.common.base.Preconditions;
-import org.geoquilt.plan.PartialAggregate;
-
-import org.geoquilt.plan.Window;
-
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;

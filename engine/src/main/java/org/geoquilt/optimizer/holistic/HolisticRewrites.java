@@ -40,7 +40,7 @@ public record HolisticRewrites(CardinalityEstimator estimates, long mostValues) 
       AggregateUses hulls = HullPushdown.rewrite(uses.get());
       Plan input = hulls.grouping().input();
       return ofShapes(
-          estimates.largestTable(input) > mostValues / VALUES_PER_SHAPE
+          isLarge(input, mostValues / VALUES_PER_SHAPE)
               ? CollectionTotals.rewrite(hulls, estimates)
               : hulls);
     }
@@ -57,7 +57,8 @@ public record HolisticRewrites(CardinalityEstimator estimates, long mostValues) 
     AggregateUses uses = new AggregateUses(grouping, given.condition(), given.columns());
     Plan partitioned =
         isLarge(grouping.input(), mostValues / VALUES_PER_SHAPE) && mayHaveFewGroups(grouping)
-            ? PartitionedUnion.rewrite(uses, this::ofValues)
+            ? PartitionedUnion.rewrite(
+                uses, estimates.largestTable(grouping.input()), this::ofValues)
             : null;
     return partitioned != null ? partitioned : uses.over(ofValues(grouping), Map.of());
   }

@@ -26,8 +26,11 @@ import org.geoquilt.plan.PlanBuilder;
  * where it arises. No shape is cut, and the grids follow from the shapes and not from the tiling.
  */
 final class PartitionedUnion {
-  /** The sides of each level's cells, over those of the first. */
-  private static final List<Double> LEVELS = List.of(1.0, 16.0);
+  /** The side of a level's cells, over that of the level before. */
+  private static final double GROWTH = 4;
+
+  /** The first grid has at most about one cell for so many shapes. */
+  private static final double SHAPES_PER_CELL = 1024;
 
   /** Each gives for a shape the sum of what it gives for the shape's parts. */
   private static final Set<String> ADDITIVE =
@@ -44,7 +47,7 @@ final class PartitionedUnion {
   }
 
   /** Null if the grouping has no union. The planner is given a grouping of the other calls. */
-  static Plan rewrite(AggregateUses uses, Function<Aggregate, Plan> planner) {
+  static Plan rewrite(AggregateUses uses, double mostShapes, Function<Aggregate, Plan> planner) {
     Aggregate grouping = uses.grouping();
     AggregateSplit split = new AggregateSplit(grouping);
     Map<Expr, Expr> replacements = new HashMap<>();
@@ -53,7 +56,8 @@ final class PartitionedUnion {
       if (call.function().equals("st_union")) {
         Expr union = uses.result(i);
         List<Expr> measures = uses.readersOf(i, use -> isAdditive(use, union));
-        Plan groups = new PartitionedUnion(grouping.keys().size(), measures).plan(grouping, call);
+        Plan groups =
+            new PartitionedUnion(grouping.keys().size(), measures).plan(grouping, call, mostShapes);
         List<Expr> results = split.add(List.of(i), ColumnPruning.apply(groups));
         for (int result = 0; result < results.size(); result++) {
           replacements.put(measures.isEmpty() ? union : measures.get(result), results.get(result));
@@ -90,14 +94,17 @@ final class PartitionedUnion {
   }
 
   /** Between levels a row is the keys, the first level's side, a shape, and what is finished. */
-  private Plan plan(Aggregate grouping, AggregateCall call) {
+  private Plan plan(Aggregate grouping, AggregateCall call, double mostShapes) {
     Rows rows = new Rows(grouping.input());
     int given = call.arguments().getFirst();
     int shape =
         call.filter() < 0 ? given : rows.add("case", rows.at(call.filter()), rows.at(given));
     int side = rows.join(JoinKind.INNER, List.of(), side(new Rows(rows.plan()), shape));
     Plan level = rows.select(PlanBuilder.concat(grouping.keys(), List.of(side, shape)));
-    for (double scale : LEVELS) {
+    // At least two grids, and so many that the last has few cells.
+    for (double scale = 1;
+        scale <= GROWTH || mostShapes > SHAPES_PER_CELL * scale * scale;
+        scale *= GROWTH) {
       level = level(new Rows(level), scale);
     }
     return last(new Rows(level));
