@@ -35,10 +35,10 @@ final class DefinitionQuota {
     if (size(next) <= FREE_CHARACTERS) {
       return;
     }
-    Map<String, Table> before = Maps.uniqueIndex(base.tables(), Table::name);
+    Map<Long, Table> before = Maps.uniqueIndex(base.tables(), Table::id);
     long written =
         next.tables().stream()
-            .filter(table -> !table.equals(before.get(table.name())))
+            .filter(table -> !table.equals(before.get(table.id())))
             .mapToLong(DefinitionQuota::size)
             .sum();
     tokens =
