@@ -56,6 +56,14 @@ public final class Checkpoint {
     }
   }
 
+  /**
+   * For the checkpoint: what the thread has allocated in the one long call that is now interrupted,
+   * or 0 if that is little. No budget counts it, so only a few such calls should be under way.
+   */
+  public static long greedyBytes() {
+    return CURRENT.isBound() ? CURRENT.get().greedyBytes : 0;
+  }
+
   /** Passes the checkpoint if that is overdue, and safe. It may be called anywhere. */
   public static void poll() {
     if (polling) {

@@ -28,6 +28,9 @@ final class Computation {
 
   private static final long NOT_READ = -1;
 
+  /** A call that has allocated less is not greedy, and is left alone when the heap is full. */
+  private static final long GREEDY_BYTES = Runtime.getRuntime().maxMemory() / 128;
+
   /** Loaded only when a poll is first answered. */
   private static final class Jvm {
     static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
@@ -44,6 +47,9 @@ final class Computation {
   private volatile boolean suspended;
   private boolean polledLast;
   private long allocatedAtFirstPoll = NOT_READ;
+
+  /** See {@link Checkpoint#greedyBytes}. */
+  long greedyBytes;
 
   Computation(Runnable checkpoint) {
     this.checkpoint = checkpoint;
@@ -87,28 +93,33 @@ final class Computation {
       return;
     }
     polledLast = true;
+    long allocated = allocatedInCall();
+    greedyBytes = allocated < GREEDY_BYTES ? 0 : allocated;
     try {
       suspended(
           () -> {
             checkpoint.run();
-            guardHeap();
+            if (greedyBytes > 0) {
+              HeapGuard.mayHold(greedyBytes);
+            }
             return null;
           });
     } finally {
       polledLast = false;
+      greedyBytes = 0;
       // It is still inside the same long call, so it is asked again at the next tick.
       ticks = Watchdog.OVERDUE_TICKS - 1;
     }
   }
 
   /** What it has allocated in this one call is the most that it can hold outside any budget. */
-  private void guardHeap() {
+  private long allocatedInCall() {
     long allocated = Jvm.THREADS.getCurrentThreadAllocatedBytes();
     if (allocatedAtFirstPoll == NOT_READ) {
       allocatedAtFirstPoll = allocated;
     }
     // A virtual thread has no counter.
-    HeapGuard.mayHold(allocated < 0 ? Integer.MAX_VALUE : allocated - allocatedAtFirstPoll);
+    return allocated < 0 ? Integer.MAX_VALUE : allocated - allocatedAtFirstPoll;
   }
 
   private static boolean isAtSafePoint() {

@@ -83,7 +83,7 @@ public final class HeapGuard implements AutoCloseable {
   static void mayHold(long allocated) {
     if (OldGeneration.used() > HEAP / 4
         && (unused() < SPARE || System.nanoTime() - nextCollection >= 0)) {
-      check(0, Math.max(GRAIN, allocated));
+      check(0, allocated);
     }
   }
 

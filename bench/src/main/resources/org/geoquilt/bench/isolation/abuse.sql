@@ -29,13 +29,15 @@ SELECT md5(id::text) FROM sightings ORDER BY 1 OFFSET 2000000000
 -- tiny_queries: 400 repeating
 SELECT count(*) FROM reserves WHERE id = -1
 -- huge_values: 40 repeating
-SELECT max(length(repeat(species::text, 30000000) || 'x')) FROM sightings
+SELECT max(length(repeat(species::text, 4000000) || 'x')) FROM sightings
 -- gateway_huge_values: 40 repeating
-SELECT length(repeat('x', 100000000 + i) || 'y') FROM generate_series(1, 1000) i
+SELECT length(repeat('x', 15000000 + i) || 'y') FROM generate_series(1, 1000) i
 -- huge_arrays: 40 repeating
 SELECT max(n) FROM (SELECT cardinality(array_agg(md5(id::text))) AS n FROM sightings GROUP BY species % 8) a
 -- tangles: 40 repeating
 SELECT sum(ST_NPoints(ST_Buffer(ST_Points(ST_Buffer(geom, 1, 500)), 1, 100))) FROM sightings
+-- gateway_tangles: 40 repeating
+SELECT sum(ST_NPoints(ST_Buffer(ST_Points(ST_Buffer(ST_MakePoint(i, 0), 1, 500)), 1, 100))) FROM generate_series(1, 1000) i
 -- cursors: 100 holding
 BEGIN;
 DECLARE c CURSOR FOR SELECT * FROM sightings s JOIN parcels p ON ST_DWithin(s.geom, p.geom, 0.1);

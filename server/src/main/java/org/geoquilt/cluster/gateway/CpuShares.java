@@ -10,11 +10,14 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import org.geoquilt.runtime.Checkpoint;
 
 /**
  * Round robin with leases: shares a gateway's processors among users. The operating system is fair
  * to threads, so this bounds how many threads of one user compete: one for each core of those whose
- * statements have computed for long, and a few of the others. The rest wait their turn.
+ * statements have computed for long, and a few of the others. The rest wait their turn. A
+ * {@linkplain Checkpoint#greedyBytes greedy} call keeps its place to its end, in a third lane, since
+ * calls that all grew side by side would fill the heap.
  *
  * <p>A thread that blocks, or stays away from its checkpoint, loses its place to the next. So it
  * may wait for anything without telling, and nothing can deadlock here.
@@ -22,6 +25,10 @@ import java.util.concurrent.locks.LockSupport;
 public final class CpuShares {
   private static final long SLICE = Duration.ofMillis(5).toNanos();
   private static final long LEASE = Duration.ofMillis(100).toNanos();
+
+  /** Longer than a pause for garbage. */
+  private static final long GREEDY_LEASE = Duration.ofSeconds(2).toNanos();
+
   private static final long LONG_CPU = Duration.ofMillis(50).toNanos();
   private static final int SHORT_PER_CORE = 8;
 
@@ -46,14 +53,16 @@ public final class CpuShares {
     }
   }
 
-  private record Lanes(Lane ofShort, Lane ofLong) {}
+  private record Lanes(Lane ofShort, Lane ofLong, Lane ofGreedy) {}
 
   private static final class Lane {
     private final int places;
+    private final long lease;
     private final List<Work> holders = new ArrayList<>();
     private final Queue<Work> waiting = new ArrayDeque<>();
 
-    Lane(int places) {
+    Lane(int places, long lease) {
+      this.lease = lease;
       this.places = places;
     }
 
@@ -82,7 +91,7 @@ public final class CpuShares {
       if (holders.size() == places) {
         holders.removeIf(
             each ->
-                now - each.sliceStart > LEASE || each.thread.getState() != Thread.State.RUNNABLE);
+                now - each.sliceStart > lease || each.thread.getState() != Thread.State.RUNNABLE);
       }
       if (holders.size() == places) {
         return FIRST_PAUSE;
@@ -91,6 +100,12 @@ public final class CpuShares {
       holders.add(waiting.remove());
       wakeFirst();
       return 0;
+    }
+
+    /** Returns whether it still has its place. */
+    synchronized boolean renew(Work work) {
+      work.sliceStart = System.nanoTime();
+      return holders.contains(work);
     }
 
     synchronized void leave(Work work) {
@@ -123,7 +138,7 @@ public final class CpuShares {
     Work work =
         new Work(
             users.computeIfAbsent(
-                user, _ -> new Lanes(new Lane(SHORT_PER_CORE * cores), new Lane(cores))));
+                user, _ -> new Lanes(new Lane(SHORT_PER_CORE * cores, LEASE), new Lane(cores, LEASE), new Lane(cores, GREEDY_LEASE))));
     CURRENT.set(work);
     work.lanes.ofShort.enter(work, stopIfCancelled);
   }
@@ -131,10 +146,14 @@ public final class CpuShares {
   /** Gives way if this thread has had its slice. The caller must hold no lock. */
   public static void pass(Runnable stopIfCancelled) {
     Work work = CURRENT.get();
-    if (work != null && System.nanoTime() - work.sliceStart >= SLICE) {
+    if (work == null || System.nanoTime() - work.sliceStart < SLICE) {
+      return;
+    }
+    boolean greedy = Checkpoint.greedyBytes() > 0;
+    if (!(greedy && work.lanes.ofGreedy.renew(work))) {
       boolean isLong = CPU_CLOCK.getCurrentThreadCpuTime() - work.cpuAtStart > LONG_CPU;
       work.lane.leave(work);
-      (isLong ? work.lanes.ofLong : work.lanes.ofShort).enter(work, stopIfCancelled);
+      (greedy ? work.lanes.ofGreedy : isLong ? work.lanes.ofLong : work.lanes.ofShort).enter(work, stopIfCancelled);
     }
   }
 

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.geoquilt.operator.memory.MemoryBudget;
 
 /**
@@ -37,6 +38,9 @@ final class FairQueue<T> {
   static final int MAX_TASKS = 4096;
 
   static final int FEW_TASKS = 256;
+
+  /** Of one user's long tasks that are inside a greedy call, only so many that are ready go on. */
+  static final int MOST_GREEDY = 2;
 
   /** A query is long after this many times the mean CPU time of recent ones, within bounds. */
   private static final int LONG_OVER_MEAN = 8;
@@ -94,6 +98,10 @@ final class FairQueue<T> {
   /** One task, from {@link #enter} until {@link #leave}. */
   static final class Entry<T> {
     final T task;
+
+    /** {@link org.geoquilt.runtime.Checkpoint#greedyBytes} when it last gave way. */
+    long greedyBytes;
+
     private final TaskClaim claim;
     private final User user;
     private final Query query;
@@ -283,13 +291,24 @@ final class FairQueue<T> {
    */
   private Entry<T> nextLong(User user) {
     List<Entry<T>> own =
-        ready.stream().filter(each -> each.user.equals(user) && each.query.isLong).toList();
+        withFewGreedy(ready.stream().filter(each -> each.user.equals(user) && each.query.isLong).toList());
     Entry<T> largest =
         memory.isTight() ? Collections.max(own, Comparator.comparingLong(this::reserved)) : null;
     return own.stream()
         .filter(each -> largest == null || each.query.equals(largest.query) || !isLarge(each))
         .min(Comparator.comparingDouble(each -> each.query.pass))
         .orElseThrow();
+  }
+
+  /** Calls that all grew side by side would fill the heap, so those that are furthest finish first. */
+  private List<Entry<T>> withFewGreedy(List<Entry<T>> tasks) {
+    return Stream.concat(
+            tasks.stream().filter(each -> each.greedyBytes == 0),
+            tasks.stream()
+                .filter(each -> each.greedyBytes > 0)
+                .sorted(Comparator.comparingLong(each -> -each.greedyBytes))
+                .limit(MOST_GREEDY))
+        .toList();
   }
 
   private boolean isLarge(Entry<T> entry) {

@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.geoquilt.cluster.health.WorkerLoad;
 import org.geoquilt.operator.memory.MemoryBudget;
+import org.geoquilt.runtime.Checkpoint;
 import org.geoquilt.storage.disk.DiskHealth;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -122,6 +123,7 @@ final class TaskScheduler {
 
     private TaskHandle requeue() {
       synchronized (TaskScheduler.this) {
+        entry.greedyBytes = Checkpoint.greedyBytes();
         ready.add(entry);
         return fillFreeCore();
       }

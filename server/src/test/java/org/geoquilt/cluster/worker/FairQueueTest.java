@@ -29,6 +29,7 @@ class FairQueueTest {
     final int millis;
     int had;
     long reserved;
+    long allocatedEachMilli;
     Runnable then = () -> {};
 
     Job(int millis) {
@@ -58,6 +59,7 @@ class FairQueueTest {
           running.task.then.run();
           running = null;
         } else if (queue.isDue(running)) {
+          running.greedyBytes = running.task.had * running.task.allocatedEachMilli;
           queue.add(running);
           running = null;
         }
@@ -192,6 +194,17 @@ class FairQueueTest {
     assertThat(jobs.get(0).had).isZero();
     assertThat(jobs.get(1).had).isPositive();
     assertThat(jobs.get(2).had).isGreaterThan(300);
+  }
+
+  @Test
+  void onlyAFewOfAUsersGreedyCallsGrowAtOnceAndOtherTasksGoOn() {
+    List<Job> greedy = IntStream.range(0, 20).mapToObj(_ -> submit("a", 500, false, FairQueue.MOST_LONG)).toList();
+    greedy.forEach(job -> job.allocatedEachMilli = 1);
+    Job modest = submit("a", ENDLESS, false, FairQueue.MOST_LONG);
+    run(600);
+    assertThat(greedy).filteredOn(job -> job.had > 10).hasSize(FairQueue.MOST_GREEDY);
+    assertThat(modest.had).isGreaterThan(100);
+    greedy.forEach(this::millisUntilDone);
   }
 
   @Test
