@@ -28,7 +28,7 @@ final class Computation {
 
   private static final long NOT_READ = -1;
 
-  /** A call that has allocated less is not greedy, and is left alone when the heap is full. */
+  /** A call that has allocated less is not greedy, and is the last to fail when the heap is full. */
   private static final long GREEDY_BYTES = Runtime.getRuntime().maxMemory() / 128;
 
   /** Loaded only when a poll is first answered. */
@@ -98,10 +98,9 @@ final class Computation {
     try {
       suspended(
           () -> {
+            // First, or it would wait for a core with what it may not hold.
+            HeapGuard.mayHold(greedyBytes);
             checkpoint.run();
-            if (greedyBytes > 0) {
-              HeapGuard.mayHold(greedyBytes);
-            }
             return null;
           });
     } finally {

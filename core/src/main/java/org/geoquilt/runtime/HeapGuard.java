@@ -80,11 +80,19 @@ public final class HeapGuard implements AutoCloseable {
    * Fails if the heap is nearly full, for a computation that has allocated so much. Most of that is
    * usually garbage, so collections are forced for a small share of the time, until room is short.
    */
-  static void mayHold(long allocated) {
-    if (OldGeneration.used() > HEAP / 4
-        && (unused() < SPARE || System.nanoTime() - nextCollection >= 0)) {
-      check(0, allocated);
+  static void mayHold(long greedyBytes) {
+    if (!isFilling()) {
+      return;
     }
+    if (greedyBytes == 0) {
+      requireFree(SPARE / 2, GRAIN);
+    } else if (unused() < SPARE || System.nanoTime() - nextCollection >= 0) {
+      check(0, greedyBytes);
+    }
+  }
+
+  static boolean isFilling() {
+    return OldGeneration.used() > HEAP / 4;
   }
 
   /**
@@ -102,8 +110,11 @@ public final class HeapGuard implements AutoCloseable {
   }
 
   private static void check(long more, long total) {
-    long needed = more + SPARE + Math.min(SPARE, 2 * total);
-    if (more >= HEAP || !isFree(needed)) {
+    requireFree(Math.min(more, HEAP) + SPARE + Math.min(SPARE, 2 * total), total);
+  }
+
+  private static void requireFree(long needed, long total) {
+    if (!isFree(needed)) {
       throw new SqlException(
           SqlState.OUT_OF_MEMORY,
           "out of memory: values of about %d MiB do not fit beside the rest of this node's %d MiB"

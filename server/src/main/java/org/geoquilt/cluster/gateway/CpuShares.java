@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.geoquilt.runtime.AllocationMeter;
 import org.geoquilt.runtime.Checkpoint;
 
 /**
@@ -36,6 +38,7 @@ public final class CpuShares {
   private static final long FIRST_PAUSE = Duration.ofMillis(2).toNanos();
 
   private static final long OTHERS_PAUSE = Duration.ofMillis(250).toNanos();
+  private static final long HELD_BACK_PAUSE = Duration.ofMillis(25).toNanos();
   private static final ThreadMXBean CPU_CLOCK = ManagementFactory.getThreadMXBean();
 
   private static final ThreadLocal<Work> CURRENT = new ThreadLocal<>();
@@ -44,6 +47,7 @@ public final class CpuShares {
   private static final class Work {
     final Thread thread = Thread.currentThread();
     final long cpuAtStart = CPU_CLOCK.getCurrentThreadCpuTime();
+    final AllocationMeter allocations = new AllocationMeter();
     final Lanes lanes;
     Lane lane;
     volatile long sliceStart;
@@ -53,7 +57,7 @@ public final class CpuShares {
     }
   }
 
-  private record Lanes(Lane ofShort, Lane ofLong, Lane ofGreedy) {}
+  private record Lanes(Lane ofShort, Lane ofLong, Lane ofGreedy, AtomicInteger hungry) {}
 
   private static final class Lane {
     private final int places;
@@ -138,7 +142,7 @@ public final class CpuShares {
     Work work =
         new Work(
             users.computeIfAbsent(
-                user, _ -> new Lanes(new Lane(SHORT_PER_CORE * cores, LEASE), new Lane(cores, LEASE), new Lane(cores, GREEDY_LEASE))));
+                user, _ -> new Lanes(new Lane(SHORT_PER_CORE * cores, LEASE), new Lane(cores, LEASE), new Lane(cores, GREEDY_LEASE), new AtomicInteger())));
     CURRENT.set(work);
     work.lanes.ofShort.enter(work, stopIfCancelled);
   }
@@ -150,10 +154,22 @@ public final class CpuShares {
       return;
     }
     boolean greedy = Checkpoint.greedyBytes() > 0;
-    if (!(greedy && work.lanes.ofGreedy.renew(work))) {
-      boolean isLong = CPU_CLOCK.getCurrentThreadCpuTime() - work.cpuAtStart > LONG_CPU;
-      work.lane.leave(work);
-      (greedy ? work.lanes.ofGreedy : isLong ? work.lanes.ofLong : work.lanes.ofShort).enter(work, stopIfCancelled);
+    boolean hungry = work.allocations.endStep();
+    Lanes lanes = work.lanes;
+    if (greedy && lanes.ofGreedy.renew(work)) {
+      return;
+    }
+    boolean isLong = CPU_CLOCK.getCurrentThreadCpuTime() - work.cpuAtStart > LONG_CPU;
+    work.lane.leave(work);
+    while (!hungry && AllocationMeter.areTooMany(lanes.hungry.get(), lanes.ofLong.places)) {
+      LockSupport.parkNanos(HELD_BACK_PAUSE);
+      stopIfCancelled.run();
+    }
+    lanes.hungry.addAndGet(hungry ? 1 : 0);
+    try {
+      (greedy ? lanes.ofGreedy : isLong ? lanes.ofLong : lanes.ofShort).enter(work, stopIfCancelled);
+    } finally {
+      lanes.hungry.addAndGet(hungry ? -1 : 0);
     }
   }
 

@@ -7,6 +7,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
+import org.geoquilt.runtime.AllocationMeter;
 import java.util.stream.Stream;
 import org.geoquilt.operator.memory.MemoryBudget;
 
@@ -74,6 +76,11 @@ final class FairQueue<T> {
   private static final class User {
     int tasks;
 
+    /** Of those that are ready. */
+    int hungry;
+
+    boolean isFull;
+
     /** None of the user's short queries counts as having waited for longer than since then. */
     long lastTurnEnded = Long.MIN_VALUE;
 
@@ -102,6 +109,9 @@ final class FairQueue<T> {
     /** {@link org.geoquilt.runtime.Checkpoint#greedyBytes} when it last gave way. */
     long greedyBytes;
 
+    /** What its {@link AllocationMeter} said then. */
+    boolean hungry;
+
     private final TaskClaim claim;
     private final User user;
     private final Query query;
@@ -122,6 +132,7 @@ final class FairQueue<T> {
 
   private final int cores;
   private final MemoryBudget memory;
+  private final IntPredicate tooManyHungry;
   private final Map<String, User> users = new HashMap<>();
   private final Map<Long, Query> queries = new HashMap<>();
 
@@ -135,6 +146,11 @@ final class FairQueue<T> {
 
   /** A queue for so many cores, on a node with this budget. */
   FairQueue(int cores, MemoryBudget memory) {
+    this(cores, memory, hungry -> AllocationMeter.areTooMany(hungry, cores));
+  }
+
+  FairQueue(int cores, MemoryBudget memory, IntPredicate tooManyHungry) {
+    this.tooManyHungry = tooManyHungry;
     this.cores = cores;
     this.memory = memory;
   }
@@ -174,6 +190,7 @@ final class FairQueue<T> {
 
   /** Makes a task that has run ready again. */
   void add(Entry<T> entry) {
+    entry.user.hungry += entry.hungry ? 1 : 0;
     ready.add(entry);
   }
 
@@ -223,6 +240,7 @@ final class FairQueue<T> {
     Entry<T> next = ready.size() == 1 ? ready.getFirst() : choose(now);
     if (next != null) {
       ready.remove(next);
+      next.user.hungry -= next.hungry ? 1 : 0;
       next.started = true;
       next.sliceNanos = 0;
       if (next.query.isLong) {
@@ -234,12 +252,16 @@ final class FairQueue<T> {
   }
 
   private Entry<T> choose(long now) {
+    users.values().forEach(user -> user.isFull = tooManyHungry.test(user.hungry));
     Entry<T> firstShort = null;
     long firstRank = Long.MAX_VALUE;
     User firstLong = null;
     for (Entry<T> each : ready) {
       if (each.cancelled) {
         return each;
+      }
+      if (isHeldBack(each)) {
+        continue;
       }
       if (each.query.isLong) {
         firstLong = firstLong == null || each.user.pass < firstLong.pass ? each.user : firstLong;
@@ -253,6 +275,11 @@ final class FairQueue<T> {
       return nextLong(firstLong);
     }
     return firstShort == null ? null : nextShort(firstShort.user, now);
+  }
+
+  /** Only behind tasks that are ready, so something can always run. */
+  private boolean isHeldBack(Entry<T> entry) {
+    return !entry.started && entry.user.isFull;
   }
 
   /** The lowest runs first. Passing is only a head start, so nothing starves. */
@@ -269,7 +296,7 @@ final class FairQueue<T> {
     Entry<T> firstAdmitted = null;
     int started = 0;
     for (Entry<T> each : ready) {
-      if (each.user.equals(user) && !each.query.isLong) {
+      if (each.user.equals(user) && !each.query.isLong && !isHeldBack(each)) {
         first = earlier(first, each, now);
         started += each.started ? 1 : 0;
         if (each.started || each.claim.delegated() || each.claim.narrow()) {
@@ -291,7 +318,7 @@ final class FairQueue<T> {
    */
   private Entry<T> nextLong(User user) {
     List<Entry<T>> own =
-        withFewGreedy(ready.stream().filter(each -> each.user.equals(user) && each.query.isLong).toList());
+        withFewGreedy(ready.stream().filter(each -> each.user.equals(user) && each.query.isLong && !isHeldBack(each)).toList());
     Entry<T> largest =
         memory.isTight() ? Collections.max(own, Comparator.comparingLong(this::reserved)) : null;
     return own.stream()

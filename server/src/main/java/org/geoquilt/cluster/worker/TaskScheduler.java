@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.geoquilt.cluster.health.WorkerLoad;
 import org.geoquilt.operator.memory.MemoryBudget;
+import org.geoquilt.runtime.AllocationMeter;
 import org.geoquilt.runtime.Checkpoint;
 import org.geoquilt.storage.disk.DiskHealth;
 import org.slf4j.Logger;
@@ -68,6 +69,7 @@ final class TaskScheduler {
     private Runnable body;
     private long cpuNanos;
     private long cpuMark;
+    private AllocationMeter allocations;
     private long wallMark;
 
     // Guarded by the scheduler.
@@ -161,6 +163,7 @@ final class TaskScheduler {
       cpuSpeed.record(now - wallMark, cpuNow - cpuMark, now);
       synchronized (TaskScheduler.this) {
         inspections = 0;
+        entry.hungry = allocations.endStep();
         ready.charge(entry, now - wallMark, cpuNow - cpuMark, now);
       }
       cpuNanos += cpuNow - cpuMark;
@@ -172,6 +175,7 @@ final class TaskScheduler {
     private TaskHandle run() {
       Runnable task = body;
       body = null;
+      allocations = new AllocationMeter();
       wallMark = System.nanoTime();
       cpuMark = CPU_CLOCK.getCurrentThreadCpuTime();
       try {

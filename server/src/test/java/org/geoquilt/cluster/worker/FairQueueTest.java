@@ -60,6 +60,7 @@ class FairQueueTest {
           running = null;
         } else if (queue.isDue(running)) {
           running.greedyBytes = running.task.had * running.task.allocatedEachMilli;
+          running.hungry = running.greedyBytes > 0;
           queue.add(running);
           running = null;
         }
@@ -205,6 +206,17 @@ class FairQueueTest {
     assertThat(greedy).filteredOn(job -> job.had > 10).hasSize(FairQueue.MOST_GREEDY);
     assertThat(modest.had).isGreaterThan(100);
     greedy.forEach(this::millisUntilDone);
+  }
+
+  @Test
+  void aUserWithManyHungryTasksStartsNoMoreUntilOneEnds() {
+    queue = new FairQueue<>(1, memory, hungry -> hungry >= 3);
+    List<Job> jobs = IntStream.range(0, 20).mapToObj(_ -> submit("a", 500)).toList();
+    jobs.forEach(job -> job.allocatedEachMilli = 1);
+    run(400);
+    assertThat(jobs).filteredOn(job -> job.had > 0).hasSize(3);
+    assertThat(millisUntilDone(submit("b", 1))).isLessThan(20);
+    jobs.forEach(this::millisUntilDone);
   }
 
   @Test
