@@ -24,6 +24,9 @@ public final class HeapGuard implements AutoCloseable {
   /** Everybody leaves this much free, and the greedy up to twice as much. */
   private static final long SPARE = Math.min(HEAP / 8, 256 << 20);
 
+  /** More than the young generation's third, or every collection would be a full one. */
+  private static final long SPARE_BESIDE_GREEDIEST = HEAP / 8 * 3;
+
   /** Less than this is taken without a look at the heap. */
   private static final long GRAIN = SPARE / 32;
 
@@ -87,7 +90,7 @@ public final class HeapGuard implements AutoCloseable {
     if (greedyBytes == 0) {
       requireFree(SPARE / 2, GRAIN);
     } else if (unused() < SPARE || System.nanoTime() - nextCollection >= 0) {
-      check(0, greedyBytes);
+      requireFree(greedyBytes > HEAP / 4 ? SPARE_BESIDE_GREEDIEST : spareBeside(greedyBytes), greedyBytes);
     }
   }
 
@@ -110,7 +113,11 @@ public final class HeapGuard implements AutoCloseable {
   }
 
   private static void check(long more, long total) {
-    requireFree(Math.min(more, HEAP) + SPARE + Math.min(SPARE, 2 * total), total);
+    requireFree(Math.min(more, HEAP) + spareBeside(total), total);
+  }
+
+  private static long spareBeside(long taken) {
+    return SPARE + Math.min(SPARE, 2 * taken);
   }
 
   private static void requireFree(long needed, long total) {

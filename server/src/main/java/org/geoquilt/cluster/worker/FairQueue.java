@@ -42,7 +42,7 @@ final class FairQueue<T> {
   static final int FEW_TASKS = 256;
 
   /** Of one user's long tasks that are inside a greedy call, only so many that are ready go on. */
-  static final int MOST_GREEDY = 2;
+  static final int MOST_GREEDY = 1;
 
   /** A query is long after this many times the mean CPU time of recent ones, within bounds. */
   private static final int LONG_OVER_MEAN = 8;
