@@ -28,7 +28,9 @@ final class Computation {
 
   private static final long NOT_READ = -1;
 
-  /** A call that has allocated less is not greedy, and is the last to fail when the heap is full. */
+  /**
+   * A call that has allocated less is not greedy, and is the last to fail when the heap is full.
+   */
   private static final long GREEDY_BYTES = Runtime.getRuntime().maxMemory() / 128;
 
   /** Loaded only when a poll is first answered. */

@@ -90,7 +90,8 @@ public final class HeapGuard implements AutoCloseable {
     if (greedyBytes == 0) {
       requireFree(SPARE / 2, GRAIN);
     } else if (unused() < SPARE || System.nanoTime() - nextCollection >= 0) {
-      requireFree(greedyBytes > HEAP / 4 ? SPARE_BESIDE_GREEDIEST : spareBeside(greedyBytes), greedyBytes);
+      requireFree(
+          greedyBytes > HEAP / 4 ? SPARE_BESIDE_GREEDIEST : spareBeside(greedyBytes), greedyBytes);
     }
   }
 

@@ -380,14 +380,8 @@ public final class Session implements Backend.Target, AutoCloseable {
   }
 
   private void noteRepeat(String label) {
-    String repeat = "load \"" + label + "\" is already committed, and was not repeated";
-    if (services.catalog().load(label).flatMap(LoadRecord::signature).isPresent()) {
-      client.notice(Notice.of(repeat));
-    } else {
-      warn(
-          SqlState.SUCCESS,
-          repeat + ". Release 0.1 recorded only that it had as many rows as this one");
-    }
+    boolean signed = services.catalog().load(label).flatMap(LoadRecord::signature).isPresent();
+    client.notice(Notice.ofRepeatedLoad(label, signed));
   }
 
   private void warn(SqlState state, String message) {

@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.geoquilt.runtime.AllocationMeter;
 import org.geoquilt.runtime.Checkpoint;
 
@@ -18,8 +18,8 @@ import org.geoquilt.runtime.Checkpoint;
  * Round robin with leases: shares a gateway's processors among users. The operating system is fair
  * to threads, so this bounds how many threads of one user compete: one for each core of those whose
  * statements have computed for long, and a few of the others. The rest wait their turn. A
- * {@linkplain Checkpoint#greedyBytes greedy} call keeps its place to its end, in a third lane, since
- * calls that all grew side by side would fill the heap.
+ * {@linkplain Checkpoint#greedyBytes greedy} call keeps its place to its end, in a third lane,
+ * since calls that all grew side by side would fill the heap.
  *
  * <p>A thread that blocks, or stays away from its checkpoint, loses its place to the next. So it
  * may wait for anything without telling, and nothing can deadlock here.
@@ -142,7 +142,13 @@ public final class CpuShares {
     Work work =
         new Work(
             users.computeIfAbsent(
-                user, _ -> new Lanes(new Lane(SHORT_PER_CORE * cores, LEASE), new Lane(cores, LEASE), new Lane(cores, GREEDY_LEASE), new AtomicInteger())));
+                user,
+                _ ->
+                    new Lanes(
+                        new Lane(SHORT_PER_CORE * cores, LEASE),
+                        new Lane(cores, LEASE),
+                        new Lane(cores, GREEDY_LEASE),
+                        new AtomicInteger())));
     CURRENT.set(work);
     work.lanes.ofShort.enter(work, stopIfCancelled);
   }
@@ -167,7 +173,8 @@ public final class CpuShares {
     }
     lanes.hungry.addAndGet(hungry ? 1 : 0);
     try {
-      (greedy ? lanes.ofGreedy : isLong ? lanes.ofLong : lanes.ofShort).enter(work, stopIfCancelled);
+      (greedy ? lanes.ofGreedy : isLong ? lanes.ofLong : lanes.ofShort)
+          .enter(work, stopIfCancelled);
     } finally {
       lanes.hungry.addAndGet(hungry ? -1 : 0);
     }

@@ -8,9 +8,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
-import org.geoquilt.runtime.AllocationMeter;
 import java.util.stream.Stream;
 import org.geoquilt.operator.memory.MemoryBudget;
+import org.geoquilt.runtime.AllocationMeter;
 
 /**
  * Two-level feedback with fair queueing among users: which task a worker runs next. This is the
@@ -318,7 +318,10 @@ final class FairQueue<T> {
    */
   private Entry<T> nextLong(User user) {
     List<Entry<T>> own =
-        withFewGreedy(ready.stream().filter(each -> each.user.equals(user) && each.query.isLong && !isHeldBack(each)).toList());
+        withFewGreedy(
+            ready.stream()
+                .filter(each -> each.user.equals(user) && each.query.isLong && !isHeldBack(each))
+                .toList());
     Entry<T> largest =
         memory.isTight() ? Collections.max(own, Comparator.comparingLong(this::reserved)) : null;
     return own.stream()
@@ -327,7 +330,9 @@ final class FairQueue<T> {
         .orElseThrow();
   }
 
-  /** Calls that all grew side by side would fill the heap, so those that are furthest finish first. */
+  /**
+   * Calls that all grew side by side would fill the heap, so those that are furthest finish first.
+   */
   private List<Entry<T>> withFewGreedy(List<Entry<T>> tasks) {
     return Stream.concat(
             tasks.stream().filter(each -> each.greedyBytes == 0),

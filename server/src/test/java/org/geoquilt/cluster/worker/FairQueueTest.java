@@ -199,7 +199,8 @@ class FairQueueTest {
 
   @Test
   void onlyAFewOfAUsersGreedyCallsGrowAtOnceAndOtherTasksGoOn() {
-    List<Job> greedy = IntStream.range(0, 20).mapToObj(_ -> submit("a", 500, false, FairQueue.MOST_LONG)).toList();
+    List<Job> greedy =
+        IntStream.range(0, 20).mapToObj(_ -> submit("a", 500, false, FairQueue.MOST_LONG)).toList();
     greedy.forEach(job -> job.allocatedEachMilli = 1);
     Job modest = submit("a", ENDLESS, false, FairQueue.MOST_LONG);
     run(600);
