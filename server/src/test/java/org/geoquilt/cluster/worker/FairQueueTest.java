@@ -216,7 +216,7 @@ class FairQueueTest {
     jobs.forEach(job -> job.allocatedEachMilli = 1);
     run(400);
     assertThat(jobs).filteredOn(job -> job.had > 0).hasSize(3);
-    assertThat(millisUntilDone(submit("b", 1))).isLessThan(20);
+    assertThat(millisUntilDone(submit("b", 1)) * MILLI).isLessThan(FairQueue.NOTICEABLE_WAIT);
     jobs.forEach(this::millisUntilDone);
   }
 
