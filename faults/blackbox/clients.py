@@ -7,7 +7,7 @@ import itertools
 import threading
 
 from .files import load_files
-from .queries import LEDGER, NAMED, STORED_VIEW, VIEW
+from .queries import FORCED, LEDGER, LOW_LIMITS, NAMED, STORED_VIEW, VIEW
 from .wire import Connection, Failure
 from .world import COLUMNS, FIRST_LOAD, PLACES, TABLES, Load, padding
 
@@ -63,6 +63,8 @@ class Clients:
 
         def send(connection):
             texts = [self.atlas.get(name) or NAMED[name] for name in names]
+            if door is Connection and FORCED.keys() & names:
+                connection.run(LOW_LIMITS)
             if len(names) > 1:
                 connection.run("BEGIN ISOLATION LEVEL REPEATABLE READ")
                 results = [connection.run(texts[0])]

@@ -55,6 +55,20 @@ QUERIES = {
     f" (SELECT shape, tag, k FROM nests, generate_series(1, {COPIES // 3}) k) b ON a.shape = b.shape GROUP BY b.k",
     "through_view": "SELECT * FROM nests_by_park",
 }
+
+# These are asked after LOW_LIMITS, under which a few rows go the ways of very many, and plans go down a tree.
+LOW_LIMITS, RANK, HOT_TAGS = "SET geoquilt.gather_rows = 200", 700, 20
+_PRODUCTS = "SELECT count(*), coalesce(sum(product), 0) FROM (SELECT shape * tag AS product FROM nests ORDER BY 1 DESC"
+FORCED = {
+    "two_levels": "SELECT count(*), coalesce(sum(total * total), 0) FROM"
+    " (SELECT sum(tag) AS total FROM nests GROUP BY shape) g",
+    "sort_by_ranges": f"{_PRODUCTS} OFFSET {RANK}) s",
+    "merge_tree": f"{_PRODUCTS} LIMIT {RANK}) s",
+    "hot_key": "SELECT count(*), coalesce(sum(a.tag * b.tag), 0) FROM nests a"
+    f" JOIN nests b ON CASE WHEN a.tag <= {HOT_TAGS} THEN 1 ELSE a.shape END = b.shape",
+    "full_join": "SELECT count(*), count(a.tag), count(b.tag) FROM fields a FULL JOIN nests b ON a.shape = b.shape",
+}
+QUERIES |= FORCED
 EXCHANGED = ("large_grouping", "large_equi_join")
 
 _FAT_ROWS, _PADDING = f"nests, generate_series(1, {FAT_COPIES}) k", "repeat(md5(k::text), 30)"

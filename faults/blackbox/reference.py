@@ -13,7 +13,20 @@ from shapely import wkt
 from shapely.geometry import box
 from shapely.prepared import prep
 
-from .queries import COPIES, EXPORTED_TAGS, FAT_COPIES, FAT_SHAPES, FEW, METRES, NEARBY, PLACE_COPIES, SKIPPED, WINDOW
+from .queries import (
+    COPIES,
+    EXPORTED_TAGS,
+    FAT_COPIES,
+    FAT_SHAPES,
+    FEW,
+    HOT_TAGS,
+    METRES,
+    NEARBY,
+    PLACE_COPIES,
+    RANK,
+    SKIPPED,
+    WINDOW,
+)
 from .world import MOST_TAG, MOVING_TAG, TABLES, TRACK_TAGS
 
 warnings.filterwarnings("ignore", module="shapely")
@@ -157,6 +170,34 @@ class Snapshot:
     def large_equi_join(self):
         counts, tags = self._totals("nests")
         return [(k + 1, counts @ counts, tags @ tags) for k in range(COPIES // 3)]
+
+    def two_levels(self):
+        counts, tags = self._totals("nests")
+        return [(numpy.count_nonzero(counts), tags @ tags)]
+
+    def sort_by_ranges(self):
+        rest = self._falling_products()[RANK:]
+        return [(len(rest), rest.sum())]
+
+    def merge_tree(self):
+        first = self._falling_products()[:RANK]
+        return [(len(first), first.sum())]
+
+    def _falling_products(self):
+        shapes, tags = self._columns("nests")
+        return numpy.sort(shapes * tags)[::-1]
+
+    def hot_key(self):
+        shapes, tags = self._columns("nests")
+        counts, totals = self._totals("nests")[:, numpy.where(tags <= HOT_TAGS, 1, shapes)]
+        return [(counts.sum(), tags @ totals)]
+
+    def full_join(self):
+        nests = self._totals("nests")[0]
+        fields = numpy.zeros_like(nests)
+        fields[: len(self.reference.shapes["fields"])] = self._totals("fields")[0]
+        pairs, left, right = fields @ nests, fields[nests == 0].sum(), nests[fields == 0].sum()
+        return [(pairs + left + right, pairs + left, pairs + right)]
 
     def through_view(self):
         return self.nests_in_parks()

@@ -25,6 +25,7 @@ class ExchangePlannerTest {
     Plan whole = joined;
     AtomicInteger steps = new AtomicInteger();
     Checkpoint.during(steps::incrementAndGet, () -> ExchangePlanner.plan(whole));
-    assertThat(steps).hasValue(25);
+    // One for each operator, and any that a watchdog's poll adds. Doubling would make thousands.
+    assertThat(steps).hasValueBetween(25, 50);
   }
 }
