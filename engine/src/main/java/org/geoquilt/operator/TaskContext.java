@@ -75,6 +75,11 @@ public interface TaskContext extends OperatorContext {
     return plan;
   }
 
+  /** At a gateway: the same, for a plan that many tasks will need. A small one stays as it is. */
+  default Plan broadcast(Plan plan) {
+    return share(plan);
+  }
+
   /** The plan that was {@linkplain #share shared}. It may wait for the network. */
   default Plan resolve(SharedPlan shared) {
     throw new IllegalStateException("no plan was shared");

@@ -193,17 +193,30 @@ class ExchangesTest {
     assertThat(measure(128, firstRows, cluster -> cluster.rowsToGateway)).isLessThan(128 * 20 / 4);
   }
 
+  private int mostStreams(int workers, Question question) {
+    return measure(
+        workers,
+        question,
+        cluster -> {
+          cluster.streamsOpened.setCount("gateway", 0);
+          return most(cluster.streamsOpened);
+        });
+  }
+
   @Test
   void twoLevelsTakeFewStreams() {
-    Question grouping = (cluster, n) -> counts(table(cluster, n, id -> id), 0);
-    int streams =
-        measure(
-            100,
-            grouping,
-            cluster -> {
-              cluster.streamsOpened.setCount("gateway", 0);
-              return most(cluster.streamsOpened);
-            });
-    assertThat(streams).isLessThanOrEqualTo(2 * 10);
+    assertThat(mostStreams(400, (cluster, n) -> counts(table(cluster, n, id -> id), 0)))
+        .isLessThanOrEqualTo(2 * 20);
+  }
+
+  @Test
+  void aHotKeyDoesNotCostTheOthersTheirSecondLevel() {
+    Question join =
+        (cluster, n) -> {
+          Plan left = table(cluster, n, id -> id % 10 == 0 ? 0 : id);
+          Plan right = table(cluster, n, id -> id);
+          return new Join(JoinKind.LEFT, left, right, across("=", left, 0, right, 0));
+        };
+    assertThat(mostStreams(225, join)).isLessThan(225 * 2 / 3);
   }
 }

@@ -1,7 +1,9 @@
 package org.geoquilt.operator.exchange;
 
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -96,11 +98,12 @@ final class AdaptiveJoin {
     long share =
         Math.ceilDiv(leftFiles.size().bytes() + rightFiles.size().bytes() + 1, spans.size());
     long hot = Math.max(limits.hotBytes(), share + share / 2);
-    // A second level would put a hot key on a few relays.
-    MapOutputs left = relayedUnlessHot(leftFiles, spans, canDivideLeft() ? hot : Long.MAX_VALUE);
-    MapOutputs right = relayedUnlessHot(rightFiles, spans, canDivideRight() ? hot : Long.MAX_VALUE);
+    Map<Span, MapOutputs> lefts = sources(leftFiles, spans, hot);
+    Map<Span, MapOutputs> rights = sources(rightFiles, spans, hot);
     List<PlanFragment> tasks = new ArrayList<>();
     for (Span span : spans) {
+      MapOutputs left = lefts.get(span);
+      MapOutputs right = rights.get(span);
       long leftBytes = left.bytes(span);
       long rightBytes = right.bytes(span);
       boolean splitsLeft =
@@ -119,10 +122,11 @@ final class AdaptiveJoin {
     return tasks;
   }
 
-  private MapOutputs relayedUnlessHot(MapOutputs files, List<Span> spans, long hot) {
-    return spans.stream().anyMatch(span -> files.bytes(span) > hot)
-        ? files
-        : shuffles.relayed(files, UnaryOperator.identity());
+  /** Where each span is read. A hot one skips any second level, where a few relays would get it. */
+  private Map<Span, MapOutputs> sources(MapOutputs files, List<Span> spans, long hot) {
+    List<Span> cold = spans.stream().filter(span -> files.bytes(span) <= hot).toList();
+    MapOutputs relayed = shuffles.relayed(files, cold, UnaryOperator.identity());
+    return Maps.toMap(spans, span -> cold.contains(span) ? relayed : files);
   }
 
   /** The shuffle files with rows in the span, in groups that have about a share of bytes there. */

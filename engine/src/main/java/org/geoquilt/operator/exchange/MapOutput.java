@@ -1,5 +1,6 @@
 package org.geoquilt.operator.exchange;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -41,6 +42,16 @@ record MapOutput(WriteReport report, Exchange.Read all) {
       return IntStream.range(0, count)
           .mapToObj(span -> new Span(span * things / count, (span + 1) * things / count))
           .toList();
+    }
+
+    /** The same things, with neighbours made into one span. */
+    static List<Span> joined(List<Span> spans) {
+      List<Span> runs = new ArrayList<>();
+      for (Span span : spans) {
+        boolean continues = !runs.isEmpty() && runs.getLast().to == span.from;
+        runs.add(continues ? new Span(runs.removeLast().from, span.to) : span);
+      }
+      return runs;
     }
 
     <T> List<T> of(List<T> things) {

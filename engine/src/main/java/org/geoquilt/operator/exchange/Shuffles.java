@@ -1,9 +1,9 @@
 package org.geoquilt.operator.exchange;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.function.UnaryOperator;
 import org.geoquilt.operator.ExchangeLimits;
 import org.geoquilt.operator.exchange.MapOutput.Span;
@@ -53,9 +53,10 @@ record Shuffles(StageLauncher stages, ExchangeLimits limits) {
   /** One fragment for each span of the files' partitions, in order. */
   List<PlanFragment> readers(
       MapOutputs written, List<PlanFragment.Host> hosts, UnaryOperator<Plan> combiner) {
-    MapOutputs files = relayed(written, combiner);
+    List<Span> spans = Span.cut(written.partitions(), hosts.size());
+    MapOutputs files = relayed(written, spans, combiner);
     List<PlanFragment> readers = new ArrayList<>();
-    for (Span span : Span.cut(files.partitions(), hosts.size())) {
+    for (Span span : spans) {
       readers.add(new PlanFragment.OnWorker(files.pull(span), hosts.get(readers.size())));
     }
     return readers;
@@ -84,15 +85,17 @@ record Shuffles(StageLauncher stages, ExchangeLimits limits) {
    * A two-level exchange, as in Lambada, if the direct one would be very many small streams. The
    * writers form a square. Each takes one band of the partitions from all in its row, and combines
    * and writes it again. So a reader needs only one column, and n² streams become 2n√n.
+   *
+   * @param wanted the spans, in order, that will each be read by one task; others may be left out
    */
-  MapOutputs relayed(MapOutputs files, UnaryOperator<Plan> combiner) {
-    long streams =
-        files.outputs().stream()
-            .flatMapToLong(output -> Arrays.stream(output.report().bytes()))
+  MapOutputs relayed(MapOutputs files, List<Span> wanted, UnaryOperator<Plan> combiner) {
+    LongSummaryStatistics streams =
+        wanted.stream()
+            .flatMapToLong(span -> files.outputs().stream().mapToLong(output -> output.bytes(span)))
             .filter(bytes -> bytes > 0)
-            .count();
-    if (streams <= (long) limits.directStreams() * files.partitions()
-        || files.size().bytes() >= streams * LARGE_STREAM_BYTES) {
+            .summaryStatistics();
+    if (streams.getCount() <= (long) limits.directStreams() * wanted.size()
+        || streams.getAverage() >= LARGE_STREAM_BYTES) {
       return files;
     }
     int writers = files.outputs().size();
@@ -100,9 +103,11 @@ record Shuffles(StageLauncher stages, ExchangeLimits limits) {
     for (Span row : Span.cut(writers, (int) Math.ceil(Math.sqrt(writers)))) {
       MapOutputs peers = files.with(row.of(files.outputs()));
       Iterator<MapOutput> relay = peers.outputs().iterator();
-      for (Span band : Span.cut(files.partitions(), peers.outputs().size())) {
+      for (Span band : Span.cut(wanted.size(), peers.outputs().size())) {
+        List<Plan> pulls = Span.joined(band.of(wanted)).stream().<Plan>map(peers::pull).toList();
         relays.add(
-            new PlanFragment.OnWorker(combiner.apply(peers.pull(band)), relay.next().host()));
+            new PlanFragment.OnWorker(
+                combiner.apply(PlanFragment.union(pulls)), relay.next().host()));
       }
     }
     return stages.write(

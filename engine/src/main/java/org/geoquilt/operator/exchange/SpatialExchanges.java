@@ -17,7 +17,9 @@ final class SpatialExchanges {
 
   /** Computes a join's side, and returns the leaf that stands for it in the join's tasks. */
   static Plan write(SpatialShuffle shuffle, List<PlanFragment> source, StageLauncher stages) {
-    long mostBytesSent = shuffle.mostBytesBroadcast() / Math.max(1, stages.context.workers());
+    long mostBytesSent =
+        Math.min(shuffle.mostBytesBroadcast(), stages.context.exchangeLimits().sharedBytes())
+            / Math.max(1, stages.context.workers());
     List<PlanFragment> few = new ArrayList<>();
     List<PlanFragment> writers = new ArrayList<>();
     List<SpatialExchange> lineages = new ArrayList<>();

@@ -13,7 +13,6 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.ConcatenatedSource;
-import org.geoquilt.data.vector.HeapSize;
 import org.geoquilt.operator.Stage;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.operator.memory.BufferedRows;
@@ -22,6 +21,7 @@ import org.geoquilt.plan.Exchange;
 import org.geoquilt.plan.Gather;
 import org.geoquilt.plan.Partitioning;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.SpatialExchange;
 import org.geoquilt.plan.Values;
 
 /** Starts the tasks of a gateway's stages, and keeps what they send it for later stages. */
@@ -39,7 +39,7 @@ final class StageLauncher implements AutoCloseable {
   private final Function<Gather, BatchSource> tasks;
   private final MemoryReservation values;
   private final MemoryReservation inlineRows;
-  private final IdentityHashMap<Values, Plan> sharedValues = new IdentityHashMap<>();
+  private final IdentityHashMap<Plan, Plan> sharedValues = new IdentityHashMap<>();
 
   /** A write, and the one by which its shuffle files are made again. */
   private record Writer(PlanFragment first, Exchange.Write lineage) {}
@@ -93,13 +93,8 @@ final class StageLauncher implements AutoCloseable {
   }
 
   private Plan shareValues(Plan plan) {
-    return plan instanceof Values rows
-        ? sharedValues.computeIfAbsent(
-            rows,
-            _ ->
-                HeapSize.of(rows.rows()) > context.exchangeLimits().sharedBytes()
-                    ? context.share(rows)
-                    : rows)
+    return plan instanceof Values || plan instanceof SpatialExchange.Pull
+        ? sharedValues.computeIfAbsent(plan, context::broadcast)
         : plan.mapInputs(this::shareValues);
   }
 

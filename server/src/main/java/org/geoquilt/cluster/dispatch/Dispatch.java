@@ -103,11 +103,7 @@ final class Dispatch implements BatchSource {
   void startAtMemo(KeyRanges ranges, String worker) {
     readsMemo = true;
     routing.ignoreLoad();
-    if (dispatcher.directory().liveWorkers().contains(worker)) {
-      launch(worker, ranges);
-    } else {
-      send(ranges);
-    }
+    launch(worker, ranges);
   }
 
   @Override

@@ -34,13 +34,7 @@ public record Dispatcher(
   }
 
   private Dispatcher(String node, RpcClient rpc, ClusterDirectory directory, PeerMonitor peers) {
-    this(
-        node,
-        rpc,
-        directory,
-        peers,
-        new ShuffleFiles(),
-        new SharedPlans(node, rpc, peers, directory));
+    this(node, rpc, directory, peers, new ShuffleFiles(), new SharedPlans(node, rpc, peers));
   }
 
   /** Lets other nodes fetch shared plans, and say that a query has ended. */

@@ -16,7 +16,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
-import org.geoquilt.cluster.health.ClusterDirectory;
 import org.geoquilt.cluster.health.PeerMonitor;
 import org.geoquilt.data.codec.RecordCodec;
 import org.geoquilt.error.SqlException;
@@ -28,6 +27,7 @@ import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.rpc.RpcException;
 import org.geoquilt.rpc.RpcMethod;
 import org.geoquilt.rpc.RpcServer;
+import org.geoquilt.tiling.routing.ReplicaSelector;
 
 /**
  * A tree broadcast, pulled: how a {@link SharedPlan} gets from its gateway to the workers. In the
@@ -51,18 +51,20 @@ public final class SharedPlans {
 
   private record Key(long query, String gateway, int number, int broadcastBytes) {}
 
+  /** The caller's ancestors above the one that it asks, which may know no layout itself. */
+  private record Fetch(Key key, List<String> ancestors) {}
+
   private record Encoded(byte[] plan) {}
 
   /** A worker's copy. One task of the query counts the bytes that it took to fetch. */
   private record Copy(byte[] plan, String source, AtomicBoolean counted) {}
 
-  private static final RpcMethod.Unary<Key, Encoded> FETCH =
-      new RpcMethod.Unary<>("query/FetchPlan", Key.class, Encoded.class);
+  private static final RpcMethod.Unary<Fetch, Encoded> FETCH =
+      new RpcMethod.Unary<>("query/FetchPlan", Fetch.class, Encoded.class);
 
   private final String node;
   private final RpcClient rpc;
   private final PeerMonitor peers;
-  private final ClusterDirectory directory;
   private final Map<Long, List<Supplier<byte[]>>> published = new ConcurrentHashMap<>();
 
   /** A plan that is evicted is fetched again. */
@@ -74,15 +76,20 @@ public final class SharedPlans {
           .expireAfterAccess(IDLE_LIFE)
           .build();
 
-  SharedPlans(String node, RpcClient rpc, PeerMonitor peers, ClusterDirectory directory) {
+  SharedPlans(String node, RpcClient rpc, PeerMonitor peers) {
     this.node = node;
     this.rpc = rpc;
     this.peers = peers;
-    this.directory = directory;
   }
 
   void serveOn(RpcServer server) {
-    server.serve(FETCH, key -> new Encoded(key.gateway.equals(node) ? own(key) : copy(key).plan));
+    server.serve(
+        FETCH,
+        asked ->
+            new Encoded(
+                asked.key.gateway.equals(node)
+                    ? own(asked.key)
+                    : copy(asked.key, asked.ancestors).plan));
   }
 
   /**
@@ -127,7 +134,13 @@ public final class SharedPlans {
     if (key.gateway.equals(node)) {
       return RecordCodec.of(Plan.class).decode(own(key));
     }
-    FutureTask<Copy> fetching = new FutureTask<>(() -> copy(key));
+    List<String> ancestors =
+        key.broadcastBytes == 0
+            ? List.of()
+            : ancestors(node, ReplicaSelector.workersOf(scope.layout())).stream()
+                .filter(each -> peers.health().usable().contains(each))
+                .toList();
+    FutureTask<Copy> fetching = new FutureTask<>(() -> copy(key, ancestors));
     Thread.startVirtualThread(fetching);
     Copy copy = null;
     while (copy == null) {
@@ -149,9 +162,9 @@ public final class SharedPlans {
     }
   }
 
-  private Copy copy(Key key) {
+  private Copy copy(Key key, List<String> ancestors) {
     try {
-      return copies.get(key, () -> fetch(key));
+      return copies.get(key, () -> fetch(key, ancestors));
     } catch (ExecutionException | UncheckedExecutionException e) {
       throw unchecked(e.getCause());
     }
@@ -162,25 +175,22 @@ public final class SharedPlans {
     return new IllegalStateException(failure);
   }
 
-  private Copy fetch(Key key) {
-    List<String> ancestors =
-        key.broadcastBytes == 0 ? List.of() : ancestors(node, directory.liveWorkers());
+  private Copy fetch(Key key, List<String> ancestors) {
     Duration level = PATIENCE.plusSeconds(key.broadcastBytes / BYTES_A_SECOND);
     for (int up = 0; up < ancestors.size(); up++) {
       String ancestor = ancestors.get(up);
       try {
-        if (peers.health().usable().contains(ancestor)) {
-          return fetch(key, ancestor, level.multipliedBy(ancestors.size() - up));
-        }
+        Fetch request = new Fetch(key, List.copyOf(ancestors.subList(up + 1, ancestors.size())));
+        return ask(ancestor, request, level.multipliedBy(ancestors.size() - up));
       } catch (RpcException | SqlException _) {
         peers.watch(ancestor);
       }
     }
-    return fetch(key, key.gateway, GATEWAY_PATIENCE);
+    return ask(key.gateway, new Fetch(key, List.of()), GATEWAY_PATIENCE);
   }
 
-  private Copy fetch(Key key, String source, Duration limit) {
-    return new Copy(rpc.call(source, FETCH, key, limit).plan, source, new AtomicBoolean());
+  private Copy ask(String source, Fetch request, Duration limit) {
+    return new Copy(rpc.call(source, FETCH, request, limit).plan, source, new AtomicBoolean());
   }
 
   /** A worker's parent, that one's parent, and so on, without the gateway. */

@@ -21,8 +21,8 @@ import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.operator.ExchangeLimits;
 import org.geoquilt.operator.Stage;
 import org.geoquilt.operator.memory.MemoryBudget;
+import org.geoquilt.operator.memory.MemoryReservation;
 import org.geoquilt.plan.Plan;
-import org.geoquilt.plan.Values;
 import org.geoquilt.runtime.Checkpoint;
 import org.geoquilt.storage.TableSegments;
 import org.geoquilt.tiling.Layout;
@@ -49,7 +49,9 @@ public final class GatewayScope extends QueryScope {
 
   private ExchangeLimits limits = ExchangeLimits.USUAL;
   private StageProfile profile;
-  private boolean hasBroadcast;
+
+  /** For the plans that workers may fetch, if there are any large ones. */
+  private MemoryReservation broadcasts;
 
   // Guarded by this.
   private long receivedRows;
@@ -172,15 +174,23 @@ public final class GatewayScope extends QueryScope {
     return limits;
   }
 
-  /** Rows are shared because many tasks need them, and anything else in case one does. */
   @Override
   public Plan share(Plan plan) {
-    return share(plan, plan instanceof Values ? super.encode(plan, KeyRanges.NONE) : null);
+    return dispatcher().sharedPlans().publish(queryId(), plan, null);
   }
 
-  private Plan share(Plan plan, byte[] broadcast) {
-    hasBroadcast |= broadcast != null;
-    return dispatcher().sharedPlans().publish(queryId(), plan, broadcast);
+  @Override
+  public Plan broadcast(Plan plan) {
+    byte[] whole = super.encode(plan, KeyRanges.NONE);
+    return whole.length > limits.sharedBytes() ? broadcast(plan, whole) : plan;
+  }
+
+  private Plan broadcast(Plan plan, byte[] encoded) {
+    if (broadcasts == null) {
+      broadcasts = memory().reserve("a broadcast");
+    }
+    broadcasts.resize(broadcasts.bytes() + encoded.length);
+    return dispatcher().sharedPlans().publish(queryId(), plan, encoded);
   }
 
   /** A large plan for many workers, as one with a broadcast is, goes by reference. */
@@ -190,7 +200,7 @@ public final class GatewayScope extends QueryScope {
     return whole.length > limits.sharedBytes()
             && (long) workers() * layout().countTouching(ranges)
                 > (long) SharedPlans.CHILDREN * layout().tiles().size()
-        ? super.encode(share(plan, whole), ranges)
+        ? super.encode(broadcast(plan, whole), ranges)
         : whole;
   }
 
@@ -221,7 +231,10 @@ public final class GatewayScope extends QueryScope {
     Map<String, NodeUsage> workers = new HashMap<>(meter().read().nodes());
     workers.remove(node());
     boolean keep =
-        hasBroadcast || workers.values().stream().anyMatch(usage -> usage.spilledBytes() > 0);
+        broadcasts != null || workers.values().stream().anyMatch(usage -> usage.spilledBytes() > 0);
     dispatcher().release(queryId(), keep ? workers.keySet() : Set.of());
+    if (broadcasts != null) {
+      broadcasts.close();
+    }
   }
 }
