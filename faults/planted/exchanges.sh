@@ -1,0 +1,28 @@
+#!/usr/bin/env bash
+# Shows that the random tests find bugs in the exchanges: plants each patch in a copy of the last
+# commit, and expects a test to fail. Run it from anywhere, with JAVA_HOME set to a JDK 25.
+set -euo pipefail
+cd "$(dirname "$0")/../.."
+copy=$(mktemp -d)
+trap 'rm -rf "$copy"' EXIT
+git clone -q . "$copy"
+cd "$copy"
+survivors=0
+
+for patch in faults/planted/exchanges/*.patch; do
+  name=$(basename "$patch" .patch)
+  git apply "$patch"
+  if mvn -q -B -Dquick test -pl tests -am -Dsurefire.failIfNoSpecifiedTests=false \
+    -Dtest='ExchangesTest#random*,RandomSqlTest#theClusterAnswersAsNestedLoopsDo' >log 2>&1; then
+    echo "SURVIVED  $name"
+    survivors=$((survivors + 1))
+  elif test=$(grep -a -m1 -o 'FAILURE! -- in .*' log); then
+    echo "caught    $name by ${test##*.}"
+  else
+    tail -n 20 log
+    echo "the tests of $name did not run to a verdict" >&2
+    exit 2
+  fi
+  git apply -R "$patch"
+done
+exit $((survivors > 0))
