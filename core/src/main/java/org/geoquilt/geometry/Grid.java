@@ -42,6 +42,11 @@ public final class Grid {
     return HilbertCurve.position(step(x), step(y)) << SLICE_BITS;
   }
 
+  /** The key by which computed shapes are put in curve order. */
+  public static long keyOfCentre(Box box) {
+    return key(box.minX() / 2 + box.maxX() / 2, box.minY() / 2 + box.maxY() / 2);
+  }
+
   /** The key of a row at the point. */
   public static long key(double x, double y, long rowId) {
     return key(x, y) | slice(rowId);

@@ -1,6 +1,7 @@
 package org.geoquilt.operator;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.DoubleSupplier;
 import org.geoquilt.data.vector.BatchSource;
@@ -53,6 +54,11 @@ public interface TaskContext extends OperatorContext {
    * that may not need all of them should ask in this order.
    */
   List<KeyRanges> divide(KeyRanges ranges);
+
+  /** By worker, its share of those of the ranges that have a replica up. */
+  default Map<String, KeyRanges> shares(KeyRanges ranges) {
+    return Map.of();
+  }
 
   /** Offers how much of a scan has been read, from 0 to 1, to be asked on the task's own thread. */
   default void watchScan(DoubleSupplier fractionRead) {}

@@ -48,7 +48,7 @@ public final class Determinism {
    * differ.
    */
   public static boolean isRepeatable(Plan plan) {
-    // A broadcast is computed once, and only repeatable rows get a spatial exchange.
+    // A broadcast is computed once, and so is whatever a spatial exchange could not repeat.
     return plan instanceof Broadcast
         || plan instanceof SpatialShuffle
         || (isRepeatableStep(plan) && plan.inputs().stream().allMatch(Determinism::isRepeatable));
@@ -80,6 +80,7 @@ public final class Determinism {
           Generate _,
           GroupLimit _,
           Shuffle _,
+          CurveShuffle _,
           PartialAggregate _,
           Sort _,
           Fence _ ->

@@ -18,6 +18,7 @@ public sealed interface DistributedPlan extends Plan
         IntermediateAggregate,
         SharedPlan,
         SpatialShuffle,
+        CurveShuffle,
         SpatialExchange.Step {
   /** One line for EXPLAIN. */
   String describe();

@@ -8,15 +8,14 @@ import org.geoquilt.plan.SpatialPredicate.Reach;
 /**
  * The rows of a spatial join's computed side, which reach the probes by a {@link SpatialExchange}.
  * The gateway runs its input first. Whichever of those tasks prove to have few rows send them, to
- * be broadcast; if all do, this is a {@link Broadcast}.
+ * be broadcast; if all do, this is a {@link Broadcast}. Many rows at the gateway are dealt out to
+ * the workers, which keep them.
  *
- * @param input as for the gateway, and repeatable
+ * @param input as for the gateway; a {@link Gather} only of repeatable rows
  * @param operand over the input's columns
- * @param giantVertices see {@link SpatialExchange#giantVertices}
- * @param mostBytesBroadcast of the heap, for all the workers together
+ * @param byFragments whether giants may go in pieces
  */
-public record SpatialShuffle(
-    Plan input, JoinOperand operand, Reach reach, int giantVertices, long mostBytesBroadcast)
+public record SpatialShuffle(Plan input, JoinOperand operand, Reach reach, boolean byFragments)
     implements DistributedPlan {
   @Override
   public List<Type> types() {
@@ -30,8 +29,7 @@ public record SpatialShuffle(
 
   @Override
   public Plan mapInputs(UnaryOperator<Plan> rewrite) {
-    return new SpatialShuffle(
-        rewrite.apply(input), operand, reach, giantVertices, mostBytesBroadcast);
+    return new SpatialShuffle(rewrite.apply(input), operand, reach, byFragments);
   }
 
   @Override

@@ -31,9 +31,13 @@ import org.geoquilt.optimizer.distribution.ScatteredCluster;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinKind;
+import org.geoquilt.plan.Limit;
 import org.geoquilt.plan.NearestJoin;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Project;
+import org.geoquilt.plan.Window;
+import org.geoquilt.plan.WindowCall;
 import org.geoquilt.tiling.Layout;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -191,7 +195,21 @@ class RandomJoinsTest {
                     ? nearest(left, right)
                     : join(left, right);
       }
+      known = computesShapes && random.nextInt(4) == 0 ? moved(known) : known;
       return random.nextInt(4) == 0 ? filter(known) : known;
+    }
+
+    /** The same rows, after they have been to the gateway, or through a hash exchange. */
+    private Known moved(Known input) {
+      if (random.nextBoolean()) {
+        return new Known(new Limit(input.plan, 0, Integer.MAX_VALUE), input.rows);
+      }
+      WindowCall count = new WindowCall(PlanBuilder.call("rank", Type.BIGINT));
+      Plan ranked =
+          new Window(input.plan, List.of(RandomTable.N), List.of(), List.of(), List.of(count));
+      Expr always = call(">", PlanBuilder.lastColumn(ranked), PlanBuilder.bigint(0));
+      return new Known(
+          new Project(new Filter(ranked, always), PlanBuilder.columns(input.plan)), input.rows);
     }
 
     private Known filter(Known input) {

@@ -34,7 +34,7 @@ enum Section {
 
   /** For a shape with this box. */
   long key(Box box) {
-    return key(Grid.key(box.minX() / 2 + box.maxX() / 2, box.minY() / 2 + box.maxY() / 2));
+    return key(Grid.keyOfCentre(box));
   }
 
   /** For a row at this key of the grid. */

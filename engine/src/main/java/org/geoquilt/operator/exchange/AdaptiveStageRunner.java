@@ -8,18 +8,22 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.ConcatenatedSource;
+import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.plan.Broadcast;
 import org.geoquilt.plan.Combinable;
+import org.geoquilt.plan.CurveShuffle;
 import org.geoquilt.plan.Gather;
 import org.geoquilt.plan.Gather.Pruning;
 import org.geoquilt.plan.Join;
+import org.geoquilt.plan.JoinSide;
 import org.geoquilt.plan.PartialAggregate;
 import org.geoquilt.plan.Partitioning;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.Shuffle;
+import org.geoquilt.plan.SpatialJoin;
 import org.geoquilt.plan.SpatialShuffle;
 import org.geoquilt.plan.TableWrite;
 import org.geoquilt.plan.Union;
@@ -38,6 +42,7 @@ import org.geoquilt.plan.Window;
 public final class AdaptiveStageRunner extends ConcatenatedSource {
   private final StageLauncher stages;
   private final Shuffles shuffles;
+  private final SpatialExchanges spatial;
   private final Iterator<Plan> unstarted;
 
   /**
@@ -54,6 +59,7 @@ public final class AdaptiveStageRunner extends ConcatenatedSource {
     this.unstarted = List.of(plan).iterator();
     this.stages = new StageLauncher(context, opener, tasks);
     this.shuffles = new Shuffles(stages, context.exchangeLimits().within(context.memory()));
+    this.spatial = new SpatialExchanges(stages, shuffles);
   }
 
   @Override
@@ -95,15 +101,16 @@ public final class AdaptiveStageRunner extends ConcatenatedSource {
                   partitioning,
                   Combinable.combinerOf(input).orElse(UnaryOperator.identity()));
       case SpatialShuffle side ->
-          List.of(
-              new PlanFragment.AtGateway(
-                  SpatialExchanges.write(side, beforeGather(side.input()), stages)));
+          List.of(new PlanFragment.AtGateway(spatial.write(side, beforeGather(side.input()))));
+      case CurveShuffle(Plan input, Expr geometry) ->
+          spatial.byPlace(prepare(input, pruning), geometry);
       case TableWrite write when write.isPositional() ->
           inTurn(write, prepare(write.input(), pruning));
       case Window window when window.input() instanceof Shuffle(Plan input, Partitioning.Range _) ->
           new AdaptiveWindow(window, shuffles).run(prepare(input, pruning));
       case Union union -> union(union, pruning);
       case Join join -> join(join, pruning);
+      case SpatialJoin join -> spatialJoin(join, pruning);
       default -> rowWise(plan, prepare(plan.inputs().getFirst(), pruning));
     };
   }
@@ -118,11 +125,28 @@ public final class AdaptiveStageRunner extends ConcatenatedSource {
    * A step on each fragment of its first input. Its other inputs are at the gateway, or broadcast.
    */
   private List<PlanFragment> rowWise(Plan step, List<PlanFragment> streamed) {
-    List<Plan> others =
-        step.inputs().stream()
-            .skip(1)
-            .map(input -> prepare(input, Pruning.NO_KEYS).getFirst().plan())
-            .toList();
+    return rowWise(step, streamed, otherInputs(step));
+  }
+
+  private List<Plan> otherInputs(Plan step) {
+    return step.inputs().stream()
+        .skip(1)
+        .map(input -> prepare(input, Pruning.NO_KEYS).getFirst().plan())
+        .toList();
+  }
+
+  /** Probes need no order for a side that has proved small enough to broadcast. */
+  private List<PlanFragment> spatialJoin(SpatialJoin join, Pruning pruning) {
+    List<Plan> sides = otherInputs(join);
+    boolean everywhere =
+        join.edge().side() instanceof JoinSide.BroadcastSide && sides.getFirst() instanceof Values;
+    Plan probes =
+        everywhere && join.input() instanceof CurveShuffle(Plan input, _) ? input : join.input();
+    return rowWise(join, prepare(probes, pruning), sides);
+  }
+
+  private static List<PlanFragment> rowWise(
+      Plan step, List<PlanFragment> streamed, List<Plan> others) {
     return PlanFragment.then(
         streamed,
         rows -> {

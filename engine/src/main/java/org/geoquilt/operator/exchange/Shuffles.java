@@ -39,12 +39,24 @@ record Shuffles(StageLauncher stages, ExchangeLimits limits) {
         partitioning instanceof Partitioning.Range
             ? stages.write("sample for ranges", relation, partitioning, 1, few)
             : stages.write("partition by hash", relation, partitioning, workers, few);
-    if (written.size().fitsIn(few)) {
+    return written.size().fitsIn(few) ? stages.atGateway(written) : amongWorkers(written, combiner);
+  }
+
+  /** Rows in ranges of a sort order, unless so few that they may as well stay on their workers. */
+  List<PlanFragment> inRangesIfMany(List<PlanFragment> relation, Partitioning.Range range) {
+    MapOutputs written = stages.write("sample for ranges", relation, range, 1, Exchange.Size.NONE);
+    if (written.outputs().isEmpty()) {
       return stages.atGateway(written);
     }
+    return written.size().bytes() <= limits.sharedBytes()
+        ? inPlace(written)
+        : amongWorkers(written, UnaryOperator.identity());
+  }
+
+  private List<PlanFragment> amongWorkers(MapOutputs written, UnaryOperator<Plan> combiner) {
     List<PlanFragment.Host> hosts = written.hosts();
     MapOutputs files = stages.inFiles(written, hosts);
-    if (partitioning instanceof Partitioning.Range range) {
+    if (written.partitioning() instanceof Partitioning.Range range) {
       files = inRanges(files, range, hosts.size());
     }
     return readers(files, hosts, combiner);

@@ -34,6 +34,9 @@ sealed interface Distribution {
   /** By tile: each is in the task that has the home key of the stored row that it came from. */
   record Tiled() implements Distribution {}
 
+  /** Near their neighbours, in tiles or in other ranges of the curve, unless they are few. */
+  record ByPlace() implements Distribution {}
+
   /** Rows that are equal in these columns are together, on a worker or at the gateway. */
   record Hashed(List<Integer> keys) implements Distribution {
     @Override

@@ -4,34 +4,44 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import org.geoquilt.data.type.Type;
-import org.geoquilt.geometry.Presence;
 import org.geoquilt.plan.Broadcast;
+import org.geoquilt.plan.CurveShuffle;
+import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.JoinEdge;
+import org.geoquilt.plan.JoinOperand;
 import org.geoquilt.plan.JoinSide;
 import org.geoquilt.plan.NearestSearch;
 import org.geoquilt.plan.Plan;
-import org.geoquilt.plan.SpatialExchange;
+import org.geoquilt.plan.Project;
 import org.geoquilt.plan.SpatialJoin;
 import org.geoquilt.plan.SpatialPredicate.Reach;
 import org.geoquilt.plan.SpatialShuffle;
+import org.geoquilt.plan.Values;
 
 /**
  * Spatial joins: the first input streams, and a side that is not stored comes to it by a spatial
- * exchange. Only one that cannot be computed twice is broadcast whatever its size.
+ * exchange. Both are first put back in curve order if they may have left their tiles.
  */
 final class SpatialPlacement {
-  /** They go with every task. */
-  private static final long MOST_BYTES_BROADCAST = 256 << 10;
-
   private SpatialPlacement() {}
 
   static Placed place(Plan join) {
     JoinEdge edge =
         join instanceof NearestSearch search ? search.edge() : ((SpatialJoin) join).edge();
-    Placed streamed = ExchangePlanner.place(join.inputs().getFirst());
+    Placed input = ExchangePlanner.place(join.inputs().getFirst());
+    Placed streamed = isConstant(edge.side().asPlan()) ? input : byPlace(input, edge.probe());
     Deque<Plan> inputs = new ArrayDeque<>(List.of(streamed.plan()));
     addComputedSides(edge, inputs);
     return streamed.then(_ -> join.mapInputs(_ -> inputs.remove()));
+  }
+
+  private static Placed byPlace(Placed rows, JoinOperand operand) {
+    boolean inOrder =
+        rows.distribution() instanceof Distribution.Tiled
+            || rows.distribution() instanceof Distribution.ByPlace;
+    return inOrder || !rows.canShuffle() || !Determinism.canMove(operand.geometry())
+        ? rows
+        : new Placed(new CurveShuffle(rows.plan(), operand.geometry()), new Distribution.ByPlace());
   }
 
   /** In the order of the join's inputs. */
@@ -44,19 +54,21 @@ final class SpatialPlacement {
   }
 
   private static Plan computed(JoinSide.BroadcastSide side, Reach reach) {
-    Placed rows = ExchangePlanner.place(side.rows());
-    if (!rows.canShuffle()) {
+    Placed rows = byPlace(ExchangePlanner.place(side.rows()), side.operand());
+    if (isConstant(side.rows())) {
       return new Broadcast(rows.gathered());
     }
     // Each run of fragments repeats the outputs, so a shape among them would go whole with each.
     boolean byFragments =
         (reach == Reach.INTERSECTION || reach == Reach.PLANAR)
             && side.types().stream().noneMatch(Type::isSpatial);
-    return new SpatialShuffle(
-        rows.gathered(),
-        side.operand(),
-        reach,
-        byFragments ? Presence.ORDINARY_VERTICES : SpatialExchange.NO_GIANTS,
-        MOST_BYTES_BROADCAST);
+    Plan once =
+        rows.inTasks() && !rows.canShuffle() ? new Broadcast(rows.gathered()) : rows.gathered();
+    return new SpatialShuffle(once, side.operand(), reach, byFragments);
+  }
+
+  /** Whether the rows are written in the statement, and so are few. */
+  private static boolean isConstant(Plan rows) {
+    return rows instanceof Values || (rows instanceof Project(Plan input, _) && isConstant(input));
   }
 }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.data.codec.RecordCodec;
@@ -22,6 +23,7 @@ import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.join.RandomTable;
 import org.geoquilt.join.pipeline.StoredTableOperators;
+import org.geoquilt.operator.ExchangeLimits;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.operator.factory.OperatorFactory;
 import org.geoquilt.operator.memory.DerivedDataCache;
@@ -32,8 +34,6 @@ import org.geoquilt.optimizer.adaptive.LongEdgeBroadcast;
 import org.geoquilt.plan.Gather;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.ReferencedTables;
-import org.geoquilt.plan.SpatialExchange;
-import org.geoquilt.plan.SpatialShuffle;
 import org.geoquilt.storage.TableSegments;
 import org.geoquilt.storage.TableSegments.Split;
 import org.geoquilt.storage.disk.Volume;
@@ -62,7 +62,7 @@ public final class ScatteredCluster {
   /** The workers share it, as they share segments. */
   public DerivedDataCache cache = new DerivedDataCache(1L << 30, 0, Duration.ofMinutes(1));
 
-  private boolean exchangesFewRows;
+  private ExchangeLimits limits = ExchangeLimits.USUAL;
   private Runnable atCheckpoints = () -> {};
 
   public ScatteredCluster(Random random, Snapshot snapshot, List<RandomTable> tables) {
@@ -127,28 +127,13 @@ public final class ScatteredCluster {
 
   /** Runs a distributed plan from a gateway, which holds nothing. */
   public BatchSource run(Plan plan) {
-    return gateway()
-        .open(exchangesFewRows ? withLowLimits(plan) : plan)
-        .followedBy(this::dropFiles);
+    return gateway().open(plan).followedBy(this::dropFiles);
   }
 
   /** From now on, even a few rows go through a spatial exchange, and small shapes as fragments. */
   public void exchangeFewRows() {
-    exchangesFewRows = true;
-  }
-
-  private Plan withLowLimits(Plan plan) {
-    Plan lowered = plan.mapInputs(this::withLowLimits);
-    return lowered instanceof SpatialShuffle side
-        ? new SpatialShuffle(
-            side.input(),
-            side.operand(),
-            side.reach(),
-            side.giantVertices() == SpatialExchange.NO_GIANTS
-                ? SpatialExchange.NO_GIANTS
-                : random.nextInt(3, 12),
-            random.nextInt(3) * 2000L)
-        : lowered;
+    int rows = random.nextInt(12);
+    limits = new ExchangeLimits(rows, rows / 2, rows << 7, 2, random.nextInt(3) * 500L, rows << 5);
   }
 
   private Batch dropFiles() {
@@ -265,6 +250,21 @@ public final class ScatteredCluster {
     @Override
     public List<KeyRanges> divide(KeyRanges wanted) {
       return tasks(wanted).stream().map(Task::ranges).toList();
+    }
+
+    @Override
+    public Map<String, KeyRanges> shares(KeyRanges wanted) {
+      return tasks(wanted).stream().collect(Collectors.toMap(Task::node, Task::ranges));
+    }
+
+    @Override
+    public ExchangeLimits exchangeLimits() {
+      return limits;
+    }
+
+    @Override
+    public int workers() {
+      return workers.size();
     }
 
     @Override

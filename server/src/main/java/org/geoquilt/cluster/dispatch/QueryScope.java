@@ -198,6 +198,11 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
         .toList();
   }
 
+  @Override
+  public final Map<String, KeyRanges> shares(KeyRanges ranges) {
+    return newRouting(isNarrow(ranges)).divide(ranges, dispatcher.peers().health()).shares();
+  }
+
   /** The same in every query, so that a node keeps to a few peers, and another on every node. */
   private Comparator<String> ownOrder() {
     return Comparator.comparingInt(

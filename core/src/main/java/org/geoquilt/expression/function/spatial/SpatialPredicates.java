@@ -1,5 +1,6 @@
 package org.geoquilt.expression.function.spatial;
 
+import static org.geoquilt.data.type.Type.BIGINT;
 import static org.geoquilt.data.type.Type.BOOLEAN;
 import static org.geoquilt.data.type.Type.BYTEA;
 import static org.geoquilt.data.type.Type.DOUBLE;
@@ -23,6 +24,7 @@ import org.geoquilt.expression.function.FunctionRegistry;
 import org.geoquilt.expression.function.spatial.algorithm.PreparedPair;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.GeocentricBox;
+import org.geoquilt.geometry.Grid;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.IntersectionMatrix;
 import org.locationtech.jts.geom.Point;
@@ -90,6 +92,11 @@ public final class SpatialPredicates {
   private static void defineForPlanner(FunctionRegistry registry) {
     registry.define("box_key", GEOMETRY).returns(BYTEA, row -> boxKey(row.shape(0)));
     for (Type type : List.of(GEOMETRY, GEOGRAPHY)) {
+      registry
+          .define("curve_key", type)
+          .returns(
+              BIGINT,
+              row -> row.shape(0).isEmpty() ? null : Grid.keyOfCentre(Box.of(row.shape(0))));
       registry
           .define("srid_unless_empty", type)
           .returns(
