@@ -2,6 +2,7 @@ package org.geoquilt.catalog;
 
 import java.util.List;
 import java.util.Optional;
+import org.geoquilt.catalog.statistics.TableStatistics;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.KeyRanges;
@@ -11,6 +12,7 @@ import org.geoquilt.geometry.KeyRanges;
  *
  * @param deletions how many commits have deleted from it, by which two of them see their conflict
  * @param keyWrites how many commits have written values of a key that a client chose
+ * @param statistics for the optimiser alone, so tasks do not carry them
  */
 public record Table(
     long id,
@@ -19,7 +21,8 @@ public record Table(
     List<TableRule> rules,
     List<Part> parts,
     long deletions,
-    long keyWrites) {
+    long keyWrites,
+    TableStatistics statistics) {
   /** How the name of a session's temporary table starts. */
   public static final String TEMPORARY = "pg_temp_";
 
@@ -31,24 +34,29 @@ public record Table(
 
   /** A table without rules that nothing was ever deleted from. */
   public Table(long id, String name, List<Column> columns, List<Part> parts) {
-    this(id, name, columns, List.of(), parts, 0, 0);
+    this(id, name, columns, List.of(), parts, 0, 0, TableStatistics.NONE);
   }
 
   public Table withParts(List<Part> others) {
-    return new Table(id, name, columns, rules, others, deletions, keyWrites);
+    return new Table(id, name, columns, rules, others, deletions, keyWrites, statistics);
+  }
+
+  public Table withStatistics(TableStatistics others) {
+    return new Table(id, name, columns, rules, parts, deletions, keyWrites, others);
   }
 
   public Table withRules(List<TableRule> others) {
-    return new Table(id, name, columns, others, parts, deletions, keyWrites);
+    return new Table(id, name, columns, others, parts, deletions, keyWrites, statistics);
   }
 
   /** These rows, under another's name, columns and rules. */
   public Table definedAs(Table other) {
-    return new Table(id, other.name, other.columns, other.rules, parts, deletions, keyWrites);
+    return new Table(
+        id, other.name, other.columns, other.rules, parts, deletions, keyWrites, statistics);
   }
 
   public Table named(String other) {
-    return new Table(id, other, columns, rules, parts, deletions, keyWrites);
+    return new Table(id, other, columns, rules, parts, deletions, keyWrites, statistics);
   }
 
   public boolean isDefinedAs(Table other) {
@@ -91,7 +99,14 @@ public record Table(
   /** After so many more commits of each kind. */
   public Table counting(int moreDeletions, int moreKeyWrites) {
     return new Table(
-        id, name, columns, rules, parts, deletions + moreDeletions, keyWrites + moreKeyWrites);
+        id,
+        name,
+        columns,
+        rules,
+        parts,
+        deletions + moreDeletions,
+        keyWrites + moreKeyWrites,
+        statistics);
   }
 
   public <R extends TableRule> List<R> rules(Class<R> kind) {

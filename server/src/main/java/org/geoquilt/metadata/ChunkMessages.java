@@ -3,12 +3,15 @@ package org.geoquilt.metadata;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
+import org.geoquilt.catalog.statistics.ColumnStatistics;
+import org.geoquilt.catalog.statistics.TableStatistics;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.geometry.Box;
@@ -33,6 +36,7 @@ final class ChunkMessages {
         .setDeletions(table.deletions())
         .setKeyWrites(table.keyWrites())
         .addAllPartRuns(partRuns)
+        .setStatistics(message(table.statistics()))
         .build();
   }
 
@@ -44,7 +48,38 @@ final class ChunkMessages {
         Lists.transform(index.getRulesList(), ChunkMessages::rule),
         parts,
         index.getDeletions(),
-        index.getKeyWrites());
+        index.getKeyWrites(),
+        statistics(index.getStatistics()));
+  }
+
+  private static CatalogProto.Statistics message(TableStatistics statistics) {
+    CatalogProto.Statistics.Builder message =
+        CatalogProto.Statistics.newBuilder().setRows(statistics.rows());
+    for (ColumnStatistics column : statistics.columns()) {
+      message
+          .addColumnsBuilder()
+          .setPosition(column.column())
+          .setNulls(column.nulls())
+          .setDistinct(ByteString.copyFrom(column.distinct()))
+          .setFrequent(ByteString.copyFrom(column.frequent()))
+          .setQuantiles(ByteString.copyFrom(column.quantiles()));
+    }
+    return message.build();
+  }
+
+  private static TableStatistics statistics(CatalogProto.Statistics statistics) {
+    return new TableStatistics(
+        statistics.getRows(),
+        statistics.getColumnsList().stream()
+            .map(
+                column ->
+                    new ColumnStatistics(
+                        column.getPosition(),
+                        column.getNulls(),
+                        column.getDistinct().toByteArray(),
+                        column.getFrequent().toByteArray(),
+                        column.getQuantiles().toByteArray()))
+            .toList());
   }
 
   private static CatalogProto.Column message(Column column) {

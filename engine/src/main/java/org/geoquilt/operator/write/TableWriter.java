@@ -7,6 +7,8 @@ import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
+import org.geoquilt.catalog.statistics.StatisticsCollector;
+import org.geoquilt.catalog.statistics.TableStatistics;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
@@ -102,6 +104,7 @@ public final class TableWriter extends ConcatenatedSource {
         adder.flatMap(each -> keep(each.sorter, each.additions.numbered() ? each.serial : -1)),
         tombstones.flatMap(sorter -> keep(sorter, -1)),
         sampler.sample(),
+        adder.map(each -> each.statistics.statistics()).orElse(TableStatistics.NONE),
         adder.map(each -> each.blocks).map(RowIdBlocks::first).orElse(0L),
         adder.map(each -> each.greatestSerial).orElse(0L));
   }
@@ -138,6 +141,7 @@ public final class TableWriter extends ConcatenatedSource {
     final int serial;
     final ConstraintChecker checker;
     final PartSorter sorter;
+    final StatisticsCollector statistics;
 
     /** Null if the ids are shifted. */
     final RowIdBlocks blocks;
@@ -151,6 +155,7 @@ public final class TableWriter extends ConcatenatedSource {
       serial = all.stream().filter(i -> columns.get(i).serial()).findAny().orElse(-1);
       checker = new ConstraintChecker(additions.constraints());
       sorter = newSorter(SegmentSchema.of(columns));
+      statistics = new StatisticsCollector(columns);
       blocks =
           switch (additions.ids()) {
             case RowIds.Allotted allotment ->
@@ -173,6 +178,7 @@ public final class TableWriter extends ConcatenatedSource {
     void add(Batch given) {
       Batch rows = checker.finish(withSerialNumbers(given.select(all)));
       all.forEach(column -> checker.requireStorable(rows, column));
+      statistics.add(rows);
       sorter.append(
           rows,
           switch (additions.ids()) {

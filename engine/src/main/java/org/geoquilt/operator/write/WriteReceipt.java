@@ -1,6 +1,7 @@
 package org.geoquilt.operator.write;
 
 import java.util.Optional;
+import org.geoquilt.catalog.statistics.TableStatistics;
 import org.geoquilt.data.codec.RecordCodec;
 import org.geoquilt.storage.write.PartFacts;
 import org.geoquilt.storage.write.Spool;
@@ -10,6 +11,7 @@ import org.geoquilt.tiling.sampling.Sample;
  * What one task of a {@code TableWrite} has left on its worker.
  *
  * @param sample of the added rows
+ * @param statistics of the same
  * @param firstRowId by which receipts are put in order; 0 if ids are shifted
  * @param greatestSerial of the values that the rows brought for a serial column; at least 0
  */
@@ -17,6 +19,7 @@ public record WriteReceipt(
     Optional<Rows> added,
     Optional<Rows> removed,
     Sample sample,
+    TableStatistics statistics,
     long firstRowId,
     long greatestSerial) {
   public static final RecordCodec<WriteReceipt> CODEC = RecordCodec.of(WriteReceipt.class);

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.catalog.statistics.TableStatistics;
 import org.geoquilt.cluster.dispatch.Dispatcher;
 import org.geoquilt.cluster.dispatch.NodeUsage;
 import org.geoquilt.cluster.dispatch.Principal;
@@ -134,7 +135,10 @@ public final class GatewayScope extends QueryScope {
   @Override
   public byte[] encodedTable(long id) {
     return encodedTables.computeIfAbsent(
-        id, _ -> RecordCodec.of(Table.class).encode(snapshot.table(id).orElseThrow()));
+        id,
+        _ ->
+            RecordCodec.of(Table.class)
+                .encode(snapshot.table(id).orElseThrow().withStatistics(TableStatistics.NONE)));
   }
 
   @Override

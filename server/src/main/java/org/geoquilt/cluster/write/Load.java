@@ -112,6 +112,7 @@ public final class Load implements AutoCloseable {
 
   private void remove(long table, TableEdit.Kind how) {
     sorters.abandon(table);
+    writes.statistics().forget(table);
     TableEdit edit = writes.edit(table);
     if (edit.kind() == TableEdit.Kind.CREATE) {
       writes.remove(table);
@@ -128,6 +129,7 @@ public final class Load implements AutoCloseable {
    */
   public boolean truncate(long table) {
     sorters.abandon(table);
+    writes.statistics().forget(table);
     TableEdit before = writes.edit(table);
     TableEdit edit = before.truncated();
     writes.put(edit);
@@ -159,6 +161,7 @@ public final class Load implements AutoCloseable {
   /** Adds valid rows, with all the table's columns. */
   public void append(long table, Batch rows) {
     sorters.add(new PartSorters.Target(table, false), schemaOf(table), rows, PartSorter::append);
+    writes.statistics().add(writes.edit(table).table(), rows);
   }
 
   /** The same, with ids that a {@link ParallelWrite} has reserved. */
@@ -168,6 +171,7 @@ public final class Load implements AutoCloseable {
         schemaOf(table),
         rows,
         (sorter, batch) -> sorter.append(batch, rowIds));
+    writes.statistics().add(writes.edit(table).table(), rows);
   }
 
   private SegmentSchema schemaOf(long table) {

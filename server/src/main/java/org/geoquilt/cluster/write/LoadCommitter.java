@@ -252,7 +252,7 @@ final class LoadCommitter {
     if (writes.edits().stream().anyMatch(edit -> keys.needsSearch(edit, head))) {
       throw new StaleKeySearchException();
     }
-    return keys.mark(next);
+    return writes.statistics().applyTo(keys.mark(next), writes.edits());
   }
 
   /** Asks the workers to delete what they were sent, unless the load has or may have committed. */

@@ -92,6 +92,7 @@ public final class ParallelWrite implements AutoCloseable {
       return Optional.of(e.worker);
     }
     staged.forEach(each -> writes.put(writes.edit(before.table().id()).adding(each.part())));
+    receipts.forEach(each -> writes.statistics().add(before.table().id(), each.statistics()));
     finished = true;
     return Optional.empty();
   }

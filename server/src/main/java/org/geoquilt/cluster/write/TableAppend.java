@@ -56,7 +56,8 @@ record TableAppend(String source, String target) {
     return snapshot
         .withoutTable(from.id())
         .withTable(
-            to.withParts(Stream.concat(to.parts().stream(), from.parts().stream()).toList()));
+            to.withParts(Stream.concat(to.parts().stream(), from.parts().stream()).toList())
+                .withStatistics(to.statistics().merge(from.statistics())));
   }
 
   /** How many rows the target gains. */

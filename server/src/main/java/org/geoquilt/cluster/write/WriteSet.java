@@ -13,12 +13,18 @@ final class WriteSet {
   private final Snapshot base;
   private final Map<Long, TableEdit> edits = new TreeMap<>();
 
+  private final LoadStatistics statistics = new LoadStatistics();
+
   WriteSet(Snapshot base) {
     this.base = base;
   }
 
   Snapshot base() {
     return base;
+  }
+
+  LoadStatistics statistics() {
+    return statistics;
   }
 
   Collection<TableEdit> edits() {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongBinaryOperator;
+import org.geoquilt.catalog.statistics.TableStatistics;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.cluster.write.ParallelWrite;
 import org.geoquilt.error.SqlException;
@@ -35,10 +36,14 @@ record SimulatedStatement(World world, Load load, long table) {
         for (long value : values) {
           long id = write.firstRowId() + receipts.size();
           SimulatedRow row = new SimulatedRow(id, keys.applyAsLong(value, id), value);
-          receipts.add(new WriteReceipt(task(write, row), Optional.empty(), Sample.NONE, id, 0));
+          receipts.add(
+              new WriteReceipt(
+                  task(write, row), Optional.empty(), Sample.NONE, TableStatistics.NONE, id, 0));
         }
         for (SimulatedRow row : deleted) {
-          receipts.add(new WriteReceipt(Optional.empty(), task(write, row), Sample.NONE, 0, 0));
+          receipts.add(
+              new WriteReceipt(
+                  Optional.empty(), task(write, row), Sample.NONE, TableStatistics.NONE, 0, 0));
         }
         boolean finished = write.finish(receipts, 0, () -> {}).isEmpty();
         world.referee().count(finished ? "parallel writes" : "spools lost");

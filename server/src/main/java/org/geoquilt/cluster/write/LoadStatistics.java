@@ -1,0 +1,64 @@
+package org.geoquilt.cluster.write;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.catalog.statistics.StatisticsCollector;
+import org.geoquilt.catalog.statistics.TableStatistics;
+import org.geoquilt.data.vector.Batch;
+
+/** The sketches of the rows that a load adds, which its commit merges into those of the tables. */
+final class LoadStatistics {
+  /** Of one commit, which must fit into one transaction of the catalog. */
+  private static final int MOST_BYTES = 4 << 20;
+
+  private final Map<Long, StatisticsCollector> ofGateway = new HashMap<>();
+  private final Map<Long, TableStatistics> ofWorkers = new HashMap<>();
+
+  void add(Table table, Batch rows) {
+    ofGateway.computeIfAbsent(table.id(), _ -> new StatisticsCollector(table.columns())).add(rows);
+  }
+
+  void add(long table, TableStatistics rows) {
+    ofWorkers.merge(table, rows, TableStatistics::merge);
+  }
+
+  /** The rows that were added to it so far are gone. */
+  void forget(long table) {
+    ofGateway.remove(table);
+    ofWorkers.remove(table);
+  }
+
+  /**
+   * The version that the edits have made. If they touch very many tables, the smallest get none.
+   */
+  Snapshot applyTo(Snapshot next, Collection<TableEdit> edits) {
+    List<Table> largestFirst =
+        edits.stream()
+            .flatMap(edit -> next.table(edit.table().id()).stream())
+            .sorted(Comparator.comparingLong(Table::rows).reversed())
+            .toList();
+    Snapshot updated = next;
+    long bytes = 0;
+    for (Table table : largestFirst) {
+      TableStatistics all = updated(table);
+      bytes += all.bytes();
+      updated =
+          updated.withTable(table.withStatistics(bytes <= MOST_BYTES ? all : TableStatistics.NONE));
+    }
+    return updated;
+  }
+
+  /** Sketches cannot forget single rows, but they start anew when no old row is left. */
+  private TableStatistics updated(Table table) {
+    TableStatistics added = ofWorkers.getOrDefault(table.id(), TableStatistics.NONE);
+    if (ofGateway.containsKey(table.id())) {
+      added = added.merge(ofGateway.get(table.id()).statistics());
+    }
+    return table.rows() <= added.rows() ? added : table.statistics().merge(added);
+  }
+}
