@@ -90,3 +90,26 @@ padding *every* polygon once gives the same groups (`GroupedLeftJoin`). The best
 
 **Still slow**, for 10 million points: within 200 m of a river on geography, 10.5 s, half of it deciding whether each point is
 inside; `ST_Touches` of 149,000 parcels with each other, 6.7 s.
+
+## Every aggregate
+
+Four kinds of total served only counts, and sums and extremes of small integers. Now a class of points is a group of the ordinary
+accumulators, and the grouping above the join merges their states. An aggregate of the *other* side's columns repeats each row as often as its
+class has points. An argument that fails, such as a division by zero, keeps its error until its point proves to be joined.
+Aggregates whose state grows with the rows (`DISTINCT`, percentiles, collections) are left alone: a class of sixteen would not shrink.
+
+Least CPU of ten runs, in ms, by turns on a crowded machine: 10 million points, one worker, by land use.
+
+| | before | after |
+|---|--:|--:|
+| `count(*)` | 33 | 32 |
+| and `sum(individuals)` | 47 | 49 |
+| a minimum and a maximum | 79 | 92 |
+| `sum` of a bigint; of `ST_X` | 173; 235 | 82; 140 |
+| `count(*) FILTER` | 171 | 93 |
+| `avg` of the parcels' column | 173 | 142 |
+| `stddev`, which also stopped making decimals | 1,016 | 94 |
+| `count(*)` and `sum(individuals)` by kind of reserve | 16 | 21 |
+
+**What failed.** The first version was half again as slow on the plain sum (82 against 54). It read each block into new arrays, and took a
+branch for each run to see if its class was new. The buffers and the branch-free loop are back. The last line's loss I did not explain.

@@ -2,45 +2,42 @@ package org.geoquilt.plan;
 
 import java.util.List;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.ir.Expr;
 
 /**
  * Pre-aggregation: a scan of points in which one row may stand for several that have the same
- * matches by every {@link SpatialJoin} that follows it directly. Each row is followed by the totals
- * of those that it stands for. Nothing above may read the scan's own columns, except to probe.
+ * matches by every {@link SpatialJoin} that follows it directly. Nothing above may read the scan's
+ * own columns, except to probe. They are followed by the calls' states, and, if {@link #mayFail},
+ * by an error that one of those points met in an argument. It counts only if they are joined.
  *
  * @param geometry the scan's tiled column
+ * @param arguments of the scan's columns
+ * @param calls of the arguments
  */
-public record PreAggregate(Scan scan, int geometry, List<Total> totals) implements Plan {
+public record PreAggregate(
+    Scan scan, int geometry, List<Expr> arguments, List<AggregateCall> calls, List<Type> stateTypes)
+    implements Plan {
   /** The aggregate that adds up its first argument where its others are not NULL, from zero. */
   public static final String WEIGHTED_COUNT = "weighted_count";
 
-  /** What a total makes of the values that are not NULL. */
-  public enum Kind {
-    COUNT,
-    SUM,
-    MIN,
-    MAX
-  }
-
   /**
-   * One total.
-   *
-   * @param column one of the scan's that is stored as longs, of 32 bits for a sum; -1 to count rows
+   * Before an aggregate's name: its arguments are a state, after a NULL of the type that the
+   * aggregate takes.
    */
-  public record Total(Kind kind, int column) {
-    public static final Total ROWS = new Total(Kind.COUNT, -1);
+  public static final String MERGING = "merging ";
 
-    public Type type(Scan scan) {
-      return kind == Kind.COUNT || kind == Kind.SUM ? Type.BIGINT : scan.types().get(column);
-    }
+  /** Before an aggregate's name: an extra first argument says how often the row counts. */
+  public static final String REPEATING = "repeating ";
+
+  public boolean mayFail() {
+    return !arguments.stream().allMatch(Expr.Input.class::isInstance);
   }
 
   @Override
   public List<Type> types() {
-    return Stream.concat(scan.types().stream(), totals.stream().map(total -> total.type(scan)))
-        .toList();
+    List<Type> columns = PlanBuilder.concat(scan.types(), stateTypes);
+    return mayFail() ? PlanBuilder.concat(columns, List.of(Type.TEXT)) : columns;
   }
 
   @Override

@@ -13,6 +13,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.AwkwardShapes;
 import org.geoquilt.optimizer.Optimizer;
@@ -26,6 +27,7 @@ import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.Limit;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PreAggregate;
+import org.geoquilt.plan.Project;
 import org.geoquilt.tiling.Layout;
 import org.junit.jupiter.api.Test;
 import org.locationtech.jts.geom.Geometry;
@@ -123,6 +125,42 @@ class PreAggregationTest {
         .isEqualTo(RandomJoinsTest.print(quilt.run(preAggregating)));
   }
 
+  @Test
+  void aComputedArgumentFailsOnlyForPointsThatAreJoined() {
+    int failed = 0;
+    for (long seed = 0; seed < 30; seed++) {
+      Random random = new Random(seed * 0x9E3779B97F4A7C15L);
+      AwkwardShapes shapes = new AwkwardShapes(random);
+      RandomTable points = new RandomTable(1, random, shapes::point, 9000);
+      RandomTable areas = new RandomTable(2, random, () -> area(shapes), 2);
+      Snapshot snapshot =
+          new Snapshot(1, List.of(points.record(), areas.record()), Layout.UNPLACED);
+      ScatteredCluster quilt = new ScatteredCluster(random, snapshot, List.of(points, areas));
+      Expr meets =
+          call(
+              "st_intersects",
+              new Expr.Input(GEOMETRY, Type.GEOMETRY),
+              new Expr.Input(3 + GEOMETRY, Type.GEOMETRY));
+      Plan joined = new Join(JoinKind.INNER, points.scan(), areas.scan(), meets);
+      Expr fromOneId = call("-", column(joined, 0), new Expr.Constant(90_000 + seed, Type.BIGINT));
+      Expr ratio = call("/", new Expr.Constant(1.0, Type.DOUBLE), fromOneId);
+      List<String> outcomes = new ArrayList<>();
+      for (Plan rows : List.of(joined, new Limit(joined, 0, Long.MAX_VALUE))) {
+        Plan ratios = new Project(rows, List.of(ratio));
+        List<AggregateCall> sum = List.of(aggregate(ratios, "sum", false, 0));
+        Plan plan = Optimizer.plan(new Aggregate(ratios, List.of(), sum), snapshot);
+        try {
+          outcomes.add(RandomJoinsTest.print(quilt.run(plan)).toString());
+        } catch (SqlException e) {
+          outcomes.add(e.state().code());
+        }
+      }
+      assertThat(outcomes.getFirst()).as("seed %d", seed).isEqualTo(outcomes.getLast());
+      failed += outcomes.getFirst().equals("22012") ? 1 : 0;
+    }
+    assertThat(failed).isBetween(1, 29);
+  }
+
   private static Geometry area(AwkwardShapes shapes) {
     return Stream.generate(shapes::shape)
         .filter(Polygonal.class::isInstance)
@@ -154,11 +192,15 @@ class PreAggregationTest {
       calls.add(aggregate(joined, function, false, N));
     }
     calls.add(aggregate(joined, "max", false, 0));
+    calls.add(aggregate(joined, "stddev", false, N));
+    calls.add(aggregate(joined, "st_extent", false, GEOMETRY));
+    calls.add(aggregate(joined, "count", false, GEOMETRY));
     if (joined.types().size() > 3) {
       int last = joined.types().size() - 3;
       calls.add(aggregate(joined, "count", false, last + N));
       calls.add(aggregate(joined, "count", true, last));
       calls.add(aggregate(joined, "min", false, last));
+      calls.add(aggregate(joined, "avg", false, last + N));
     }
     return calls;
   }

@@ -1,15 +1,14 @@
 package org.geoquilt.join.preaggregate;
 
 import com.google.common.collect.AbstractIterator;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.RowNumbers;
-import org.geoquilt.data.vector.Vector;
 import org.geoquilt.join.index.JoinIndex;
 import org.geoquilt.join.index.JoinIndexBlock;
 import org.geoquilt.operator.TaskContext;
+import org.geoquilt.operator.aggregate.GroupRuns;
 import org.geoquilt.plan.PreAggregate;
 import org.geoquilt.scan.RowRanges;
 import org.geoquilt.scan.SegmentScan;
@@ -26,8 +25,8 @@ public final class PreAggregation extends AbstractIterator<Batch> {
   /** Fewer points of a block than this are quicker to join than to aggregate. */
   private static final int LEAST_ROWS = 16;
 
-  /** In classes this large, searching for the end of each run beats looking at every row. */
-  private static final int LEAST_MEAN_CLASS = 64;
+  /** With runs this long, searching for the end of each beats looking at every row. */
+  private static final int LONG_RUN = 20;
 
   private final SegmentScan scan;
   private final TaskContext context;
@@ -36,23 +35,21 @@ public final class PreAggregation extends AbstractIterator<Batch> {
   /** Null if some edge cannot use its indexes for this segment. */
   private final List<JoinIndex.Lookup> indexes;
 
-  private final List<PreAggregateTotal> totals;
-  private final IntArrayList representatives = new IntArrayList();
+  private final ClassTotals totals;
+  private final int[] representatives;
+  private int represented;
+
+  /** Of the last block, which the next one is likely to resemble. */
+  private boolean hadLongRuns;
 
   // The block in hand.
   private final int[] rows;
   private final int[] classOfRow;
-  private final Classes classes;
+  private final int[] runStarts;
+  private final int[] placeOfRun;
 
-  /**
-   * The classes of one block.
-   *
-   * @param sizes by class
-   * @param members one row of each class that has any
-   * @param filled the classes that have rows
-   * @param runEnds where each run of rows with one class ends
-   */
-  record Classes(int[] sizes, int[] members, IntArrayList filled, IntArrayList runEnds) {}
+  /** Each class's place among the representatives; -1 if it has none yet. */
+  private final int[] placeOfClass;
 
   /**
    * For some rows of a segment.
@@ -69,13 +66,13 @@ public final class PreAggregation extends AbstractIterator<Batch> {
     this.rowRanges = rowRanges;
     this.context = context;
     int most = Math.min(BLOCK_ROWS, scan.segment.rows());
+    representatives = new int[Math.min(Batch.TARGET_ROWS, scan.segment.rows()) + most + 1];
     rows = new int[most];
     classOfRow = new int[most];
-    classes = new Classes(new int[most], new int[most], new IntArrayList(), new IntArrayList());
-    totals =
-        plan.totals().stream()
-            .map(total -> new PreAggregateTotal(total, plan.scan(), scan.segment, most))
-            .toList();
+    runStarts = new int[most + 1];
+    placeOfRun = new int[most];
+    placeOfClass = new int[most];
+    totals = new ClassTotals(plan, scan, most);
     this.indexes = indexes;
   }
 
@@ -84,15 +81,14 @@ public final class PreAggregation extends AbstractIterator<Batch> {
     if (rowRanges.isEmpty()) {
       return endOfData();
     }
-    while (!rowRanges.isEmpty() && representatives.size() < Batch.TARGET_ROWS) {
+    while (!rowRanges.isEmpty() && represented < Batch.TARGET_ROWS) {
       context.checkpoint();
       aggregateBlock(rowRanges.first() / BLOCK_ROWS);
     }
-    int[] representativeRows = representatives.toIntArray();
-    representatives.clear();
-    List<Vector> sums = totals.stream().map(PreAggregateTotal::drain).toList();
+    int[] representativeRows = Arrays.copyOf(representatives, represented);
+    represented = 0;
     return scan.batch(representativeRows, context.ranges())
-        .beside(new Batch(representativeRows.length, sums));
+        .beside(totals.drain(representativeRows.length));
   }
 
   private void aggregateBlock(int block) {
@@ -107,18 +103,16 @@ public final class PreAggregation extends AbstractIterator<Batch> {
       return;
     }
     int classCount = count < LEAST_ROWS || indexes == null ? 0 : classify(block, count);
-    if (classCount == 0) {
-      representatives.addElements(representatives.size(), rows, 0, count);
-    } else {
-      gather(count, classCount);
-    }
-    for (PreAggregateTotal total : totals) {
-      if (classCount == 0) {
-        total.addEach(rows, count);
-      } else {
-        total.addClasses(rows, classOfRow, count, classes);
-      }
-    }
+    GroupRuns classes = classCount == 0 ? eachAlone(count) : runsOfClasses(count, classCount);
+    totals.add(rows, count, classes, represented);
+  }
+
+  private GroupRuns eachAlone(int count) {
+    int first = represented;
+    System.arraycopy(rows, 0, representatives, first, count);
+    represented += count;
+    return new GroupRuns(
+        RowNumbers.range(0, count + 1), RowNumbers.range(first, first + count), count);
   }
 
   /** Gives each row its class, and returns a bound on their number; 0 if they cannot be known. */
@@ -136,44 +130,41 @@ public final class PreAggregation extends AbstractIterator<Batch> {
     return classCount;
   }
 
-  /** Lists where each run of rows with one class ends. */
-  private void findRuns(int count, int classCount) {
-    IntArrayList ends = classes.runEnds;
-    ends.clear();
-    if (classCount * LEAST_MEAN_CLASS <= count) {
-      for (int from = 0; from < count; from = ends.topInt()) {
-        ends.add(RowNumbers.runEnd(classOfRow, from, count));
-      }
-      return;
+  /** The first point of each class becomes its representative. */
+  private GroupRuns runsOfClasses(int count, int classCount) {
+    int runs = findRuns(count, classCount);
+    hadLongRuns = runs * LONG_RUN <= count;
+    runStarts[runs] = count;
+    Arrays.fill(placeOfClass, 0, classCount, -1);
+    int places = represented;
+    // Without a branch, since whether a run's class is new cannot be predicted.
+    for (int run = 0; run < runs; run++) {
+      int each = classOfRow[runStarts[run]];
+      int isNew = placeOfClass[each] >> (Integer.SIZE - 1);
+      int place = placeOfClass[each] + (isNew & (places + 1));
+      placeOfClass[each] = place;
+      placeOfRun[run] = place;
+      representatives[places] = rows[runStarts[run]];
+      places -= isNew;
     }
-    ends.size(count);
-    int[] found = ends.elements();
-    int size = 0;
-    for (int i = 1; i < count; i++) {
-      int change = classOfRow[i - 1] ^ classOfRow[i];
-      found[size] = i;
-      size += -change >>> (Integer.SIZE - 1);
-    }
-    found[size] = count;
-    ends.size(size + 1);
+    represented = places;
+    return new GroupRuns(runStarts, placeOfRun, runs);
   }
 
-  private void gather(int count, int classCount) {
-    int[] sizes = classes.sizes;
-    int[] members = classes.members;
-    Arrays.fill(sizes, 0, classCount, 0);
-    findRuns(count, classCount);
-    int[] ends = classes.runEnds.elements();
-    for (int i = 0, from = 0; from < count; from = ends[i++]) {
-      sizes[classOfRow[from]] += ends[i] - from;
-      members[classOfRow[from]] = rows[from];
-    }
-    classes.filled.clear();
-    for (int each = 0; each < classCount; each++) {
-      if (sizes[each] > 0) {
-        classes.filled.add(each);
-        representatives.add(members[each]);
+  /** Lists where each run of rows with one class starts, and returns their number. */
+  private int findRuns(int count, int classCount) {
+    int runs = 1;
+    if (classCount == 1 || hadLongRuns) {
+      while ((runStarts[runs] = RowNumbers.runEnd(classOfRow, runStarts[runs - 1], count))
+          < count) {
+        runs++;
       }
+      return runs;
     }
+    for (int i = 1; i < count; i++) {
+      runStarts[runs] = i;
+      runs += -(classOfRow[i - 1] ^ classOfRow[i]) >>> (Integer.SIZE - 1);
+    }
+    return runs;
   }
 }

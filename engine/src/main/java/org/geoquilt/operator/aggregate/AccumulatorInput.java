@@ -14,6 +14,7 @@ import org.geoquilt.expression.ExpressionCompiler;
 import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.AggregateCall;
+import org.geoquilt.plan.PreAggregate;
 import org.geoquilt.plan.SortKey;
 
 /** Gives an accumulator the rows that its call wants: past its FILTER and, for most, not NULL. */
@@ -40,8 +41,13 @@ public final class AccumulatorInput {
         CollectedResults.of(call) == null && !ValueCounts.computes(call)
             ? call.arguments().size()
             : 1;
-    strictArguments = SEE_NULLS.contains(call.function()) ? 0 : strict;
-    flattens = !call.distinct() && !ValueCounts.computes(call) && !HullAccumulator.computes(call);
+    boolean merges = call.function().startsWith(PreAggregate.MERGING);
+    strictArguments = merges || SEE_NULLS.contains(call.function()) ? 0 : strict;
+    flattens =
+        !merges
+            && !call.distinct()
+            && !ValueCounts.computes(call)
+            && !HullAccumulator.computes(call);
   }
 
   /** The input columns that a call's accumulator takes: its arguments, then those to order by. */

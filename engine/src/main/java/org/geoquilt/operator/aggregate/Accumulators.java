@@ -28,7 +28,13 @@ public final class Accumulators {
   public static Accumulator of(
       AggregateCall call, List<Type> rowTypes, boolean unordered, Runnable checkpoint) {
     List<Type> types = AccumulatorInput.columns(call).stream().map(rowTypes::get).toList();
-    if (ValueCounts.computes(call)) {
+    if (call.function().startsWith(PreAggregate.MERGING)) {
+      String function = call.function().substring(PreAggregate.MERGING.length());
+      return new PreAggregatedInput(plain(function, types.getFirst(), call.type()), true);
+    } else if (call.function().startsWith(PreAggregate.REPEATING)) {
+      String function = call.function().substring(PreAggregate.REPEATING.length());
+      return new PreAggregatedInput(plain(function, types.get(1), call.type()), false);
+    } else if (ValueCounts.computes(call)) {
       return new ValueCounts(call, types.getFirst(), checkpoint);
     } else if (call.function().equals(AggregateCall.PERCENTILE_BOUNDS)) {
       return new PercentileBounds(call, types.getFirst());
@@ -50,6 +56,15 @@ public final class Accumulators {
     }
     Accumulator plain = plain(call.function(), types.getFirst(), call.type());
     return call.distinct() ? new DistinctAccumulator(types.getFirst(), plain) : plain;
+  }
+
+  /** Whether a group's state has a fixed size, and its result depends on no order of the rows. */
+  public static boolean hasSmallState(AggregateCall call) {
+    return !call.distinct()
+        && !call.function().equals("any_value")
+        && !ValueCounts.computes(call)
+        && !HullAccumulator.computes(call)
+        && CollectedResults.of(call) == null;
   }
 
   private static boolean countsDistinctIntegers(AggregateCall call, Type argument) {

@@ -45,7 +45,7 @@ final class CountAccumulator implements Accumulator {
       return;
     }
     for (int run = 0; run < runs.count(); run++) {
-      counts[runs.groups()[run]] += runs.end(run) - runs.start(run);
+      counts[runs.group(run)] += runs.end(run) - runs.start(run);
     }
   }
 

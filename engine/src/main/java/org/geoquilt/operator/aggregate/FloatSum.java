@@ -62,6 +62,37 @@ final class FloatSum implements Accumulator {
     }
   }
 
+  /** A run is summed in registers, and again row by row if two doubles could not hold it. */
+  @Override
+  public void addRuns(GroupRuns runs, List<Vector> arguments) {
+    if (factors.length > 1) {
+      add(runs.groupOfRow(), arguments);
+      return;
+    }
+    double[] terms = ((DoubleVector) arguments.get(factors[0]).flat()).values();
+    for (int run = 0; run < runs.count(); run++) {
+      int group = runs.group(run);
+      double sum = high[group];
+      double errors = low[group];
+      double lost = 0;
+      for (int row = runs.start(run), end = runs.end(run); row < end; row++) {
+        double error = roundingError(sum, terms[row], sum + terms[row]);
+        lost += Math.abs(roundingError(errors, error, errors + error));
+        sum += terms[row];
+        errors += error;
+      }
+      if (lost == 0) {
+        seen[group] = true;
+        high[group] = sum;
+        low[group] = errors;
+      } else {
+        for (int row = runs.start(run); row < runs.end(run); row++) {
+          add(group, terms[row]);
+        }
+      }
+    }
+  }
+
   private void add(int group, double value) {
     seen[group] = true;
     double sum = high[group] + value;

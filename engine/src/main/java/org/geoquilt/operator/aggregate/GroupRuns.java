@@ -20,15 +20,20 @@ public final class GroupRuns {
   /** The mean is not judged on fewer runs than this. */
   private static final int TRIAL_RUNS = 16;
 
-  private final int[] starts;
+  private final int[] bounds;
   private final int[] groups;
-  private final int rowCount;
+  private final int count;
   private int[] groupOfRow;
 
-  GroupRuns(int[] starts, int[] groups, int rowCount) {
-    this.starts = starts;
+  /**
+   * So many runs. The arrays may be longer, and are not copied.
+   *
+   * @param bounds each run's first row, and then the number of rows
+   */
+  public GroupRuns(int[] bounds, int[] groups, int count) {
+    this.bounds = bounds;
     this.groups = groups;
-    this.rowCount = rowCount;
+    this.count = count;
   }
 
   /** The rows at which some key's dictionary id changes; null if runs would not pay. */
@@ -63,26 +68,29 @@ public final class GroupRuns {
   }
 
   int count() {
-    return starts.length;
+    return count;
+  }
+
+  int rows() {
+    return bounds[count];
   }
 
   int start(int run) {
-    return starts[run];
+    return bounds[run];
   }
 
   int end(int run) {
-    return run + 1 < starts.length ? starts[run + 1] : rowCount;
+    return bounds[run + 1];
   }
 
-  /** The group of each run. */
-  int[] groups() {
-    return groups;
+  int group(int run) {
+    return groups[run];
   }
 
-  int[] groupOfRow() {
+  public int[] groupOfRow() {
     if (groupOfRow == null) {
-      groupOfRow = new int[rowCount];
-      for (int run = 0; run < starts.length; run++) {
+      groupOfRow = new int[rows()];
+      for (int run = 0; run < count; run++) {
         Arrays.fill(groupOfRow, start(run), end(run), groups[run]);
       }
     }

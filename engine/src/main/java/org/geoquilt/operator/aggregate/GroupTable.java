@@ -1,7 +1,6 @@
 package org.geoquilt.operator.aggregate;
 
-import it.unimi.dsi.fastutil.HashCommon;
-import java.util.ArrayList;
+import com.google.common.primitives.Ints;
 import java.util.List;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
@@ -15,46 +14,34 @@ import org.geoquilt.operator.key.RowCoder;
 final class GroupTable {
   private final GroupingSpec grouping;
   private final RowCoder keys;
-  private final List<Accumulator> accumulators;
-  private final List<AccumulatorInput> feeds;
-  private int capacity;
+  private final GroupStates values;
 
   GroupTable(GroupingSpec grouping, boolean unordered, Runnable checkpoint) {
     this.grouping = grouping;
     keys = new RowCoder(grouping.keyTypes());
-    accumulators = grouping.accumulators(unordered, checkpoint);
-    feeds = grouping.calls().stream().map(AccumulatorInput::new).toList();
-    makeRoom();
+    values = new GroupStates(grouping, unordered, checkpoint);
+    values.makeRoom(size());
   }
 
   void addRows(Batch rows, List<Integer> keyColumns) {
     Batch keyValues = rows.select(keyColumns);
     int[] runStarts = GroupRuns.startsIn(keyValues);
     int[] groups = keys.encode(runStarts == null ? keyValues : keyValues.take(runStarts));
-    makeRoom();
-    GroupRuns runs = runStarts == null ? null : new GroupRuns(runStarts, groups, rows.size());
-    for (int i = 0; i < feeds.size(); i++) {
-      if (runs == null) {
-        feeds.get(i).add(rows, groups, accumulators.get(i));
-      } else {
-        feeds.get(i).add(rows, runs, accumulators.get(i));
-      }
+    values.makeRoom(size());
+    if (runStarts == null) {
+      values.add(rows, groups);
+    } else {
+      values.add(
+          rows,
+          new GroupRuns(Ints.concat(runStarts, new int[] {rows.size()}), groups, groups.length));
     }
   }
 
   void addStates(Batch states) {
     int[] groups = keys.encode(grouping.keysOfStates(states));
-    makeRoom();
+    values.makeRoom(size());
     List<Vector> columns = states.columns();
-    DerivedAccumulator.mergeEach(
-        accumulators, groups, columns.subList(grouping.keyTypes().size(), columns.size()));
-  }
-
-  private void makeRoom() {
-    if (size() > capacity) {
-      capacity = HashCommon.nextPowerOfTwo(size());
-      accumulators.forEach(accumulator -> accumulator.grow(capacity));
-    }
+    values.merge(groups, columns.subList(grouping.keyTypes().size(), columns.size()));
   }
 
   int size() {
@@ -63,11 +50,7 @@ final class GroupTable {
 
   /** What the table holds, and as much again: its arrays double, and its states are copied out. */
   long peakBytes() {
-    long bytes = keys.bytes();
-    for (Accumulator accumulator : accumulators) {
-      bytes += accumulator.bytes();
-    }
-    return 2 * bytes;
+    return 2 * (keys.bytes() + values.bytes());
   }
 
   BatchSource states(int batchRows) {
@@ -75,9 +58,7 @@ final class GroupTable {
   }
 
   private Batch states(int from, int to) {
-    List<Vector> columns = new ArrayList<>(keys.decode(from, to).columns());
-    accumulators.forEach(accumulator -> columns.addAll(accumulator.states(from, to)));
-    return new Batch(to - from, columns);
+    return keys.decode(from, to).beside(values.states(from, to));
   }
 
   BatchSource results() {
@@ -85,8 +66,6 @@ final class GroupTable {
   }
 
   private Batch results(int from, int to) {
-    List<Vector> columns = new ArrayList<>(keys.decode(from, to).columns());
-    accumulators.forEach(accumulator -> columns.add(accumulator.results(from, to)));
-    return new Batch(to - from, columns);
+    return keys.decode(from, to).beside(values.results(from, to));
   }
 }

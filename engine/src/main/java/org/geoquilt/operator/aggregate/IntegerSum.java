@@ -11,11 +11,25 @@ import org.geoquilt.error.SqlState;
 
 /** The exact sum of integers, as a bigint or a numeric. */
 final class IntegerSum extends LongAccumulator {
+  private static final int LONG_RUN = 48;
+
   private final Type result;
+  private final boolean squares;
   private final SumOverflows carries = new SumOverflows();
+  private long[] running = {};
 
   IntegerSum(Type result) {
+    this(result, false);
+  }
+
+  /** Of the squares of integers that have at most 32 bits. */
+  static IntegerSum ofSquares() {
+    return new IntegerSum(Type.NUMERIC, true);
+  }
+
+  private IntegerSum(Type result, boolean squares) {
     super(0);
+    this.squares = squares;
     this.result = result;
   }
 
@@ -26,7 +40,10 @@ final class IntegerSum extends LongAccumulator {
 
   @Override
   public void add(int[] groups, List<Vector> arguments) {
-    accumulate(groups, ((LongVector) arguments.getFirst().flat()).values());
+    long[] terms = ((LongVector) arguments.getFirst().flat()).values();
+    for (int row = 0; row < groups.length; row++) {
+      add(groups[row], squares ? terms[row] * terms[row] : terms[row]);
+    }
   }
 
   @Override
@@ -35,35 +52,51 @@ final class IntegerSum extends LongAccumulator {
       add(runs.groupOfRow(), arguments);
       return;
     }
-    // A bigint sum has arguments of 32 bits, or totals of a few thousand such, so one batch of them
-    // cannot overflow.
+    // A bigint sum has arguments of 32 bits, so one batch of them cannot overflow.
     long[] terms = ((LongVector) arguments.getFirst().flat()).values();
-    long[] sums = new long[runs.count()];
-    for (int run = 0; run < sums.length; run++) {
+    if (runs.rows() < LONG_RUN * runs.count()) {
+      addShortRuns(runs, terms);
+      return;
+    }
+    for (int run = 0; run < runs.count(); run++) {
       long sum = 0;
       for (int row = runs.start(run), end = runs.end(run); row < end; row++) {
         sum += terms[row];
       }
-      sums[run] = sum;
+      add(runs.group(run), sum);
     }
-    accumulate(runs.groups(), sums);
+  }
+
+  /** By differences of a running sum, since the end of a loop over each would be mispredicted. */
+  private void addShortRuns(GroupRuns runs, long[] terms) {
+    long[] before = running.length > terms.length ? running : new long[terms.length + 1];
+    running = before;
+    long sum = 0;
+    for (int row = 0; row < runs.rows(); row++) {
+      sum += terms[row];
+      before[row + 1] = sum;
+    }
+    for (int run = 0; run < runs.count(); run++) {
+      add(runs.group(run), before[runs.end(run)] - before[runs.start(run)]);
+    }
   }
 
   @Override
   void accumulate(int[] groups, long[] more) {
-    long[] sums = values;
-    boolean[] unseen = empty;
     for (int row = 0; row < groups.length; row++) {
-      int group = groups[row];
-      long before = sums[group];
-      long sum = before + more[row];
-      if (((before ^ sum) & (more[row] ^ sum)) < 0) {
-        carries.add(group, BigDecimal.valueOf(before));
-        sum = more[row];
-      }
-      sums[group] = sum;
-      unseen[group] = false;
+      add(groups[row], more[row]);
     }
+  }
+
+  private void add(int group, long more) {
+    long before = values[group];
+    long sum = before + more;
+    if (((before ^ sum) & (more ^ sum)) < 0) {
+      carries.add(group, BigDecimal.valueOf(before));
+      sum = more;
+    }
+    values[group] = sum;
+    empty[group] = false;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.geoquilt.operator.aggregate;
 
+import com.google.common.primitives.Booleans;
 import java.util.Arrays;
 import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.RowNumbers;
@@ -28,8 +29,9 @@ abstract class LongAccumulator implements Accumulator {
   }
 
   final LongVector longs(int from, int to) {
+    boolean[] nulls = Arrays.copyOfRange(empty, from, to);
     return new LongVector(
-        Arrays.copyOfRange(values, from, to), Arrays.copyOfRange(empty, from, to));
+        Arrays.copyOfRange(values, from, to), Booleans.contains(nulls, true) ? nulls : null);
   }
 
   final void mergeLongs(int[] groups, Vector states) {

@@ -3,6 +3,7 @@ package org.geoquilt.operator.aggregate;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.math.BigDecimal;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.DictionaryVector;
 import org.geoquilt.data.vector.Vector;
 
 /** What did not fit in the primitive fields of a sum, for the rare groups that have any. */
@@ -30,6 +31,9 @@ final class SumOverflows {
   }
 
   void merge(int[] groups, Vector states) {
+    if (states instanceof DictionaryVector(Vector one, _) && one.size() == 1 && one.isNull(0)) {
+      return;
+    }
     for (int row = 0; row < groups.length; row++) {
       if (states.get(row) instanceof BigDecimal amount) {
         add(groups[row], amount);

@@ -38,7 +38,7 @@ final class VarianceAccumulators {
   static Accumulator spread(Type argument, boolean sample, boolean root) {
     return argument.storage() == Type.Storage.DOUBLE
         ? floatSpread(sample, root)
-        : decimalSpread(sample, root);
+        : decimalSpread(argument, sample, root);
   }
 
   private static Accumulator floatSpread(boolean sample, boolean root) {
@@ -60,18 +60,21 @@ final class VarianceAccumulators {
     return over(count, sample ? 2 : 1, Type.DOUBLE, spread, sum, squares);
   }
 
-  private static Accumulator decimalSpread(boolean sample, boolean root) {
+  private static Accumulator decimalSpread(Type argument, boolean sample, boolean root) {
     CountAccumulator count = new CountAccumulator(false);
     BinaryOperator<Object> plus = (a, b) -> decimal(a).add(decimal(b));
-    ObjectAccumulator sum =
-        new ObjectAccumulator(Type.NUMERIC, VarianceAccumulators::decimal, plus);
-    ObjectAccumulator squares =
-        new ObjectAccumulator(Type.NUMERIC, value -> decimal(value).pow(2), plus);
+    Accumulator sum =
+        argument.isInteger()
+            ? new IntegerSum(Type.NUMERIC)
+            : new ObjectAccumulator(Type.NUMERIC, plus);
+    Accumulator squares =
+        argument == Type.INTEGER || argument == Type.SMALLINT
+            ? IntegerSum.ofSquares()
+            : new ObjectAccumulator(Type.NUMERIC, value -> decimal(value).pow(2), plus);
     IntFunction<Object> spread =
         group -> {
           BigDecimal rows = decimal(count, group);
-          BigDecimal deviations =
-              deviations(rows, decimal(sum.of(group)), decimal(squares.of(group)));
+          BigDecimal deviations = deviations(rows, total(sum, group), total(squares, group));
           if (deviations.signum() == 0) {
             return BigDecimal.ZERO;
           }
@@ -79,6 +82,10 @@ final class VarianceAccumulators {
           return root ? rootAtSameScale(variance) : variance;
         };
     return over(count, sample ? 2 : 1, Type.NUMERIC, spread, sum, squares);
+  }
+
+  private static BigDecimal total(Accumulator sum, int group) {
+    return (BigDecimal) sum.results(group, group + 1).get(0);
   }
 
   /** The sum of squared deviations from the mean, times the number of rows. */

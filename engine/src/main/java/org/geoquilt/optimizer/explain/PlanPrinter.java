@@ -2,6 +2,8 @@ package org.geoquilt.optimizer.explain;
 
 import static org.geoquilt.plan.PlanBuilder.concat;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
@@ -9,8 +11,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.operator.aggregate.GroupingSpec;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.AggregateCall;
 import org.geoquilt.plan.DistributedPlan;
@@ -129,8 +133,7 @@ public record PlanPrinter(Snapshot snapshot) {
   private List<String> columns(Plan plan, List<String> names) {
     return switch (plan) {
       case Scan scan -> scan.columns().stream().map(column -> column(scan, column)).toList();
-      case PreAggregate preAggregate ->
-          concat(names, preAggregate.totals().stream().map(total -> total(total, names)).toList());
+      case PreAggregate points -> states(points, names);
       case Project project -> ExpressionPrinter.of(project.expressions(), names);
       case Aggregate whole -> groups(whole.keys(), whole.calls(), names);
       case PartialAggregate partial -> groups(partial.keys(), partial.calls(), names);
@@ -240,14 +243,36 @@ public record PlanPrinter(Snapshot snapshot) {
   }
 
   private static String call(AggregateCall call, List<String> names) {
-    String arguments = call.arguments().stream().map(names::get).collect(Collectors.joining(", "));
-    String function =
-        call.function().equals(PreAggregate.WEIGHTED_COUNT) ? "count" : call.function();
-    return function + "(" + (call.distinct() ? "distinct " : "") + arguments + ")";
+    List<String> arguments = call.arguments().stream().map(names::get).toList();
+    String function = call.function();
+    if (function.startsWith(PreAggregate.MERGING)
+        || (function.equals(PreAggregate.WEIGHTED_COUNT) && arguments.size() == 1)) {
+      return arguments.getLast();
+    } else if (function.startsWith(PreAggregate.REPEATING)
+        || function.equals(PreAggregate.WEIGHTED_COUNT)) {
+      function =
+          function
+              .replace(PreAggregate.REPEATING, "")
+              .replace(PreAggregate.WEIGHTED_COUNT, "count");
+      arguments = arguments.subList(1, arguments.size());
+    }
+    return function
+        + "("
+        + (call.distinct() ? "distinct " : "")
+        + String.join(", ", arguments)
+        + ")";
   }
 
-  private static String total(PreAggregate.Total total, List<String> names) {
-    return total.column() < 0 ? "*" : names.get(total.column());
+  /** Each column of a state is named after its call. */
+  private static List<String> states(PreAggregate points, List<String> scanned) {
+    List<String> names = new ArrayList<>(scanned);
+    List<String> arguments = ExpressionPrinter.of(points.arguments(), scanned);
+    List<Type> types = points.arguments().stream().map(Expr::type).toList();
+    for (AggregateCall call : points.calls()) {
+      int width = new GroupingSpec(types, List.of(), List.of(call)).stateTypes().size();
+      names.addAll(Collections.nCopies(width, call(call, arguments)));
+    }
+    return points.mayFail() ? concat(names, List.of("error")) : names;
   }
 
   private static String key(SortKey key, List<String> names) {

@@ -1,0 +1,65 @@
+package org.geoquilt.operator.aggregate;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.List;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.Vector;
+
+/** Every call's running value, for groups that somebody else tells apart and numbers from 0. */
+public final class GroupStates {
+  private final List<Accumulator> accumulators;
+  private final List<AccumulatorInput> feeds;
+  private int capacity;
+
+  /** For the parameters, see {@link Accumulators#of}. */
+  public GroupStates(GroupingSpec grouping, boolean unordered, Runnable checkpoint) {
+    accumulators = grouping.accumulators(unordered, checkpoint);
+    feeds = grouping.calls().stream().map(AccumulatorInput::new).toList();
+  }
+
+  public void makeRoom(int groups) {
+    if (groups > capacity) {
+      capacity = HashCommon.nextPowerOfTwo(groups);
+      accumulators.forEach(accumulator -> accumulator.grow(capacity));
+    }
+  }
+
+  public void add(Batch rows, int[] groups) {
+    for (int i = 0; i < feeds.size(); i++) {
+      feeds.get(i).add(rows, groups, accumulators.get(i));
+    }
+  }
+
+  /** If no call has a filter and no value is NULL, the batch may go on beyond the runs. */
+  public void add(Batch rows, GroupRuns runs) {
+    for (int i = 0; i < feeds.size(); i++) {
+      feeds.get(i).add(rows, runs, accumulators.get(i));
+    }
+  }
+
+  void merge(int[] groups, List<Vector> states) {
+    DerivedAccumulator.mergeEach(accumulators, groups, states);
+  }
+
+  /** The calls' columns, side by side. */
+  public Batch states(int from, int to) {
+    List<Vector> columns = new ArrayList<>();
+    accumulators.forEach(accumulator -> columns.addAll(accumulator.states(from, to)));
+    return new Batch(to - from, columns);
+  }
+
+  Batch results(int from, int to) {
+    List<Vector> columns = new ArrayList<>();
+    accumulators.forEach(accumulator -> columns.add(accumulator.results(from, to)));
+    return new Batch(to - from, columns);
+  }
+
+  long bytes() {
+    long bytes = 0;
+    for (Accumulator accumulator : accumulators) {
+      bytes += accumulator.bytes();
+    }
+    return bytes;
+  }
+}
