@@ -82,16 +82,17 @@ public final class HeapGuard implements AutoCloseable {
   /**
    * Fails if the heap is nearly full, for a computation that has allocated so much. Most of that is
    * usually garbage, so collections are forced for a small share of the time, until room is short.
+   * Everybody's caches are not dropped for a greedy one, which would also triple the pause.
    */
   static void mayHold(long greedyBytes) {
     if (!isFilling()) {
       return;
     }
     if (greedyBytes == 0) {
-      requireFree(SPARE / 2, GRAIN);
+      requireFree(SPARE / 2, GRAIN, true);
     } else if (unused() < SPARE || System.nanoTime() - nextCollection >= 0) {
       requireFree(
-          greedyBytes > HEAP / 4 ? SPARE_BESIDE_GREEDIEST : spareBeside(greedyBytes), greedyBytes);
+          greedyBytes > HEAP / 4 ? SPARE_BESIDE_GREEDIEST : spareBeside(greedyBytes), greedyBytes, false);
     }
   }
 
@@ -114,15 +115,15 @@ public final class HeapGuard implements AutoCloseable {
   }
 
   private static void check(long more, long total) {
-    requireFree(Math.min(more, HEAP) + spareBeside(total), total);
+    requireFree(Math.min(more, HEAP) + spareBeside(total), total, true);
   }
 
   private static long spareBeside(long taken) {
     return SPARE + Math.min(SPARE, 2 * taken);
   }
 
-  private static void requireFree(long needed, long total) {
-    if (!isFree(needed)) {
+  private static void requireFree(long needed, long total, boolean dropCaches) {
+    if (!isFree(needed, dropCaches)) {
       throw new SqlException(
           SqlState.OUT_OF_MEMORY,
           "out of memory: values of about %d MiB do not fit beside the rest of this node's %d MiB"
@@ -132,9 +133,9 @@ public final class HeapGuard implements AutoCloseable {
     }
   }
 
-  private static boolean isFree(long bytes) {
+  private static boolean isFree(long bytes, boolean dropCaches) {
     return bytes <= unused()
-        || (bytes + PROMISED.get() < HEAP && isFreeAfterCollecting(bytes, System.nanoTime()));
+        || (bytes + PROMISED.get() < HEAP && isFreeAfterCollecting(bytes, dropCaches, System.nanoTime()));
   }
 
   /**
@@ -145,7 +146,7 @@ public final class HeapGuard implements AutoCloseable {
    * left to run between two, however many ask.
    */
   @SuppressWarnings("ReachabilityFenceUsage") // It only keeps the compiler from dropping the array.
-  private static synchronized boolean isFreeAfterCollecting(long bytes, long asked) {
+  private static synchronized boolean isFreeAfterCollecting(long bytes, boolean dropCaches, long asked) {
     if (lastCollection - asked > 0 || bytes <= unused()) {
       return bytes <= unused();
     }
@@ -157,7 +158,7 @@ public final class HeapGuard implements AutoCloseable {
     long start = System.nanoTime();
     lastCollection = start;
     System.gc();
-    if (bytes > unused()) {
+    if (dropCaches && bytes > unused()) {
       try {
         Reference.reachabilityFence(new long[(int) Math.min(HEAP / Long.BYTES, LONGEST_ARRAY)]);
       } catch (OutOfMemoryError _) {
