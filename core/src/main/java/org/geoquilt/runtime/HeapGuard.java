@@ -92,7 +92,9 @@ public final class HeapGuard implements AutoCloseable {
       requireFree(SPARE / 2, GRAIN, true);
     } else if (unused() < SPARE || System.nanoTime() - nextCollection >= 0) {
       requireFree(
-          greedyBytes > HEAP / 4 ? SPARE_BESIDE_GREEDIEST : spareBeside(greedyBytes), greedyBytes, false);
+          greedyBytes > HEAP / 4 ? SPARE_BESIDE_GREEDIEST : spareBeside(greedyBytes),
+          greedyBytes,
+          false);
     }
   }
 
@@ -135,7 +137,8 @@ public final class HeapGuard implements AutoCloseable {
 
   private static boolean isFree(long bytes, boolean dropCaches) {
     return bytes <= unused()
-        || (bytes + PROMISED.get() < HEAP && isFreeAfterCollecting(bytes, dropCaches, System.nanoTime()));
+        || (bytes + PROMISED.get() < HEAP
+            && isFreeAfterCollecting(bytes, dropCaches, System.nanoTime()));
   }
 
   /**
@@ -146,7 +149,8 @@ public final class HeapGuard implements AutoCloseable {
    * left to run between two, however many ask.
    */
   @SuppressWarnings("ReachabilityFenceUsage") // It only keeps the compiler from dropping the array.
-  private static synchronized boolean isFreeAfterCollecting(long bytes, boolean dropCaches, long asked) {
+  private static synchronized boolean isFreeAfterCollecting(
+      long bytes, boolean dropCaches, long asked) {
     if (lastCollection - asked > 0 || bytes <= unused()) {
       return bytes <= unused();
     }
