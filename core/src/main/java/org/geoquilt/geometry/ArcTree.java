@@ -156,23 +156,50 @@ final class ArcTree {
   }
 
   void search(UnitVector place, Nearest nearest) {
-    search(root, gap(root, place), place, nearest);
+    if (gap(root.index, place) < nearest.separation) {
+      search(root.index, root.from, root.to, place, nearest);
+    }
   }
 
-  private void search(Node node, double gap, UnitVector place, Nearest nearest) {
-    if (gap >= nearest.separation || nearest.isSettled()) {
-      return;
-    }
-    if (node.isLeaf()) {
-      for (int arc = node.from; arc < node.to; arc++) {
-        nearest.offer(place, place.nearestOnArc(start(arc), end(arc)));
+  /** A {@link Node} in its three parts, since this runs for many points. */
+  private void search(int index, int from, int to, UnitVector place, Nearest nearest) {
+    if (to - from <= LEAF_ARCS) {
+      for (int arc = from; arc < to; arc++) {
+        if (mayBeWithin(arc, place, nearest.separation)) {
+          nearest.offer(place, place.nearestOnArc(start(arc), end(arc)));
+        }
       }
       return;
     }
-    double lower = gap(node.lower(), place);
-    double upper = gap(node.upper(), place);
-    search(lower <= upper ? node.lower() : node.upper(), Math.min(lower, upper), place, nearest);
-    search(lower <= upper ? node.upper() : node.lower(), Math.max(lower, upper), place, nearest);
+    int middle = (from + to) >>> 1;
+    double lower = gap(2 * index, place);
+    double upper = gap(2 * index + 1, place);
+    for (int turn = 0; turn < 2; turn++) {
+      boolean isLower = (lower <= upper) == (turn == 0);
+      if ((isLower ? lower : upper) >= nearest.separation || nearest.isSettled()) {
+        return;
+      }
+      search(isLower ? 2 * index : 2 * index + 1, isLower ? from : middle, isLower ? middle : to, place, nearest);
+    }
+  }
+
+  /** By its chord, above which an arc rises by at most a quarter of the chord's square. */
+  private boolean mayBeWithin(int arc, UnitVector place, double separation) {
+    int at = AXES * starts[arc];
+    double alongX = vertices[at + AXES] - vertices[at];
+    double alongY = vertices[at + AXES + 1] - vertices[at + 1];
+    double alongZ = vertices[at + AXES + 2] - vertices[at + 2];
+    double toX = place.x() - vertices[at];
+    double toY = place.y() - vertices[at + 1];
+    double toZ = place.z() - vertices[at + 2];
+    double chord = alongX * alongX + alongY * alongY + alongZ * alongZ;
+    double ahead = toX * alongX + toY * alongY + toZ * alongZ;
+    double share = ahead <= 0 ? 0 : ahead >= chord ? 1 : ahead / chord;
+    toX -= share * alongX;
+    toY -= share * alongY;
+    toZ -= share * alongZ;
+    double gap = Math.sqrt(toX * toX + toY * toY + toZ * toZ) - chord / 4 - SLACK;
+    return gap <= 0 || gap * gap <= separation;
   }
 
   void search(ArcTree other, Nearest nearest) {
@@ -224,8 +251,8 @@ final class ArcTree {
   }
 
   /** A lower bound of the separation between a place and a node's arcs. */
-  private double gap(Node node, UnitVector place) {
-    int at = AXES * node.index;
+  private double gap(int index, UnitVector place) {
+ int at = AXES * index;
     return squaredGap(at, place.x(), place.x())
         + squaredGap(at + 1, place.y(), place.y())
         + squaredGap(at + 2, place.z(), place.z());

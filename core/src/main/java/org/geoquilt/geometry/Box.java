@@ -33,6 +33,11 @@ public record Box(double minX, double minY, double maxX, double maxY) {
     return minX <= other.minX && other.maxX <= maxX && minY <= other.minY && other.maxY <= maxY;
   }
 
+  /** How far a value lies outside a range that is not empty. */
+  static double outside(double value, double least, double greatest) {
+    return value < least ? least - value : value > greatest ? value - greatest : 0;
+  }
+
   /** Zero if empty. */
   public double area() {
     return isEmpty() ? 0 : (maxX - minX) * (maxY - minY);

@@ -71,8 +71,9 @@ public final class EdgeDistance {
     double toX = x - xy[edge];
     double toY = y - xy[edge + 1];
     double squared = alongX * alongX + alongY * alongY;
-    double share = squared == 0 ? 0 : Math.clamp((toX * alongX + toY * alongY) / squared, 0.0, 1.0);
-    double offX = toX - share * alongX;
+    double ahead = toX * alongX + toY * alongY;
+ double share = ahead <= 0 ? 0 : ahead >= squared ? 1 : ahead / squared;
+double offX = toX - share * alongX;
     double offY = toY - share * alongY;
     return offX * offX + offY * offY;
   }

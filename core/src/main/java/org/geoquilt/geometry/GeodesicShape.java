@@ -1,4 +1,6 @@
 package org.geoquilt.geometry;
+import java.util.Comparator;
+
 
 import java.util.ArrayList;
 import java.util.List;
@@ -67,7 +69,7 @@ public final class GeodesicShape {
   private final List<ArcTree> trees = new ArrayList<>();
   private final List<Region> regions = new ArrayList<>();
 
-  /** One place of each connected part. */
+  /** One place of each connected part, from south to north. */
   private final List<UnitVector> samples = new ArrayList<>();
 
   /** The same places, in degrees. */
@@ -87,7 +89,8 @@ public final class GeodesicShape {
         paths.addAll(own);
       }
     }
-    if (!paths.isEmpty()) {
+    samples.sort(Comparator.comparingDouble(UnitVector::z));
+ if (!paths.isEmpty()) {
       trees.add(new ArcTree(paths));
     }
   }
@@ -183,8 +186,7 @@ public final class GeodesicShape {
   }
 
   private Nearest search(GeodesicShape other, Nearest nearest) {
-    if (other.samples.stream().anyMatch(this::contains)
-        || samples.stream().anyMatch(other::contains)) {
+    if (holdsPartOf(other) || other.holdsPartOf(this)) {
       nearest.offer(samples.getFirst(), samples.getFirst());
     }
     for (ArcTree tree : trees) {
@@ -193,6 +195,34 @@ public final class GeodesicShape {
       }
     }
     return nearest;
+  }
+
+  private boolean holdsPartOf(GeodesicShape other) {
+    List<UnitVector> places = other.samples;
+    for (Region region : regions) {
+      double rise = Math.sqrt(region.spread) + 1e-12;
+      for (int at = other.firstSampleFrom(region.centre.z() - rise);
+          at < places.size() && places.get(at).z() <= region.centre.z() + rise;
+          at++) {
+        if (region.contains(places.get(at))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private int firstSampleFrom(double z) {
+    int low = 0;
+    for (int high = samples.size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (samples.get(middle).z() < z) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 
   boolean contains(UnitVector place) {

@@ -59,11 +59,23 @@ public enum Metric {
     return gap * mostPerGap;
   }
 
+  /** At least the gap from the centre of a box that this {@link #suits} to any place in it. */
+  public double radius(Box box) {
+    double across = box.maxX() - box.minX();
+    double up = box.maxY() - box.minY();
+    if (isGeodesic() && across > 0) {
+      across *= Math.cos(Math.toRadians(Math.max(0, Math.max(box.minY(), -box.maxY()))));
+    }
+    return Math.sqrt(across * across + up * up) / 2;
+  }
+
   /** More than the rounding error of a gap of this size, between places in the box. */
   public double error(double gap, Box around) {
-    return isGeodesic()
-        ? 1e-7 * gap + 1e-10
-        : 0x1p-40 * (gap + around.magnitude()) + Math.sqrt(Double.MIN_NORMAL);
+    return error(gap, isGeodesic() ? 0 : around.magnitude());
+  }
+
+  double error(double gap, double magnitude) {
+    return isGeodesic() ? 1e-7 * gap + 1e-10 : 0x1p-40 * (gap + magnitude) + 0x1p-511;
   }
 
   /** The distance between two points, to the bit as SQL's functions give it. */

@@ -96,15 +96,78 @@ public final class PackedRTree {
   /** The square of the distance from a place to a node's box. */
   double squaredGap(int level, int node, double x, double y) {
     float[] boxes = levels[level];
-    double across = Math.max(0, Math.max(boxes[4 * node] - x, x - boxes[4 * node + 2]));
-    double up = Math.max(0, Math.max(boxes[4 * node + 1] - y, y - boxes[4 * node + 3]));
-    return across * across + up * up;
+    double across = Box.outside(x, boxes[4 * node], boxes[4 * node + 2]);
+ double up = Box.outside(y, boxes[4 * node + 1], boxes[4 * node + 3]);
+return across * across + up * up;
   }
 
   Box box(int level, int node) {
     float[] boxes = levels[level];
     return new Box(boxes[4 * node], boxes[4 * node + 1], boxes[4 * node + 2], boxes[4 * node + 3]);
   }
+
+  /**
+   * Branch and bound: visits the leaves within the horizon, the nearer child of each node first.
+   *
+   * @param margin by which things may lie outside their leaves' boxes
+   */
+  public void searchNearestFirst(Horizon horizon, double margin, IntConsumer visitor) {
+    searchNearestFirst(horizon, margin, 0, visitor);
+  }
+
+  /** The same for the nodes of so many levels above the leaves, which are numbered in order. */
+  public void searchNearestFirst(Horizon horizon, double margin, int lowest, IntConsumer visitor) {
+    if (horizon.leastGapTo(bounds()) - margin <= horizon.limit) {
+      new Descent(horizon, margin, lowest, visitor).visit(rootLevel(), 0);
+    }
+  }
+
+  private final class Descent {
+    private final Horizon horizon;
+    private final double margin;
+    private final int lowest;
+    private final IntConsumer visitor;
+
+    /** Of the children that are still to be visited, at each level; NaN for the others. */
+    private final double[] gaps = new double[FANOUT * levels.length];
+
+    Descent(Horizon horizon, double margin, int lowest, IntConsumer visitor) {
+      this.horizon = horizon;
+      this.margin = margin;
+      this.lowest = lowest;
+      this.visitor = visitor;
+    }
+
+  void visit(int level, int node) {
+    if (level <= lowest) {
+      visitor.accept(node);
+      return;
+    }
+    float[] boxes = levels[level - 1];
+    int first = node * FANOUT;
+    int count = childrenEnd(level, node) - first;
+    int own = level * FANOUT;
+    for (int child = 0, at = 4 * first; child < count; child++, at += 4) {
+      gaps[own + child] =
+          horizon.leastGapTo(boxes[at], boxes[at + 1], boxes[at + 2], boxes[at + 3]) - margin;
+    }
+    while (true) {
+      int nearest = -1;
+      double least = horizon.limit;
+      for (int child = 0; child < count; child++) {
+        if (gaps[own + child] <= least) {
+          nearest = child;
+          least = gaps[own + child];
+        }
+      }
+      if (nearest < 0) {
+        return;
+      }
+      gaps[own + nearest] = Double.NaN;
+      visit(level - 1, first + nearest);
+}
+}
+}
 
   /** Whether any leaf meets the box. */
   public boolean touches(Box box) {

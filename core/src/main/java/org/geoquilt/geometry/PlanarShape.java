@@ -1,4 +1,6 @@
 package org.geoquilt.geometry;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+
 
 import com.google.common.base.Suppliers;
 import java.util.function.Supplier;
@@ -23,6 +25,7 @@ final class PlanarShape implements IndexedShape {
   private final PackedRTree tree;
 
   private final Box bounds;
+ private final double magnitude;
   private final Supplier<IndexedFacetDistance> facets;
 
   PlanarShape(PreparedShape shape, PartialGiant giant) {
@@ -42,8 +45,8 @@ final class PlanarShape implements IndexedShape {
     }
     tree = edges <= LEAF_EDGES ? null : treeOver(ends);
     bounds = tree == null ? boxOf(ends, 0, ends.length) : tree.bounds();
-    facets =
-        giant == null ? null : Suppliers.memoize(() -> new IndexedFacetDistance(giant.edges()));
+    magnitude = bounds.magnitude();
+ facets = giant == null ? null : Suppliers.memoize(() -> new IndexedFacetDistance(giant.edges()));
   }
 
   private static PackedRTree treeOver(double[] ends) {
@@ -64,43 +67,87 @@ final class PlanarShape implements IndexedShape {
 
   @Override
   public double gapToEdges(double x, double y, double limit) {
-    double squared = leastSquare(x, y, limit * limit);
+    double squared = new Walk(x, y, limit * limit, null).leastSquare();
     return squared < limit * limit ? Math.sqrt(squared) : limit;
   }
 
-  private double leastSquare(double x, double y, double limit) {
-    return tree == null ? inLeaf(0, x, y, limit) : under(tree.rootLevel(), 0, x, y, limit);
-  }
+  /** A search for the edges nearest to a place. It works with the squares of gaps. */
+  private final class Walk {
+    /** At least the edges that are the nearest but for rounding; null if they are not wanted. */
+    final IntArrayList nearest;
 
-  /** The nearest child goes first, and most often leaves nothing for the others. */
-  private double under(int level, int node, double x, double y, double limit) {
-    if (level == 0) {
-      return inLeaf(node, x, y, limit);
+    private final double x;
+    private final double y;
+    private double least;
+
+    /** Nothing farther matters. */
+    private double limit;
+
+    Walk(double x, double y, double limit, IntArrayList nearest) {
+      this.x = x;
+      this.y = y;
+      this.limit = limit;
+      this.nearest = nearest;
+      least = limit;
     }
-    int first = node * PackedRTree.FANOUT;
-    int end = tree.childrenEnd(level, node);
-    int nearest = -1;
-    double nearestBox = limit;
-    for (int child = first; child < end; child++) {
-      double box = tree.squaredGap(level - 1, child, x, y);
-      nearest = box < nearestBox ? child : nearest;
-      nearestBox = Math.min(box, nearestBox);
+
+    double leastSquare() {
+      under(tree == null ? 0 : tree.rootLevel(), 0);
+      return least;
     }
-    double least = nearest < 0 ? limit : under(level - 1, nearest, x, y, limit);
-    for (int child = first; nearest >= 0 && child < end; child++) {
-      if (child != nearest && tree.squaredGap(level - 1, child, x, y) < least) {
-        least = under(level - 1, child, x, y, least);
+
+    /** The nearest child goes first, and most often leaves nothing for the others. */
+    private void under(int level, int node) {
+      if (level == 0) {
+        inLeaf(node);
+        return;
+      }
+      int first = node * PackedRTree.FANOUT;
+      int end = tree.childrenEnd(level, node);
+      int nearestChild = -1;
+      double nearestBox = Math.nextUp(limit);
+      for (int child = first; child < end; child++) {
+        double box = tree.squaredGap(level - 1, child, x, y);
+        if (box < nearestBox) {
+          nearestChild = child;
+          nearestBox = box;
+        }
+      }
+      if (nearestChild >= 0) {
+        under(level - 1, nearestChild);
+        for (int child = first; child < end; child++) {
+          if (child != nearestChild && tree.squaredGap(level - 1, child, x, y) <= limit) {
+            under(level - 1, child);
+          }
+        }
       }
     }
-    return least;
-  }
 
-  private double inLeaf(int leaf, double x, double y, double limit) {
-    double least = limit;
-    for (int edge = 4 * LEAF_EDGES * leaf; edge < leafEnd(leaf); edge += 4) {
-      least = Math.min(least, EdgeDistance.squared(ends, edge, x, y));
+    private void inLeaf(int leaf) {
+      for (int edge = 4 * LEAF_EDGES * leaf, end = leafEnd(leaf); edge < end; edge += 4) {
+        double squared = EdgeDistance.squared(ends, edge, x, y);
+        if (squared <= limit) {
+          note(edge, squared);
+        }
+      }
     }
-    return least;
+
+    private void note(int edge, double squared) {
+      if (nearest == null) {
+        least = squared;
+        limit = squared;
+        return;
+      } else if (squared < least) {
+        double gap = Math.sqrt(squared);
+        double far = gap + Metric.PLANE.error(gap, magnitude);
+        limit = far * far;
+        if (least > limit) {
+          nearest.clear();
+        }
+        least = squared;
+      }
+      nearest.add(edge);
+    }
   }
 
   private int leafEnd(int leaf) {
@@ -125,31 +172,17 @@ final class PlanarShape implements IndexedShape {
     } else if (ends.length == 0) {
       return Double.POSITIVE_INFINITY;
     }
-    double gap = Math.sqrt(leastSquare(x, y, Double.POSITIVE_INFINITY));
-    double error = metric.error(gap, bounds);
-    double limit = (gap + error) * (gap + error);
-    double exact = exactly(tree == null ? 0 : tree.rootLevel(), 0, new Coordinate(x, y), limit);
-    return exact > 0 && exact <= error ? Double.NaN : exact;
-  }
-
-  private double exactly(int level, int node, Coordinate place, double squaredLimit) {
-    double least = Double.POSITIVE_INFINITY;
-    if (level > 0) {
-      for (int child = node * PackedRTree.FANOUT; child < tree.childrenEnd(level, node); child++) {
-        if (tree.squaredGap(level - 1, child, place.x, place.y) <= squaredLimit) {
-          least = Math.min(least, exactly(level - 1, child, place, squaredLimit));
-        }
-      }
-      return least;
+    Walk walk = new Walk(x, y, Double.POSITIVE_INFINITY, new IntArrayList(4));
+    double gap = Math.sqrt(walk.leastSquare());
+    Coordinate place = new Coordinate(x, y);
+    double exact = Double.POSITIVE_INFINITY;
+    for (int i = 0; i < walk.nearest.size(); i++) {
+      int edge = walk.nearest.getInt(i);
+      Coordinate from = new Coordinate(ends[edge], ends[edge + 1]);
+      Coordinate to = new Coordinate(ends[edge + 2], ends[edge + 3]);
+      exact = Math.min(exact, Distance.pointToSegment(place, from, to));
     }
-    for (int edge = 4 * LEAF_EDGES * node; edge < leafEnd(node); edge += 4) {
-      if (EdgeDistance.squared(ends, edge, place.x, place.y) <= squaredLimit) {
-        Coordinate from = new Coordinate(ends[edge], ends[edge + 1]);
-        Coordinate to = new Coordinate(ends[edge + 2], ends[edge + 3]);
-        least = Math.min(least, Distance.pointToSegment(place, from, to));
-      }
-    }
-    return least;
+    return exact > 0 && exact <= Metric.PLANE.error(gap, magnitude) ? Double.NaN : exact;
   }
 
   /** Between whole shapes the function itself is as quick. */

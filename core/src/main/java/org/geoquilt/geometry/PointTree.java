@@ -1,4 +1,6 @@
 package org.geoquilt.geometry;
+import java.util.function.IntConsumer;
+
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.Predicate;
@@ -97,6 +99,20 @@ public final class PointTree {
       }
     }
     return false;
+  }
+
+  /** Visits at least the points within the horizon, roughly the nearest first. */
+  public void searchNearestFirst(Horizon horizon, IntConsumer visitor) {
+    tree.searchNearestFirst(
+        horizon,
+        0,
+        leaf -> {
+          for (int point = first(0, leaf); point < end(0, leaf); point++) {
+            if (horizon.leastGapTo(x[point], y[point], x[point], y[point]) <= horizon.limit) {
+              visitor.accept(point);
+            }
+          }
+        });
   }
 
   /** Adds the points in the box. */

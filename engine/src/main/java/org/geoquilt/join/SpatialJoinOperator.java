@@ -1,4 +1,10 @@
 package org.geoquilt.join;
+import org.geoquilt.geometry.Metric;
+import java.util.Map;
+import org.geoquilt.join.halo.Neighbourhood;
+import java.util.EnumMap;
+import org.geoquilt.join.probe.DistanceTest;
+
 
 import java.util.List;
 import org.geoquilt.data.vector.Batch;
@@ -30,7 +36,8 @@ public final class SpatialJoinOperator implements AutoCloseable {
   private final RemoteTasks remoteTasks;
   private final ProbeDispatcher dispatcher;
   private final JoinOutput joinOutput;
-  private LookupSource side;
+  private final Map<Metric, Neighbourhood> neighbourhoods = new EnumMap<>(Metric.class);
+ private LookupSource side;
   private HaloJoin halo;
 
   public SpatialJoinOperator(JoinEdge plan, JoinContext task) {
@@ -57,10 +64,18 @@ public final class SpatialJoinOperator implements AutoCloseable {
 
   public HaloJoin halo() {
     if (halo == null) {
-      StoredTable table = task.table(((JoinSide.IndexedSide) plan.side()).scan().table());
-      halo = new HaloJoin(plan, edge -> LookupSourceFactory.open(edge, task), table, task.context);
+      Metric metric = DistanceTest.of(plan.predicate()).metric();
+      halo = new HaloJoin(plan, neighbourhood(metric), task.context);
     }
     return halo;
+  }
+
+  /** Of an indexed side that {@link Neighbourhood#suits} the metric. */
+  public Neighbourhood neighbourhood(Metric metric) {
+    StoredTable table = task.table(((JoinSide.IndexedSide) plan.side()).scan().table());
+    return neighbourhoods.computeIfAbsent(
+        metric,
+        _ -> new Neighbourhood(plan, metric, edge -> LookupSourceFactory.open(edge, task), table, task.context));
   }
 
   /** Whether a stored point in the task's ranges has all its possible matches at its own key. */
@@ -122,9 +137,7 @@ public final class SpatialJoinOperator implements AutoCloseable {
   @Override
   public void close() {
     remoteTasks.close();
-    if (halo != null) {
-      halo.close();
-    }
+    neighbourhoods.values().forEach(Neighbourhood::close);
     if (side != null) {
       side.close();
     }

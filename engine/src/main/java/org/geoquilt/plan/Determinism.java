@@ -87,11 +87,10 @@ public final class Determinism {
           true;
       case Scan scan -> canMove(scan.filter());
       case Filter _, Project _, Join _, NearestJoin _ -> canMerge(step);
-      case SpatialJoin(_, JoinEdge edge) ->
-          canMove(edge.residual())
-              && canMove(edge.probe())
-              && isRepeatable(edge.side().asPlan())
-              && (!(edge.side() instanceof JoinSide.BroadcastSide side) || canMove(side.operand()));
+      case SpatialJoin(_, JoinEdge edge) -> isRepeatable(edge);
+      // Its keys leave no ties.
+      case NearestSearch search ->
+          isRepeatable(search.edge()) && search.keys().stream().allMatch(Determinism::canMove);
       // Merged rows are put in order, if it shows.
       case FinalAggregate groups -> choosesNoRow(groups.calls());
       case Aggregate groups -> choosesNoRow(groups.calls());
@@ -100,6 +99,13 @@ public final class Determinism {
               || window.calls().stream().allMatch(WindowCall::treatsPeersAlike);
       default -> false;
     };
+  }
+
+  private static boolean isRepeatable(JoinEdge edge) {
+    return canMove(edge.residual())
+        && canMove(edge.probe())
+        && isRepeatable(edge.side().asPlan())
+        && (!(edge.side() instanceof JoinSide.BroadcastSide side) || canMove(side.operand()));
   }
 
   private static boolean choosesNoRow(List<AggregateCall> calls) {

@@ -269,8 +269,13 @@ class RandomJoinsTest {
           random.nextBoolean()
               ? Expr.TRUE
               : call("<", any(leftTypes, 0, RandomTable.N), column(both, width + RandomTable.N));
-      List<NearestJoin.TieBreak> byId =
-          List.of(new NearestJoin.TieBreak(column(both, width), false, false));
+      if (distances != null && random.nextInt(4) == 0) {
+        condition = Expr.and(List.of(condition, distances.within(from, to, any(both, 0, RandomTable.N))));
+      }
+      // Rows' ids break the ties that are left, and here they are the first column.
+ List<NearestJoin.TieBreak> byId =
+          random.nextInt(4) == 0 && right.plan instanceof Scan
+ ? List.of() : List.of(new NearestJoin.TieBreak(column(both, width), false, false));
       JoinKind kind = random.nextBoolean() ? JoinKind.INNER : JoinKind.LEFT;
       int count = random.nextInt(1, 4);
       Evaluator measure = ExpressionCompiler.compile(distance);

@@ -32,6 +32,9 @@ final class Halo {
   final List<Neighbours> shapes = new ArrayList<>();
   final List<PointChunk> points = new ArrayList<>();
 
+/** The same points. */
+ final List<Neighbours> singlePoints = new ArrayList<>();
+
   /** The ids of the shapes that have come. */
   private final LongSet seen = new LongOpenHashSet();
 
@@ -76,8 +79,8 @@ final class Halo {
         new PointTree(
             ((DoubleVector) rows.column(HaloScan.X).flat()).values(),
             ((DoubleVector) rows.column(HaloScan.Y).flat()).values());
-    points.add(
-        new PointChunk(tree, side.withGeometry(outputs(rows), rows.column(HaloScan.GEOMETRY))));
+    singlePoints.add(new PulledPoints(tree, rows.column(HaloScan.GEOMETRY), outputs(rows), metric));
+ points.add(new PointChunk(tree, side.withGeometry(outputs(rows), rows.column(HaloScan.GEOMETRY))));
   }
 
   private void addShapes(Batch rows, boolean areLongEdged) {

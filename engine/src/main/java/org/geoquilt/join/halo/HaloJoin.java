@@ -31,12 +31,9 @@ import org.geoquilt.scan.SegmentIndex;
 import org.geoquilt.scan.StoredTable;
 
 /** One task's distance join with a {@link Neighbourhood}, which it extends for each batch. */
-public final class HaloJoin implements AutoCloseable {
+public final class HaloJoin  {
   /** With so many probes in one batch, others are likely to follow all along the task's rim. */
   private static final int MANY_PROBES = 256;
-
-  /** Cells this much finer than a probe's reach hold little else. */
-  private static final int DETAIL = 2;
 
   /**
    * What a batch found.
@@ -46,7 +43,7 @@ public final class HaloJoin implements AutoCloseable {
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   public record Found(Iterator<CandidatePairs> pairs, int[] left) {}
 
-  public final Neighbourhood side;
+  final Neighbourhood side;
   final JoinEdge edge;
   final DistanceTest test;
   final Refinement refinement;
@@ -56,17 +53,13 @@ public final class HaloJoin implements AutoCloseable {
   private int pulls;
   private boolean hasRim;
 
-  /** For an edge that this {@link #serves}. The opener opens an edge's side, which this closes. */
-  public HaloJoin(
-      JoinEdge edge,
-      Function<JoinEdge, LookupSource> opener,
-      StoredTable table,
-      TaskContext context) {
-    this.edge = edge;
+  /** For an edge that this {@link #serves}. */
+ public HaloJoin(JoinEdge edge, Neighbourhood side, TaskContext context) {
+this.edge = edge;
     checkpoint = context::checkpoint;
     ranges = context.ranges();
     test = DistanceTest.of(edge.predicate());
-    side = new Neighbourhood(edge, test.metric(), opener, table, context);
+    this.side = side;
     refinement = new Refinement(edge.predicate());
   }
 
@@ -75,16 +68,10 @@ public final class HaloJoin implements AutoCloseable {
     DistanceTest test = DistanceTest.of(edge.predicate());
     return test != null
         && edge.side() instanceof JoinSide.IndexedSide indexed
-        && suits(test.metric(), indexed.geometry());
-  }
+        && Neighbourhood.suits(test.metric(), indexed.geometry());
+}
 
-  private static boolean suits(Metric metric, GeometrySummary side) {
-    Set<Integer> srids = side.srids();
-    return metric.suits(side.extent())
-        && (!metric.isGeodesic() || srids.stream().allMatch(Geometries::canBeGeography));
-  }
-
-  /** The distances may be null, for none. */
+/** The distances may be null, for none. */
   public Found search(Batch batch, Vector geometry, Vector distances) {
     Probes probes = new Probes(geometry, distances, side, test);
     if (!cover(probes)) {
@@ -107,7 +94,7 @@ public final class HaloJoin implements AutoCloseable {
               .toArray();
       open = coverRim(sizes[sizes.length / 2]) ? probes.uncovered() : open;
     }
-    return open.length == 0 || side.cover(probes.reachOf(open), DETAIL);
+    return open.length == 0 || side.cover(probes.reachOf(open));
   }
 
   /** Tries once, and only if all probes have the same distance. */
@@ -158,8 +145,5 @@ public final class HaloJoin implements AutoCloseable {
     return PackedRTree.over(boxes.toArray(Box[]::new));
   }
 
-  @Override
-  public void close() {
-    side.close();
-  }
+  
 }

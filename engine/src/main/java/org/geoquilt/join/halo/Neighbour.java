@@ -25,6 +25,11 @@ public final class Neighbour {
     this.index = index;
   }
 
+  /** Whether its box says all about where it lies. */
+  public boolean isPoint() {
+    return box.minX() == box.maxX() && box.minY() == box.maxY();
+  }
+
   /** Null if only SQL's functions can measure it. */
   public IndexedShape shape() {
     shape = shape == null ? index.get() : shape;

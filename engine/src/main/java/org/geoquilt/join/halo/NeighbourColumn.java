@@ -1,4 +1,6 @@
 package org.geoquilt.join.halo;
+import org.geoquilt.data.vector.RowNumbers;
+
 
 import java.util.IdentityHashMap;
 import java.util.Set;
@@ -17,35 +19,40 @@ import org.locationtech.jts.geom.Geometry;
 final class NeighbourColumn extends LazyVector implements MeasurableShapes {
   private final Neighbourhood neighbourhood;
 
-  /** With null for NULL. */
   private final Neighbour[] shapes;
+  private final Measured measured;
 
-  NeighbourColumn(Neighbourhood neighbourhood, Neighbour[] shapes) {
+  /** Of the shapes; -1 for NULL. */
+  private final int[] rows;
+
+  NeighbourColumn(Neighbourhood neighbourhood, Neighbour[] shapes, Measured measured) {
+    this(neighbourhood, shapes, measured, RowNumbers.range(0, shapes.length));
+  }
+
+  private NeighbourColumn(Neighbourhood neighbourhood, Neighbour[] shapes, Measured measured, int[] rows) {
     this.neighbourhood = neighbourhood;
     this.shapes = shapes;
+    this.measured = measured;
+    this.rows = rows;
   }
 
   @Override
   public int size() {
-    return shapes.length;
+    return rows.length;
   }
 
   @Override
-  public NeighbourColumn take(int[] rows) {
-    Neighbour[] taken = new Neighbour[rows.length];
-    for (int i = 0; i < rows.length; i++) {
-      taken[i] = rows[i] < 0 ? null : shapes[rows[i]];
-    }
-    return new NeighbourColumn(neighbourhood, taken);
+  public NeighbourColumn take(int[] positions) {
+    return new NeighbourColumn(neighbourhood, shapes, measured, RowNumbers.take(rows, positions));
   }
 
   @Override
   protected Vector load() {
     IdentityHashMap<Neighbour, Geometry> decoded = new IdentityHashMap<>();
-    Object[] values = new Object[shapes.length];
+    Object[] values = new Object[rows.length];
     for (int i = 0; i < values.length; i++) {
       values[i] =
-          shapes[i] == null ? null : decoded.computeIfAbsent(shapes[i], Neighbour::geometry);
+          rows[i] < 0 ? null : decoded.computeIfAbsent(shapes[rows[i]], Neighbour::geometry);
     }
     return new ObjectVector(values);
   }
@@ -60,15 +67,12 @@ final class NeighbourColumn extends LazyVector implements MeasurableShapes {
     if (!srids.containsAll(others.srids())) {
       return null;
     }
-    double[] distances = new double[shapes.length];
-    for (int row = 0; row < distances.length; row++) {
-      IndexedShape shape = shapes[row] == null || !others.suits(row) ? null : shapes[row].shape();
-      double distance = shape == null ? Double.NaN : others.distance(row, shape, metric);
-      boolean isSure =
-          distance < Double.POSITIVE_INFINITY
-              && (!shapes[row].isPartial
-                  || neighbourhood.covers(others.box(row), others.bulge(row), distance));
-      distances[row] = isSure ? distance : Double.NaN;
+    double[] distances = new double[rows.length];
+    for (int i = 0; i < distances.length; i++) {
+      distances[i] = measured.of(rows[i], others.x[i], others.y[i], metric);
+      if (Double.isNaN(distances[i]) && rows[i] >= 0 && others.suits(i)) {
+        distances[i] = others.distance(i, shapes[rows[i]], neighbourhood, metric);
+      }
     }
     return distances;
   }

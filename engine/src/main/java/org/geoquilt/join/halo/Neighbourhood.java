@@ -1,4 +1,8 @@
 package org.geoquilt.join.halo;
+import org.geoquilt.data.type.Geometries;
+import java.util.stream.Stream;
+import org.geoquilt.geometry.GeometrySummary;
+
 
 import com.google.common.collect.Iterators;
 import java.util.ArrayList;
@@ -34,14 +38,17 @@ import org.geoquilt.scan.StoredTable;
  * <p>Law: every row that is present at a covered key is given exactly once, and so is every row
  * that strays from where it is present by more than {@link #bulge}.
  */
-public final class Neighbourhood implements AutoCloseable {
+public final class Neighbourhood implements Surroundings, AutoCloseable {
   /** The rows as they came, and then indexed. */
   private static final int COPIES = 3;
 
   /** A rim is covered by cells this many levels finer than the tile that it surrounds. */
   private static final int RIM_DETAIL = 5;
 
-  private static final int MOST_RANGES = 512;
+  /** Cells this much finer than a probe's reach hold little else. */
+ private static final int DETAIL = 2;
+
+private static final int MOST_RANGES = 512;
 
   /** A halo may have one part in this many of the query's memory. */
   private static final int MEMORY_SHARE = 3;
@@ -51,10 +58,8 @@ public final class Neighbourhood implements AutoCloseable {
   /** In degrees; 0 on the plane. */
   public final double bulge;
 
-  /** Holds every key at which a row is present. */
-  public final Box extent;
-
-  final JoinSide.IndexedSide side;
+  private final Box extent;
+final JoinSide.IndexedSide side;
   final PartialGiants giants;
   private final HaloScan request;
   private final LookupSource held;
@@ -62,7 +67,8 @@ public final class Neighbourhood implements AutoCloseable {
   private final MemoryReservation memory;
   private final Halo halo;
   private final List<Neighbours> stored = new ArrayList<>();
-  private KeyRanges covered;
+  private final List<Neighbours> storedPoints = new ArrayList<>();
+ private KeyRanges covered;
   private boolean isFull;
 
   /** The opener opens an edge's side, which this closes. */
@@ -86,6 +92,11 @@ public final class Neighbourhood implements AutoCloseable {
     List<SideIndex> ofShapes =
         held.indexes().stream().filter(index -> !index.scan().segment.onlyPoints()).toList();
     halo = new Halo(side, ofShapes, giants, metric);
+    for (SideIndex index : held.indexes()) {
+      if (index.scan().segment.onlyPoints()) {
+        storedPoints.add(new StoredNeighbours(index, List.of(), halo.longEdged, giants, metric, 0));
+      }
+    }
     for (int i = 0; i < ofShapes.size(); i++) {
       long part = ofShapes.get(i).scan().segment.part();
       List<SideIndex> earlier =
@@ -97,28 +108,33 @@ public final class Neighbourhood implements AutoCloseable {
     }
   }
 
-  /** Whether every row that is present in the box is here. */
+  /** Whether a side's coordinates mean what the metric needs. */
+  public static boolean suits(Metric metric, GeometrySummary side) {
+    return metric.suits(side.extent())
+        && (!metric.isGeodesic() || side.srids().stream().allMatch(Geometries::canBeGeography));
+  }
+
+  @Override
+  public Box extent() {
+    return extent;
+  }
+
+  @Override
   public boolean covers(Box box) {
     return covered.contains(box.intersection(extent));
   }
 
-  /** The same for every row within a distance of a shape that has this box and this bulge. */
-  public boolean covers(Box box, double ownBulge, double distance) {
-    for (Box reach : reach(box, ownBulge, distance)) {
-      if (!covers(reach)) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  /** Where those rows are present. */
+  @Override
   public List<Box> reach(Box box, double ownBulge, double distance) {
     return metric.reach(box, ownBulge + bulge, distance);
   }
 
-  /** Pulls what is missing in these boxes. False, and nothing changes, if there is no room. */
-  public boolean cover(List<Box> boxes, int detail) {
+  @Override
+  public boolean cover(List<Box> boxes) {
+    return cover(boxes, DETAIL);
+  }
+
+  private boolean cover(List<Box> boxes, int detail) {
     List<Cell> cells = new ArrayList<>();
     for (Box box : boxes) {
       Box wanted = box.intersection(extent);
@@ -173,15 +189,25 @@ public final class Neighbourhood implements AutoCloseable {
     return true;
   }
 
+  @Override
+  public List<Neighbours> all() {
+    return Stream.of(stored, storedPoints, halo.shapes, halo.singlePoints).flatMap(List::stream).toList();
+  }
+
+  @Override
+  public Batch withGeometry(Batch outputs, Neighbour[] shapes, Measured measured) {
+ return side.withGeometry(outputs, new NeighbourColumn(this, shapes, measured));
+  }
+
   /** All but the points that {@link #points} gives. */
-  public List<Neighbours> shapes() {
+  List<Neighbours> shapes() {
     List<Neighbours> all = new ArrayList<>(stored);
     all.addAll(halo.shapes);
     return all;
   }
 
   /** At least the points in the boxes that pass a test which also holds of any larger box. */
-  public Iterator<PointChunk> points(Predicate<Box> test) {
+  Iterator<PointChunk> points(Predicate<Box> test) {
     List<Iterator<PointChunk>> all = new ArrayList<>();
     for (SideIndex index : held.indexes()) {
       SegmentScan scan = index.scan();
@@ -212,7 +238,7 @@ public final class Neighbourhood implements AutoCloseable {
     if (!side.outputsGeometry()) {
       return source.expand(probes, rows);
     }
-    NeighbourColumn geometry = new NeighbourColumn(this, shapes);
+    NeighbourColumn geometry = new NeighbourColumn(this, shapes, Measured.NOTHING);
     return Iterators.transform(
         source.expand(RowNumbers.range(0, rows.length), rows),
         pairs ->

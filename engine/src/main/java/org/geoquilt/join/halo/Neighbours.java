@@ -1,4 +1,7 @@
 package org.geoquilt.join.halo;
+import org.geoquilt.geometry.Horizon;
+import java.util.function.IntConsumer;
+
 
 import java.util.Iterator;
 import java.util.function.Predicate;
@@ -9,6 +12,9 @@ import org.geoquilt.operator.hashjoin.CandidatePairs;
 public interface Neighbours {
   /** The rows that have output, and whose box passes a test that also holds of any larger box. */
   int[] near(Predicate<Box> test);
+
+  /** Visits at least those of them within the horizon, roughly the nearest first. */
+  void searchNearestFirst(Horizon horizon, IntConsumer visitor);
 
   Neighbour get(int row);
 

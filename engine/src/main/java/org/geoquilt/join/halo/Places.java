@@ -110,7 +110,11 @@ public final class Places {
     return stored == null ? SridCheck.sridsOf(geometry) : stored.segment.srids();
   }
 
-  public int size() {
+  public boolean isStored() {
+ return stored != null;
+ }
+
+public int size() {
     return x.length;
   }
 
@@ -140,6 +144,21 @@ public final class Places {
     return isShape(row) ? shapes[row].box : new Box(x[row], y[row], x[row], y[row]);
   }
 
+  /** Of {@code rows[from]} up to, and without, {@code rows[to]}, which are all points. */
+  public Box boxOfPoints(int[] rows, int from, int to) {
+    double minX = x[rows[from]];
+    double minY = y[rows[from]];
+    double maxX = minX;
+    double maxY = minY;
+    for (int at = from + 1; at < to; at++) {
+      minX = Math.min(minX, x[rows[at]]);
+      minY = Math.min(minY, y[rows[at]]);
+      maxX = Math.max(maxX, x[rows[at]]);
+      maxY = Math.max(maxY, y[rows[at]]);
+    }
+    return new Box(minX, minY, maxX, maxY);
+  }
+
   public double bulge(int row) {
     return isShape(row) ? shapes[row].bulge : 0;
   }
@@ -156,8 +175,24 @@ public final class Places {
     return shape.indexed;
   }
 
-  /** From a row that {@link #suits}, as {@link IndexedShape} gives it. */
-  public double distance(int row, IndexedShape other, Metric by) {
+  /** From a row that {@link #suits} to one of a side, as {@link IndexedShape} gives it. */
+  public double distance(int row, Neighbour other, Surroundings side, Metric by) {
+    if (other.isPoint() && by.suits(other.box)) {
+      double otherX = other.box.minX();
+      double otherY = other.box.minY();
+      if (!isShape(row)) {
+        return by.between(x[row], y[row], otherX, otherY);
+      }
+      return shape(row) == null ? Double.NaN : shape(row).distance(otherX, otherY, by);
+    }
+    double distance = other.shape() == null ? Double.NaN : distance(row, other.shape(), by);
+    boolean isSure =
+        distance < Double.POSITIVE_INFINITY
+            && (!other.isPartial || side.covers(box(row), bulge(row), distance));
+    return isSure ? distance : Double.NaN;
+  }
+
+  private double distance(int row, IndexedShape other, Metric by) {
     if (!isShape(row)) {
       return other.distance(x[row], y[row], by);
     }

@@ -15,10 +15,10 @@ import org.geoquilt.join.probe.DistanceTest;
  */
 final class PointPairs {
   /** So few rows are tested sooner than a band is looked up. */
-  private static final int FEW = 48;
+  private static final int FEW = 16;
 
   /** Sorting a row costs about as much as testing this many. */
-  private static final int SORT_COST = 24;
+  private static final int SORT_COST = 12;
 
   private final DistanceTest test;
   private final Probes probes;

@@ -1,4 +1,7 @@
 package org.geoquilt.join.halo;
+import org.geoquilt.geometry.Horizon;
+import java.util.function.IntConsumer;
+
 
 import com.google.common.collect.Iterators;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -36,6 +39,11 @@ final class PulledNeighbours implements Neighbours {
     IntArrayList rows = new IntArrayList();
     tree.search(0, shapes.size(), 1, test, (row, _) -> rows.add(row));
     return rows.toIntArray();
+  }
+
+  @Override
+  public void searchNearestFirst(Horizon horizon, IntConsumer visitor) {
+    tree.searchNearestFirst(horizon, 0, visitor);
   }
 
   @Override

@@ -101,14 +101,6 @@ final class NearestHeaps {
     return wanting;
   }
 
-  /** How far a row's last neighbour is; infinite if it has none. */
-  double lastDistance(int row) {
-    Entry last = heaps.get(row).peek();
-    return last != null && last.keys[0] instanceof Double distance
-        ? distance
-        : Double.POSITIVE_INFINITY;
-  }
-
   /** A row's neighbours, the nearest first. */
   List<Object[]> of(int row) {
     return heaps.get(row).stream().sorted(order).map(Entry::neighbour).toList();

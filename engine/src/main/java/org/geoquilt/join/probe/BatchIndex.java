@@ -1,4 +1,6 @@
 package org.geoquilt.join.probe;
+import org.geoquilt.geometry.Horizon;
+
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -192,6 +194,11 @@ public final class BatchIndex implements GeometryIndex {
     return rows.toIntArray();
   }
 
+  /** Visits the rows whose reach is within the horizon, roughly the nearest first. */
+  public void searchNearestFirst(Horizon horizon, IntConsumer visitor) {
+    tree.searchNearestFirst(horizon, 0, leaf -> visitor.accept(order[leaf]));
+  }
+
   @Override
   public Box reach(int row) {
     return reaches[row];
@@ -244,7 +251,7 @@ public final class BatchIndex implements GeometryIndex {
 
   /** For a distance: holds the row as the metric sees it. */
   public Box bulgingBox(int row) {
-    return boxes[row].widen(bulges[row], bulges[row]);
+    return bulges[row] == 0 ? boxes[row] : boxes[row].widen(bulges[row], bulges[row]);
   }
 
   /** The whole of a row that has a place; null if only SQL's functions can measure it. */

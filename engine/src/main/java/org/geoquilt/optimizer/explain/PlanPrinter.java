@@ -173,7 +173,7 @@ public record PlanPrinter(Snapshot snapshot) {
             new ExplainNode(input.title(), input.details(), input.inputs(), probes), search.edge());
     List<String> side = joined.columns().subList(probes.size(), joined.columns().size());
     String title =
-        "%s, for the nearest %d as the radius grows".formatted(joined.title(), search.count());
+        "%s, for the nearest %d".formatted(joined.title(), search.count());
     return new ExplainNode(title, joined.details(), joined.inputs(), concat(input.columns(), side));
   }
 

@@ -1,4 +1,8 @@
 package org.geoquilt.optimizer.joinorder;
+import org.geoquilt.optimizer.rule.SpatialCondition;
+import org.geoquilt.plan.PlanBuilder;
+import java.util.BitSet;
+
 
 import java.util.ArrayList;
 import java.util.List;
@@ -22,13 +26,40 @@ import org.geoquilt.plan.SpatialJoin;
 import org.geoquilt.plan.Values;
 
 /**
- * A k-nearest-neighbour join by an expanding radius: plans it as a distance join whose distance is
- * a column yet to be filled.
+ * Plans a k-nearest-neighbour join as a distance join whose distance is a column yet to be filled,
+ * unless its own condition keeps the neighbours near.
  */
 final class NearestJoinPlanner {
   private NearestJoinPlanner() {}
 
   static Plan plan(NearestJoin join, CardinalityEstimator estimates, UnaryOperator<Plan> reorder) {
+    return PlanBuilder.project(search(withoutTies(join), estimates, reorder), PlanBuilder.columns(join));
+  }
+
+  /**
+   * Every replica must choose the same of the rows that tie, or the result could not be exchanged.
+   * Stored rows are told apart by their ids, and others by all that they hold.
+   */
+  private static NearestJoin withoutTies(NearestJoin join) {
+    KeyedPlan right =
+        isStored(join.right())
+            ? KeyedPlan.of(join.right())
+            : new KeyedPlan(join.right(), PlanBuilder.positions(0, PlanBuilder.width(join.right())));
+    List<Expr> columns = PlanBuilder.columns(right.plan().types(), PlanBuilder.width(join.left()));
+    List<NearestJoin.TieBreak> ties = new ArrayList<>(join.tieBreaks());
+    right.key().forEach(column -> ties.add(new NearestJoin.TieBreak(columns.get(column), false, false)));
+    return new NearestJoin(
+        join.kind(), join.left(), right.plan(), join.condition(), join.distance(), ties, join.count());
+  }
+
+  private static boolean isStored(Plan plan) {
+    return switch (plan) {
+      case Scan _, Filter _, Project _, Join _ -> plan.inputs().stream().allMatch(NearestJoinPlanner::isStored);
+      default -> false;
+    };
+  }
+
+  private static Plan search(NearestJoin join, CardinalityEstimator estimates, UnaryOperator<Plan> reorder) {
     int width = join.left().types().size();
     List<Type> probeTypes =
         Stream.concat(join.left().types().stream(), NearestSearch.ADDED_COLUMNS.stream()).toList();
@@ -44,9 +75,23 @@ final class NearestJoinPlanner {
     Expr within =
         Expressions.call("<=", keys.getFirst(), new Expr.Input(probeTypes.size() - 1, Type.DOUBLE));
     Values probes = new Values(probeTypes, Batch.ofRows(probeTypes, List.of()));
-    Plan search =
-        PredicatePushdown.apply(
-            new Join(JoinKind.LEFT, probes, join.right(), Expr.and(List.of(within, condition))));
+    BitSet left = PlanBuilder.range(0, probeTypes.size());
+    BitSet right = PlanBuilder.range(probeTypes.size(), probeTypes.size() + PlanBuilder.width(join.right()));
+    List<SpatialCondition> bounds = SpatialCondition.between(condition.conjuncts(), left, right).toList();
+    SpatialCondition radius =
+        SpatialCondition.between(List.of(within), left, right)
+            .findFirst()
+            .orElseThrow(() -> SqlException.unsupported("a nearest-neighbour join by this distance"));
+    boolean byDistance =
+        bounds.stream()
+                .allMatch(
+                    bound ->
+                        bound.distance() != null
+                            && bound.probe().equals(radius.probe())
+                            && bound.side().equals(radius.side()))
+            && (condition.equals(Expr.TRUE) || keys.stream().skip(1).noneMatch(Expressions::mayFail));
+    Expr on = bounds.isEmpty() ? Expr.and(List.of(within, condition)) : condition;
+    Plan search = PredicatePushdown.apply(new Join(JoinKind.LEFT, probes, join.right(), on));
     if (!(reorder.apply(search) instanceof SpatialJoin(Plan _, JoinEdge edge))) {
       throw SqlException.unsupported("a nearest-neighbour join by this distance");
     }
@@ -62,8 +107,7 @@ final class NearestJoinPlanner {
             edge.predicate(),
             edge.side(),
             edge.residual(),
-            edge.strategy()),
-        condition,
+            edge.strategy()), !bounds.isEmpty(), byDistance, condition,
         keys,
         order,
         join.count(),

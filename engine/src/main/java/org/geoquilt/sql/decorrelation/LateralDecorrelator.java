@@ -1,4 +1,6 @@
 package org.geoquilt.sql.decorrelation;
+import org.geoquilt.expression.function.spatial.DistanceFunction;
+
 
 import com.google.common.math.LongMath;
 import java.util.ArrayList;
@@ -202,9 +204,8 @@ public record LateralDecorrelator(JoinKind kind, Plan outer, Correlation correla
 
   private static boolean isDistance(Expr key) {
     return key instanceof Expr.Call call
-        && (call.function().equals("<->") || call.function().equals("st_distance"))
-        && call.arguments().size() == 2
-        && call.arguments().stream().filter(Correlation::readsOnlyOuter).count() == 1
+        && DistanceFunction.of(call) != null
+        && call.arguments().stream().limit(2).filter(Correlation::readsOnlyOuter).count() == 1
         && call.arguments().stream().filter(Correlation::readsOuter).count() == 1;
   }
 

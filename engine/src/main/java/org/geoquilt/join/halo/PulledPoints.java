@@ -1,0 +1,49 @@
+package org.geoquilt.join.halo;
+import java.util.Iterator;
+import org.locationtech.jts.geom.Geometry;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.geometry.Metric;
+import java.util.function.IntConsumer;
+import org.geoquilt.geometry.IndexedShape;
+import org.geoquilt.operator.hashjoin.CandidatePairs;
+import org.geoquilt.geometry.Box;
+import java.util.function.Predicate;
+import org.geoquilt.data.vector.Vector;
+import java.util.function.Supplier;
+import com.google.common.collect.Iterators;
+import org.geoquilt.geometry.PointTree;
+import org.geoquilt.geometry.Horizon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+
+
+/**
+ * Points in memory, for a search that takes them one by one.
+ *
+ * @param geometry NULL throughout unless the side outputs it
+ * @param outputs one row for each point
+ */
+record PulledPoints(PointTree points, Vector geometry, Batch outputs, Metric metric) implements Neighbours {
+  @Override
+  public int[] near(Predicate<Box> test) {
+    IntArrayList rows = new IntArrayList();
+    points.findIn(Box.EVERYWHERE, test, rows);
+    return rows.toIntArray();
+  }
+
+  @Override
+  public void searchNearestFirst(Horizon horizon, IntConsumer visitor) {
+    points.searchNearestFirst(horizon, visitor);
+  }
+
+  @Override
+  public Neighbour get(int row) {
+    Box place = new Box(points.x(row), points.y(row), points.x(row), points.y(row));
+    Supplier<Geometry> point = () -> (Geometry) geometry.get(row);
+    return new Neighbour(place, false, point, () -> IndexedShape.of(point.get(), metric));
+  }
+
+  @Override
+  public Iterator<CandidatePairs> expand(int[] left, int[] rows) {
+    return Iterators.singletonIterator(new CandidatePairs(left, outputs, rows));
+  }
+}

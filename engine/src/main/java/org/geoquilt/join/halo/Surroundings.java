@@ -1,0 +1,36 @@
+package org.geoquilt.join.halo;
+import java.util.List;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.data.vector.Batch;
+
+
+/** The part of a join's side that is at hand, and can be extended. For one thread. */
+public interface Surroundings {
+  /** Holds every place at which a row is present. */
+  Box extent();
+
+  /** All the rows at hand, each once. Extending the surroundings changes the list. */
+  List<Neighbours> all();
+
+  /** Where the rows are present that lie within a distance of a shape with this box and bulge. */
+  List<Box> reach(Box box, double ownBulge, double distance);
+
+  /** Whether every row that is present in the box is at hand. */
+  boolean covers(Box box);
+
+  /** The same for a {@link #reach}. */
+  default boolean covers(Box box, double ownBulge, double distance) {
+    for (Box reach : reach(box, ownBulge, distance)) {
+      if (!covers(reach)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Fetches what is missing in these boxes. False if there is no room for it. */
+  boolean cover(List<Box> boxes);
+
+  /** The side's outputs, from those that {@link Neighbours#expand} gave for rows with these shapes. */
+  Batch withGeometry(Batch outputs, Neighbour[] shapes, Measured measured);
+}

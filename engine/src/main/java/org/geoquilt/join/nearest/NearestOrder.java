@@ -1,0 +1,72 @@
+package org.geoquilt.join.nearest;
+import org.geoquilt.expression.function.spatial.DistanceFunction;
+import org.geoquilt.plan.NearestSearch;
+import java.util.List;
+import org.geoquilt.plan.Determinism;
+import org.geoquilt.operator.Projection;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.expression.Expressions;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.expression.eval.Evaluator;
+import org.geoquilt.expression.ExpressionCompiler;
+import org.geoquilt.data.vector.DictionaryVector;
+import org.geoquilt.operator.key.RowComparator;
+import java.util.BitSet;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.data.vector.Batch;
+import java.util.ArrayList;
+
+
+/** The expressions of a {@link NearestSearch}, compiled for ranking the pairs of many probes. */
+final class NearestOrder {
+  final NearestSearch plan;
+  final DistanceFunction function;
+  final Evaluator distance;
+  final Projection tieBreaks;
+  final RowComparator byTieBreaks;
+
+  /** Whether probes at one place rank the side's rows alike. */
+  final boolean dependsOnPlaceAlone;
+
+  /** What a probe must satisfy to have any neighbour. */
+  final Evaluator ofProbe;
+
+  /** What a pair must satisfy besides; null if nothing. */
+  final Evaluator ofPair;
+
+  NearestOrder(NearestSearch plan) {
+    this.plan = plan;
+    List<Expr> keys = plan.keys();
+    List<Expr> ties = keys.subList(1, keys.size());
+    function = DistanceFunction.of(keys.getFirst());
+    distance = ExpressionCompiler.compile(keys.getFirst());
+    tieBreaks = new Projection(ties);
+    byTieBreaks =
+        new RowComparator(
+            PlanBuilder.shiftOrder(plan.order().subList(1, keys.size()), -1),
+            ties.stream().map(Expr::type).toList());
+    BitSet probe = PlanBuilder.range(0, PlanBuilder.width(plan.input()));
+    dependsOnPlaceAlone = !PlanBuilder.inputs(ties).intersects(probe);
+    List<Expr> conditions = new ArrayList<>(plan.edge().residual().conjuncts());
+    for (Expr condition : plan.condition().conjuncts()) {
+      if (condition.inputs().intersects(probe) && !conditions.contains(condition)) {
+        conditions.add(condition);
+      }
+    }
+    ofProbe =
+        ExpressionCompiler.compile(
+            Expr.and(
+                PlanBuilder.extract(
+                    conditions, each -> Determinism.canPushTo(probe, each) && !Expressions.mayFail(each))));
+    ofPair = conditions.isEmpty() ? null : ExpressionCompiler.compile(Expr.and(conditions));
+  }
+
+  /** Rows as the plan's expressions read them. None of those here reads the added columns. */
+  static Batch pairs(Batch probes, int[] left, Batch side, int[] right) {
+    List<Vector> columns = new ArrayList<>();
+    probes.columns().forEach(column -> columns.add(new DictionaryVector(column, left)));
+    NearestSearch.ADDED_COLUMNS.forEach(type -> columns.add(Vector.constant(type, null, left.length)));
+    side.columns().forEach(column -> columns.add(new DictionaryVector(column, right)));
+    return new Batch(left.length, columns);
+  }
+}

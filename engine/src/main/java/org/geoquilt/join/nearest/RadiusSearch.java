@@ -1,0 +1,162 @@
+package org.geoquilt.join.nearest;
+import org.geoquilt.expression.function.spatial.DistanceFunction;
+import org.geoquilt.plan.NearestSearch;
+import org.geoquilt.plan.JoinSide;
+import java.util.Arrays;
+import org.locationtech.jts.geom.Geometry;
+import org.geoquilt.join.JoinContext;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.data.vector.RowNumbers;
+import java.util.stream.IntStream;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.plan.JoinKind;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.geoquilt.operator.Projection;
+import org.geoquilt.geometry.Metric;
+import org.geoquilt.operator.memory.MemoryReservation;
+import org.geoquilt.expression.eval.Evaluator;
+import org.geoquilt.expression.ExpressionCompiler;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.join.SpatialJoinOperator;
+import org.geoquilt.data.vector.LongVector;
+import java.util.ArrayList;
+import org.geoquilt.plan.Plan;
+
+
+/**
+ * Nearest neighbours by distance joins of growing radius, for any probes and in bounded memory.
+ * Once enough neighbours lie within some radius of a row, its nearest are among them. A row that
+ * never finds enough is compared with the whole side, since rows at no distance at all, NULL or
+ * empty, then count as well.
+ */
+final class RadiusSearch {
+  private static final double GROWTH = 3;
+  private static final double HALF_WAY_ROUND = 21e6;
+
+  private final NearestSearch plan;
+  private final JoinContext task;
+  private final SpatialJoinOperator join;
+  private final MemoryReservation memory;
+  private final Projection keys;
+  private final Evaluator condition;
+
+  /** The join follows the plan's edge. */
+  RadiusSearch(NearestSearch plan, JoinContext task, SpatialJoinOperator join, MemoryReservation memory) {
+    this.plan = plan;
+    this.task = task;
+    this.join = join;
+    this.memory = memory;
+    keys = new Projection(plan.keys());
+    condition = ExpressionCompiler.compile(plan.condition());
+  }
+
+  /**
+   * The joined rows.
+   *
+   * @param first the radius to begin with, as a gap
+   * @param hopeless rows for which no radius is enough
+   */
+  Batch search(Batch batch, double first, IntPredicate hopeless) {
+    NearestHeaps best = new NearestHeaps(plan, batch.size(), memory);
+    if (plan.bounded()) {
+      searchWithin(batch, RowNumbers.range(0, batch.size()), 0, best);
+      return output(batch, best);
+    }
+    int[] pending = IntStream.range(0, batch.size()).filter(hopeless.negate()).toArray();
+    if (!join.side().extent().isEmpty()) {
+      Metric metric = DistanceFunction.of(plan.keys().getFirst()).metric();
+      double farthest = metric.isGeodesic() ? HALF_WAY_ROUND : farthestOnPlane(batch);
+      double radius = Math.max(metric.greatestDistance(first), farthest * 1e-9);
+      for (boolean more = true; more && pending.length > 0; radius *= GROWTH) {
+        searchWithin(batch, pending, radius, best);
+        pending = best.clearUnlessFull(pending);
+        more = radius < farthest;
+      }
+    }
+    int[] wanting =
+        IntStream.concat(Arrays.stream(pending), IntStream.range(0, batch.size()).filter(hopeless)).toArray();
+    if (wanting.length > 0) {
+      compareWithAll(probes(batch, wanting, 0), best);
+    }
+    return output(batch, best);
+  }
+
+  private void searchWithin(Batch batch, int[] rows, double radius, NearestHeaps best) {
+    try (BatchSource found = join.probeWith(BatchSource.of(List.of(probes(batch, rows, radius))))) {
+      for (Batch pairs = found.next(); pairs != null; pairs = found.next()) {
+        offer(pairs, best);
+      }
+    }
+  }
+
+  private static Batch probes(Batch batch, int[] rows, double radius) {
+    Vector positions = new LongVector(Arrays.stream(rows).asLongStream().toArray());
+    Vector radii = Vector.constant(Type.DOUBLE, radius, rows.length);
+    return batch.take(rows).beside(new Batch(rows.length, List.of(positions, radii)));
+  }
+
+  /** Holds every neighbour of every row. It need not be exact: it only ends the search. */
+  private double farthestOnPlane(Batch batch) {
+    Vector geometry = ExpressionCompiler.compile(plan.edge().probe().geometry()).evaluate(batch);
+    Box all = join.side().extent();
+    for (int row = 0; row < batch.size(); row++) {
+      all = geometry.isNull(row) ? all : all.union(Box.of((Geometry) geometry.get(row)));
+    }
+    return all.margin();
+  }
+
+  private void offer(Batch pairs, NearestHeaps best) {
+    int width = PlanBuilder.width(plan.input());
+    List<Vector> neighbours =
+        pairs.columns().subList(width + NearestSearch.ADDED_COLUMNS.size(), pairs.columns().size());
+    best.offer(((LongVector) pairs.column(width).flat()).values(), keys.apply(pairs), neighbours);
+  }
+
+  private void compareWithAll(Batch probes, NearestHeaps best) {
+    JoinSide side = plan.edge().side();
+    Plan whole = side.asPlan();
+    try (BatchSource all =
+        side instanceof JoinSide.IndexedSide
+            ? task.context.delegate(KeyRanges.ALL, whole)
+            : task.opener.apply(whole)) {
+      for (Batch neighbours = all.next(); neighbours != null; neighbours = all.next()) {
+        for (int probe = 0; probe < probes.size(); probe++) {
+          task.context.checkpoint();
+          Batch pairs = beside(probes, probe, neighbours);
+          offer(pairs.take(condition.select(pairs)), best);
+        }
+      }
+    }
+  }
+
+  private Batch output(Batch batch, NearestHeaps best) {
+    List<Type> types = plan.edge().side().types();
+    List<Integer> rows = new ArrayList<>();
+    List<Object[]> neighbours = new ArrayList<>();
+    for (int row = 0; row < batch.size(); row++) {
+      neighbours.addAll(best.of(row));
+      if (neighbours.size() == rows.size() && plan.kind() == JoinKind.LEFT) {
+        neighbours.add(new Object[types.size()]);
+      }
+      while (rows.size() < neighbours.size()) {
+        rows.add(row);
+      }
+    }
+    return batch
+        .take(rows.stream().mapToInt(row -> row).toArray())
+        .beside(Batch.ofRows(types, neighbours));
+  }
+
+  /** One probe with each of the sides. */
+  private static Batch beside(Batch probes, int probe, Batch neighbours) {
+    int[] repeated = new int[neighbours.size()];
+    Arrays.fill(repeated, probe);
+    return probes.take(repeated).beside(neighbours);
+  }
+
+}
