@@ -179,7 +179,12 @@ final class ArcTree {
       if ((isLower ? lower : upper) >= nearest.separation || nearest.isSettled()) {
         return;
       }
-      search(isLower ? 2 * index : 2 * index + 1, isLower ? from : middle, isLower ? middle : to, place, nearest);
+      search(
+          isLower ? 2 * index : 2 * index + 1,
+          isLower ? from : middle,
+          isLower ? middle : to,
+          place,
+          nearest);
     }
   }
 
@@ -252,7 +257,7 @@ final class ArcTree {
 
   /** A lower bound of the separation between a place and a node's arcs. */
   private double gap(int index, UnitVector place) {
- int at = AXES * index;
+    int at = AXES * index;
     return squaredGap(at, place.x(), place.x())
         + squaredGap(at + 1, place.y(), place.y())
         + squaredGap(at + 2, place.z(), place.z());

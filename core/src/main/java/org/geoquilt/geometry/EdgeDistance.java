@@ -72,8 +72,8 @@ public final class EdgeDistance {
     double toY = y - xy[edge + 1];
     double squared = alongX * alongX + alongY * alongY;
     double ahead = toX * alongX + toY * alongY;
- double share = ahead <= 0 ? 0 : ahead >= squared ? 1 : ahead / squared;
-double offX = toX - share * alongX;
+    double share = ahead <= 0 ? 0 : ahead >= squared ? 1 : ahead / squared;
+    double offX = toX - share * alongX;
     double offY = toY - share * alongY;
     return offX * offX + offY * offY;
   }

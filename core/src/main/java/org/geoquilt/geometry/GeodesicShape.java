@@ -1,8 +1,7 @@
 package org.geoquilt.geometry;
-import java.util.Comparator;
-
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import net.sf.geographiclib.Geodesic;
 import net.sf.geographiclib.GeodesicMask;
@@ -90,7 +89,7 @@ public final class GeodesicShape {
       }
     }
     samples.sort(Comparator.comparingDouble(UnitVector::z));
- if (!paths.isEmpty()) {
+    if (!paths.isEmpty()) {
       trees.add(new ArcTree(paths));
     }
   }
@@ -241,6 +240,11 @@ public final class GeodesicShape {
   }
 
   static double metres(UnitVector from, UnitVector to, Geodesic on) {
+    if (on.Flattening() == 0 && from.separation(to) > COINCIDENT) {
+      double apart = Math.sqrt(from.separation(to));
+      double opposite = Math.sqrt(from.separation(to.times(-1)));
+      return 2 * on.EquatorialRadius() * Math.atan2(apart, opposite);
+    }
     return from.separation(to) <= COINCIDENT
         ? 0
         : on.Inverse(

@@ -41,7 +41,7 @@ public final class Horizon {
       return Double.NaN;
     }
     double across = Box.outside(x, minX, maxX);
- double up = Box.outside(y, minY, maxY);
+    double up = Box.outside(y, minY, maxY);
     if (!onGlobe) {
       return Math.sqrt(across * across + up * up);
     }
@@ -53,7 +53,9 @@ public final class Horizon {
   /** The haversine formula, from the sines of half the differences. */
   private double arc(double across, double up, double otherCosine) {
     double sine = Math.sqrt(up * up + cosine * otherCosine * across * across);
-    return 2 * Math.toDegrees(sine < 0.01 ? sine + sine * sine * sine / 6 : Math.asin(Math.min(1, sine)));
+    return 2
+        * Math.toDegrees(
+            sine < 0.01 ? sine + sine * sine * sine / 6 : Math.asin(Math.min(1, sine)));
   }
 
   /** Four terms of the series, for up to 90 degrees. */

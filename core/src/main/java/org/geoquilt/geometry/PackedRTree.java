@@ -97,8 +97,8 @@ public final class PackedRTree {
   double squaredGap(int level, int node, double x, double y) {
     float[] boxes = levels[level];
     double across = Box.outside(x, boxes[4 * node], boxes[4 * node + 2]);
- double up = Box.outside(y, boxes[4 * node + 1], boxes[4 * node + 3]);
-return across * across + up * up;
+    double up = Box.outside(y, boxes[4 * node + 1], boxes[4 * node + 3]);
+    return across * across + up * up;
   }
 
   Box box(int level, int node) {
@@ -138,36 +138,36 @@ return across * across + up * up;
       this.visitor = visitor;
     }
 
-  void visit(int level, int node) {
-    if (level <= lowest) {
-      visitor.accept(node);
-      return;
-    }
-    float[] boxes = levels[level - 1];
-    int first = node * FANOUT;
-    int count = childrenEnd(level, node) - first;
-    int own = level * FANOUT;
-    for (int child = 0, at = 4 * first; child < count; child++, at += 4) {
-      gaps[own + child] =
-          horizon.leastGapTo(boxes[at], boxes[at + 1], boxes[at + 2], boxes[at + 3]) - margin;
-    }
-    while (true) {
-      int nearest = -1;
-      double least = horizon.limit;
-      for (int child = 0; child < count; child++) {
-        if (gaps[own + child] <= least) {
-          nearest = child;
-          least = gaps[own + child];
-        }
-      }
-      if (nearest < 0) {
+    void visit(int level, int node) {
+      if (level <= lowest) {
+        visitor.accept(node);
         return;
       }
-      gaps[own + nearest] = Double.NaN;
-      visit(level - 1, first + nearest);
-}
-}
-}
+      float[] boxes = levels[level - 1];
+      int first = node * FANOUT;
+      int count = childrenEnd(level, node) - first;
+      int own = level * FANOUT;
+      for (int child = 0, at = 4 * first; child < count; child++, at += 4) {
+        gaps[own + child] =
+            horizon.leastGapTo(boxes[at], boxes[at + 1], boxes[at + 2], boxes[at + 3]) - margin;
+      }
+      while (true) {
+        int nearest = -1;
+        double least = horizon.limit;
+        for (int child = 0; child < count; child++) {
+          if (gaps[own + child] <= least) {
+            nearest = child;
+            least = gaps[own + child];
+          }
+        }
+        if (nearest < 0) {
+          return;
+        }
+        gaps[own + nearest] = Double.NaN;
+        visit(level - 1, first + nearest);
+      }
+    }
+  }
 
   /** Whether any leaf meets the box. */
   public boolean touches(Box box) {

@@ -1,8 +1,7 @@
 package org.geoquilt.geometry;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-
 
 import com.google.common.base.Suppliers;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.Supplier;
 import org.geoquilt.geometry.EdgeDistance.Verdict;
 import org.locationtech.jts.algorithm.Distance;
@@ -25,7 +24,7 @@ final class PlanarShape implements IndexedShape {
   private final PackedRTree tree;
 
   private final Box bounds;
- private final double magnitude;
+  private final double magnitude;
   private final Supplier<IndexedFacetDistance> facets;
 
   PlanarShape(PreparedShape shape, PartialGiant giant) {
@@ -46,7 +45,8 @@ final class PlanarShape implements IndexedShape {
     tree = edges <= LEAF_EDGES ? null : treeOver(ends);
     bounds = tree == null ? boxOf(ends, 0, ends.length) : tree.bounds();
     magnitude = bounds.magnitude();
- facets = giant == null ? null : Suppliers.memoize(() -> new IndexedFacetDistance(giant.edges()));
+    facets =
+        giant == null ? null : Suppliers.memoize(() -> new IndexedFacetDistance(giant.edges()));
   }
 
   private static PackedRTree treeOver(double[] ends) {

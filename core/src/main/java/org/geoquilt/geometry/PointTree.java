@@ -1,8 +1,7 @@
 package org.geoquilt.geometry;
-import java.util.function.IntConsumer;
-
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 
 /**

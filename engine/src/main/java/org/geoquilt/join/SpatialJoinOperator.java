@@ -1,17 +1,16 @@
 package org.geoquilt.join;
-import org.geoquilt.geometry.Metric;
-import java.util.Map;
-import org.geoquilt.join.halo.Neighbourhood;
+
 import java.util.EnumMap;
-import org.geoquilt.join.probe.DistanceTest;
-
-
 import java.util.List;
+import java.util.Map;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.geometry.Metric;
 import org.geoquilt.join.halo.HaloJoin;
+import org.geoquilt.join.halo.Neighbourhood;
 import org.geoquilt.join.index.JoinIndex;
+import org.geoquilt.join.probe.DistanceTest;
 import org.geoquilt.join.probe.LookupSource;
 import org.geoquilt.join.remote.ProbeCoalescer;
 import org.geoquilt.join.remote.RemoteTasks;
@@ -37,7 +36,7 @@ public final class SpatialJoinOperator implements AutoCloseable {
   private final ProbeDispatcher dispatcher;
   private final JoinOutput joinOutput;
   private final Map<Metric, Neighbourhood> neighbourhoods = new EnumMap<>(Metric.class);
- private LookupSource side;
+  private LookupSource side;
   private HaloJoin halo;
 
   public SpatialJoinOperator(JoinEdge plan, JoinContext task) {
@@ -75,7 +74,9 @@ public final class SpatialJoinOperator implements AutoCloseable {
     StoredTable table = task.table(((JoinSide.IndexedSide) plan.side()).scan().table());
     return neighbourhoods.computeIfAbsent(
         metric,
-        _ -> new Neighbourhood(plan, metric, edge -> LookupSourceFactory.open(edge, task), table, task.context));
+        _ ->
+            new Neighbourhood(
+                plan, metric, edge -> LookupSourceFactory.open(edge, task), table, task.context));
   }
 
   /** Whether a stored point in the task's ranges has all its possible matches at its own key. */

@@ -17,10 +17,13 @@ import org.geoquilt.optimizer.explain.PlanPrinter;
 import org.geoquilt.optimizer.holistic.HolisticRewrites;
 import org.geoquilt.optimizer.joinorder.JoinReorderer;
 import org.geoquilt.optimizer.rule.ColumnPruning;
+import org.geoquilt.optimizer.rule.CoordinateWindow;
 import org.geoquilt.optimizer.rule.EagerAggregation;
 import org.geoquilt.optimizer.rule.ImpliedConditions;
+import org.geoquilt.optimizer.rule.NearestRows;
 import org.geoquilt.optimizer.rule.OuterJoinRewrite;
 import org.geoquilt.optimizer.rule.PredicatePushdown;
+import org.geoquilt.optimizer.rule.TransitiveFilters;
 import org.geoquilt.plan.Gather;
 import org.geoquilt.plan.Plan;
 
@@ -40,7 +43,11 @@ public final class Optimizer {
   /** The same, with other limits to what one node is given. */
   public static Plan plan(Plan logical, Snapshot snapshot, ExchangeLimits limits) {
     CardinalityEstimator estimates = new CardinalityEstimator(snapshot);
-    Plan filtered = new ImpliedConditions(estimates).rewrite(PredicatePushdown.apply(logical));
+    Plan pushed =
+        new CoordinateWindow(estimates)
+            .rewrite(TransitiveFilters.apply(PredicatePushdown.apply(logical)));
+    Plan filtered =
+        new ImpliedConditions(estimates).rewrite(new NearestRows(estimates).rewrite(pushed));
     Plan oneSided = new OuterJoinRewrite(estimates).rewrite(filtered);
     Plan ordered = new JoinReorderer(estimates).order(ColumnPruning.apply(oneSided));
     return distribute(

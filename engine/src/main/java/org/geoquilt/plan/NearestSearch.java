@@ -14,7 +14,8 @@ import org.geoquilt.expression.ir.Expr;
  * position in its batch, and the radius), then the side's.
  *
  * @param kind INNER or LEFT
- * @param edge INNER, on the condition and, unless that is bounded, on the distance being within the radius
+ * @param edge INNER, on the condition and, unless that is bounded, on the distance being within the
+ *     radius
  * @param bounded whether the condition is itself one that an edge can search by
  * @param byDistance whether the edge's two shapes are those that the distance is between, and the
  *     keys can be computed for a pair that fails the condition
@@ -25,7 +26,10 @@ import org.geoquilt.expression.ir.Expr;
 public record NearestSearch(
     Plan input,
     JoinKind kind,
-    JoinEdge edge, boolean bounded, boolean byDistance, Expr condition,
+    JoinEdge edge,
+    boolean bounded,
+    boolean byDistance,
+    Expr condition,
     List<Expr> keys,
     List<SortKey> order,
     long count,
@@ -34,7 +38,8 @@ public record NearestSearch(
   public static final List<Type> ADDED_COLUMNS = List.of(Type.INTEGER, Type.DOUBLE);
 
   public NearestSearch withEdge(JoinEdge other) {
-    return new NearestSearch(input, kind, other, bounded, byDistance, condition, keys, order, count, sideRows);
+    return new NearestSearch(
+        input, kind, other, bounded, byDistance, condition, keys, order, count, sideRows);
   }
 
   @Override
@@ -52,7 +57,10 @@ public record NearestSearch(
     return new NearestSearch(
         rewrite.apply(input),
         kind,
-        edge.mapBroadcastSides(rewrite), bounded, byDistance, condition,
+        edge.mapBroadcastSides(rewrite),
+        bounded,
+        byDistance,
+        condition,
         keys,
         order,
         count,

@@ -16,6 +16,7 @@ public sealed interface Plan
         PreAggregate,
         Generate,
         GroupLimit,
+        IterativeDeepening,
         Join,
         Limit,
         NearestJoin,

@@ -18,6 +18,7 @@ import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.ExpressionCompiler;
@@ -26,6 +27,7 @@ import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.AwkwardShapes;
 import org.geoquilt.geometry.Disguise;
+import org.geoquilt.operator.key.RowComparator;
 import org.geoquilt.optimizer.Optimizer;
 import org.geoquilt.optimizer.distribution.ScatteredCluster;
 import org.geoquilt.plan.Filter;
@@ -36,6 +38,9 @@ import org.geoquilt.plan.NearestJoin;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Project;
+import org.geoquilt.plan.Scan;
+import org.geoquilt.plan.Sort;
+import org.geoquilt.plan.SortKey;
 import org.geoquilt.plan.Window;
 import org.geoquilt.plan.WindowCall;
 import org.geoquilt.tiling.Layout;
@@ -195,6 +200,7 @@ class RandomJoinsTest {
                     ? nearest(left, right)
                     : join(left, right);
       }
+      known = distances != null && random.nextInt(8) == 0 ? nearestRows(known) : known;
       known = computesShapes && random.nextInt(4) == 0 ? moved(known) : known;
       return random.nextInt(4) == 0 ? filter(known) : known;
     }
@@ -210,6 +216,31 @@ class RandomJoinsTest {
       Expr always = call(">", PlanBuilder.lastColumn(ranked), PlanBuilder.bigint(0));
       return new Known(
           new Project(new Filter(ranked, always), PlanBuilder.columns(input.plan)), input.rows);
+    }
+
+    /** ORDER BY a distance and then the ids, LIMIT a few. */
+    private Known nearestRows(Known input) {
+      List<Type> types = input.plan.types();
+      Expr to =
+          types.size() > 3 && random.nextBoolean()
+              ? any(types, 3, RandomTable.GEOMETRY)
+              : new Expr.Constant(distances.place(shapes.any()), Type.GEOMETRY);
+      Expr distance = distances.between(column(types, RandomTable.GEOMETRY), to);
+      Plan measured = PlanBuilder.append(input.plan, List.of(distance));
+      List<SortKey> keys = new ArrayList<>(List.of(new SortKey(types.size(), false, false)));
+      IntStream.range(0, types.size() / 3)
+          .forEach(table -> keys.add(new SortKey(3 * table, false, false)));
+      int count = random.nextInt(1, 6);
+      Batch rows = Batch.ofRows(types, input.rows);
+      Vector keyed = ExpressionCompiler.compile(distance).evaluate(rows).flat();
+      int[] order =
+          new RowComparator(keys, measured.types())
+              .sort(rows.beside(new Batch(rows.size(), List.of(keyed))), () -> {});
+      return new Known(
+          new Project(
+              new Limit(new Sort(measured, keys, count), 0, count),
+              PlanBuilder.columns(input.plan)),
+          Arrays.stream(order).limit(count).mapToObj(input.rows::get).toList());
     }
 
     private Known filter(Known input) {
@@ -270,12 +301,14 @@ class RandomJoinsTest {
               ? Expr.TRUE
               : call("<", any(leftTypes, 0, RandomTable.N), column(both, width + RandomTable.N));
       if (distances != null && random.nextInt(4) == 0) {
-        condition = Expr.and(List.of(condition, distances.within(from, to, any(both, 0, RandomTable.N))));
+        condition =
+            Expr.and(List.of(condition, distances.within(from, to, any(both, 0, RandomTable.N))));
       }
       // Rows' ids break the ties that are left, and here they are the first column.
- List<NearestJoin.TieBreak> byId =
+      List<NearestJoin.TieBreak> byId =
           random.nextInt(4) == 0 && right.plan instanceof Scan
- ? List.of() : List.of(new NearestJoin.TieBreak(column(both, width), false, false));
+              ? List.of()
+              : List.of(new NearestJoin.TieBreak(column(both, width), false, false));
       JoinKind kind = random.nextBoolean() ? JoinKind.INNER : JoinKind.LEFT;
       int count = random.nextInt(1, 4);
       Evaluator measure = ExpressionCompiler.compile(distance);

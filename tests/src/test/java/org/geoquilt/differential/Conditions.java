@@ -7,7 +7,9 @@ import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.Point;
 
 /** Random conditions on the tables of a query. */
 final class Conditions {
@@ -109,7 +111,31 @@ final class Conditions {
           new Term<>(
               "coalesce(%s, 9) > %d".formatted(alias.n().sql(), bound),
               tuple -> alias.n().of(tuple) == null || alias.n().of(tuple) > bound);
-      default -> window(alias);
+      default ->
+          random.nextInt(3) == 0 && hasCoordinates(alias) ? coordinate(alias) : window(alias);
+    };
+  }
+
+  private static boolean hasCoordinates(Alias alias) {
+    return alias.table().rows.stream()
+        .allMatch(row -> row.geom() == null || row.geom() instanceof Point);
+  }
+
+  private Term<Boolean> coordinate(Alias alias) {
+    Coordinate corner = domain.shape().getCoordinate();
+    boolean isX = random.nextBoolean();
+    double bound = isX ? corner.x : corner.y;
+    Term<Double> own =
+        alias
+            .geom()
+            .map(
+                isX ? "ST_X(%s)" : "ST_Y(%s)",
+                point -> point.isEmpty() ? null : point.getCoordinate().getOrdinate(isX ? 0 : 1));
+    String constant = "'" + bound + "'::float8";
+    return switch (random.nextInt(3)) {
+      case 0 -> own.map("%s <= " + constant, value -> value <= bound);
+      case 1 -> own.map(constant + " < %s", value -> bound < value);
+      default -> own.map("%s = " + constant, value -> value == bound);
     };
   }
 

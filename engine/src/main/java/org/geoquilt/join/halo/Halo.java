@@ -32,8 +32,8 @@ final class Halo {
   final List<Neighbours> shapes = new ArrayList<>();
   final List<PointChunk> points = new ArrayList<>();
 
-/** The same points. */
- final List<Neighbours> singlePoints = new ArrayList<>();
+  /** The same points. */
+  final List<Neighbours> singlePoints = new ArrayList<>();
 
   /** The ids of the shapes that have come. */
   private final LongSet seen = new LongOpenHashSet();
@@ -80,7 +80,8 @@ final class Halo {
             ((DoubleVector) rows.column(HaloScan.X).flat()).values(),
             ((DoubleVector) rows.column(HaloScan.Y).flat()).values());
     singlePoints.add(new PulledPoints(tree, rows.column(HaloScan.GEOMETRY), outputs(rows), metric));
- points.add(new PointChunk(tree, side.withGeometry(outputs(rows), rows.column(HaloScan.GEOMETRY))));
+    points.add(
+        new PointChunk(tree, side.withGeometry(outputs(rows), rows.column(HaloScan.GEOMETRY))));
   }
 
   private void addShapes(Batch rows, boolean areLongEdged) {

@@ -6,21 +6,15 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Set;
-import java.util.function.Function;
 import java.util.function.Predicate;
-import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.Box;
-import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.KeyRanges;
-import org.geoquilt.geometry.Metric;
 import org.geoquilt.geometry.PackedRTree;
 import org.geoquilt.join.probe.DistanceTest;
-import org.geoquilt.join.probe.LookupSource;
 import org.geoquilt.join.probe.Refinement;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.operator.hashjoin.CandidatePairs;
@@ -28,10 +22,9 @@ import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.JoinSide;
 import org.geoquilt.scan.BlockFilter;
 import org.geoquilt.scan.SegmentIndex;
-import org.geoquilt.scan.StoredTable;
 
 /** One task's distance join with a {@link Neighbourhood}, which it extends for each batch. */
-public final class HaloJoin  {
+public final class HaloJoin {
   /** With so many probes in one batch, others are likely to follow all along the task's rim. */
   private static final int MANY_PROBES = 256;
 
@@ -54,8 +47,8 @@ public final class HaloJoin  {
   private boolean hasRim;
 
   /** For an edge that this {@link #serves}. */
- public HaloJoin(JoinEdge edge, Neighbourhood side, TaskContext context) {
-this.edge = edge;
+  public HaloJoin(JoinEdge edge, Neighbourhood side, TaskContext context) {
+    this.edge = edge;
     checkpoint = context::checkpoint;
     ranges = context.ranges();
     test = DistanceTest.of(edge.predicate());
@@ -69,9 +62,9 @@ this.edge = edge;
     return test != null
         && edge.side() instanceof JoinSide.IndexedSide indexed
         && Neighbourhood.suits(test.metric(), indexed.geometry());
-}
+  }
 
-/** The distances may be null, for none. */
+  /** The distances may be null, for none. */
   public Found search(Batch batch, Vector geometry, Vector distances) {
     Probes probes = new Probes(geometry, distances, side, test);
     if (!cover(probes)) {
@@ -144,6 +137,4 @@ this.edge = edge;
     }
     return PackedRTree.over(boxes.toArray(Box[]::new));
   }
-
-  
 }

@@ -1,14 +1,12 @@
 package org.geoquilt.join.halo;
-import org.geoquilt.data.vector.RowNumbers;
-
 
 import java.util.IdentityHashMap;
 import java.util.Set;
 import org.geoquilt.data.vector.LazyVector;
 import org.geoquilt.data.vector.MeasurableShapes;
 import org.geoquilt.data.vector.ObjectVector;
+import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
-import org.geoquilt.geometry.IndexedShape;
 import org.geoquilt.geometry.Metric;
 import org.locationtech.jts.geom.Geometry;
 
@@ -29,7 +27,8 @@ final class NeighbourColumn extends LazyVector implements MeasurableShapes {
     this(neighbourhood, shapes, measured, RowNumbers.range(0, shapes.length));
   }
 
-  private NeighbourColumn(Neighbourhood neighbourhood, Neighbour[] shapes, Measured measured, int[] rows) {
+  private NeighbourColumn(
+      Neighbourhood neighbourhood, Neighbour[] shapes, Measured measured, int[] rows) {
     this.neighbourhood = neighbourhood;
     this.shapes = shapes;
     this.measured = measured;

@@ -1,8 +1,4 @@
 package org.geoquilt.join.halo;
-import org.geoquilt.data.type.Geometries;
-import java.util.stream.Stream;
-import org.geoquilt.geometry.GeometrySummary;
-
 
 import com.google.common.collect.Iterators;
 import java.util.ArrayList;
@@ -10,11 +6,14 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Cell;
+import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.Metric;
@@ -46,9 +45,9 @@ public final class Neighbourhood implements Surroundings, AutoCloseable {
   private static final int RIM_DETAIL = 5;
 
   /** Cells this much finer than a probe's reach hold little else. */
- private static final int DETAIL = 2;
+  private static final int DETAIL = 2;
 
-private static final int MOST_RANGES = 512;
+  private static final int MOST_RANGES = 512;
 
   /** A halo may have one part in this many of the query's memory. */
   private static final int MEMORY_SHARE = 3;
@@ -59,7 +58,7 @@ private static final int MOST_RANGES = 512;
   public final double bulge;
 
   private final Box extent;
-final JoinSide.IndexedSide side;
+  final JoinSide.IndexedSide side;
   final PartialGiants giants;
   private final HaloScan request;
   private final LookupSource held;
@@ -68,7 +67,7 @@ final JoinSide.IndexedSide side;
   private final Halo halo;
   private final List<Neighbours> stored = new ArrayList<>();
   private final List<Neighbours> storedPoints = new ArrayList<>();
- private KeyRanges covered;
+  private KeyRanges covered;
   private boolean isFull;
 
   /** The opener opens an edge's side, which this closes. */
@@ -191,12 +190,14 @@ final JoinSide.IndexedSide side;
 
   @Override
   public List<Neighbours> all() {
-    return Stream.of(stored, storedPoints, halo.shapes, halo.singlePoints).flatMap(List::stream).toList();
+    return Stream.of(stored, storedPoints, halo.shapes, halo.singlePoints)
+        .flatMap(List::stream)
+        .toList();
   }
 
   @Override
   public Batch withGeometry(Batch outputs, Neighbour[] shapes, Measured measured) {
- return side.withGeometry(outputs, new NeighbourColumn(this, shapes, measured));
+    return side.withGeometry(outputs, new NeighbourColumn(this, shapes, measured));
   }
 
   /** All but the points that {@link #points} gives. */

@@ -1,11 +1,10 @@
 package org.geoquilt.join.halo;
-import org.geoquilt.geometry.Horizon;
-import java.util.function.IntConsumer;
-
 
 import java.util.Iterator;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.Horizon;
 import org.geoquilt.operator.hashjoin.CandidatePairs;
 
 /** Some numbered shapes of a {@link Neighbourhood}. No row of the side is among two of these. */

@@ -111,10 +111,10 @@ public final class Places {
   }
 
   public boolean isStored() {
- return stored != null;
- }
+    return stored != null;
+  }
 
-public int size() {
+  public int size() {
     return x.length;
   }
 

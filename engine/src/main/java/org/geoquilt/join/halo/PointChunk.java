@@ -1,7 +1,7 @@
 package org.geoquilt.join.halo;
+
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.geometry.PointTree;
-
 
 /** About a batch of a side's points, in curve order, each with one row of its output. */
 final class PointChunk {

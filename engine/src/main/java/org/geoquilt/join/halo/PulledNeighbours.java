@@ -1,16 +1,15 @@
 package org.geoquilt.join.halo;
-import org.geoquilt.geometry.Horizon;
-import java.util.function.IntConsumer;
-
 
 import com.google.common.collect.Iterators;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.Horizon;
 import org.geoquilt.geometry.PackedRTree;
 import org.geoquilt.join.probe.FactorizedRows;
 import org.geoquilt.operator.hashjoin.CandidatePairs;

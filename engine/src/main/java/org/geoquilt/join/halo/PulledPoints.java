@@ -1,20 +1,20 @@
 package org.geoquilt.join.halo;
-import java.util.Iterator;
-import org.locationtech.jts.geom.Geometry;
-import org.geoquilt.data.vector.Batch;
-import org.geoquilt.geometry.Metric;
-import java.util.function.IntConsumer;
-import org.geoquilt.geometry.IndexedShape;
-import org.geoquilt.operator.hashjoin.CandidatePairs;
-import org.geoquilt.geometry.Box;
-import java.util.function.Predicate;
-import org.geoquilt.data.vector.Vector;
-import java.util.function.Supplier;
-import com.google.common.collect.Iterators;
-import org.geoquilt.geometry.PointTree;
-import org.geoquilt.geometry.Horizon;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 
+import com.google.common.collect.Iterators;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Iterator;
+import java.util.function.IntConsumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.Horizon;
+import org.geoquilt.geometry.IndexedShape;
+import org.geoquilt.geometry.Metric;
+import org.geoquilt.geometry.PointTree;
+import org.geoquilt.operator.hashjoin.CandidatePairs;
+import org.locationtech.jts.geom.Geometry;
 
 /**
  * Points in memory, for a search that takes them one by one.
@@ -22,7 +22,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
  * @param geometry NULL throughout unless the side outputs it
  * @param outputs one row for each point
  */
-record PulledPoints(PointTree points, Vector geometry, Batch outputs, Metric metric) implements Neighbours {
+record PulledPoints(PointTree points, Vector geometry, Batch outputs, Metric metric)
+    implements Neighbours {
   @Override
   public int[] near(Predicate<Box> test) {
     IntArrayList rows = new IntArrayList();

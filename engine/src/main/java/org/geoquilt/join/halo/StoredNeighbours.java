@@ -1,27 +1,27 @@
 package org.geoquilt.join.halo;
-import org.geoquilt.join.probe.SideIndex;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Horizon;
-import org.geoquilt.geometry.SpatialForm;
-import org.geoquilt.scan.LiveRows;
-import java.util.function.Predicate;
-import org.geoquilt.scan.SegmentIndex;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import org.geoquilt.join.probe.FilteredSegmentIndex;
-import java.util.Iterator;
-import java.util.function.IntConsumer;
 import org.geoquilt.geometry.KeyRanges;
-import org.geoquilt.geometry.PackedRTree;
-import org.geoquilt.operator.hashjoin.CandidatePairs;
-import org.geoquilt.storage.Segment;
-import java.util.Arrays;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import org.locationtech.jts.geom.Geometry;
 import org.geoquilt.geometry.Metric;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-
+import org.geoquilt.geometry.PackedRTree;
+import org.geoquilt.geometry.SpatialForm;
+import org.geoquilt.join.probe.FilteredSegmentIndex;
+import org.geoquilt.join.probe.SideIndex;
+import org.geoquilt.operator.hashjoin.CandidatePairs;
+import org.geoquilt.scan.LiveRows;
+import org.geoquilt.scan.SegmentIndex;
+import org.geoquilt.storage.Segment;
+import org.locationtech.jts.geom.Geometry;
 
 /** The rows of one segment that is held here, searched where they lie. */
 final class StoredNeighbours implements Neighbours {
@@ -54,7 +54,12 @@ final class StoredNeighbours implements Neighbours {
    * @param longEdged the ids of the rows that came with the plan
    */
   StoredNeighbours(
-      SideIndex side, List<SideIndex> earlier, LongSet longEdged, PartialGiants giants, Metric metric, double bulge) {
+      SideIndex side,
+      List<SideIndex> earlier,
+      LongSet longEdged,
+      PartialGiants giants,
+      Metric metric,
+      double bulge) {
     this.side = side;
     this.earlier = earlier;
     this.longEdged = longEdged;
@@ -84,7 +89,8 @@ final class StoredNeighbours implements Neighbours {
   @Override
   public void searchNearestFirst(Horizon horizon, IntConsumer visitor) {
     PackedRTree runs = SegmentIndex.of(segment).runs;
-    runs.searchNearestFirst(horizon, 2 * bulge, BLOCK_LEVEL, number -> search(block(number), horizon, visitor));
+    runs.searchNearestFirst(
+        horizon, 2 * bulge, BLOCK_LEVEL, number -> search(block(number), horizon, visitor));
   }
 
   private void search(Block block, Horizon horizon, IntConsumer visitor) {
@@ -120,7 +126,9 @@ final class StoredNeighbours implements Neighbours {
     boolean allOwn =
         !segment.onlyPoints()
             || end <= first
-            || side.scan().ranges.contains(KeyRanges.of(segment.homeKey(first), segment.homeKey(end - 1) + 1));
+            || side.scan()
+                .ranges
+                .contains(KeyRanges.of(segment.homeKey(first), segment.homeKey(end - 1) + 1));
     IntArrayList rows = new IntArrayList();
     for (int run = first; run < end; run += Segment.RUN_ROWS) {
       for (int bits = live.ofRun(run / Segment.RUN_ROWS); bits != 0; bits &= bits - 1) {

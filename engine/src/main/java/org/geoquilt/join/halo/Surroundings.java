@@ -1,8 +1,8 @@
 package org.geoquilt.join.halo;
-import java.util.List;
-import org.geoquilt.geometry.Box;
-import org.geoquilt.data.vector.Batch;
 
+import java.util.List;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.geometry.Box;
 
 /** The part of a join's side that is at hand, and can be extended. For one thread. */
 public interface Surroundings {
@@ -31,6 +31,8 @@ public interface Surroundings {
   /** Fetches what is missing in these boxes. False if there is no room for it. */
   boolean cover(List<Box> boxes);
 
-  /** The side's outputs, from those that {@link Neighbours#expand} gave for rows with these shapes. */
+  /**
+   * The side's outputs, from those that {@link Neighbours#expand} gave for rows with these shapes.
+   */
   Batch withGeometry(Batch outputs, Neighbour[] shapes, Measured measured);
 }

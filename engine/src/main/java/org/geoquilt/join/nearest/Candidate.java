@@ -1,7 +1,7 @@
 package org.geoquilt.join.nearest;
-import org.geoquilt.join.halo.Neighbours;
-import org.geoquilt.join.halo.Neighbour;
 
+import org.geoquilt.join.halo.Neighbour;
+import org.geoquilt.join.halo.Neighbours;
 
 /** A row of the side that may be among the nearest of some probes. */
 final class Candidate {

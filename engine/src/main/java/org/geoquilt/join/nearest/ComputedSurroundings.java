@@ -1,28 +1,27 @@
 package org.geoquilt.join.nearest;
-import org.geoquilt.join.halo.Measured;
 
-import java.util.List;
-import org.geoquilt.join.probe.SidePages;
-import java.util.Iterator;
-import org.locationtech.jts.geom.Geometry;
-import org.geoquilt.join.halo.Neighbour;
-import org.geoquilt.geometry.Horizon;
-import org.geoquilt.join.probe.SideIndex;
-import org.geoquilt.geometry.Metric;
-import java.util.function.IntConsumer;
-import org.geoquilt.geometry.Cell;
-import org.geoquilt.join.halo.Neighbours;
-import org.geoquilt.geometry.KeyRanges;
-import org.geoquilt.operator.hashjoin.CandidatePairs;
-import org.geoquilt.join.halo.Surroundings;
-import java.util.IdentityHashMap;
-import org.geoquilt.geometry.Box;
-import java.util.function.Predicate;
-import org.geoquilt.join.probe.LookupSource;
-import org.geoquilt.join.probe.BatchIndex;
-import org.geoquilt.data.vector.Batch;
 import java.util.ArrayList;
-
+import java.util.IdentityHashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.function.Predicate;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.Cell;
+import org.geoquilt.geometry.Horizon;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.geometry.Metric;
+import org.geoquilt.join.halo.Measured;
+import org.geoquilt.join.halo.Neighbour;
+import org.geoquilt.join.halo.Neighbours;
+import org.geoquilt.join.halo.Surroundings;
+import org.geoquilt.join.probe.BatchIndex;
+import org.geoquilt.join.probe.LookupSource;
+import org.geoquilt.join.probe.SideIndex;
+import org.geoquilt.join.probe.SidePages;
+import org.geoquilt.operator.hashjoin.CandidatePairs;
+import org.locationtech.jts.geom.Geometry;
 
 /** A computed side as a nearest-neighbour search sees it: what was broadcast, and some pages. */
 final class ComputedSurroundings implements Surroundings {
@@ -67,7 +66,9 @@ final class ComputedSurroundings implements Surroundings {
   public boolean cover(List<Box> boxes) {
     KeyRanges wanted =
         KeyRanges.of(
-            boxes.stream().flatMap(box -> Cell.covering(box.intersection(extent()), 0).stream()).toList());
+            boxes.stream()
+                .flatMap(box -> Cell.covering(box.intersection(extent()), 0).stream())
+                .toList());
     return load(covered.union(wanted)) || load(wanted);
   }
 
@@ -83,7 +84,9 @@ final class ComputedSurroundings implements Surroundings {
     }
     IdentityHashMap<SideIndex, Neighbours> kept = new IdentityHashMap<>();
     for (SideIndex index : indexes) {
-      kept.put(index, wrapped.getOrDefault(index, new Rows(index, (BatchIndex) index.geometries(), metric)));
+      kept.put(
+          index,
+          wrapped.getOrDefault(index, new Rows(index, (BatchIndex) index.geometries(), metric)));
     }
     wrapped = kept;
     all = indexes.stream().map(kept::get).toList();
@@ -93,7 +96,7 @@ final class ComputedSurroundings implements Surroundings {
 
   @Override
   public Batch withGeometry(Batch outputs, Neighbour[] shapes, Measured measured) {
- return outputs;
+    return outputs;
   }
 
   private record Rows(SideIndex side, BatchIndex shapes, Metric metric) implements Neighbours {

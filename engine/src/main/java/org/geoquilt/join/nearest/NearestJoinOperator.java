@@ -1,37 +1,37 @@
 package org.geoquilt.join.nearest;
-import java.util.HashSet;
-import org.geoquilt.plan.NearestSearch;
-import org.geoquilt.plan.JoinSide;
-import java.util.Arrays;
-import org.geoquilt.join.JoinContext;
-import org.geoquilt.geometry.Grid;
-import java.util.stream.IntStream;
-import org.geoquilt.data.vector.ConcatenatedSource;
-import org.geoquilt.data.vector.BatchSource;
-import org.geoquilt.geometry.Box;
-import org.geoquilt.data.type.Geometries;
-import java.util.BitSet;
-import java.util.Set;
-import org.geoquilt.data.vector.Batch;
-import org.geoquilt.plan.JoinKind;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.List;
-import org.geoquilt.geometry.Metric;
-import org.geoquilt.join.halo.Places;
-import org.geoquilt.operator.memory.MemoryReservation;
-import org.geoquilt.expression.eval.Evaluator;
-import org.geoquilt.expression.ExpressionCompiler;
-import org.geoquilt.join.halo.Surroundings;
-import org.geoquilt.data.vector.Vector;
-import org.geoquilt.join.halo.Neighbourhood;
-import org.geoquilt.join.SpatialJoinOperator;
-import java.util.ArrayList;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.geoquilt.data.type.Geometries;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.data.vector.ConcatenatedSource;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.expression.ExpressionCompiler;
+import org.geoquilt.expression.eval.Evaluator;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.Grid;
+import org.geoquilt.geometry.Metric;
+import org.geoquilt.join.JoinContext;
+import org.geoquilt.join.SpatialJoinOperator;
+import org.geoquilt.join.halo.Neighbourhood;
+import org.geoquilt.join.halo.Places;
+import org.geoquilt.join.halo.Surroundings;
+import org.geoquilt.operator.memory.MemoryReservation;
+import org.geoquilt.plan.JoinKind;
+import org.geoquilt.plan.JoinSide;
+import org.geoquilt.plan.NearestSearch;
 
 /**
  * A k-nearest-neighbour join, which runs a {@link NearestSearch}. Nearly all rows are served by a
- * {@link RunSearch} in the side's {@link Surroundings}. The others, and all of them once there is no
- * room for a halo, take a {@link RadiusSearch}.
+ * {@link RunSearch} in the side's {@link Surroundings}. The others, and all of them once there is
+ * no room for a halo, take a {@link RadiusSearch}.
  */
 public final class NearestJoinOperator extends ConcatenatedSource {
   /** The first gap that is fetched, as a share of what would do if the side were spread evenly. */
@@ -130,16 +130,23 @@ public final class NearestJoinOperator extends ConcatenatedSource {
 
     private void addUnmatched(int[] eligible) {
       int[] others =
-          IntStream.range(0, batch.size()).filter(row -> Arrays.binarySearch(eligible, row) < 0).toArray();
+          IntStream.range(0, batch.size())
+              .filter(row -> Arrays.binarySearch(eligible, row) < 0)
+              .toArray();
       List<Vector> nulls =
-          plan.edge().side().types().stream().map(type -> Vector.constant(type, null, others.length)).toList();
+          plan.edge().side().types().stream()
+              .map(type -> Vector.constant(type, null, others.length))
+              .toList();
       output.add(batch.take(others).beside(new Batch(others.length, nulls)));
     }
 
     /** Those of the rows that a {@link RunSearch} can serve, in curve order. The rest are left. */
     private int[] suited(int[] rows) {
       IntArrayList suited = new IntArrayList(rows.length);
-      places = rows.length == 0 || surroundings() == null ? null : new Places(geometry.evaluate(batch), metric);
+      places =
+          rows.length == 0 || surroundings() == null
+              ? null
+              : new Places(geometry.evaluate(batch), metric);
       boolean comparable = places != null && haveOneSrid(places);
       for (int row : rows) {
         (comparable && places.suits(row) ? suited : left).add(row);
@@ -171,23 +178,26 @@ public final class NearestJoinOperator extends ConcatenatedSource {
       ranking.exhausted.forEach(exhausted::set);
       return ranking.unfinished.toIntArray();
     }
-
-    
   }
 
   /** Otherwise comparing them may be an error, which a join raises. */
   private boolean haveOneSrid(Places probes) {
     Set<Integer> srids = new HashSet<>(join.side().srids().side());
     srids.addAll(probes.srids());
-    return srids.size() == 1 && (!metric.isGeodesic() || Geometries.canBeGeography(srids.iterator().next()));
+    return srids.size() == 1
+        && (!metric.isGeodesic() || Geometries.canBeGeography(srids.iterator().next()));
   }
 
   private Surroundings surroundings() {
-    if (surroundings != null || !plan.byDistance() || plan.count() > MOST_WANTED || join.side().extent().isEmpty()) {
+    if (surroundings != null
+        || !plan.byDistance()
+        || plan.count() > MOST_WANTED
+        || join.side().extent().isEmpty()) {
       return surroundings;
     }
     if (plan.edge().side() instanceof JoinSide.IndexedSide side) {
-      surroundings = Neighbourhood.suits(metric, side.geometry()) ? join.neighbourhood(metric) : null;
+      surroundings =
+          Neighbourhood.suits(metric, side.geometry()) ? join.neighbourhood(metric) : null;
     } else if (!plan.bounded() && (metric.isGeodesic() || metric.suits(join.side().extent()))) {
       surroundings = new ComputedSurroundings(join.side(), metric);
     }

@@ -1,21 +1,21 @@
 package org.geoquilt.join.nearest;
-import org.geoquilt.expression.function.spatial.DistanceFunction;
-import org.geoquilt.plan.NearestSearch;
-import java.util.List;
-import org.geoquilt.plan.Determinism;
-import org.geoquilt.operator.Projection;
-import org.geoquilt.expression.ir.Expr;
-import org.geoquilt.expression.Expressions;
-import org.geoquilt.plan.PlanBuilder;
-import org.geoquilt.expression.eval.Evaluator;
-import org.geoquilt.expression.ExpressionCompiler;
-import org.geoquilt.data.vector.DictionaryVector;
-import org.geoquilt.operator.key.RowComparator;
-import java.util.BitSet;
-import org.geoquilt.data.vector.Vector;
-import org.geoquilt.data.vector.Batch;
-import java.util.ArrayList;
 
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.DictionaryVector;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.expression.ExpressionCompiler;
+import org.geoquilt.expression.Expressions;
+import org.geoquilt.expression.eval.Evaluator;
+import org.geoquilt.expression.function.spatial.DistanceFunction;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.operator.Projection;
+import org.geoquilt.operator.key.RowComparator;
+import org.geoquilt.plan.Determinism;
+import org.geoquilt.plan.NearestSearch;
+import org.geoquilt.plan.PlanBuilder;
 
 /** The expressions of a {@link NearestSearch}, compiled for ranking the pairs of many probes. */
 final class NearestOrder {
@@ -57,7 +57,8 @@ final class NearestOrder {
         ExpressionCompiler.compile(
             Expr.and(
                 PlanBuilder.extract(
-                    conditions, each -> Determinism.canPushTo(probe, each) && !Expressions.mayFail(each))));
+                    conditions,
+                    each -> Determinism.canPushTo(probe, each) && !Expressions.mayFail(each))));
     ofPair = conditions.isEmpty() ? null : ExpressionCompiler.compile(Expr.and(conditions));
   }
 
@@ -65,7 +66,8 @@ final class NearestOrder {
   static Batch pairs(Batch probes, int[] left, Batch side, int[] right) {
     List<Vector> columns = new ArrayList<>();
     probes.columns().forEach(column -> columns.add(new DictionaryVector(column, left)));
-    NearestSearch.ADDED_COLUMNS.forEach(type -> columns.add(Vector.constant(type, null, left.length)));
+    NearestSearch.ADDED_COLUMNS.forEach(
+        type -> columns.add(Vector.constant(type, null, left.length)));
     side.columns().forEach(column -> columns.add(new DictionaryVector(column, right)));
     return new Batch(left.length, columns);
   }

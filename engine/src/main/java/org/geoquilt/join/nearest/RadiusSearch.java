@@ -1,32 +1,32 @@
 package org.geoquilt.join.nearest;
-import org.geoquilt.expression.function.spatial.DistanceFunction;
-import org.geoquilt.plan.NearestSearch;
-import org.geoquilt.plan.JoinSide;
+
+import java.util.ArrayList;
 import java.util.Arrays;
-import org.locationtech.jts.geom.Geometry;
-import org.geoquilt.join.JoinContext;
-import org.geoquilt.plan.PlanBuilder;
-import org.geoquilt.data.vector.RowNumbers;
-import java.util.stream.IntStream;
-import org.geoquilt.geometry.KeyRanges;
-import org.geoquilt.data.vector.BatchSource;
-import org.geoquilt.geometry.Box;
-import org.geoquilt.data.vector.Batch;
-import org.geoquilt.plan.JoinKind;
 import java.util.List;
 import java.util.function.IntPredicate;
-import org.geoquilt.operator.Projection;
-import org.geoquilt.geometry.Metric;
-import org.geoquilt.operator.memory.MemoryReservation;
-import org.geoquilt.expression.eval.Evaluator;
-import org.geoquilt.expression.ExpressionCompiler;
-import org.geoquilt.data.vector.Vector;
+import java.util.stream.IntStream;
 import org.geoquilt.data.type.Type;
-import org.geoquilt.join.SpatialJoinOperator;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.LongVector;
-import java.util.ArrayList;
+import org.geoquilt.data.vector.RowNumbers;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.expression.ExpressionCompiler;
+import org.geoquilt.expression.eval.Evaluator;
+import org.geoquilt.expression.function.spatial.DistanceFunction;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.geometry.Metric;
+import org.geoquilt.join.JoinContext;
+import org.geoquilt.join.SpatialJoinOperator;
+import org.geoquilt.operator.Projection;
+import org.geoquilt.operator.memory.MemoryReservation;
+import org.geoquilt.plan.JoinKind;
+import org.geoquilt.plan.JoinSide;
+import org.geoquilt.plan.NearestSearch;
 import org.geoquilt.plan.Plan;
-
+import org.geoquilt.plan.PlanBuilder;
+import org.locationtech.jts.geom.Geometry;
 
 /**
  * Nearest neighbours by distance joins of growing radius, for any probes and in bounded memory.
@@ -46,7 +46,8 @@ final class RadiusSearch {
   private final Evaluator condition;
 
   /** The join follows the plan's edge. */
-  RadiusSearch(NearestSearch plan, JoinContext task, SpatialJoinOperator join, MemoryReservation memory) {
+  RadiusSearch(
+      NearestSearch plan, JoinContext task, SpatialJoinOperator join, MemoryReservation memory) {
     this.plan = plan;
     this.task = task;
     this.join = join;
@@ -79,7 +80,8 @@ final class RadiusSearch {
       }
     }
     int[] wanting =
-        IntStream.concat(Arrays.stream(pending), IntStream.range(0, batch.size()).filter(hopeless)).toArray();
+        IntStream.concat(Arrays.stream(pending), IntStream.range(0, batch.size()).filter(hopeless))
+            .toArray();
     if (wanting.length > 0) {
       compareWithAll(probes(batch, wanting, 0), best);
     }
@@ -158,5 +160,4 @@ final class RadiusSearch {
     Arrays.fill(repeated, probe);
     return probes.take(repeated).beside(neighbours);
   }
-
 }

@@ -1,24 +1,23 @@
 package org.geoquilt.join.nearest;
-import org.geoquilt.join.halo.Measured;
 
-import java.util.List;
-import org.geoquilt.join.probe.FactorizedRows;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.Arrays;
-import org.geoquilt.join.halo.Neighbour;
-import org.geoquilt.geometry.Metric;
-import org.geoquilt.join.halo.Places;
-import org.geoquilt.data.vector.RowNumbers;
-import org.geoquilt.join.halo.Neighbours;
-import org.geoquilt.join.halo.Surroundings;
-import java.util.function.Consumer;
-import it.unimi.dsi.fastutil.ints.IntComparator;
-import java.util.IdentityHashMap;
-import org.geoquilt.data.vector.Vector;
-import org.geoquilt.data.vector.Batch;
-import java.util.ArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntComparator;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.function.Consumer;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.RowNumbers;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.geometry.Metric;
+import org.geoquilt.join.halo.Measured;
+import org.geoquilt.join.halo.Neighbour;
+import org.geoquilt.join.halo.Neighbours;
+import org.geoquilt.join.halo.Places;
+import org.geoquilt.join.halo.Surroundings;
+import org.geoquilt.join.probe.FactorizedRows;
 
 /**
  * Top-k for many probes at once. It sorts each probe's candidates by their exact keys, and of the
@@ -54,7 +53,13 @@ final class Ranking {
   private final IntArrayList slotOfPair = new IntArrayList();
 
   /** For probes that are rows of the batch, and have these places. The output is joined rows. */
-  Ranking(NearestOrder order, Surroundings side, Batch batch, Places places, int wanted, Consumer<Batch> output) {
+  Ranking(
+      NearestOrder order,
+      Surroundings side,
+      Batch batch,
+      Places places,
+      int wanted,
+      Consumer<Batch> output) {
     this.order = order;
     this.side = side;
     this.batch = batch;
@@ -64,7 +69,9 @@ final class Ranking {
     metric = order.function.metric();
   }
 
-  /** For {@code rows[from]} up to, and without, {@code rows[to]}, whose m nearest are among these. */
+  /**
+   * For {@code rows[from]} up to, and without, {@code rows[to]}, whose m nearest are among these.
+   */
   void add(int[] rows, int from, int to, boolean atOnePlace, List<Candidate> candidates) {
     int shared = atOnePlace && order.dependsOnPlaceAlone ? Math.ceilDiv(MOST_PAIRS, wanted) : 1;
     for (int first = from; first < to; first += shared) {
@@ -105,16 +112,16 @@ final class Ranking {
   private final class Pairs {
     private final Neighbour[] shapes;
     private final Batch outputs;
- private final Batch rows;
+    private final Batch rows;
     private final int[] left;
     private final int[] right;
     private final int[] starts = new int[groupEnds.size() + 1];
     private final double[] distances;
-    
-/** Before the function rounds them; NaN if only it could tell, or none was needed. */
- private final double[] unrounded;
 
- private Batch ties;
+    /** Before the function rounds them; NaN if only it could tell, or none was needed. */
+    private final double[] unrounded;
+
+    private Batch ties;
 
     Pairs() {
       IntArrayList slotOfRow = new IntArrayList();
@@ -143,9 +150,9 @@ final class Ranking {
       }
       distances = new double[left.length];
       unrounded = new double[left.length];
- Arrays.fill(unrounded, Double.NaN);
- measure();
- }
+      Arrays.fill(unrounded, Double.NaN);
+      measure();
+    }
 
     private Batch outputsOfSlots(IntArrayList slotOfRow) {
       IdentityHashMap<Neighbours, IntArrayList> bySource = new IdentityHashMap<>();
@@ -175,9 +182,11 @@ final class Ranking {
     private void measure() {
       IntArrayList open = new IntArrayList();
       for (int group = 0; group < groupEnds.size(); group++) {
-        for (int pair = starts[group]; starts[group + 1] - starts[group] > 1 && pair < starts[group + 1]; pair++) {
+        for (int pair = starts[group];
+            starts[group + 1] - starts[group] > 1 && pair < starts[group + 1];
+            pair++) {
           unrounded[pair] = places.distance(left[pair], shapes[right[pair]], side, metric);
- distances[pair] = order.function.valueOf(unrounded[pair]);
+          distances[pair] = order.function.valueOf(unrounded[pair]);
           if (Double.isNaN(distances[pair])) {
             open.add(pair);
           }
@@ -187,7 +196,8 @@ final class Ranking {
         int[] pairs = open.toIntArray();
         Vector exact =
             order.distance.evaluate(
-                NearestOrder.pairs(batch, RowNumbers.take(left, pairs), rows, RowNumbers.take(right, pairs)));
+                NearestOrder.pairs(
+                    batch, RowNumbers.take(left, pairs), rows, RowNumbers.take(right, pairs)));
         for (int i = 0; i < pairs.length; i++) {
           distances[pairs[i]] = exact.get(i) instanceof Double known ? known : Double.NaN;
         }
@@ -199,7 +209,10 @@ final class Ranking {
       if (byDistance != 0) {
         return byDistance;
       }
-      ties = ties == null ? order.tieBreaks.apply(NearestOrder.pairs(batch, left, rows, right)).flat() : ties;
+      ties =
+          ties == null
+              ? order.tieBreaks.apply(NearestOrder.pairs(batch, left, rows, right)).flat()
+              : ties;
       return order.byTieBreaks.compare(ties, pair, ties, other);
     }
 
@@ -226,7 +239,8 @@ final class Ranking {
       int[] passing =
           order.ofPair == null || firstLeft.length == 0
               ? RowNumbers.range(0, firstLeft.length)
-              : order.ofPair.select(NearestOrder.pairs(batch, firstLeft, rows, RowNumbers.take(right, firstPairs)));
+              : order.ofPair.select(
+                  NearestOrder.pairs(batch, firstLeft, rows, RowNumbers.take(right, firstPairs)));
       IntArrayList kept = new IntArrayList(passing.length);
       for (int group = 0, next = 0; group < groupEnds.size(); group++) {
         for (int at = groupStart(group); at < groupEnds.getInt(group); at++) {
@@ -243,13 +257,15 @@ final class Ranking {
         }
       }
       int[] chosen = kept.toIntArray();
-      output.accept(joined(RowNumbers.take(firstLeft, chosen), RowNumbers.take(firstPairs, chosen)));
+      output.accept(
+          joined(RowNumbers.take(firstLeft, chosen), RowNumbers.take(firstPairs, chosen)));
     }
 
     private Batch joined(int[] ofBatch, int[] pairs) {
       Neighbour[] nearest = new Neighbour[pairs.length];
       Measured measured =
-          new Measured(metric, new double[pairs.length], new double[pairs.length], new double[pairs.length]);
+          new Measured(
+              metric, new double[pairs.length], new double[pairs.length], new double[pairs.length]);
       for (int i = 0; i < pairs.length; i++) {
         nearest[i] = shapes[right[pairs[i]]];
         measured.x()[i] = places.x[ofBatch[i]];

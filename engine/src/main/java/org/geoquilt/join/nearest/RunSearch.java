@@ -1,16 +1,16 @@
 package org.geoquilt.join.nearest;
-import java.util.List;
+
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import org.geoquilt.geometry.Metric;
-import org.geoquilt.join.halo.Places;
-import org.geoquilt.join.halo.Neighbours;
-import org.geoquilt.join.halo.Surroundings;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.geoquilt.geometry.Box;
-import java.util.ArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-
+import org.geoquilt.geometry.Metric;
+import org.geoquilt.join.halo.Neighbours;
+import org.geoquilt.join.halo.Places;
+import org.geoquilt.join.halo.Surroundings;
 
 /**
  * All nearest neighbours by divide and conquer, for probes in curve order. A run of probes searches
@@ -83,7 +83,8 @@ final class RunSearch {
       int own = source;
       sources.get(own).searchNearestFirst(list.horizon, row -> list.offer(candidate(own, row)));
     }
-    if (!list.isTooLong() && side.covers(run.box, run.bulge, metric.greatestDistance(list.reach()))) {
+    if (!list.isTooLong()
+        && side.covers(run.box, run.bulge, metric.greatestDistance(list.reach()))) {
       narrow(run, list.candidates());
     } else if (run.isDivisible()
         && (list.isTooLong() || 2 * list.radius > Math.min(list.reach(), step))) {
@@ -124,7 +125,8 @@ final class RunSearch {
   }
 
   private Shortlist shortlist(Run run, int most) {
-    return new Shortlist(metric, run.box, run.bulge, run.box.union(side.extent()), ranking.wanted, most);
+    return new Shortlist(
+        metric, run.box, run.bulge, run.box.union(side.extent()), ranking.wanted, most);
   }
 
   private void divide(Run run, Consumer<Run> action) {

@@ -1,16 +1,15 @@
 package org.geoquilt.join.nearest;
-import java.util.List;
-import org.geoquilt.geometry.Metric;
-import org.geoquilt.geometry.IndexedShape;
-import org.geoquilt.geometry.Box;
-import org.geoquilt.join.halo.Neighbour;
-import it.unimi.dsi.fastutil.doubles.DoubleHeapPriorityQueue;
-import org.geoquilt.geometry.Horizon;
+
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import it.unimi.dsi.fastutil.doubles.DoubleHeapPriorityQueue;
 import java.util.ArrayList;
-
-
+import java.util.List;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.Horizon;
+import org.geoquilt.geometry.IndexedShape;
 import org.geoquilt.geometry.IndexedShape.Side;
+import org.geoquilt.geometry.Metric;
+import org.geoquilt.join.halo.Neighbour;
 
 /**
  * The rows that may be among the m nearest of any probe in a run. If the run lies within r of a
@@ -77,7 +76,8 @@ final class Shortlist {
       return;
     }
     Side side = least > 0 ? Side.OUTSIDE : shape.sideOf(horizon.x, horizon.y);
-    double cutOff = Math.min(2 * horizon.limit, metric.isGeodesic() ? 360 : Double.POSITIVE_INFINITY);
+    double cutOff =
+        Math.min(2 * horizon.limit, metric.isGeodesic() ? 360 : Double.POSITIVE_INFINITY);
     double gap = side == Side.INSIDE ? 0 : shape.gapToEdges(horizon.x, horizon.y, cutOff);
     add(candidate, side == Side.OUTSIDE ? gap : 0, gap < cutOff ? gap : Double.POSITIVE_INFINITY);
   }

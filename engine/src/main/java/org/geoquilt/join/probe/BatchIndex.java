@@ -1,6 +1,4 @@
 package org.geoquilt.join.probe;
-import org.geoquilt.geometry.Horizon;
-
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -17,6 +15,7 @@ import org.geoquilt.geometry.GeodesicShape;
 import org.geoquilt.geometry.Geodesy;
 import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.Grid;
+import org.geoquilt.geometry.Horizon;
 import org.geoquilt.geometry.IndexedShape;
 import org.geoquilt.geometry.Metric;
 import org.geoquilt.geometry.PackedRTree;

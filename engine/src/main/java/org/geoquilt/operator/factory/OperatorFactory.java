@@ -18,6 +18,7 @@ import org.geoquilt.operator.aggregate.PartialAggregation;
 import org.geoquilt.operator.exchange.AdaptiveStageRunner;
 import org.geoquilt.operator.exchange.ExchangeOperators;
 import org.geoquilt.operator.hashjoin.HashJoin;
+import org.geoquilt.operator.order.DeepeningOperator;
 import org.geoquilt.operator.order.ExternalSort;
 import org.geoquilt.operator.order.GroupLimitOperator;
 import org.geoquilt.operator.order.LimitOperator;
@@ -35,6 +36,7 @@ import org.geoquilt.plan.Gather;
 import org.geoquilt.plan.Generate;
 import org.geoquilt.plan.GroupLimit;
 import org.geoquilt.plan.IntermediateAggregate;
+import org.geoquilt.plan.IterativeDeepening;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.Limit;
 import org.geoquilt.plan.PartialAggregate;
@@ -86,6 +88,7 @@ public final class OperatorFactory {
       case Filter filter -> filter(filter);
       case Project project -> project(project);
       case Union union -> ConcatenatedSource.each(union.inputs(), this::open);
+      case IterativeDeepening attempts -> new DeepeningOperator(attempts, this::open, context);
       case Generate generate -> new GenerateOperator(generate, open(generate.input()), context);
       // A projection must not fail for a row beyond the limit.
       case Limit(Project step, long offset, long count) ->

@@ -7,6 +7,7 @@ import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Generate;
 import org.geoquilt.plan.GroupLimit;
 import org.geoquilt.plan.HaloScan;
+import org.geoquilt.plan.IterativeDeepening;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.Limit;
 import org.geoquilt.plan.NearestJoin;
@@ -52,6 +53,7 @@ public final class ExchangePlanner {
       case Limit limit -> SortPlacement.place(limit);
       case Window window -> WindowPlacement.place(window);
       case Join join -> JoinPlacement.place(join);
+      case IterativeDeepening _ -> Placed.atGateway(plan.mapInputs(ExchangePlanner::plan));
       case Union union -> UnionPlacement.place(union);
       case SpatialJoin _, NearestSearch _, NearestJoin _ -> SpatialPlacement.place(plan);
       case DistributedPlan _, RemoteProbe _, HaloScan _ ->

@@ -25,6 +25,7 @@ import org.geoquilt.plan.Gather;
 import org.geoquilt.plan.Generate;
 import org.geoquilt.plan.GroupLimit;
 import org.geoquilt.plan.HaloScan;
+import org.geoquilt.plan.IterativeDeepening;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.JoinKind;
@@ -65,7 +66,8 @@ public record PlanPrinter(Snapshot snapshot) {
     } else if (plan instanceof NearestSearch search) {
       return nearest(search);
     }
-    List<ExplainNode> inputs = plan.inputs().stream().map(this::step).toList();
+    long shown = plan instanceof IterativeDeepening ? 1 : Long.MAX_VALUE;
+    List<ExplainNode> inputs = plan.inputs().stream().limit(shown).map(this::step).toList();
     List<String> names = inputs.stream().flatMap(input -> input.columns().stream()).toList();
     List<String> columns = fit(columns(plan, names), plan.types().size());
     if (plan instanceof Project) {
@@ -101,6 +103,9 @@ public record PlanPrinter(Snapshot snapshot) {
                       .map(key -> key(key, names))
                       .collect(Collectors.joining(", ")));
       case Union _ -> "Union all";
+      case IterativeDeepening attempts ->
+          "The first of %d ever wider searches that finds %d rows; the narrowest is shown"
+              .formatted(attempts.inputs().size(), attempts.rows());
       case Window _,
           Fence _,
           Project _,
@@ -172,8 +177,7 @@ public record PlanPrinter(Snapshot snapshot) {
         spatialJoin(
             new ExplainNode(input.title(), input.details(), input.inputs(), probes), search.edge());
     List<String> side = joined.columns().subList(probes.size(), joined.columns().size());
-    String title =
-        "%s, for the nearest %d".formatted(joined.title(), search.count());
+    String title = "%s, for the nearest %d".formatted(joined.title(), search.count());
     return new ExplainNode(title, joined.details(), joined.inputs(), concat(input.columns(), side));
   }
 

@@ -1,10 +1,7 @@
 package org.geoquilt.optimizer.joinorder;
-import org.geoquilt.optimizer.rule.SpatialCondition;
-import org.geoquilt.plan.PlanBuilder;
-import java.util.BitSet;
-
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -15,12 +12,18 @@ import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.optimizer.cost.CardinalityEstimator;
 import org.geoquilt.optimizer.rule.PredicatePushdown;
+import org.geoquilt.optimizer.rule.SpatialCondition;
+import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.JoinKind;
+import org.geoquilt.plan.KeyedPlan;
 import org.geoquilt.plan.NearestJoin;
 import org.geoquilt.plan.NearestSearch;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.Project;
+import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.SortKey;
 import org.geoquilt.plan.SpatialJoin;
 import org.geoquilt.plan.Values;
@@ -33,7 +36,8 @@ final class NearestJoinPlanner {
   private NearestJoinPlanner() {}
 
   static Plan plan(NearestJoin join, CardinalityEstimator estimates, UnaryOperator<Plan> reorder) {
-    return PlanBuilder.project(search(withoutTies(join), estimates, reorder), PlanBuilder.columns(join));
+    return PlanBuilder.project(
+        search(withoutTies(join), estimates, reorder), PlanBuilder.columns(join));
   }
 
   /**
@@ -44,22 +48,33 @@ final class NearestJoinPlanner {
     KeyedPlan right =
         isStored(join.right())
             ? KeyedPlan.of(join.right())
-            : new KeyedPlan(join.right(), PlanBuilder.positions(0, PlanBuilder.width(join.right())));
+            : new KeyedPlan(
+                join.right(), PlanBuilder.positions(0, PlanBuilder.width(join.right())));
     List<Expr> columns = PlanBuilder.columns(right.plan().types(), PlanBuilder.width(join.left()));
     List<NearestJoin.TieBreak> ties = new ArrayList<>(join.tieBreaks());
-    right.key().forEach(column -> ties.add(new NearestJoin.TieBreak(columns.get(column), false, false)));
+    right
+        .key()
+        .forEach(column -> ties.add(new NearestJoin.TieBreak(columns.get(column), false, false)));
     return new NearestJoin(
-        join.kind(), join.left(), right.plan(), join.condition(), join.distance(), ties, join.count());
+        join.kind(),
+        join.left(),
+        right.plan(),
+        join.condition(),
+        join.distance(),
+        ties,
+        join.count());
   }
 
   private static boolean isStored(Plan plan) {
     return switch (plan) {
-      case Scan _, Filter _, Project _, Join _ -> plan.inputs().stream().allMatch(NearestJoinPlanner::isStored);
+      case Scan _, Filter _, Project _, Join _ ->
+          plan.inputs().stream().allMatch(NearestJoinPlanner::isStored);
       default -> false;
     };
   }
 
-  private static Plan search(NearestJoin join, CardinalityEstimator estimates, UnaryOperator<Plan> reorder) {
+  private static Plan search(
+      NearestJoin join, CardinalityEstimator estimates, UnaryOperator<Plan> reorder) {
     int width = join.left().types().size();
     List<Type> probeTypes =
         Stream.concat(join.left().types().stream(), NearestSearch.ADDED_COLUMNS.stream()).toList();
@@ -76,12 +91,15 @@ final class NearestJoinPlanner {
         Expressions.call("<=", keys.getFirst(), new Expr.Input(probeTypes.size() - 1, Type.DOUBLE));
     Values probes = new Values(probeTypes, Batch.ofRows(probeTypes, List.of()));
     BitSet left = PlanBuilder.range(0, probeTypes.size());
-    BitSet right = PlanBuilder.range(probeTypes.size(), probeTypes.size() + PlanBuilder.width(join.right()));
-    List<SpatialCondition> bounds = SpatialCondition.between(condition.conjuncts(), left, right).toList();
+    BitSet right =
+        PlanBuilder.range(probeTypes.size(), probeTypes.size() + PlanBuilder.width(join.right()));
+    List<SpatialCondition> bounds =
+        SpatialCondition.between(condition.conjuncts(), left, right).toList();
     SpatialCondition radius =
         SpatialCondition.between(List.of(within), left, right)
             .findFirst()
-            .orElseThrow(() -> SqlException.unsupported("a nearest-neighbour join by this distance"));
+            .orElseThrow(
+                () -> SqlException.unsupported("a nearest-neighbour join by this distance"));
     boolean byDistance =
         bounds.stream()
                 .allMatch(
@@ -89,7 +107,8 @@ final class NearestJoinPlanner {
                         bound.distance() != null
                             && bound.probe().equals(radius.probe())
                             && bound.side().equals(radius.side()))
-            && (condition.equals(Expr.TRUE) || keys.stream().skip(1).noneMatch(Expressions::mayFail));
+            && (condition.equals(Expr.TRUE)
+                || keys.stream().skip(1).noneMatch(Expressions::mayFail));
     Expr on = bounds.isEmpty() ? Expr.and(List.of(within, condition)) : condition;
     Plan search = PredicatePushdown.apply(new Join(JoinKind.LEFT, probes, join.right(), on));
     if (!(reorder.apply(search) instanceof SpatialJoin(Plan _, JoinEdge edge))) {
@@ -107,7 +126,10 @@ final class NearestJoinPlanner {
             edge.predicate(),
             edge.side(),
             edge.residual(),
-            edge.strategy()), !bounds.isEmpty(), byDistance, condition,
+            edge.strategy()),
+        !bounds.isEmpty(),
+        byDistance,
+        condition,
         keys,
         order,
         join.count(),

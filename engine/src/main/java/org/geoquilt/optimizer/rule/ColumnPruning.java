@@ -9,6 +9,7 @@ import org.geoquilt.plan.AggregateCall;
 import org.geoquilt.plan.Fence;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Generate;
+import org.geoquilt.plan.IterativeDeepening;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.Limit;
 import org.geoquilt.plan.NearestJoin;
@@ -67,7 +68,8 @@ public final class ColumnPruning {
                 pick(aggregate.calls(), read.get(aggregate.keys().size(), plan.types().size()));
             yield prune(new Aggregate(aggregate.input(), aggregate.keys(), calls));
           }
-          case Fence _, Limit _, Union _ -> plan.mapInputs(input -> prune(input, read));
+          case Fence _, IterativeDeepening _, Limit _, Union _ ->
+              plan.mapInputs(input -> prune(input, read));
           default -> {
             read.set(0, plan.types().size());
             yield plan.mapInputs(ColumnPruning::apply);

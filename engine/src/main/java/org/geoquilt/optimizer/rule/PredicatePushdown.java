@@ -8,6 +8,11 @@ import static org.geoquilt.plan.PlanBuilder.extract;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.expression.ExpressionCompiler;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Aggregate;
@@ -23,6 +28,7 @@ import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.Union;
 import org.geoquilt.plan.Window;
+import org.geoquilt.runtime.Checkpoint;
 
 /** Predicate pushdown: moves each condition as far towards the tables as it can go. */
 public final class PredicatePushdown {
@@ -93,8 +99,36 @@ public final class PredicatePushdown {
     return PlanBuilder.filter(step.mapInputs(input -> push(input, below)), conditions);
   }
 
+  /**
+   * Outer join simplification, for the join that attaches a scalar subquery: a spatial condition on
+   * its value drops the rows that it pads, and an inner join can be searched by that condition.
+   */
+  private static boolean dropsPadding(Join join, List<Expr> above) {
+    if (join.kind() != JoinKind.LEFT || !join.condition().equals(Expr.TRUE)) {
+      return false;
+    }
+    BitSet right = PlanBuilder.range(PlanBuilder.width(join.left()), PlanBuilder.width(join));
+    List<Vector> nulls = join.types().stream().map(type -> Vector.constant(type, null, 1)).toList();
+    return above.stream()
+        .flatMap(condition -> SpatialCondition.of(condition).stream())
+        .flatMap(spatial -> Stream.of(spatial.side(), spatial.distance()))
+        .filter(
+            operand ->
+                operand != null && operand.inputs().intersects(right) && canPushTo(right, operand))
+        .anyMatch(operand -> isNull(operand, new Batch(1, nulls)));
+  }
+
+  private static boolean isNull(Expr expression, Batch row) {
+    try {
+      return ExpressionCompiler.compile(expression).evaluate(row).isNull(0);
+    } catch (SqlException _) {
+      Checkpoint.pass();
+      return false;
+    }
+  }
+
   private static Plan push(Join join, List<Expr> above) {
-    JoinKind kind = join.kind();
+    JoinKind kind = dropsPadding(join, above) ? JoinKind.INNER : join.kind();
     int width = join.left().types().size();
     BitSet leftColumns = PlanBuilder.range(0, width);
     BitSet rightColumns = PlanBuilder.range(width, width + join.right().types().size());

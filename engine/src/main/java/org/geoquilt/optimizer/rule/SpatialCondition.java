@@ -56,7 +56,7 @@ public record SpatialCondition(
       List<Expr> conditions, BitSet probes, BitSet side) {
     return conditions.stream()
         .flatMap(condition -> of(condition).stream())
-        .filter(spatial -> isOver(spatial.probe, probes) && isOver(spatial.side, side))
+        .filter(spatial -> isOver(spatial.probe, probes) && spatial.searches(side))
         .filter(
             spatial ->
                 spatial.distance == null
@@ -64,6 +64,12 @@ public record SpatialCondition(
                     || PlanBuilder.readsOnly(spatial.distance, side)
                     || (spatial.distanceFrom(probes) != null
                         && spatial.distanceFrom(side) != null));
+  }
+
+  /** Whether these columns give the shape that is searched for, or the distance from a constant. */
+  private boolean searches(BitSet columns) {
+    return isOver(side, columns)
+        || (side instanceof Expr.Constant && distance != null && isOver(distance, columns));
   }
 
   private static boolean isOver(Expr expression, BitSet columns) {

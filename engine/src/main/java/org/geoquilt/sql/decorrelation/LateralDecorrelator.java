@@ -1,12 +1,11 @@
 package org.geoquilt.sql.decorrelation;
-import org.geoquilt.expression.function.spatial.DistanceFunction;
-
 
 import com.google.common.math.LongMath;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.geoquilt.expression.Expressions;
+import org.geoquilt.expression.function.spatial.DistanceFunction;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.Determinism;

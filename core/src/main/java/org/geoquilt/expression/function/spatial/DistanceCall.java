@@ -1,16 +1,25 @@
 package org.geoquilt.expression.function.spatial;
 
+import com.google.common.base.Suppliers;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
+import java.util.function.Supplier;
+import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.DoubleVector;
 import org.geoquilt.data.vector.MeasurableShapes;
+import org.geoquilt.data.vector.PointColumn;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.expression.eval.ColumnValue;
 import org.geoquilt.expression.eval.ConstantValue;
 import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.IndexedShape;
+import org.geoquilt.geometry.Metric;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.Point;
 
 /**
  * A distance between columns, with late materialisation: {@link MeasurableShapes} give it from
@@ -21,10 +30,24 @@ public final class DistanceCall extends Evaluator {
   private final List<Evaluator> shapes;
   private final Evaluator ofGeometries;
 
-  private DistanceCall(DistanceFunction function, List<Evaluator> shapes, Evaluator ofGeometries) {
-    this.function = function;
+  /** An argument that is a constant with a place; else null. */
+  private final Geometry constant;
+
+  private final boolean constantIsFirst;
+  private final Supplier<IndexedShape> indexed;
+
+  private DistanceCall(Expr.Call call, List<Evaluator> shapes, Evaluator ofGeometries) {
     this.shapes = shapes;
     this.ofGeometries = ofGeometries;
+    function = DistanceFunction.of(call);
+    constantIsFirst = call.arguments().getFirst() instanceof Expr.Constant;
+    constant =
+        call.arguments().get(constantIsFirst ? 0 : 1) instanceof Expr.Constant(Geometry shape, _)
+                && !shape.isEmpty()
+                && function.metric().suits(Box.of(shape))
+            ? shape
+            : null;
+    indexed = Suppliers.memoize(() -> IndexedShape.of(constant, function.metric()));
   }
 
   /** The plain evaluator of a call, unless that is a distance between columns or constants. */
@@ -37,7 +60,7 @@ public final class DistanceCall extends Evaluator {
     Evaluator second = unread(call.arguments().get(1));
     return first == null || second == null
         ? plain
-        : new DistanceCall(function, List.of(first, second), plain);
+        : new DistanceCall(call, List.of(first, second), plain);
   }
 
   private static Evaluator unread(Expr shape) {
@@ -54,6 +77,7 @@ public final class DistanceCall extends Evaluator {
     Vector second = shapes.getLast().evaluate(batch, rows);
     double[] distances = measure(first, second);
     distances = distances == null ? measure(second, first) : distances;
+    distances = distances == null ? ofPoints(first, second) : distances;
     if (distances == null) {
       return ofGeometries.evaluate(batch, rows);
     }
@@ -72,6 +96,45 @@ public final class DistanceCall extends Evaluator {
   private double[] measure(Vector some, Vector others) {
     MeasurableShapes measurable = MeasurableShapes.behind(some);
     return measurable == null ? null : measurable.distancesTo(others, function.metric());
+  }
+
+  /** Between columns of points, or one and a constant. Null for any others. */
+  private double[] ofPoints(Vector first, Vector second) {
+    Metric metric = function.metric();
+    PointColumn points = PointColumn.of(constantIsFirst ? second : first);
+    PointColumn others =
+        points == null || constant != null || constantIsFirst ? null : PointColumn.of(second);
+    if (points == null
+        || (constant == null && others == null)
+        || points.srid() != (constant == null ? others.srid() : constant.getSRID())
+        || (metric.isGeodesic() && !Geometries.canBeGeography(points.srid()))) {
+      return null;
+    }
+    double[] distances = new double[first.size()];
+    for (int row = 0; row < distances.length; row++) {
+      distances[row] =
+          constant == null
+              ? between(points, row, others.x()[row], others.y()[row])
+              : toConstant(points, row);
+    }
+    return distances;
+  }
+
+  private double toConstant(PointColumn points, int row) {
+    Metric metric = function.metric();
+    if (constant instanceof Point point) {
+      return between(points, row, point.getX(), point.getY());
+    }
+    return indexed.get() != null && metric.suits(points.x()[row], points.y()[row])
+        ? indexed.get().distance(points.x()[row], points.y()[row], metric)
+        : Double.NaN;
+  }
+
+  private double between(PointColumn points, int row, double x, double y) {
+    Metric metric = function.metric();
+    return metric.suits(points.x()[row], points.y()[row]) && metric.suits(x, y)
+        ? metric.between(points.x()[row], points.y()[row], x, y)
+        : Double.NaN;
   }
 
   private Vector complete(double[] distances, int[] open, Batch batch, int[] rows) {
