@@ -13,7 +13,7 @@ for patch in faults/planted/exchanges/*.patch; do
   name=$(basename "$patch" .patch)
   git apply "$patch"
   if mvn -q -B -Dquick test -pl tests -am -Dsurefire.failIfNoSpecifiedTests=false \
-    -Dtest='ExchangesTest#random*,RandomSqlTest#theClusterAnswersAsNestedLoopsDo' >log 2>&1; then
+    -Dtest='ExchangesTest,RandomSqlTest#theClusterAnswersAsNestedLoopsDo' >log 2>&1; then
     echo "SURVIVED  $name"
     survivors=$((survivors + 1))
   elif test=$(grep -a -m1 -o 'FAILURE! -- in .*' log); then

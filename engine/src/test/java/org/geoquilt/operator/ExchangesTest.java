@@ -68,6 +68,27 @@ class ExchangesTest {
             "return of small outputs");
   }
 
+  @Test
+  void aHotKeyOnEitherSideChangesNoKindOfJoin() {
+    for (JoinKind kind : JoinKind.values()) {
+      try (var cluster =
+          new SimulatedCluster(directory, AMPLE).withFaults().with(6, ExchangeLimits.ofRows(40))) {
+        Plan even = table(cluster, 1, id -> id);
+        Plan skewed = table(cluster, 12, id -> id % 10 == 0 ? id : 7);
+        for (List<Plan> sides : List.of(List.of(even, skewed), List.of(skewed, even))) {
+          Plan left = sides.getFirst();
+          Plan right = sides.getLast();
+          Plan join = new Join(kind, left, right, across("=", left, 0, right, 0));
+          assertThat(
+                  HashMultiset.create(cluster.run(join))
+                      .equals(HashMultiset.create(cluster.runPlainly(join))))
+              .as(kind.name())
+              .isTrue();
+        }
+      }
+    }
+  }
+
   /** Two columns of numbers, whatever the steps. */
   private static Plan randomPlan(SimulatedCluster cluster, Random random, int depth) {
     if (depth == 0 || random.nextInt(6) == 0) {

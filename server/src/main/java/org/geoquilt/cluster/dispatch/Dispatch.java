@@ -275,7 +275,7 @@ final class Dispatch implements BatchSource {
     if (readsMemo) {
       running.forEach(each -> dispatcher.peers().watch(each.worker));
       if (running.stream()
-          .noneMatch(each -> HedgingPolicy.isLost(health, each.worker, each.quietNanos()))) {
+          .noneMatch(each -> HedgingPolicy.isLost(health, each.worker, silentNanos(each)))) {
         return;
       }
     }
@@ -297,6 +297,11 @@ final class Dispatch implements BatchSource {
     }
     stealTail(health);
     tryOtherLastResorts(policy);
+  }
+
+  /** So that one silence is not waited out again at each level of an exchange. */
+  private long silentNanos(TaskAttempt attempt) {
+    return Math.max(attempt.quietNanos(), dispatcher.peers().suspectNanos(attempt.worker));
   }
 
   /** Where no replica is usable, one with a full disk may yet answer for one that hangs. */

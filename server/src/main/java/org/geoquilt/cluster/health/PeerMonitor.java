@@ -73,6 +73,11 @@ public final class PeerMonitor {
     }
   }
 
+  /** For how long the worker has been suspect without a break, or 0. */
+  public long suspectNanos(String worker) {
+    return peer(worker).suspectNanos(System.nanoTime());
+  }
+
   public ClusterHealth health() {
     CachedHealth cached = latest;
     long now = System.nanoTime();

@@ -24,10 +24,12 @@ final class PeerState {
   private long answerNanos;
   private WorkerLoad load;
   private boolean suspect;
+  private long lastTrusted;
 
   PeerState(long now) {
     lastContact = now;
     askedAt = now;
+    lastTrusted = now;
   }
 
   /** Whether it is time to ask for a sign of life. If so, {@link #endAsking} must follow. */
@@ -65,6 +67,7 @@ final class PeerState {
 
   private boolean note(boolean failed, long now) {
     boolean changed = suspect != failed;
+    lastTrusted = suspect ? lastTrusted : now;
     suspect = failed;
     lastContact = now;
     return changed;
@@ -72,8 +75,13 @@ final class PeerState {
 
   /** It stays so until it is heard from, with a sound disk. */
   synchronized boolean isSuspect(long now, long timeoutNanos) {
+    lastTrusted = suspect ? lastTrusted : now;
     suspect |= beingAsked && Math.min(now - askedAt, now - lastContact) > timeoutNanos;
     return suspect;
+  }
+
+  synchronized long suspectNanos(long now) {
+    return suspect ? now - lastTrusted : 0;
   }
 
   /** How long it takes to answer, if there is news of that. A suspect sets no standard. */
