@@ -11,7 +11,7 @@ An entry tells how things stood when it was written; [docs](../docs/architecture
   [distances](distance-joins.md), [geography](geography.md), [predicates](predicates.md), [overlays](overlays.md), [hard cases](hard-cases.md),
   [the packages](join-packages.md).
 - **Running a query:** [scheduling](scheduling.md), [fairness](fairness.md), [checkpoints](checkpoints.md), [streaming](streaming.md), [stragglers](stragglers.md), [sick workers](sick-workers.md), [warm-up](warm-up.md), [grouping](grouping.md), [exchanges](exchanges.md),
-  [memory](memory.md), [larger than memory](larger-than-memory.md), [the cache of derived data](derived-data-cache.md).
+  [large groups](large-groups.md), [memory](memory.md), [larger than memory](larger-than-memory.md), [the cache of derived data](derived-data-cache.md).
 - **SQL:** [on Calcite](sql-on-calcite.md), [expressions](expressions.md), [kernels](kernels.md), [their layers](layers-of-expression.md), [projections](projections.md), [odd shapes](odd-shapes.md), [subqueries](subqueries.md),
   [regular expressions](regular-expressions.md), [PostgreSQL's tests](outside-suites.md), [what analysts write](analyst-sql.md), [unsupported syntax](unsupported-syntax.md), [changes](changes.md),
   [the order of rows](row-order.md), [decisions in the plan](decisions-in-the-plan.md), [statistics](statistics.md), [guards and chance](guards.md), [random SQL](random-sql.md).
