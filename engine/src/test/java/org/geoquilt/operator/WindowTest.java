@@ -6,6 +6,7 @@ import static org.geoquilt.plan.WindowCall.UNBOUNDED_PRECEDING;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -13,8 +14,11 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.plan.AggregateCall;
+import org.geoquilt.plan.Limit;
+import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.SortKey;
 import org.geoquilt.plan.Window;
@@ -23,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each row's window values equal those found by testing every other row against its frame. */
 class WindowTest {
@@ -116,6 +121,41 @@ class WindowTest {
                   .map(Row::id)
                   .reduce(Long::sum)
                   .orElse(null));
+    }
+  }
+
+  /** Alone its rows spill; among four workers they are cut into ranges, which are made again. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPartitionLargerThanMemory(boolean divided) {
+    int size = 60_000;
+    try (var cluster =
+        new SimulatedCluster(directory, 1 << 20).with(4, ExchangeLimits.ofRows(100)).withFaults()) {
+      Scan table =
+          cluster.store(
+              Collections.nCopies(3, Type.BIGINT),
+              LongStream.range(0, size)
+                  .mapToObj(id -> new Object[] {id, id < 10 ? id : 10L, 1L})
+                  .toList());
+      List<WindowCall> calls =
+          List.of(
+              new WindowCall(function("dense_rank")),
+              new WindowCall(function("lag", 0)),
+              new WindowCall(function("sum", 2), WindowCall.Unit.ROWS, 0, UNBOUNDED_FOLLOWING),
+              new WindowCall(function("min", 0), WindowCall.Unit.ROWS, -500, 0));
+      Plan input = divided ? table : new Limit(table, 0, Long.MAX_VALUE);
+      List<List<Object>> all =
+          cluster.run(new Window(input, List.of(1), List.of(TestPlans.rising(0)), calls));
+      assertThat(all).hasSize(size);
+      for (List<Object> row : all) {
+        long id = (Long) row.getFirst();
+        assertThat(row.subList(3, 7))
+            .isEqualTo(
+                id < 10
+                    ? Arrays.asList(1L, null, 1L, id)
+                    : Arrays.asList(
+                        id - 9, id == 10 ? null : id - 1, size - id, Math.max(10, id - 500)));
+      }
     }
   }
 

@@ -35,7 +35,9 @@ final class HolisticQueries {
                   key(),
                   orNull("" + random.nextInt(300)),
                   orNull(value),
-                  orNull("ST_Point(%s, %s)".formatted(eighths(40) - 20, eighths(6)))));
+                  orNull(
+                      "ST_Point(%s, %s)"
+                          .formatted(40 * random.nextInt(9) - 170 + eighths(5), eighths(6) - 3))));
     }
     StringJoiner patches = new StringJoiner(", ");
     for (int id = 0; id < PATCHES; id++) {
@@ -166,7 +168,16 @@ final class HolisticQueries {
 
   private String firstRows() {
     int count = 1 + random.nextInt(4);
-    return switch (random.nextInt(3)) {
+    return switch (random.nextInt(5)) {
+      case 3 ->
+          "SELECT id, (SELECT count(*) FROM %s b WHERE %s) FROM %s a"
+              .formatted(
+                  pick("spots", "patches"),
+                  pick("ST_Intersects(a.g, b.g)", "ST_DWithin(a.g, b.g, 0.3)"),
+                  pick("spots", "patches"));
+      case 4 ->
+          "SELECT a.id, b.id FROM %s a, LATERAL (SELECT id FROM patches WHERE ST_Intersects(g, a.g) ORDER BY k, id LIMIT %d) b"
+              .formatted(pick("spots", "patches"), count);
       case 0 ->
           "SELECT DISTINCT ON (k) k, id FROM spots%s ORDER BY k, n DESC, id".formatted(where());
       case 1 ->

@@ -1,10 +1,13 @@
 package org.geoquilt.sql;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import org.assertj.core.api.SoftAssertions;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.peers.Postgis;
@@ -28,6 +31,12 @@ class HolisticQueriesTest {
       HolisticQueries queries = new HolisticQueries(FIRST_SEED);
       load(cluster, analyst, queries.tables());
       compare(FIRST_SEED, queries, 60, GATHER_ROWS.subList(0, 1), reference, analyst);
+      Map.of(
+              "percentile_disc(0.5) WITHIN GROUP (ORDER BY v) FROM spots", "bounds_of_percentile",
+              "ST_ClusterDBSCAN(g, 1, 2) OVER () FROM spots", "cluster_in_cell",
+              "ST_Area(ST_Union(g)) FROM patches", "array_agg",
+              "rank() OVER (PARTITION BY k > 6 ORDER BY v) FROM spots", "partition by ranges")
+          .forEach((query, step) -> assertThat(explained(analyst, query)).contains(step));
     }
   }
 
@@ -45,6 +54,14 @@ class HolisticQueriesTest {
         load(cluster, analyst, tables);
         compare(seed, queries, 60, GATHER_ROWS, reference, analyst);
       }
+    }
+  }
+
+  private static String explained(SqlClient analyst, String query) {
+    try {
+      return analyst.run("EXPLAIN ANALYZE SELECT " + query).toString();
+    } catch (SQLException failure) {
+      throw new AssertionError(query, failure);
     }
   }
 

@@ -35,10 +35,11 @@ record AdaptiveWindow(Window window, Shuffles shuffles) {
         : overRanges(Shuffles.inPlace(files));
   }
 
-  /** Ranges cost about as much again, so they wait for a worker with twice its share. */
+  /** Ranges cost more, so they wait for a worker with half as much again as its share. */
   private boolean isEven(MapOutputs files) {
     List<Span> spans = Span.cut(files.partitions(), files.hosts().size());
-    long hot = Math.max(shuffles.limits().hotBytes(), 2 * files.size().bytes() / spans.size());
+    long hot =
+        Math.max(shuffles.limits().hotBytes(), 3 * files.size().bytes() / (2L * spans.size()));
     return spans.stream().allMatch(span -> files.bytes(span) <= hot);
   }
 

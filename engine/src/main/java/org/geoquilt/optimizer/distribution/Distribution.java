@@ -31,8 +31,26 @@ sealed interface Distribution {
     }
   }
 
-  /** By tile: each is in the task that has the home key of the stored row that it came from. */
-  record Tiled() implements Distribution {}
+  /**
+   * By tile: each is in the task that has the home key of the stored row that it came from.
+   *
+   * @param rowId the column with that row's id, or -1. A group that is keyed by it is complete
+   */
+  record Tiled(int rowId) implements Distribution {
+    Tiled() {
+      this(-1);
+    }
+
+    @Override
+    public boolean colocates(List<Integer> columns) {
+      return columns.contains(rowId);
+    }
+
+    @Override
+    public Distribution renumber(IntUnaryOperator position) {
+      return rowId < 0 ? this : new Tiled(position.applyAsInt(rowId));
+    }
+  }
 
   /** Near their neighbours, in tiles or in other ranges of the curve, unless they are few. */
   record ByPlace() implements Distribution {}

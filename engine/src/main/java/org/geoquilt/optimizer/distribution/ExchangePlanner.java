@@ -42,7 +42,9 @@ public final class ExchangePlanner {
   static Placed place(Plan plan) {
     Checkpoint.pass();
     return switch (plan) {
-      case Scan _, PreAggregate _ -> new Placed(plan, new Distribution.Tiled());
+      case Scan scan ->
+          new Placed(plan, new Distribution.Tiled(scan.columns().indexOf(Scan.ROW_ID)));
+      case PreAggregate _ -> new Placed(plan, new Distribution.Tiled());
       case Values _ -> Placed.atGateway(plan);
       case Fence fence -> place(fence.input());
       case Project project -> project(project);

@@ -32,7 +32,9 @@ final class SpatialPlacement {
     Placed streamed = isConstant(edge.side().asPlan()) ? input : byPlace(input, edge.probe());
     Deque<Plan> inputs = new ArrayDeque<>(List.of(streamed.plan()));
     addComputedSides(edge, inputs);
-    return streamed.then(_ -> join.mapInputs(_ -> inputs.remove()));
+    // By reference points, one row's pairs are found by several tasks.
+    return streamed.then(
+        _ -> join.mapInputs(_ -> inputs.remove()), column -> edge.atReferencePoint() ? -1 : column);
   }
 
   private static Placed byPlace(Placed rows, JoinOperand operand) {

@@ -6,10 +6,13 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Scan;
+import org.geoquilt.plan.Shuffle;
 import org.geoquilt.runtime.Checkpoint;
 import org.junit.jupiter.api.Test;
 
@@ -27,5 +30,21 @@ class ExchangePlannerTest {
     Checkpoint.during(steps::incrementAndGet, () -> ExchangePlanner.plan(whole));
     // One for each operator, and any that a watchdog's poll adds. Doubling would make thousands.
     assertThat(steps).hasValueBetween(25, 50);
+  }
+
+  @Test
+  void aGroupThatIsKeyedByItsStoredRowNeedsNoExchange() {
+    Plan scan =
+        new Scan(1, "t", List.of(0, Scan.ROW_ID), List.of(Type.INTEGER, Type.BIGINT), Expr.TRUE);
+    assertThat(shuffles(ExchangePlanner.plan(new Aggregate(scan, List.of(0), List.of())))).isTrue();
+    assertThat(shuffles(ExchangePlanner.plan(new Aggregate(scan, List.of(1, 0), List.of()))))
+        .isFalse();
+    assertThat(shuffles(ExchangePlanner.plan(PlanBuilder.numbered(scan, List.of(1), List.of()))))
+        .isFalse();
+  }
+
+  private static boolean shuffles(Plan plan) {
+    return plan instanceof Shuffle
+        || plan.inputs().stream().anyMatch(ExchangePlannerTest::shuffles);
   }
 }

@@ -134,6 +134,14 @@ class RecordCodecTest {
   }
 
   @Test
+  void aTextThatAFlatVectorRepeatsIsSentOnce() {
+    Object[] rows = new Object[1000];
+    Arrays.setAll(rows, row -> row % 3 == 0 ? null : "a text of some length");
+    assertSurvives(new ObjectVector(rows));
+    assertThat(encode(new ObjectVector(rows)).length).isLessThan(2 * rows.length);
+  }
+
+  @Test
   void aShapeThatManyRowsShareIsSentOnceAndKeepsItsSrid() {
     Geometry shape = Geometries.point(1, 2, 4326).buffer(1, 500);
     Object[] rows = new Object[100];
