@@ -42,5 +42,5 @@ The Atlas mix (scale 0.00025, 4 workers, both builds at once on the same cores) 
   only when it first asks a peer, so each took itself for alone. Only a test on bytes showed it.
 - A hot key first cost the whole join its second level. Now only the hot partition skips it.
 - A reader waits 3 s for a silent worker before it has a file made again. It did so at every level, and a paused worker made a query of 2 s take 10 to 16.
-  Now the time for which the worker has been suspect counts.
+  Now the time for which the worker has been suspect counts, and three such queries took 8 to 9 s. The rest is not explained. A killed worker cost nothing that showed.
 - Of six planted bugs, the random plans missed the one that splits a hot key on the wrong side. A test with a hot key on each side of each kind of join was added.
