@@ -68,6 +68,26 @@ FORCED = {
     f" JOIN nests b ON CASE WHEN a.tag <= {HOT_TAGS} THEN 1 ELSE a.shape END = b.shape",
     "full_join": "SELECT count(*), count(a.tag), count(b.tag) FROM fields a FULL JOIN nests b ON a.shape = b.shape",
 }
+_FLIPPED = "ST_FlipCoordinates(a.geom), ST_FlipCoordinates(b.geom)"
+_GROUPED_NESTS = "(SELECT geom, count(*) AS n, sum(tag) AS tag FROM nests GROUP BY shape, geom)"
+# The spatial exchanges, each as another spelling of the query that it names.
+RESPELLED = {
+    "computed_side": ("nests_in_parks", _pairs("nests", "parks", "ST_Intersects(a.geom, ST_Reverse(b.geom))")),
+    "both_computed": ("parks_in_parks", _pairs("parks", "parks", f"ST_Intersects({_FLIPPED})")),
+    "computed_distance": ("nests_near_fires", _pairs("nests", "fires", f"ST_DWithin({_FLIPPED}, {NEARBY})")),
+    "dealt_side": ("nests_in_parks", _pairs("nests", "(SELECT * FROM parks LIMIT 100000000)")),
+    "reversed_anti_join": (
+        "fields_without_nests",
+        "SELECT count(*), coalesce(sum(a.tag), 0) FROM fields a"
+        f" WHERE NOT EXISTS (SELECT 1 FROM nests b WHERE ST_Intersects({_FLIPPED}))",
+    ),
+    "scattered_probes": (
+        "nests_in_zones",
+        f"SELECT b.shape, sum(a.n), sum(a.tag * b.tag) FROM {_GROUPED_NESTS} a"
+        f" JOIN zones b ON {_meets('a', 'b')} GROUP BY b.shape",
+    ),
+}
+FORCED |= {name: sql for name, (_, sql) in RESPELLED.items()}
 QUERIES |= FORCED
 EXCHANGED = ("large_grouping", "large_equi_join")
 

@@ -24,6 +24,7 @@ from .queries import (
     NEARBY,
     PLACE_COPIES,
     RANK,
+    RESPELLED,
     SKIPPED,
     WINDOW,
 )
@@ -100,6 +101,7 @@ class Snapshot:
     def answer(self, name):
         if name.startswith("atlas"):
             return self.reference.atlas[self.late][name]
+        name = RESPELLED[name][0] if name in RESPELLED else name
         return sorted([int(value) for value in row] for row in getattr(self, name)())
 
     def census(self):
