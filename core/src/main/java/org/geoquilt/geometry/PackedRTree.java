@@ -38,7 +38,7 @@ public final class PackedRTree {
     return new PackedRTree(leaves);
   }
 
-  static void setLeaf(
+  public static void setLeaf(
       float[] leaves, int leaf, double minX, double minY, double maxX, double maxY) {
     leaves[4 * leaf] = roundDown(minX);
     leaves[4 * leaf + 1] = roundDown(minY);

@@ -11,7 +11,7 @@ import org.geoquilt.expression.ir.Expr;
  * own columns, except to probe. They are followed by the calls' states, and, if {@link #mayFail},
  * by an error that one of those points met in an argument. It counts only if they are joined.
  *
- * @param geometry the scan's tiled column
+ * @param geometry the scan's column with the points
  * @param arguments of the scan's columns
  * @param calls of the arguments
  */

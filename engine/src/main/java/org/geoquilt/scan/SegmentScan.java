@@ -30,7 +30,7 @@ import org.geoquilt.storage.TableSegments.Split;
  * that pass, testing bounds on the packed columns first, and gives their columns unread. For one
  * thread.
  */
-public final class SegmentScan {
+public sealed class SegmentScan permits SecondaryScan {
   /** Skipping fewer rows than this saves less than the test costs. */
   public static final int GROUP_ROWS = PackedRTree.FANOUT * RUN_ROWS;
 
@@ -70,6 +70,19 @@ public final class SegmentScan {
     ranges = split.ranges();
     deleted = table.deleted(segment);
     isAllOfItsPart = table.segmentsOfSamePart(segment).size() == 1;
+  }
+
+  /** The same scan of another order of the rows. */
+  SegmentScan(SegmentScan split, Segment reordered) {
+    scan = split.scan;
+    bounds = split.bounds;
+    rest = split.rest;
+    table = split.table;
+    context = split.context;
+    segment = reordered;
+    ranges = KeyRanges.ALL;
+    deleted = new BitSet();
+    isAllOfItsPart = split.isAllOfItsPart;
   }
 
   /** One for each split that is held here. */
@@ -134,16 +147,32 @@ public final class SegmentScan {
         selected[i] = from + i;
       }
     }
-    return deleted.isEmpty() ? count : dropDeleted(count);
+    return keepLive(selected, count);
   }
 
-  private int dropDeleted(int count) {
+  /** In place, for the first rows. Returns how many are left. */
+  int keepLive(int[] rows, int count) {
+    if (deleted.isEmpty()) {
+      return count;
+    }
     int kept = 0;
     for (int i = 0; i < count; i++) {
-      selected[kept] = selected[i];
-      kept += deleted.get(selected[i]) ? 0 : 1;
+      rows[kept] = rows[i];
+      kept += deleted.get(rows[i]) ? 0 : 1;
     }
     return kept;
+  }
+
+  /** The rows whose home is in the ranges, less those that are deleted. */
+  BitSet liveAtHome(KeyRanges homes) {
+    BitSet live = atHome(homes).groups(1);
+    live.andNot(deleted);
+    return live;
+  }
+
+  /** Where a column of the scan is in the table. */
+  public int tableColumn(int column) {
+    return scan.columns().get(column);
   }
 
   private int[] keepRest(int[] rows) {

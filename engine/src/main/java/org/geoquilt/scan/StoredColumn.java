@@ -36,6 +36,7 @@ public final class StoredColumn extends LazyVector {
   private final int column;
   private final Taken taken;
   private KeyRanges span;
+  private PointColumn plain;
 
   /**
    * The rows that were last taken. The columns of a batch share it, so a take is done once for all.
@@ -135,11 +136,15 @@ public final class StoredColumn extends LazyVector {
 
   @Override
   public boolean isPoints() {
-    return isTiled() && segment.onlyPoints();
+    return isTiled() ? segment.onlyPoints() : column != Scan.ROW_ID && segment.mayHavePlainPoints(column);
   }
 
   @Override
   public DoubleVector ordinates(int axis) {
+    if (!isTiled()) {
+      PointColumn points = asPoints();
+      return points == null ? null : new DoubleVector(axis == 0 ? points.x() : points.y());
+    }
     if (boundsOfPoints() == null) {
       return null;
     }
@@ -150,6 +155,10 @@ public final class StoredColumn extends LazyVector {
 
   @Override
   public PointColumn asPoints() {
+    if (!isTiled()) {
+      plain = plain == null && isPoints() ? segment.plainPoints(column, rows) : plain;
+      return plain;
+    }
     if (!isPoints() || segment.srids().size() != 1 || boundsOfPoints() == null) {
       return null;
     }

@@ -1,5 +1,6 @@
 package org.geoquilt.storage;
 
+import org.geoquilt.data.vector.PointColumn;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Set;
@@ -49,6 +50,12 @@ public interface Segment {
    * giant whose home is not covered reads as NULL.
    */
   Vector read(int column, int[] rows);
+
+  /** False unless a spatial column other than the tiled one is likely to give {@link #plainPoints}. */
+  boolean mayHavePlainPoints(int column);
+
+  /** As {@link #read} for such a column, with no object made; null unless the rows all are such. */
+  PointColumn plainPoints(int column, int[] rows);
 
   /** False only if no row is NULL in a column other than the tiled one. */
   boolean mayHaveNulls(int column);

@@ -89,6 +89,7 @@ final class ChunkMessages {
         .addAllModifiers(column.modifiers())
         .setNotNull(column.notNull())
         .setSerial(column.serial())
+.setTiling(column.tiling())
         .build();
   }
 
@@ -98,7 +99,7 @@ final class ChunkMessages {
         Type.withOid(column.getTypeOid()).orElseThrow(() -> EntryFormat.unknown("a column")),
         column.getModifiersList(),
         column.getNotNull(),
-        column.getSerial());
+        column.getSerial(), column.getTiling());
   }
 
   private static CatalogProto.Rule message(TableRule rule) {

@@ -12,11 +12,16 @@ import org.geoquilt.error.SqlState;
  * @param modifiers what follows the type in brackets, as in {@code varchar(20)} or {@code
  *     geometry(Point, 4326)}
  * @param serial whether rows that have no value in it are numbered
+ * @param tiling whether the user has chosen it to place its table's rows
  */
 public record Column(
-    String name, Type type, List<String> modifiers, boolean notNull, boolean serial) {
+    String name, Type type, List<String> modifiers, boolean notNull, boolean serial, boolean tiling) {
   public Column {
     modifiers = List.copyOf(modifiers);
+  }
+
+  public Column(String name, Type type, List<String> modifiers, boolean notNull, boolean serial) {
+    this(name, type, modifiers, notNull, serial, false);
   }
 
   public Column(String name, Type type, List<String> modifiers, boolean notNull) {
@@ -28,7 +33,12 @@ public record Column(
   }
 
   public Column numbered(boolean isSerial) {
-    return new Column(name, type, modifiers, notNull, isSerial);
+    return new Column(name, type, modifiers, notNull, isSerial, tiling);
+  }
+
+  /** Only a spatial column can be chosen. */
+  public Column chosenForTiling(boolean chosen) {
+    return new Column(name, type, modifiers, notNull, serial, chosen && type.isSpatial());
   }
 
   /** Where the named columns are; "*" names all. */
@@ -47,13 +57,15 @@ public record Column(
     return positions;
   }
 
-  /** The index of the column that decides a table's tiles, or -1: its first spatial one. */
+  /** The index of the column that decides a table's tiles, or -1: the one chosen, or else its first spatial one. */
   public static int tiledAmong(List<Column> columns) {
+    int first = -1;
     for (int i = 0; i < columns.size(); i++) {
-      if (columns.get(i).type.isSpatial()) {
+      if (columns.get(i).tiling) {
         return i;
       }
+      first = first < 0 && columns.get(i).type.isSpatial() ? i : first;
     }
-    return -1;
+    return first;
   }
 }

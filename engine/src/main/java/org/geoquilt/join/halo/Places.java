@@ -1,5 +1,6 @@
 package org.geoquilt.join.halo;
 
+import org.geoquilt.data.vector.PointColumn;
 import java.util.Arrays;
 import java.util.Set;
 import org.geoquilt.data.vector.Vector;
@@ -55,11 +56,17 @@ public final class Places {
   public Places(Vector column, Metric metric) {
     this.metric = metric;
     stored = StoredColumn.tiledBehind(column);
-    geometry = stored == null ? column.flat() : stored;
+    PointColumn plain = stored == null ? PointColumn.of(column) : null;
+    geometry = stored != null ? stored : plain != null ? column : column.flat();
     x = new double[column.size()];
     y = new double[x.length];
     if (stored != null && stored.segment.onlyPoints()) {
       stored.segment.readPoints(stored.rows, x, y);
+      return;
+    }
+    if (plain != null) {
+      System.arraycopy(plain.x(), 0, x, 0, x.length);
+      System.arraycopy(plain.y(), 0, y, 0, y.length);
       return;
     }
     Arrays.fill(x, Double.NaN);

@@ -1,5 +1,7 @@
 package org.geoquilt.join.pipeline;
 
+import java.util.Optional;
+import org.geoquilt.scan.SecondaryScan;
 import com.google.common.collect.Iterators;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -44,6 +46,8 @@ final class JoinPipeline implements BatchSource {
   private final JoinContext task;
   private final Plan source;
   private final List<SpatialJoinOperator> joins = new ArrayList<>();
+  /** By what each is made from, since the chunks of a secondary index all ask for the same. */
+  private final Map<List<Object>, BlockFilter> filters = new HashMap<>();
   private BatchSource rows;
 
   JoinPipeline(Plan plan, JoinContext task) {
@@ -81,6 +85,13 @@ final class JoinPipeline implements BatchSource {
 
   private Iterator<Batch> homeRows(Scan scan, List<SegmentScan> splits) {
     KeyRanges ranges = task.context.ranges();
+    Optional<SecondaryOrder> order = SecondaryOrder.choose(scan, joins.stream().map(join -> join.plan).toList(), splits);
+    if (order.isPresent()) {
+      return Iterators.concat(
+          Iterators.transform(
+              order.get().scans(splits, task.context),
+              chunk -> batches(chunk, chunk.atHome(ranges, runtimeFilters(order.get(), chunk)))));
+    }
     List<BlockFilter> runtimeFilters = splits.isEmpty() ? List.of() : runtimeFilters(scan, splits);
     ScanProgress progress = new ScanProgress(splits, ranges);
     task.context.watchScan(progress::fraction);
@@ -101,6 +112,10 @@ final class JoinPipeline implements BatchSource {
 
   /** Of every edge that probes with this column; null if some edge has none for these points. */
   private List<JoinIndex.Lookup> pointIndexes(SegmentScan split, int geometry) {
+    if (split.tableColumn(geometry) != split.segment.tiledColumn()
+        || (split instanceof SecondaryScan chunk && chunk.rows == SecondaryScan.Rows.STRAYS)) {
+      return null;
+    }
     List<JoinIndex.Lookup> all = new ArrayList<>();
     for (SpatialJoinOperator join : joins) {
       if (join.plan.probesWith(geometry)) {
@@ -131,12 +146,29 @@ final class JoinPipeline implements BatchSource {
               ? !isDense(join.plan.side())
               : broadcast && join.plan.predicate().reach() != Reach.GEODESIC)) {
         runtimeFilters.add(
-            local
-                ? new RuntimeFilter(join, points ? task.context.ranges() : KeyRanges.ALL)
-                : join.halo().runtimeFilter());
+            local ? filter(join, points ? task.context.ranges() : KeyRanges.ALL) : filters.computeIfAbsent(List.of(join), _ -> join.halo().runtimeFilter()));
       }
     }
     return runtimeFilters;
+  }
+
+  /** A stray may lie anywhere, so only a side that is known everywhere can rule it out. */
+  private List<BlockFilter> runtimeFilters(SecondaryOrder order, SecondaryScan chunk) {
+    if (chunk.rows == SecondaryScan.Rows.NEAR) {
+      return runtimeFilters(order.scan(), List.of(chunk));
+    }
+    return joins.stream()
+        .filter(join -> join.plan.needsMatch() && join.plan.probesWith(order.column()))
+        .filter(join -> join.plan.side() instanceof JoinSide.BroadcastSide)
+        .filter(join -> join.plan.predicate().reach() != Reach.GEODESIC || !chunk.hasShapes())
+        .filter(join -> join.isLocalForPoints(chunk.segment))
+        .filter(join -> join.side().srids().accepts(chunk.segment.srids()))
+        .map(join -> filter(join, KeyRanges.ALL))
+        .toList();
+  }
+
+  private BlockFilter filter(SpatialJoinOperator join, KeyRanges ranges) {
+    return filters.computeIfAbsent(List.of(join, ranges), _ -> new RuntimeFilter(join, ranges));
   }
 
   private static boolean isDense(JoinSide side) {

@@ -1,5 +1,6 @@
 package org.geoquilt.join.probe;
 
+import org.geoquilt.data.vector.PointColumn;
 import java.util.HashSet;
 import java.util.Set;
 import org.geoquilt.data.type.Geometries;
@@ -43,8 +44,9 @@ public record SridCheck(Reach reach, Set<Integer> side) {
 
   /** Of the shapes that are neither NULL nor empty. */
   public static Set<Integer> sridsOf(Vector shapes) {
-    if (shapes instanceof ComputedPoints points && points.size() > 0) {
-      return Set.of(points.asPoints().srid());
+    PointColumn points = shapes.size() == 0 ? null : PointColumn.of(shapes);
+    if (points != null) {
+      return Set.of(points.srid());
     }
     Set<Integer> srids = new HashSet<>();
     int last = -1;

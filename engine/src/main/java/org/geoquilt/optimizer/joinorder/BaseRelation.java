@@ -1,5 +1,6 @@
 package org.geoquilt.optimizer.joinorder;
 
+import org.geoquilt.plan.Scan;
 import java.util.BitSet;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.GeometrySummary;
@@ -25,6 +26,11 @@ record BaseRelation(
   /** Whether this is the column by which the relation is stored. */
   boolean isTiledBy(Expr expression) {
     return geometry != null && expression instanceof Expr.Input input && input.index() == firstId;
+  }
+
+  /** Whether this is a column of a stored table. */
+  boolean stores(Expr expression) {
+    return plan instanceof Scan && expression instanceof Expr.Input input && ids().get(input.index());
   }
 
   /** Whether it can be the indexed side of a join on this condition, searched where it lies. */

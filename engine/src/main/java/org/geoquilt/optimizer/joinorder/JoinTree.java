@@ -82,12 +82,12 @@ final class JoinTree {
     return branch;
   }
 
-  /** A condition between a table's tiled column and a constant is a join with one row. */
+  /** A condition between a table's column and a constant is a join with one row. */
   private static Optional<SpatialCondition> window(Expr condition, BaseRelation relation) {
     return SpatialCondition.of(condition).stream()
         .filter(
             spatial ->
-                relation.isTiledBy(spatial.probe()) && spatial.side() instanceof Expr.Constant)
+                relation.stores(spatial.probe()) && spatial.side() instanceof Expr.Constant)
         .filter(
             spatial -> spatial.distance() == null || spatial.distance() instanceof Expr.Constant)
         .findFirst();

@@ -1,5 +1,7 @@
 package org.geoquilt.sql.parser;
 
+import java.util.function.Consumer;
+import org.geoquilt.sql.statement.TableDefinitionEditor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -123,9 +125,27 @@ final class DdlGrammar {
     tokens.refuse("partition", "by");
     tokens.refuse("inherits");
     if (tokens.accept("with")) {
-      tokens.skip();
+      TableBuilder builder = new TableBuilder(definition);
+      storageParameters(tokens).accept(builder);
+      definition = builder.table();
     }
     return new Statement.CreateTable(table, ifNotExists, definition.columns(), definition.rules());
+  }
+
+  /** {@code (name = value, ...)}. All but {@code tile_by} are PostgreSQL's, and mean nothing here. */
+  static Consumer<TableDefinitionEditor> storageParameters(Tokens tokens) {
+    List<String> chosen = new ArrayList<>();
+    tokens.expect("(");
+    while (!tokens.accept(")")) {
+      if (tokens.atEnd()) {
+        throw tokens.unexpected();
+      } else if (tokens.accept("tile_by", "=")) {
+        chosen.add(tokens.setting());
+      } else {
+        tokens.skip();
+      }
+    }
+    return editor -> chosen.forEach(editor::tileBy);
   }
 
   /** Every table is already ordered by place, and no other index is built. */

@@ -218,6 +218,19 @@ public final class TableBuilder implements TableDefinitionEditor {
   }
 
   @Override
+  public void tileBy(String column) {
+    int chosen = position(column);
+    if (!columns.get(chosen).type().isSpatial()) {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH, "column \"" + column + "\" is neither geometry nor geography");
+    }
+    if (chosen != Column.tiledAmong(columns)) {
+      columns.replaceAll(each -> each.chosenForTiling(each.name().equals(column)));
+      rewrites = true;
+    }
+  }
+
+  @Override
   public Column column(String column) {
     return columns.get(position(column));
   }
@@ -329,6 +342,7 @@ public final class TableBuilder implements TableDefinitionEditor {
   }
 
   private void change(String column, UnaryOperator<Column> change) {
-    columns.set(position(column), change.apply(column(column)));
+    Column old = column(column);
+ columns.set(position(column), change.apply(old).chosenForTiling(old.tiling()));
   }
 }

@@ -67,6 +67,10 @@ final class TableElementGrammar {
       String name = tokens.name();
       return editor -> editor.rename(name);
     }
+    if (tokens.at("set", "(")) {
+      tokens.next();
+      return DdlGrammar.storageParameters(tokens);
+    }
     if (tokens.accept("drop")) {
       return dropped();
     }

@@ -22,6 +22,9 @@ public interface TableDefinitionEditor {
   /** The source is the SQL for the new value, or null for the column's own value. */
   void retype(String column, Type type, List<String> modifiers, String source);
 
+  /** Has this spatial column place the rows. */
+  void tileBy(String column);
+
   Column column(String column);
 
   void setNotNull(String column, boolean notNull);

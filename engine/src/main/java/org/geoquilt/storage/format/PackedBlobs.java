@@ -1,5 +1,7 @@
 package org.geoquilt.storage.format;
 
+import java.util.Arrays;
+import org.geoquilt.storage.buffer.Page;
 import java.lang.foreign.MemorySegment;
 
 /** Strings of bytes in a segment file. */
@@ -31,6 +33,39 @@ final class PackedBlobs implements Blobs {
   /** A row's bytes, as an array of the caller's own. */
   byte[] copy(int row) {
     return entry(entryOf(row));
+  }
+
+  /** Takes an entry's bytes where they lie, perhaps more than once. False stops the visit. */
+  interface Visitor {
+    boolean visit(int position, MemorySegment bytes, long offset, long length);
+  }
+
+  /** Visits some rows, none of them -1, if there is no dictionary. Returns whether it saw all. */
+  boolean visit(int[] rows, Visitor visitor) {
+    int[] next = new int[rows.length];
+    Arrays.setAll(next, i -> rows[i] + 1);
+    long[] from = starts.read(RowSelection.of(rows));
+    long[] to = starts.read(RowSelection.of(next));
+    for (int i = 0; i < rows.length; ) {
+      long start = packing.offset() + from[i];
+      long length = to[i] - from[i];
+      long inPage = start & (Blocks.BLOCK_BYTES - 1);
+      boolean wanted;
+      if (inPage + length > Blocks.BLOCK_BYTES || !blocks.holds(start, length)) {
+        wanted = visitor.visit(i, get(rows[i]), 0, length);
+      } else {
+        Page page = blocks.page(start);
+        wanted = visitor.visit(i, page.bytes, inPage, length);
+        if (!page.wasPresent()) {
+          continue;
+        }
+      }
+      if (!wanted) {
+        return false;
+      }
+      i++;
+    }
+    return true;
   }
 
   /** The length of a row's bytes, which are not read. */

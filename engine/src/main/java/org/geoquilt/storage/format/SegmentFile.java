@@ -1,5 +1,6 @@
 package org.geoquilt.storage.format;
 
+import org.geoquilt.data.vector.PointColumn;
 import static org.geoquilt.storage.format.Blocks.FLOAT;
 import static org.geoquilt.storage.format.Blocks.LONG;
 import static org.geoquilt.storage.format.SegmentFields.FORM;
@@ -246,6 +247,19 @@ public final class SegmentFile implements Segment {
             numbers[MIN_X].getDouble(row),
             numbers[MIN_Y].getDouble(row),
             (int) numbers[SRID].get(row));
+  }
+
+  @Override
+  public boolean mayHavePlainPoints(int column) {
+    return column != schema().tiled()
+        && schema().types().get(column).isSpatial()
+        && blobs[SegmentFields.objects(column)].ids() == null
+        && blobs[SegmentFields.objects(column)].bytes() <= (long) PlainPoints.BYTES * rows();
+  }
+
+  @Override
+  public PointColumn plainPoints(int column, int[] rows) {
+    return mayHavePlainPoints(column) ? PlainPoints.read(blobs[SegmentFields.objects(column)], rows) : null;
   }
 
   @Override

@@ -141,7 +141,14 @@ public record SchemaDump(
     return Stream.concat(
             table.columns().stream().map(column -> column(column, table)),
             table.rules().stream().flatMap(rule -> clause(rule, null).stream()))
-        .collect(joining(", ", "CREATE TABLE " + name(table.name()) + " (", ")"));
+        .collect(joining(", ", "CREATE TABLE " + name(table.name()) + " (", ")" + tiling(table)));
+  }
+
+  private static String tiling(Table table) {
+    return table.columns().stream()
+        .filter(Column::tiling)
+        .map(column -> " WITH (tile_by = " + name(column.name()) + ")")
+        .collect(joining());
   }
 
   private static String column(Column column, Table table) {
