@@ -1,9 +1,8 @@
 package org.geoquilt.scan;
 
-import java.lang.ref.WeakReference;
-
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.lang.foreign.MemorySegment;
+import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -25,6 +24,7 @@ import org.geoquilt.operator.TaskContext;
 import org.geoquilt.storage.Segment;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.Point;
+
 /**
  * A secondary index, built on demand: a <em>chunk</em> of a segment's rows, in the curve order of
  * another spatial column than the tiled one. It poses as a segment of points that is tiled by that
@@ -76,7 +76,8 @@ final class SecondaryIndex implements Segment {
     int step = Math.clamp((1 << 20) / (1 + base.meanBytes(column)), 1, Batch.TARGET_ROWS);
     for (int from = 0; from < count; from += step) {
       checkpoint.run();
-      measure(RowNumbers.range(first + from, first + Math.min(count, from + step)), from, keys, boxes);
+      measure(
+          RowNumbers.range(first + from, first + Math.min(count, from + step)), from, keys, boxes);
     }
     origins = RowNumbers.range(0, count);
     LongArrays.radixSortIndirect(origins, keys, true);
@@ -104,10 +105,15 @@ final class SecondaryIndex implements Segment {
       srids.add(plain.srid());
     }
     for (int i = 0; i < rows.length; i++) {
-      Box box = plain != null ? new Box(plain.x()[i], plain.y()[i], plain.x()[i], plain.y()[i]) : note((Geometry) shapes.get(i));
+      Box box =
+          plain != null
+              ? new Box(plain.x()[i], plain.y()[i], plain.x()[i], plain.y()[i])
+              : note((Geometry) shapes.get(i));
       boolean point = plain != null || isPlain(shapes.get(i));
       keys[at + i] =
-          point ? Grid.key(box.minX(), box.minY()) : Grid.KEY_LIMIT + (box.isEmpty() ? 0 : Grid.keyOfCentre(box));
+          point
+              ? Grid.key(box.minX(), box.minY())
+              : Grid.KEY_LIMIT + (box.isEmpty() ? 0 : Grid.keyOfCentre(box));
       PackedRTree.setLeaf(boxes, at + i, box.minX(), box.minY(), box.maxX(), box.maxY());
     }
   }

@@ -9,9 +9,10 @@ import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.operator.TaskContext;
+
 /**
- * A scan of some of a task's rows in the order of a {@link SecondaryIndex}. Each row of a chunk that
- * is at home in the task belongs to exactly one of two such scans.
+ * A scan of some of a task's rows in the order of a {@link SecondaryIndex}. Each row of a chunk
+ * that is at home in the task belongs to exactly one of two such scans.
  */
 public final class SecondaryScan extends SegmentScan {
   /** Which rows a scan has. */
@@ -38,13 +39,19 @@ public final class SecondaryScan extends SegmentScan {
   }
 
   /** Both scans of each chunk that has rows at home. A chunk is indexed when it is asked for. */
-  public static List<Function<Rows, SecondaryScan>> ofChunks(SegmentScan split, int column, TaskContext context) {
+  public static List<Function<Rows, SecondaryScan>> ofChunks(
+      SegmentScan split, int column, TaskContext context) {
     BitSet wanted = split.liveAtHome(context.ranges());
     List<Function<Rows, SecondaryScan>> chunks = new ArrayList<>();
     for (int row = wanted.nextSetBit(0); row >= 0; ) {
       int chunk = row / SecondaryIndex.CHUNK_ROWS;
-      chunks.add(rows -> new SecondaryScan(split, SecondaryIndex.of(split.segment, column, chunk, context), wanted, rows));
-      row = wanted.nextSetBit((int) Math.min(split.segment.rows(), (chunk + 1L) * SecondaryIndex.CHUNK_ROWS));
+      chunks.add(
+          rows ->
+              new SecondaryScan(
+                  split, SecondaryIndex.of(split.segment, column, chunk, context), wanted, rows));
+      row =
+          wanted.nextSetBit(
+              (int) Math.min(split.segment.rows(), (chunk + 1L) * SecondaryIndex.CHUNK_ROWS));
     }
     return chunks;
   }

@@ -136,7 +136,9 @@ public final class StoredColumn extends LazyVector {
 
   @Override
   public boolean isPoints() {
-    return isTiled() ? segment.onlyPoints() : column != Scan.ROW_ID && segment.mayHavePlainPoints(column);
+    return isTiled()
+        ? segment.onlyPoints()
+        : column != Scan.ROW_ID && segment.mayHavePlainPoints(column);
   }
 
   @Override

@@ -3,6 +3,7 @@ package org.geoquilt.scan;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.lang.ref.SoftReference;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -95,14 +96,19 @@ public final class StoredTable {
     if (siblings.size() == 1) {
       return derived(segment).shape(row, box);
     }
-    Map<Long, PreparedFragment> fragments = new TreeMap<>();
+    List<PreparedShape> shares = new ArrayList<>();
     for (Segment sibling : siblings) {
       int there = SegmentIndex.find(sibling, segment.homeKey(row), segment.rowId(row));
       if (there >= 0) {
-        for (PreparedFragment fragment : derived(sibling).shape(there, box).fragments()) {
-          fragments.put(fragment.cell().firstKey(), fragment);
-        }
+        shares.add(derived(sibling).shape(there, box));
       }
+    }
+    if (shares.size() == 1) {
+      return shares.getFirst();
+    }
+    Map<Long, PreparedFragment> fragments = new TreeMap<>();
+    for (PreparedShape share : shares) {
+      share.fragments().forEach(fragment -> fragments.put(fragment.cell().firstKey(), fragment));
     }
     return new PreparedShape(List.copyOf(fragments.values()));
   }

@@ -1,9 +1,9 @@
 package org.geoquilt.storage;
 
-import org.geoquilt.data.vector.PointColumn;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Set;
+import org.geoquilt.data.vector.PointColumn;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.geometry.Fragment;
 import org.geoquilt.geometry.KeyRanges;
@@ -51,7 +51,9 @@ public interface Segment {
    */
   Vector read(int column, int[] rows);
 
-  /** False unless a spatial column other than the tiled one is likely to give {@link #plainPoints}. */
+  /**
+   * False unless a spatial column other than the tiled one is likely to give {@link #plainPoints}.
+   */
   boolean mayHavePlainPoints(int column);
 
   /** As {@link #read} for such a column, with no object made; null unless the rows all are such. */

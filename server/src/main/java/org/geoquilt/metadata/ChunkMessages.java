@@ -89,7 +89,7 @@ final class ChunkMessages {
         .addAllModifiers(column.modifiers())
         .setNotNull(column.notNull())
         .setSerial(column.serial())
-.setTiling(column.tiling())
+        .setTiling(column.tiling())
         .build();
   }
 
@@ -99,7 +99,8 @@ final class ChunkMessages {
         Type.withOid(column.getTypeOid()).orElseThrow(() -> EntryFormat.unknown("a column")),
         column.getModifiersList(),
         column.getNotNull(),
-        column.getSerial(), column.getTiling());
+        column.getSerial(),
+        column.getTiling());
   }
 
   private static CatalogProto.Rule message(TableRule rule) {

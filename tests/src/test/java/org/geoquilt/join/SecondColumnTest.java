@@ -1,13 +1,14 @@
 package org.geoquilt.join;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.sql.SQLException;
 import java.util.List;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 /** A column gives the same answers whether it places its table's rows or has a secondary index. */
 @Tag("slow")
@@ -68,20 +69,28 @@ class SecondColumnTest {
 
       assertThat(plan(analyst, "by_start")).doesNotContain("colocated");
       analyst.run("ALTER TABLE by_start SET (tile_by = finish)");
-      analyst.run("ALTER TABLE by_finish RENAME finish TO last; ALTER TABLE by_finish ALTER start SET NOT NULL");
+      analyst.run(
+          "ALTER TABLE by_finish RENAME finish TO last; ALTER TABLE by_finish ALTER start SET NOT NULL");
       analyst.run("ALTER TABLE by_finish RENAME last TO finish");
       compare(analyst);
-      analyst.run("CREATE TABLE few (a geometry, finish geometry); INSERT INTO few VALUES (NULL, ST_Point(1, 1, 4326))");
+      analyst.run(
+          "CREATE TABLE few (a geometry, finish geometry); INSERT INTO few VALUES (NULL, ST_Point(1, 1, 4326))");
       analyst.run("ALTER TABLE few SET (tile_by = 'finish')");
       assertThat(plan(analyst, "few")).contains("colocated");
-      assertThat(analyst.run("SELECT name FROM system.definitions WHERE sql LIKE '%) WITH (tile_by = %finish%)' ORDER BY 1"))
+      assertThat(
+              analyst.run(
+                  "SELECT name FROM system.definitions WHERE sql LIKE '%) WITH (tile_by = %finish%)' ORDER BY 1"))
           .containsExactly("by_finish", "by_start", "few");
-      assertThatThrownBy(() -> analyst.run("ALTER TABLE by_start SET (tile_by = fare)")).hasMessageContaining("neither geometry nor geography");
+      assertThatThrownBy(() -> analyst.run("ALTER TABLE by_start SET (tile_by = fare)"))
+          .hasMessageContaining("neither geometry nor geography");
     }
   }
 
   private static String plan(SqlClient analyst, String table) throws SQLException {
-    return analyst.run("EXPLAIN SELECT count(*) FROM " + table + " JOIN zones z ON ST_Intersects(z.g, finish)").toString();
+    return analyst
+        .run(
+            "EXPLAIN SELECT count(*) FROM " + table + " JOIN zones z ON ST_Intersects(z.g, finish)")
+        .toString();
   }
 
   /** Twice, since join indexes fill as queries run. */

@@ -15,7 +15,12 @@ import org.geoquilt.error.SqlState;
  * @param tiling whether the user has chosen it to place its table's rows
  */
 public record Column(
-    String name, Type type, List<String> modifiers, boolean notNull, boolean serial, boolean tiling) {
+    String name,
+    Type type,
+    List<String> modifiers,
+    boolean notNull,
+    boolean serial,
+    boolean tiling) {
   public Column {
     modifiers = List.copyOf(modifiers);
   }
@@ -57,7 +62,10 @@ public record Column(
     return positions;
   }
 
-  /** The index of the column that decides a table's tiles, or -1: the one chosen, or else its first spatial one. */
+  /**
+   * The index of the column that decides a table's tiles, or -1: the one chosen, or else its first
+   * spatial one.
+   */
   public static int tiledAmong(List<Column> columns) {
     int first = -1;
     for (int i = 0; i < columns.size(); i++) {

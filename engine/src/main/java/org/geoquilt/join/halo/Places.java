@@ -1,8 +1,8 @@
 package org.geoquilt.join.halo;
 
-import org.geoquilt.data.vector.PointColumn;
 import java.util.Arrays;
 import java.util.Set;
+import org.geoquilt.data.vector.PointColumn;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Geodesy;

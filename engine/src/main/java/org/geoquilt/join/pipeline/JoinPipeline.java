@@ -1,7 +1,5 @@
 package org.geoquilt.join.pipeline;
 
-import java.util.Optional;
-import org.geoquilt.scan.SecondaryScan;
 import com.google.common.collect.Iterators;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -11,6 +9,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.expression.ir.Expr;
@@ -32,6 +31,7 @@ import org.geoquilt.plan.SpatialPredicate.Reach;
 import org.geoquilt.scan.BlockFilter;
 import org.geoquilt.scan.RowRanges;
 import org.geoquilt.scan.ScanProgress;
+import org.geoquilt.scan.SecondaryScan;
 import org.geoquilt.scan.SegmentScan;
 
 /**
@@ -46,8 +46,10 @@ final class JoinPipeline implements BatchSource {
   private final JoinContext task;
   private final Plan source;
   private final List<SpatialJoinOperator> joins = new ArrayList<>();
+
   /** By what each is made from, since the chunks of a secondary index all ask for the same. */
   private final Map<List<Object>, BlockFilter> filters = new HashMap<>();
+
   private BatchSource rows;
 
   JoinPipeline(Plan plan, JoinContext task) {
@@ -85,7 +87,8 @@ final class JoinPipeline implements BatchSource {
 
   private Iterator<Batch> homeRows(Scan scan, List<SegmentScan> splits) {
     KeyRanges ranges = task.context.ranges();
-    Optional<SecondaryOrder> order = SecondaryOrder.choose(scan, joins.stream().map(join -> join.plan).toList(), splits);
+    Optional<SecondaryOrder> order =
+        SecondaryOrder.choose(scan, joins.stream().map(join -> join.plan).toList(), splits);
     if (order.isPresent()) {
       return Iterators.concat(
           Iterators.transform(
@@ -146,7 +149,9 @@ final class JoinPipeline implements BatchSource {
               ? !isDense(join.plan.side())
               : broadcast && join.plan.predicate().reach() != Reach.GEODESIC)) {
         runtimeFilters.add(
-            local ? filter(join, points ? task.context.ranges() : KeyRanges.ALL) : filters.computeIfAbsent(List.of(join), _ -> join.halo().runtimeFilter()));
+            local
+                ? filter(join, points ? task.context.ranges() : KeyRanges.ALL)
+                : filters.computeIfAbsent(List.of(join), _ -> join.halo().runtimeFilter()));
       }
     }
     return runtimeFilters;

@@ -15,6 +15,7 @@ import org.geoquilt.join.probe.GeometryIndex;
 import org.geoquilt.join.probe.SideIndex;
 import org.geoquilt.plan.JoinSide;
 import org.geoquilt.scan.BlockFilter;
+import org.geoquilt.scan.SecondaryScan;
 import org.geoquilt.scan.SegmentIndex;
 import org.geoquilt.scan.SegmentScan;
 
@@ -25,6 +26,9 @@ import org.geoquilt.scan.SegmentScan;
  */
 final class RuntimeFilter implements BlockFilter {
   private static final int BLOCKS_A_WORD = Long.SIZE / BlockSummary.GROUPS;
+
+  /** One group in this many is cheaper to join than the side's boxes are to gather. */
+  private static final int FEW_GROUPS = 4;
 
   private final SpatialJoinOperator join;
   private final KeyRanges ranges;
@@ -55,7 +59,12 @@ final class RuntimeFilter implements BlockFilter {
         unindexed.andNot(indexed.all);
         unmatched.andNot(indexed.matching);
       }
-      unmatched.andNot(near.meeting(runs, unindexed));
+      // Each chunk has blocks that are mostly another task's, and so are slow to be indexed.
+      boolean few =
+          scan instanceof SecondaryScan
+              && indexes != null
+              && unindexed.cardinality() * FEW_GROUPS < groups.cardinality();
+      unmatched.andNot(few ? unindexed : near.meeting(runs, unindexed));
     }
     List<Box> paged =
         join.side().pages().boxesNear(box -> runs.touches(box) && ranges.intersects(box));

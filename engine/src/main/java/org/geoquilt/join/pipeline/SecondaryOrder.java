@@ -17,6 +17,7 @@ import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.scan.SecondaryScan;
 import org.geoquilt.scan.SegmentScan;
+
 /**
  * The choice to read a table in the order of another spatial column than the tiled one, through its
  * secondary indexes.
@@ -28,8 +29,10 @@ record SecondaryOrder(Scan scan, int column) {
    * The column that a broadcast side probes can skip the most rows. Otherwise any probing column
    * will do, and the tiled one is the cheapest.
    */
-  static Optional<SecondaryOrder> choose(Scan scan, List<JoinEdge> edges, List<SegmentScan> splits) {
-    int tiled = splits.isEmpty() ? -1 : scan.columns().indexOf(splits.getFirst().segment.tiledColumn());
+  static Optional<SecondaryOrder> choose(
+      Scan scan, List<JoinEdge> edges, List<SegmentScan> splits) {
+    int tiled =
+        splits.isEmpty() ? -1 : scan.columns().indexOf(splits.getFirst().segment.tiledColumn());
     // Only a scan in stored order knows how large the tiled column's shapes are.
     if (tiled >= 0 && !splits.stream().allMatch(split -> split.segment.onlyPoints())) {
       return Optional.empty();
@@ -37,7 +40,9 @@ record SecondaryOrder(Scan scan, int column) {
     return edges.stream()
         .filter(edge -> probe(edge) >= 0 && probe(edge) < scan.columns().size())
         .min(
-            Comparator.comparing((JoinEdge edge) -> !(edge.needsMatch() && edge.side() instanceof JoinSide.BroadcastSide))
+            Comparator.comparing(
+                    (JoinEdge edge) ->
+                        !(edge.needsMatch() && edge.side() instanceof JoinSide.BroadcastSide))
                 .thenComparing(edge -> !edge.probesWith(tiled)))
         .filter(edge -> !edge.probesWith(tiled))
         .map(edge -> new SecondaryOrder(scan, probe(edge)));

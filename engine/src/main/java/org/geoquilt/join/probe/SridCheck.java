@@ -1,10 +1,9 @@
 package org.geoquilt.join.probe;
 
-import org.geoquilt.data.vector.PointColumn;
 import java.util.HashSet;
 import java.util.Set;
 import org.geoquilt.data.type.Geometries;
-import org.geoquilt.data.vector.ComputedPoints;
+import org.geoquilt.data.vector.PointColumn;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.plan.SpatialPredicate.Reach;
 import org.locationtech.jts.geom.Geometry;

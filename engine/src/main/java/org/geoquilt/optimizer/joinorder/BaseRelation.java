@@ -1,12 +1,12 @@
 package org.geoquilt.optimizer.joinorder;
 
-import org.geoquilt.plan.Scan;
 import java.util.BitSet;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.optimizer.rule.SpatialCondition;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.Scan;
 
 /**
  * A leaf of a {@link JoinGraph}.
@@ -30,7 +30,9 @@ record BaseRelation(
 
   /** Whether this is a column of a stored table. */
   boolean stores(Expr expression) {
-    return plan instanceof Scan && expression instanceof Expr.Input input && ids().get(input.index());
+    return plan instanceof Scan
+        && expression instanceof Expr.Input input
+        && ids().get(input.index());
   }
 
   /** Whether it can be the indexed side of a join on this condition, searched where it lies. */

@@ -86,8 +86,7 @@ final class JoinTree {
   private static Optional<SpatialCondition> window(Expr condition, BaseRelation relation) {
     return SpatialCondition.of(condition).stream()
         .filter(
-            spatial ->
-                relation.stores(spatial.probe()) && spatial.side() instanceof Expr.Constant)
+            spatial -> relation.stores(spatial.probe()) && spatial.side() instanceof Expr.Constant)
         .filter(
             spatial -> spatial.distance() == null || spatial.distance() instanceof Expr.Constant)
         .findFirst();

@@ -53,8 +53,9 @@ final class AlterGrammar {
 
   /** One action, about an owner or about how PostgreSQL stores the table. Neither exists here. */
   private static boolean isTuning(Tokens tokens) {
-    return tokens.rest().stream().noneMatch(token -> token.is("tile_by")) && Token.written(tokens.rest())
-        .matches("(owner to|cluster on) [^,]*|set (logged|unlogged|\\([^()]*\\))");
+    return tokens.rest().stream().noneMatch(token -> token.is("tile_by"))
+        && Token.written(tokens.rest())
+            .matches("(owner to|cluster on) [^,]*|set (logged|unlogged|\\([^()]*\\))");
   }
 
   /** It is a key, under the index's name. */

@@ -1,16 +1,16 @@
 package org.geoquilt.sql.parser;
 
-import java.util.function.Consumer;
-import org.geoquilt.sql.statement.TableDefinitionEditor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Consumer;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.sql.statement.TableDefinitionEditor;
 import org.geoquilt.sql.tree.TableName;
 
 /**
@@ -132,7 +132,9 @@ final class DdlGrammar {
     return new Statement.CreateTable(table, ifNotExists, definition.columns(), definition.rules());
   }
 
-  /** {@code (name = value, ...)}. All but {@code tile_by} are PostgreSQL's, and mean nothing here. */
+  /**
+   * {@code (name = value, ...)}. All but {@code tile_by} are PostgreSQL's, and mean nothing here.
+   */
   static Consumer<TableDefinitionEditor> storageParameters(Tokens tokens) {
     List<String> chosen = new ArrayList<>();
     tokens.expect("(");

@@ -222,7 +222,8 @@ public final class TableBuilder implements TableDefinitionEditor {
     int chosen = position(column);
     if (!columns.get(chosen).type().isSpatial()) {
       throw new SqlException(
-          SqlState.DATATYPE_MISMATCH, "column \"" + column + "\" is neither geometry nor geography");
+          SqlState.DATATYPE_MISMATCH,
+          "column \"" + column + "\" is neither geometry nor geography");
     }
     if (chosen != Column.tiledAmong(columns)) {
       columns.replaceAll(each -> each.chosenForTiling(each.name().equals(column)));
@@ -343,6 +344,6 @@ public final class TableBuilder implements TableDefinitionEditor {
 
   private void change(String column, UnaryOperator<Column> change) {
     Column old = column(column);
- columns.set(position(column), change.apply(old).chosenForTiling(old.tiling()));
+    columns.set(position(column), change.apply(old).chosenForTiling(old.tiling()));
   }
 }

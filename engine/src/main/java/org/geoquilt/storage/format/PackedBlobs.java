@@ -1,8 +1,8 @@
 package org.geoquilt.storage.format;
 
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import org.geoquilt.storage.buffer.Page;
-import java.lang.foreign.MemorySegment;
 
 /** Strings of bytes in a segment file. */
 final class PackedBlobs implements Blobs {

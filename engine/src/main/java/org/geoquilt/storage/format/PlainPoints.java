@@ -1,9 +1,10 @@
 package org.geoquilt.storage.format;
 
-import java.lang.foreign.ValueLayout;
-import org.geoquilt.data.vector.PointColumn;
 import static org.geoquilt.storage.format.Blocks.DOUBLE;
 import static org.geoquilt.storage.format.Blocks.INT;
+
+import java.lang.foreign.ValueLayout;
+import org.geoquilt.data.vector.PointColumn;
 
 /** Reads the coordinates of points straight from a column of little-endian EWKB. */
 final class PlainPoints {

@@ -1,6 +1,5 @@
 package org.geoquilt.storage.format;
 
-import org.geoquilt.data.vector.PointColumn;
 import static org.geoquilt.storage.format.Blocks.FLOAT;
 import static org.geoquilt.storage.format.Blocks.LONG;
 import static org.geoquilt.storage.format.SegmentFields.FORM;
@@ -25,6 +24,7 @@ import org.geoquilt.data.format.Ewkb;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.vector.HeapSize;
 import org.geoquilt.data.vector.ObjectVector;
+import org.geoquilt.data.vector.PointColumn;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.geometry.Fragment;
 import org.geoquilt.geometry.Grid;
@@ -259,7 +259,9 @@ public final class SegmentFile implements Segment {
 
   @Override
   public PointColumn plainPoints(int column, int[] rows) {
-    return mayHavePlainPoints(column) ? PlainPoints.read(blobs[SegmentFields.objects(column)], rows) : null;
+    return mayHavePlainPoints(column)
+        ? PlainPoints.read(blobs[SegmentFields.objects(column)], rows)
+        : null;
   }
 
   @Override
