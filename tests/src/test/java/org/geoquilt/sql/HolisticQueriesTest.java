@@ -32,10 +32,16 @@ class HolisticQueriesTest {
       load(cluster, analyst, queries.tables());
       compare(FIRST_SEED, queries, 60, GATHER_ROWS.subList(0, 1), reference, analyst);
       Map.of(
-              "percentile_disc(0.5) WITHIN GROUP (ORDER BY v) FROM spots", "bounds_of_percentile",
-              "ST_ClusterDBSCAN(g, 1, 2) OVER () FROM spots", "cluster_in_cell",
-              "ST_Area(ST_Union(g)) FROM patches", "array_agg",
-              "rank() OVER (PARTITION BY k > 6 ORDER BY v) FROM spots", "partition by ranges")
+              "percentile_disc(0.5) WITHIN GROUP (ORDER BY v) FROM spots",
+              "bounds_of_percentile",
+              "percentile_disc(0.5) WITHIN GROUP (ORDER BY k) FROM spots",
+              "bounds_of_percentile",
+              "ST_ClusterDBSCAN(g, 1, 2) OVER () FROM spots",
+              "cluster_in_cell",
+              "ST_Area(ST_Union(g)) FROM patches",
+              "array_agg",
+              "rank() OVER (PARTITION BY k > 6 ORDER BY v) FROM spots",
+              "partition by ranges")
           .forEach((query, step) -> assertThat(explained(analyst, query)).contains(step));
     }
   }

@@ -48,6 +48,11 @@ public record CardinalityEstimator(Snapshot snapshot) {
         : plan.inputs().stream().mapToDouble(this::largestTable).max().orElse(0);
   }
 
+  /** Whether the statistics say that a column has more than so many distinct values. */
+  public boolean hasMoreValues(Plan plan, int column, long count) {
+    return distribution(plan, column).filter(values -> values.distinct() > count).isPresent();
+  }
+
   private double groups(Aggregate aggregate) {
     double rows = rows(aggregate.input());
     double combinations = 1;

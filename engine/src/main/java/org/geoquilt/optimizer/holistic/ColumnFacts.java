@@ -69,13 +69,15 @@ final class ColumnFacts {
     }
   }
 
-  /** A guess, by its type before any cast, that a column has few distinct values. */
-  static boolean hasFewValues(Plan plan, int column) {
+  /** A guess, by its type before any cast and its statistics, that a column has few values. */
+  static boolean hasFewValues(Plan plan, int column, long few, CardinalityEstimator estimates) {
     Origin origin = Origin.of(plan, column);
     while (!NARROW.contains(origin.value.type()) && origin.calls(Set.of("cast"))) {
       origin = origin.firstArgument();
     }
-    return NARROW.contains(origin.value.type());
+    return NARROW.contains(origin.value.type())
+        && !(origin.value instanceof Expr.Input stored
+            && estimates.hasMoreValues(origin.plan, stored.index(), few));
   }
 
   /** A guess, by its stored type, that a column tells its table's rows apart. */

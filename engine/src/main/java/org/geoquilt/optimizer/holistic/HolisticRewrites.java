@@ -120,7 +120,8 @@ public record HolisticRewrites(CardinalityEstimator estimates, long mostValues) 
     for (int i = 0; i < grouping.calls().size(); i++) {
       AggregateCall call = grouping.calls().get(i);
       if (kind.test(call)
-          && !ColumnFacts.hasFewValues(grouping.input(), call.arguments().getFirst())
+          && !ColumnFacts.hasFewValues(
+              grouping.input(), call.arguments().getFirst(), mostValues, estimates)
           && isLarge(grouping.input(), mostValues)) {
         calls.add(i);
       }
