@@ -1,5 +1,8 @@
 package org.geoquilt.tiling;
 
+import java.util.Arrays;
+import java.util.Collections;
+
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -113,14 +116,28 @@ public record Layout(List<Tile> tiles) {
     return ranges;
   }
 
-  /** The same tiles on the same workers, with the weights of a sample. */
+  /** The same tiles on the same workers, as dear as before, with the rows of a sample. */
   public Layout reweighed(Sample sample) {
     double[] weights = sample.weigh(cells());
     List<Tile> weighed = new ArrayList<>();
     for (Tile tile : tiles) {
-      weighed.add(new Tile(tile.cell(), weights[weighed.size()], tile.replicas()));
+      double weight = weights[weighed.size()] * tile.dearness();
+ weighed.add(new Tile(tile.cell(), weight, tile.dearness(), tile.replicas()));
     }
     return new Layout(weighed);
+  }
+
+  /** The work of some rows: their weights, each times the dearness of its tile. */
+  public Sample workOf(Sample rows) {
+    double[] work = new double[rows.keys().length];
+    int position = 0;
+    for (int entry = 0; entry < work.length; entry++) {
+      while (tiles.get(position).cell().endKey() <= rows.keys()[entry]) {
+        position++;
+      }
+      work[entry] = rows.weights()[entry] * tiles.get(position).dearness();
+    }
+    return new Sample(rows.keys(), work, rows.shapes());
   }
 
   /** The workers that have any replica. */
@@ -132,6 +149,19 @@ public record Layout(List<Tile> tiles) {
     return tiles.stream().mapToDouble(Tile::weight).sum();
   }
 
+  /** Of some work for each tile, the most that one worker is the first replica of, over the mean. */
+  public double busiest(double[] work) {
+    Map<String, Double> loads = new TreeMap<>();
+    for (int tile = 0; tile < work.length; tile++) {
+      loads.merge(tiles.get(tile).replicas().getFirst(), work[tile], Double::sum);
+    }
+    return Collections.max(loads.values()) * workers().size() / Arrays.stream(work).sum();
+  }
+
+  public double rowWeight() {
+    return tiles.stream().mapToDouble(Tile::rowWeight).sum();
+  }
+
   /** The weight that workers must fetch to get here from an earlier layout, each copy counted. */
   public double weightCopiedFrom(Layout earlier) {
     Map<String, KeyRanges> held = earlier.rangesByWorker();
@@ -139,7 +169,7 @@ public record Layout(List<Tile> tiles) {
     for (Tile tile : tiles) {
       for (String worker : tile.replicas()) {
         copied +=
-            held.getOrDefault(worker, KeyRanges.NONE).contains(tile.cell()) ? 0 : tile.weight();
+            held.getOrDefault(worker, KeyRanges.NONE).contains(tile.cell()) ? 0 : tile.rowWeight();
       }
     }
     return copied;

@@ -1,5 +1,7 @@
 package org.geoquilt.operator;
 
+import java.util.function.LongSupplier;
+
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -62,6 +64,9 @@ public interface TaskContext extends OperatorContext {
 
   /** Offers how much of a scan has been read, from 0 to 1, to be asked on the task's own thread. */
   default void watchScan(DoubleSupplier fractionRead) {}
+
+  /** Offers the key that a scan has reached, or -1, to be asked on the task's own thread. */
+  default void watchPosition(LongSupplier key) {}
 
   /** About how many workers a plan over all keys would run on. */
   default int workers() {

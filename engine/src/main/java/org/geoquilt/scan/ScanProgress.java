@@ -12,11 +12,14 @@ public final class ScanProgress {
   /** Of each split. Counting them reads its keys, so it is done once, and only if somebody asks. */
   private final Supplier<int[]> rowsAtHome;
 
-  private int begun;
+  private final List<SegmentScan> scans;
+ private int begun;
+ private long key = -1;
   private RowRanges unread = new RowRanges();
   private int wanted;
 
   public ScanProgress(List<SegmentScan> scans, KeyRanges homes) {
+ this.scans = scans;
     rowsAtHome =
         Suppliers.memoize(
             () -> scans.stream().mapToInt(scan -> scan.atHome(homes).rows()).toArray());
@@ -28,6 +31,12 @@ public final class ScanProgress {
     unread = rows;
     wanted = rows.rows();
     return rows;
+  }
+
+  /** The home of the next row to be read, or else the last such; -1 if there has been none. */
+  public long key() {
+    key = unread.isEmpty() ? key : scans.get(begun - 1).segment.homeKey(unread.first());
+    return key;
   }
 
   /** From 0 to 1. */

@@ -226,7 +226,8 @@ final class ChunkMessages {
           run.addTilesBuilder()
               .setLevel(tile.cell().level())
               .setFirstKey(tile.cell().firstKey())
-              .setWeight(tile.weight());
+              .setWeight(tile.weight())
+.setDearness(tile.dearness() == 1 ? 0 : tile.dearness());
       for (String worker : tile.replicas()) {
         message.addReplicas(workers.computeIfAbsent(worker, _ -> workers.size()));
       }
@@ -241,6 +242,7 @@ final class ChunkMessages {
                 new Tile(
                     new Cell(tile.getLevel(), tile.getFirstKey()),
                     tile.getWeight(),
+ tile.getDearness() == 0 ? 1 : tile.getDearness(),
                     Lists.transform(tile.getReplicasList(), run::getWorkers)))
         .toList();
   }

@@ -18,7 +18,7 @@ final class Baselines {
     List<Tile> tiles = new ArrayList<>();
     for (Tile tile : layout.tiles()) {
       IntStream drawn = random.ints(0, workers.size()).distinct().limit(Placement.REPLICAS);
-      tiles.add(new Tile(tile.cell(), tile.weight(), drawn.mapToObj(workers::get).toList()));
+      tiles.add(tile.withReplicas(drawn.mapToObj(workers::get).toList()));
     }
     return new Layout(tiles);
   }
@@ -34,7 +34,7 @@ final class Baselines {
           IntStream.range(first, first + Placement.REPLICAS)
               .mapToObj(worker -> workers.get(worker % workers.size()))
               .toList();
-      tiles.add(new Tile(tile.cell(), tile.weight(), replicas));
+      tiles.add(tile.withReplicas(replicas));
       before += tile.weight();
     }
     return new Layout(tiles);

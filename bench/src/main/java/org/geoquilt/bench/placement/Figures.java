@@ -37,7 +37,7 @@ final class Figures {
   /** Each figure by its description, in the order of the report. */
   static Map<String, String> of(Layout layout, List<String> workers, AtlasSample unseen) {
     Figures figures = new Figures(layout, workers);
-    figures.balance(unseen.sample().weigh(layout.cells()));
+    figures.balance(layout.workOf(unseen.sample()).weigh(layout.cells()));
     unseen.shapes().forEach(figures::colocation);
     figures.death();
     figures.heat();
@@ -48,12 +48,12 @@ final class Figures {
     figures.put(description, String.format(Locale.ROOT, format, figure));
   }
 
-  private void balance(double[] unseen) {
-    IntToDoubleFunction planned = tile -> layout.tiles().get(tile).weight();
+  private void balance(double[] unseen) { IntToDoubleFunction planned = tile -> layout.tiles().get(tile).weight();
+ IntToDoubleFunction stored = tile -> layout.tiles().get(tile).rowWeight();
     put("busiest / mean, replica 1", "%.3f", busiest(planned, 0, 1));
     put("busiest / mean, replica 1, unseen rows", "%.3f", busiest(tile -> unseen[tile], 0, 1));
-    put("busiest / mean, replicas 2 and 3", "%.3f", busiest(planned, 1, Placement.REPLICAS));
-    put("busiest / mean, all replicas", "%.3f", busiest(planned, 0, Placement.REPLICAS));
+    
+    put("fullest / mean, all replicas", "%.3f", busiest(stored, 0, Placement.REPLICAS));
   }
 
   private double busiest(IntToDoubleFunction weights, int firstRank, int endRank) {

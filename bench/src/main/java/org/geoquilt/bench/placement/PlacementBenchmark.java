@@ -35,7 +35,7 @@ public final class PlacementBenchmark {
         Figures.of(placed, workers, unseen),
         out);
     Layout grown = Placement.plan(placed, seen, Sample.NONE, hosts(workers(workerCount + 1)), 0);
-    double share = Placement.REPLICAS * grown.weight() / (workerCount + 1);
+    double share = Placement.REPLICAS * grown.rowWeight() / (workerCount + 1);
     out.printf(
         "%nOne more worker: %.2f times its share is copied.%n",
         grown.weightCopiedFrom(placed) / share);

@@ -22,7 +22,7 @@ final class CurrentReplicas {
   CurrentReplicas(Layout layout, List<String> workers, Sample stored) {
     holders = layout.tiles().stream().map(tile -> positions(tile.replicas(), workers)).toList();
     this.stored = stored.weigh(layout.cells());
-    meanTileWeight = Math.max(1, layout.weight()) / layout.tiles().size();
+    meanTileWeight = Math.max(1, layout.rowWeight()) / layout.tiles().size();
   }
 
   private static IntList positions(List<String> names, List<String> workers) {

@@ -1,5 +1,7 @@
 package org.geoquilt.tiling.placement;
 
+import org.geoquilt.tiling.Knobs;
+
 import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -10,14 +12,14 @@ import org.geoquilt.geometry.Box;
 
 /**
  * Gain/loss reinsertion: each tile's <em>reader</em>, which is its preferred replica, while they
- * are being chosen. A worker is a subtree of an R*-tree and a tile an entry. Taken out of its
+ * are being chosen. Each of a worker's {@link Regions} is a subtree of an R*-tree and a tile an entry. Taken out of its
  * worker, a tile scores each candidate by
  *
  * <pre>
  *   colocated work gained   its ties to tiles there, over the mean ties of a tile
  * - 4 * load added          growth of (load / mean load)^2, times tiles per worker / 2
- * - overlap added           growth of that worker's box overlap with others, over its area
- * - spread added            growth of that worker's box margin, over its margin
+ * - overlap added           growth of that region's box overlap with others, over its area
+ * - spread added            growth of that region's box margin, over its margin
  * - bytes moved / 2         its stored weight over a mean tile's, unless the worker holds it
  * </pre>
  */
@@ -34,17 +36,19 @@ final class GainLoss {
   private final int[] readers;
   private final List<IntSet> tilesByWorker;
   private final double[] loads;
-  private final Box[] boxes;
+  private final Regions regions;
+ final boolean copies;
   private final double meanLoad;
 
-  GainLoss(TileGraph graph, CurrentReplicas currentReplicas, int[] readers, int workers) {
+  /** Unless it {@code copies}, a tile may only go to a worker that holds it. */
+ GainLoss(TileGraph graph, CurrentReplicas currentReplicas, int[] readers, int workers, boolean copies) {
+ this.copies = copies;
     this.graph = graph;
     this.currentReplicas = currentReplicas;
     this.readers = readers.clone();
     tilesByWorker = Stream.<IntSet>generate(IntAVLTreeSet::new).limit(workers).toList();
     loads = new double[workers];
-    boxes = new Box[workers];
-    Arrays.fill(boxes, Box.EMPTY);
+    regions = new Regions(graph, readers);
     meanLoad = graph.totalWeight() / workers;
     for (int tile = 0; tile < readers.length; tile++) {
       insert(tile, readers[tile]);
@@ -57,7 +61,7 @@ final class GainLoss {
     for (int pass = 0; pass < PASSES && moved; pass++) {
       moved = false;
       for (int tile = 0; tile < readers.length; tile++) {
-        moved |= !graph.striped.contains(tile) && reinsert(tile);
+        moved |= reinsert(tile);
       }
     }
   }
@@ -69,7 +73,7 @@ final class GainLoss {
     double bestAdvantage = 0;
     for (int candidate : shared.keySet().toIntArray()) {
       boolean fits = loads[candidate] + graph.weight(tile) <= MOST_LOAD * meanLoad;
-      if (candidate != reader && fits && tilesOf(reader).size() > 1) {
+      if (candidate != reader && fits && mayRead(tile, candidate) && tilesOf(reader).size() > 1) {
         double advantage = advantage(tile, candidate, shared);
         if (advantage > bestAdvantage) {
           best = candidate;
@@ -95,46 +99,15 @@ final class GainLoss {
     double weight = graph.weight(tile) / meanLoad;
     double load = loads[worker] / meanLoad - (reads ? weight : 0);
     double loadAdded = weight * (2 * load + weight) * graph.size() / loads.length / 2;
-    return shared.get(worker)
-        - LOAD_PRICE * loadAdded
-        - overlapAndSpreadAdded(tile, worker, reads ? boxWithout(tile) : boxes[worker])
+    Regions.Growth growth = regions.growth(tile, worker);
+ return Knobs.get("ties", 1) * shared.get(worker) - Knobs.get("load", LOAD_PRICE) * loadAdded - Knobs.get("overlap", 1) * growth.overlap() - Knobs.get("spread", 1) * growth.spread()
         - MOVE_PRICE * currentReplicas.moveCost(tile, worker);
-  }
-
-  private double overlapAndSpreadAdded(int tile, int worker, Box before) {
-    Box after = before.union(graph.box(tile));
-    if (before.isEmpty() || after.equals(before)) {
-      return 0;
-    }
-    double overlap = 0;
-    for (int other = 0; other < boxes.length; other++) {
-      if (other != worker && after.intersects(boxes[other])) {
-        Box box = other == readers[tile] ? boxWithout(tile) : boxes[other];
-        overlap += after.intersection(box).area() - before.intersection(box).area();
-      }
-    }
-    return overlap / after.area() + (after.margin() - before.margin()) / after.margin();
-  }
-
-  /**
-   * The box of the tile's reader if the tile were gone; the same, unless the tile is at its edge.
-   */
-  private Box boxWithout(int tile) {
-    Box whole = boxes[readers[tile]];
-    if (whole.contains(graph.box(tile).widen(0, 0))) {
-      return whole;
-    }
-    Box box = Box.EMPTY;
-    for (int other : tilesOf(readers[tile]).toIntArray()) {
-      box = other == tile ? box : box.union(graph.box(other));
-    }
-    return box;
   }
 
   void move(int tile, int worker) {
     int reader = readers[tile];
     if (worker != reader) {
-      boxes[reader] = boxWithout(tile);
+      regions.move(tile, worker);
       loads[reader] -= graph.weight(tile);
       tilesOf(reader).remove(tile);
       insert(tile, worker);
@@ -145,7 +118,11 @@ final class GainLoss {
     readers[tile] = worker;
     tilesOf(worker).add(tile);
     loads[worker] += graph.weight(tile);
-    boxes[worker] = boxes[worker].union(graph.box(tile));
+    
+  }
+
+  boolean mayRead(int tile, int worker) {
+    return !graph.striped.contains(tile) && (copies || currentReplicas.holders(tile).contains(worker));
   }
 
   int workers() {

@@ -37,14 +37,15 @@ public enum LayoutDrift {
    * may use.
    */
   public static LayoutDrift of(
-      Layout layout, Sample rows, Map<String, String> hosts, int minTiles) {
+      Layout layout, Sample stored, Map<String, String> hosts, int minTiles) {
     Set<String> workers = hosts.keySet();
     if (!layout.workers().equals(workers)
         || layout.tiles().size() < minTiles
         || !isSpread(layout, hosts)) {
       return PLACEMENT;
     }
-    double total = rows.weight();
+    Sample rows = layout.workOf(stored);
+ double total = rows.weight();
     double tileLimit = MOST_TILE_WEIGHT * TileSplitter.limit(total, workers.size(), minTiles);
     double[] weights = rows.weigh(layout.cells());
     Map<String, Double> loads = new HashMap<>();

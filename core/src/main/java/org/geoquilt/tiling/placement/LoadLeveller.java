@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 
 /**
  * Load balancing by diffusion: restores balance with few moves, where reinsertion alone would
- * stall. A worker with no tiles gets half of the busiest one's, by an R* split. Then excess load
+ * stall. A worker with no tiles gets a region from each of the busiest, by an R* split. Then excess load
  * flows downhill, from neighbour to neighbour, towards the nearest worker with room; each step
  * moves the tiles that score best there.
  */
@@ -41,26 +41,26 @@ final class LoadLeveller {
   /** Does what it can within a bounded effort; the caller judges the result. */
   static void level(TileGraph graph, GainLoss placement) {
     LoadLeveller levelling = new LoadLeveller(graph, placement);
-    levelling.seedEmptyWorkers();
+    IntStream.range(0, placement.workers()).filter(worker -> placement.copies && placement.tilesOf(worker).isEmpty()).forEach(levelling::seed);
     int round = 0;
     while (round < ROUNDS && levelling.flow()) {
       round++;
     }
   }
 
-  private void seedEmptyWorkers() {
-    RStarSplit split = new RStarSplit(graph);
-    for (int worker = 0; worker < placement.workers(); worker++) {
-      if (placement.tilesOf(worker).isEmpty()) {
-        int busiest =
-            IntStream.range(0, placement.workers())
-                .filter(other -> placement.tilesOf(other).size() > 1)
-                .boxed()
-                .max(Comparator.comparingDouble(placement::load))
-                .orElseThrow();
-        for (int tile : split.divide(placement.tilesOf(busiest).toIntArray(), 2).getLast()) {
-          placement.move(tile, worker);
-        }
+  private void seed(int worker) {
+    int regions = RegionDealer.regionsPerWorker(graph, placement.workers());
+    for (int region = 0; region < regions; region++) {
+      int[] tiles =
+          IntStream.range(0, placement.workers())
+              .filter(other -> other != worker && placement.tilesOf(other).size() > 1)
+              .boxed()
+              .max(Comparator.comparingDouble(placement::load))
+              .map(busiest -> placement.tilesOf(busiest).toIntArray())
+              .orElseThrow();
+      int parts = Math.min(tiles.length, regions + 1);
+      for (int tile : new RStarSplit(graph).divide(tiles, parts).getLast()) {
+        placement.move(tile, worker);
       }
     }
   }
@@ -94,7 +94,7 @@ final class LoadLeveller {
     for (int tile : placement.tilesOf(worker).toIntArray()) {
       for (int neighbour : graph.neighbours(tile).toIntArray()) {
         int other = placement.reader(neighbour);
-        if (distances[other] == UNREACHED) {
+        if (distances[other] == UNREACHED && placement.mayRead(neighbour, worker)) {
           distances[other] = distances[worker] + 1;
           reached.add(other);
         }
@@ -108,14 +108,12 @@ final class LoadLeveller {
   private boolean shed(int worker, int[] distances) {
     List<Offer> offers = new ArrayList<>();
     for (int tile : placement.tilesOf(worker).toIntArray()) {
-      if (graph.striped.contains(tile)) {
-        continue;
-      }
+      
       graph
           .neighbours(tile)
           .intStream()
           .map(placement::reader)
-          .filter(taker -> distances[taker] < distances[worker])
+          .filter(taker -> distances[taker] < distances[worker] && placement.mayRead(tile, taker))
           .distinct()
           .forEach(taker -> offers.add(new Offer(tile, taker, placement.advantage(tile, taker))));
     }

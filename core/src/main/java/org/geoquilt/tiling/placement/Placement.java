@@ -1,5 +1,8 @@
 package org.geoquilt.tiling.placement;
 
+import org.geoquilt.tiling.Knobs;
+import java.util.stream.Stream;
+
 import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -18,7 +21,7 @@ import org.geoquilt.tiling.sampling.Sample;
  * have for some rows.
  *
  * <p>{@link TileSplitter} makes the tiles. Their readers are then chosen twice: afresh, by {@link
- * RStarSplit}, and by amending the present ones. {@link GainLoss} reinsertion improves both, and
+ * RegionDealer}, and by amending the present ones. {@link GainLoss} reinsertion improves both, and
  * the cheaper is taken. {@link ReplicaPlacer} adds the other replicas.
  */
 public final class Placement {
@@ -30,7 +33,10 @@ public final class Placement {
   /** Likewise for each percent by which the busiest worker exceeds {@link GainLoss#MOST_LOAD}. */
   private static final double IMBALANCE_PRICE = 20;
 
-  private final TileGraph graph;
+  /** Where shapes lie deep, tiles split, and the smaller ones show better just where that is. */
+ private static final int ESTIMATES = 2;
+
+ private final TileGraph graph;
   private final CurrentReplicas currentReplicas;
   private final int workers;
 
@@ -52,25 +58,65 @@ public final class Placement {
       Layout current, Sample stored, Sample incoming, Map<String, String> hosts, int minTiles) {
     List<String> names = hosts.keySet().stream().sorted().toList();
     Sample all = Sample.merge(List.of(stored, incoming));
+    boolean mostlyNew = stored.weight() <= incoming.weight();
     Layout cut = TileSplitter.cut(current, all, names.size(), minTiles);
-    TileGraph graph = new TileGraph(cut, all, names.size());
+    for (int round = 0; round < ESTIMATES && mostlyNew; round++) {
+      cut = TileSplitter.cut(TileCosts.estimated(cut, all), all, names.size(), minTiles);
+    }
+    if (Knobs.get("hilbert", 0) > 0 && all.weight() > 0) {
+ return hilbert(cut, names);
+}
+ TileGraph graph = new TileGraph(cut, all, names.size());
     CurrentReplicas currentReplicas = new CurrentReplicas(cut, names, stored);
     int[] readers =
-        new Placement(graph, currentReplicas, names.size()).readers(stored.weight() > 0);
+        new Placement(graph, currentReplicas, names.size()).readers(stored.weight() > incoming.weight() / 4);
     List<IntList> replicas =
         ReplicaPlacer.place(
             graph, currentReplicas, readers, names.stream().map(hosts::get).toList());
     List<Tile> tiles = new ArrayList<>();
     for (Tile tile : cut.tiles()) {
       List<String> named = replicas.get(tiles.size()).intStream().mapToObj(names::get).toList();
-      tiles.add(new Tile(tile.cell(), tile.weight(), named));
+      tiles.add(tile.withReplicas(named));
+    }
+    return new Layout(tiles);
+  }
+
+  /**
+   * Evens out the weights without copying a row: each tile keeps its replicas, and another of them
+   * may become its reader.
+   */
+  public static Layout reassign(Layout current, Sample stored) {
+    List<String> names = current.workers().stream().sorted().toList();
+    Layout cut = TileSplitter.split(current, stored, names.size());
+    TileGraph graph = new TileGraph(cut, stored, names.size());
+    CurrentReplicas holders = new CurrentReplicas(cut, names, stored);
+    int[] present = IntStream.range(0, graph.size()).map(tile -> holders.holders(tile).getInt(0)).toArray();
+    GainLoss placement = new GainLoss(graph, holders, present, names.size(), false);
+    LoadLeveller.level(graph, placement);
+    placement.reinsert();
+    List<Tile> tiles = new ArrayList<>();
+    for (Tile tile : cut.tiles()) {
+      Stream<String> reader = Stream.of(names.get(placement.reader(tiles.size())));
+      tiles.add(tile.withReplicas(Stream.concat(reader, tile.replicas().stream()).distinct().toList()));
+    }
+    return new Layout(tiles);
+  }
+
+  private static Layout hilbert(Layout layout, List<String> workers) {
+    double share = Math.max(1, layout.weight()) / workers.size();
+    double before = 0;
+    List<Tile> tiles = new ArrayList<>();
+    for (Tile tile : layout.tiles()) {
+      int first = Math.min(workers.size() - 1, (int) ((before + tile.weight() / 2) / share));
+      int side = (before + tile.weight() / 2) / share - first < 0.5 ? workers.size() - 1 : 1;
+      tiles.add(tile.withReplicas(IntStream.of(first, first + side, first + workers.size() - side).mapToObj(worker -> workers.get(worker % workers.size())).toList()));
+      before += tile.weight();
     }
     return new Layout(tiles);
   }
 
   private int[] readers(boolean anyStored) {
-    int[] tiles = IntStream.range(0, graph.size()).toArray();
-    int[] afresh = matched(new RStarSplit(graph).divide(tiles, workers));
+    int[] afresh = matched(RegionDealer.deal(graph, workers));
     GainLoss best = improved(afresh);
     if (anyStored) {
       int[] present = new int[afresh.length];
@@ -85,7 +131,7 @@ public final class Placement {
 
   private GainLoss improved(int[] readers) {
     GainLoss placement =
-        new GainLoss(graph, currentReplicas, graph.striped.evened(readers), workers);
+        new GainLoss(graph, currentReplicas, graph.striped.evened(readers), workers, true);
     LoadLeveller.level(graph, placement);
     placement.reinsert();
     return placement;

@@ -1,5 +1,7 @@
 package org.geoquilt.tiling.placement;
 
+import org.geoquilt.tiling.Knobs;
+
 import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -29,9 +31,6 @@ final class ReplicaPlacer {
 
   /** A scattered patch weighs at most about this part of what one worker reads. */
   private static final double PATCH = 1.0 / 8;
-
-  /** How many of a tile's replicas, the reader included, are near it if they can be. */
-  private static final int NEAR_REPLICAS = 2;
 
   /** How many tiles deep a halo may grow. */
   private static final int HALO_DEPTH = 8;
@@ -63,7 +62,7 @@ final class ReplicaPlacer {
     copies = Math.min(Placement.REPLICAS, hosts.size());
     hostsWanted = Math.min(copies, Set.copyOf(hosts).size());
     stored = new double[hosts.size()];
-    share = graph.totalWeight() / hosts.size();
+    share = IntStream.range(0, graph.size()).mapToDouble(graph::rowWeight).sum() / hosts.size();
     for (int tile = 0; tile < readers.length; tile++) {
       replicas.add(new IntArrayList(copies));
       add(tile, readers[tile]);
@@ -82,8 +81,10 @@ final class ReplicaPlacer {
         IntStream.range(0, readers.length).mapToObj(tile -> graph.shared(tile, readers)).toList();
     placer.keepHolders(shared);
     placer.joinHalos(shared);
-    for (int depth = 1; depth < HALO_DEPTH; depth++) {
-      placer.widenHalos();
+    for (int near = 2; near <= Knobs.get("near", 3); near++) {
+      for (int depth = 1; depth < HALO_DEPTH; depth++) {
+        placer.widenHalos(near);
+      }
     }
     for (int rank = 1; rank < placer.copies; rank++) {
       placer.scatter(rank, shared, MOST_STORED);
@@ -95,9 +96,9 @@ final class ReplicaPlacer {
   }
 
   private void keepHolders(List<Int2DoubleMap> shared) {
-    double meanWeight = graph.totalWeight() / graph.size();
+    double meanWeight = share * hosts.size() / graph.size();
     for (int tile = 0; tile < readers.length; tile++) {
-      if (currentReplicas.copyCost(tile) * meanWeight >= WORTH_KEEPING * graph.weight(tile)) {
+      if (currentReplicas.copyCost(tile) * meanWeight >= WORTH_KEEPING * graph.rowWeight(tile)) {
         for (int holder : byGain(currentReplicas.holders(tile).toIntArray(), shared.get(tile))) {
           addIfAllowed(tile, holder);
         }
@@ -134,13 +135,13 @@ final class ReplicaPlacer {
     return sorted.toIntArray();
   }
 
-  /** Lets every halo grow by one ring of tiles. */
-  private void widenHalos() {
+  /** Lets every halo grow by one ring, over the tiles that have fewer replicas than this. */
+ private void widenHalos(int near) {
     List<int[]> before = replicas.stream().map(IntList::toIntArray).toList();
     for (int tile = 0; tile < readers.length; tile++) {
       for (int neighbour : graph.neighbours(tile).toIntArray()) {
         for (int worker : before.get(neighbour)) {
-          if (replicas.get(tile).size() < NEAR_REPLICAS && hasRoom(worker, tile)) {
+          if (replicas.get(tile).size() < near && hasRoom(worker, tile)) {
             addIfAllowed(tile, worker);
           }
         }
@@ -172,7 +173,7 @@ final class ReplicaPlacer {
       } else if (taker != NOBODY && stored[taker] + PATCH * share < stored[holder]) {
         replace(tile, rank, taker);
       }
-      patch += graph.weight(tile);
+      patch += graph.rowWeight(tile);
     }
   }
 
@@ -191,7 +192,7 @@ final class ReplicaPlacer {
   }
 
   private boolean hasRoom(int worker, int tile) {
-    return stored[worker] + graph.weight(tile) <= ofMean(MOST_STORED);
+    return stored[worker] + graph.rowWeight(tile) <= ofMean(MOST_STORED);
   }
 
   /** Whether the constraints can still be met if the worker becomes the replica of this rank. */
@@ -217,11 +218,11 @@ final class ReplicaPlacer {
 
   private void add(int tile, int worker) {
     replicas.get(tile).add(worker);
-    stored[worker] += graph.weight(tile);
+    stored[worker] += graph.rowWeight(tile);
   }
 
   private void replace(int tile, int rank, int worker) {
-    stored[replicas.get(tile).set(rank, worker)] -= graph.weight(tile);
-    stored[worker] += graph.weight(tile);
+    stored[replicas.get(tile).set(rank, worker)] -= graph.rowWeight(tile);
+    stored[worker] += graph.rowWeight(tile);
   }
 }

@@ -154,6 +154,11 @@ final class TileGraph {
     return weights[tile];
   }
 
+  /** Of its rows alone, which is what storing it takes. */
+  double rowWeight(int tile) {
+    return weights[tile] / layout.tiles().get(tile).dearness();
+  }
+
   double totalWeight() {
     return Arrays.stream(weights).sum();
   }

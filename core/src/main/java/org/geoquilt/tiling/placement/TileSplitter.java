@@ -35,7 +35,10 @@ final class TileSplitter {
   /** Tiles on different workers merge only this far below the limit, since their rows must move. */
   private static final double COSTLY_MERGE = 0.25;
 
-  private static final Box WORLD = new Box(-180, -90, 180, 90);
+  /** Measured work wavers, and a tile that splits by it may stay so, so it must be this far over. */
+ private static final double SPLIT_AGAIN = 2;
+
+ private static final Box WORLD = new Box(-180, -90, 180, 90);
 
   /**
    * A tile so far.
@@ -68,16 +71,43 @@ final class TileSplitter {
   }
 
   /** The new tiles with their weights, on the workers that hold their first keys now. */
-  static Layout cut(Layout current, Sample sample, int workers, int minTiles) {
+  static Layout cut(Layout current, Sample rows, int workers, int minTiles) {
+ Sample sample = current.workOf(rows);
     double limit = limit(sample.weight(), workers, minTiles);
     int leastTiles = Math.max(minTiles, workers * LEAST_TILES_PER_WORKER);
     List<Cell> cells = new TileSplitter(sample).cells(current, limit, leastTiles);
+    return weighed(cells, current, rows);
+  }
+
+  /** The same, but no tiles merge, so all stay on their workers. */
+  static Layout split(Layout current, Sample rows, int workers) {
+    Sample work = current.workOf(rows);
+    TileSplitter splitter = new TileSplitter(work);
+    double limit = SPLIT_AGAIN * limit(work.weight(), workers, 0);
+    List<Cell> cells = new ArrayList<>();
+    current.cells().forEach(cell -> splitter.split(cell, limit, cells));
+    return weighed(cells, current, rows);
+  }
+
+  private void split(Cell cell, double limit, List<Cell> leaves) {
+    if (leaf(cell).divisible > limit && cell.level() < Grid.LEVELS) {
+      cell.children().forEach(child -> split(child, limit, leaves));
+    } else {
+      leaves.add(cell);
+    }
+  }
+
+  private static Layout weighed(List<Cell> cells, Layout current, Sample rows) {
+    double[] work = current.workOf(rows).weigh(cells);
+    double[] rowWeights = rows.weigh(cells);
     List<Tile> tiles = new ArrayList<>();
     for (Cell cell : cells) {
       Tile former = current.tiles().get(current.indexOf(cell.firstKey()));
-      tiles.add(new Tile(cell, 0, former.replicas()));
+      double weight = work[tiles.size()];
+      double dearness = weight > 0 ? weight / rowWeights[tiles.size()] : former.dearness();
+      tiles.add(new Tile(cell, weight, dearness, former.replicas()));
     }
-    return new Layout(tiles).reweighed(sample);
+    return new Layout(tiles);
   }
 
   private List<Cell> cells(Layout current, double limit, int leastTiles) {

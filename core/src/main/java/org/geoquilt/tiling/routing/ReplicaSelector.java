@@ -1,5 +1,8 @@
 package org.geoquilt.tiling.routing;
 
+import java.util.ArrayList;
+import java.util.function.ToDoubleFunction;
+
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import java.util.Arrays;
@@ -34,16 +37,16 @@ public final class ReplicaSelector {
   /**
    * What a caller knows beyond the layout.
    *
-   * @param speeds for some workers, the part of a full share that they should get; above 0
+   * @param backlogs the work that waits at each worker, in tasks of an even share of all keys
    * @param compactWeight keys of no more weight than this go to as few workers as can read them
    */
-  public record Terms(Map<String, Double> speeds, double compactWeight) {
-    public static final Terms USUAL = new Terms(Map.of(), KeyAssignment.TASK_WEIGHT);
+  public record Terms(ToDoubleFunction<String> backlogs, double compactWeight) {
+    public static final Terms USUAL = new Terms(_ -> 0, PatchAssignment.TASK_WEIGHT);
   }
 
-  private record Question(KeyRanges ranges, Set<String> usable, Terms terms) {}
+  private record Question(KeyRanges ranges, Set<String> usable) {}
 
-  private final Cache<Question, Division> recent =
+  private final Cache<Question, Patches> recent =
       CacheBuilder.newBuilder().maximumSize(16).concurrencyLevel(1).build();
   private final Layout layout;
   private final Set<String> names;
@@ -52,11 +55,17 @@ public final class ReplicaSelector {
   /** For each tile, its replicas as positions in {@link #workers}, the preferred first. */
   private final int[][] replicas;
 
+ private final double[] weightBefore;
+
   private ReplicaSelector(Layout layout) {
     this.layout = layout;
     names = Set.copyOf(layout.workers());
     String[] sorted = names.stream().sorted().toArray(String[]::new);
     workers = List.of(sorted);
+    weightBefore = new double[layout.tiles().size() + 1];
+    for (int tile = 0; tile < layout.tiles().size(); tile++) {
+      weightBefore[tile + 1] = weightBefore[tile] + layout.tiles().get(tile).weight();
+    }
     replicas = new int[layout.tiles().size()][];
     Arrays.setAll(
         replicas,
@@ -85,9 +94,32 @@ public final class ReplicaSelector {
       Map<String, KeyRanges> excluded,
       Terms terms) {
     ReplicaSelector choice = of(layout);
-    return excluded.isEmpty() && choice.spansMostTiles(ranges)
-        ? choice.divideAgain(new Question(ranges, Set.copyOf(usable), terms))
-        : choice.divide(ranges, usable, excluded, terms);
+    Patches patches = excluded.isEmpty() && choice.spansMostTiles(ranges)
+        ? choice.cutAgain(new Question(ranges, Set.copyOf(usable)))
+        : choice.cut(ranges, usable, excluded);
+    return choice.assign(patches, terms);
+  }
+
+  private Division assign(Patches patches, Terms terms) {
+    double[] backlogs = new double[workers.size()];
+    for (int worker : patches.workers) {
+      backlogs[worker] = terms.backlogs.applyAsDouble(workers.get(worker));
+    }
+    PatchAssignment assignment = new PatchAssignment(patches, backlogs);
+    int[] readers =
+        patches.totalWeight <= terms.compactWeight ? assignment.fewestReaders() : assignment.evenReaders();
+    return new Division(patches.shares(readers, workers), patches.stranded);
+  }
+
+  /** The weight of the tiles that hold any of the keys, in even shares of all keys. */
+  public static double sharesIn(Layout layout, KeyRanges ranges) {
+    ReplicaSelector selector = of(layout);
+    double[] before = selector.weightBefore;
+    double weight = 0;
+    for (int range = 0; range < ranges.size(); range++) {
+      weight += before[layout.indexOf(ranges.endKey(range) - 1) + 1] - before[layout.indexOf(ranges.firstKey(range))];
+    }
+    return weight * selector.workers.size() / Math.max(1, before[before.length - 1]);
   }
 
   /** The same as {@link Layout#workers}, without walking the tiles each time. */
@@ -106,30 +138,27 @@ public final class ReplicaSelector {
   }
 
   /** Queries over whole tables ask the same question one after another, and it is the dearest. */
-  private Division divideAgain(Question question) {
-    Division division = recent.getIfPresent(question);
-    if (division == null) {
-      division = divide(question.ranges, question.usable, Map.of(), question.terms);
-      recent.put(question, division);
+  private Patches cutAgain(Question question) {
+    Patches patches = recent.getIfPresent(question);
+    if (patches == null) {
+      patches = cut(question.ranges, question.usable, Map.of());
+      recent.put(question, patches);
     }
-    return division;
+    return patches;
   }
 
-  private Division divide(
-      KeyRanges ranges, Set<String> usable, Map<String, KeyRanges> excluded, Terms terms) {
+  private Patches cut(KeyRanges ranges, Set<String> usable, Map<String, KeyRanges> excluded) {
     long[] cuts =
         excluded.values().stream()
             .flatMapToLong(keys -> Arrays.stream(keys.bounds()))
             .sorted()
             .toArray();
-    double[] speedOf = new double[workers.size()];
-    Arrays.setAll(
-        speedOf,
-        worker ->
-            usable.contains(workers.get(worker))
-                ? terms.speeds.getOrDefault(workers.get(worker), 1.0)
-                : 0);
-    KeyAssignment assignment = new KeyAssignment(workers, speedOf);
+    boolean[] isUsable = new boolean[workers.size()];
+    for (int worker = 0; worker < isUsable.length; worker++) {
+      isUsable[worker] = usable.contains(workers.get(worker));
+    }
+    List<Patches.Range> readable = new ArrayList<>();
+    List<Tile> stranded = new ArrayList<>();
     int cut = 0;
     for (int range = 0; range < ranges.size(); range++) {
       long key = ranges.firstKey(range);
@@ -141,18 +170,24 @@ public final class ReplicaSelector {
         }
         long end = Math.min(ranges.endKey(range), tile.cell().endKey());
         end = cut < cuts.length ? Math.min(end, cuts[cut]) : end;
-        assignment.add(tile, key, end, allowed(moving(replicas[position], speedOf), key, excluded));
+        int[] candidates = allowed(usable(replicas[position], isUsable), key, excluded);
+        if (candidates.length > 0) {
+          double part = (end - key) / (double) (tile.cell().endKey() - tile.cell().firstKey());
+          readable.add(new Patches.Range(key, end, part * tile.weight(), candidates));
+        } else if (stranded.isEmpty() || !stranded.getLast().equals(tile)) {
+          stranded.add(tile);
+        }
         position += end == tile.cell().endKey() ? 1 : 0;
         key = end;
       }
     }
-    return assignment.divide(terms.compactWeight);
+    return new Patches(readable, stranded);
   }
 
-  private static int[] moving(int[] candidates, double[] speedOf) {
+  private static int[] usable(int[] candidates, boolean[] isUsable) {
     for (int candidate : candidates) {
-      if (speedOf[candidate] == 0) {
-        return IntStream.of(candidates).filter(worker -> speedOf[worker] > 0).toArray();
+      if (!isUsable[candidate]) {
+        return IntStream.of(candidates).filter(worker -> isUsable[worker]).toArray();
       }
     }
     return candidates;

@@ -21,8 +21,12 @@ import org.geoquilt.geometry.Cell;
 public record Sample(long[] keys, double[] weights, List<Shape> shapes) {
   public static final Sample NONE = new Sample(new long[0], new double[0], List.of());
 
-  /** A shape's box, and the work of all the shapes that it stands for. */
-  public record Shape(Box box, double weight) {}
+  /** A shape's box, and the work and the number of all the shapes that it stands for. */
+  public record Shape(Box box, double weight, double count) {
+    Shape times(double factor) {
+      return new Shape(box, weight * factor, count * factor);
+    }
+  }
 
   public Sample {
     if (keys.length != weights.length) {
@@ -32,7 +36,7 @@ public record Sample(long[] keys, double[] weights, List<Shape> shapes) {
   }
 
   /** From keys that may repeat and come in any order. */
-  static Sample sorting(long[] keys, double[] weights, List<Shape> shapes) {
+  public static Sample sorting(long[] keys, double[] weights, List<Shape> shapes) {
     int[] order = IntStream.range(0, keys.length).toArray();
     LongArrays.radixSortIndirect(order, keys, true);
     LongArrayList distinct = new LongArrayList(keys.length);
@@ -66,7 +70,7 @@ public record Sample(long[] keys, double[] weights, List<Shape> shapes) {
     return new Sample(
         keys,
         Arrays.stream(weights).map(weight -> weight * factor).toArray(),
-        shapes.stream().map(shape -> new Shape(shape.box, shape.weight * factor)).toList());
+        shapes.stream().map(shape -> shape.times(factor)).toList());
   }
 
   public double weight() {
@@ -107,7 +111,7 @@ public record Sample(long[] keys, double[] weights, List<Shape> shapes) {
     List<Shape> keptShapes =
         IntStream.iterate(0, shape -> shape < shapes.size(), shape -> shape + stride)
             .mapToObj(shapes::get)
-            .map(shape -> new Shape(shape.box, shape.weight * stride))
+            .map(shape -> shape.times(stride))
             .toList();
     if (keys.length <= limit) {
       return new Sample(keys, weights, keptShapes);

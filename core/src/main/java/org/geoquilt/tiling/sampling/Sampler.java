@@ -24,7 +24,7 @@ public final class Sampler {
 
   private final int keyLimit;
   private final WeightedReservoir<Long> keys;
-  private final WeightedReservoir<Box> shapes;
+  private final WeightedReservoir<Sample.Shape> shapes;
 
   /** A sampler fine enough to divide its rows among this many workers. */
   public Sampler(int workers) {
@@ -63,7 +63,7 @@ public final class Sampler {
               row.fragments().stream().mapToDouble(fragment -> add(fragment, count)).sum();
         };
     if (shapeWeight > 0 && shapes.wants(shapeWeight)) {
-      shapes.keep(row.box(), shapeWeight);
+      shapes.keep(new Sample.Shape(row.box(), shapeWeight, count), shapeWeight);
     }
   }
 
@@ -86,12 +86,16 @@ public final class Sampler {
     return weight;
   }
 
+  private static Sample.Shape standingFor(Sample.Shape shape, double weight) {
+    return shape.times(weight / shape.weight());
+  }
+
   /** Of all the rows so far. */
   public Sample sample() {
     double[] shapeWeights = shapes.weights();
     List<Sample.Shape> kept =
         IntStream.range(0, shapeWeights.length)
-            .mapToObj(shape -> new Sample.Shape(shapes.items().get(shape), shapeWeights[shape]))
+            .mapToObj(shape -> standingFor(shapes.items().get(shape), shapeWeights[shape]))
             .toList();
     long[] drawn = keys.items().stream().mapToLong(Long::longValue).toArray();
     return Sample.sorting(drawn, keys.weights(), kept).thinned(keyLimit);

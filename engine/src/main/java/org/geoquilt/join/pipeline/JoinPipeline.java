@@ -1,5 +1,8 @@
 package org.geoquilt.join.pipeline;
 
+import java.util.concurrent.ThreadLocalRandom;
+import org.geoquilt.scan.StoredColumn;
+
 import com.google.common.collect.Iterators;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -98,6 +101,7 @@ final class JoinPipeline implements BatchSource {
     List<BlockFilter> runtimeFilters = splits.isEmpty() ? List.of() : runtimeFilters(scan, splits);
     ScanProgress progress = new ScanProgress(splits, ranges);
     task.context.watchScan(progress::fraction);
+ task.context.watchPosition(progress::key);
     return Iterators.concat(
         Iterators.transform(
             splits.iterator(),
@@ -208,7 +212,14 @@ final class JoinPipeline implements BatchSource {
     }
     double all = Math.max(1, batches.size());
     task.context.watchScan(() -> 1 - batches.size() / all);
-    return Iterators.consumingIterator(batches.iterator());
+    Batch[] current = {null};
+    task.context.watchPosition(() -> current[0] == null ? -1 : anyHome(current[0]));
+    return Iterators.transform(Iterators.consumingIterator(batches.iterator()), batch -> current[0] = batch);
+  }
+
+  private static long anyHome(Batch batch) {
+    StoredColumn rows = (StoredColumn) batch.column(0);
+    return rows.segment.homeKey(rows.rows[ThreadLocalRandom.current().nextInt(rows.size())]);
   }
 
   @Override

@@ -1,5 +1,10 @@
 package org.geoquilt.cluster.controller;
 
+import java.util.Optional;
+import org.geoquilt.tiling.Knobs;
+import org.geoquilt.tiling.placement.TileCosts;
+import org.geoquilt.tiling.routing.ReplicaSelector;
+
 import java.time.Duration;
 import java.util.List;
 import java.util.function.IntSupplier;
@@ -29,6 +34,18 @@ final class Balancer {
   /** In a move that nobody waits for, one worker in this many fetches at a time. */
   private static final int WORKERS_PER_FETCHER = 4;
 
+  /** The busiest worker's measured work over the mean, above which the layout follows it. */
+  private static final double UNEVEN = 1.08;
+
+  /** After so many uneven windows in a row, tiles may get other readers among their replicas. */
+  private static final int WINDOWS_TO_REASSIGN = 2;
+
+  /** And after so many, rows are copied, which costs join indexes. */
+  private static final int WINDOWS_TO_COPY = 6;
+
+  /** Rows are copied only for this much. Less is left to the stand-ins. */
+  private static final double WORTH_COPYING = 1.25;
+
   private static final Logger LOG = LoggerFactory.getLogger(Balancer.class);
 
   /** All that the wanted layout depends on. */
@@ -39,6 +56,7 @@ final class Balancer {
   private final WorkerFanOut fanOut;
   private final TileMover mover;
   private final TileWeights weights;
+ private final MeasuredWork work;
   private final FailureDetector detector;
   private final IntSupplier minTiles;
   private final LongSupplier nanos;
@@ -46,19 +64,20 @@ final class Balancer {
   private Inputs settled;
   private EligibleWorkers lastEligible;
   private long nextLookAt;
+ private int unevenWindows;
 
   Balancer(
       Catalog catalog,
       WorkerFanOut fanOut,
       TileMover mover,
-      TileWeights weights,
-      FailureDetector detector,
+      TileWeights weights, MeasuredWork work, FailureDetector detector,
       IntSupplier minTiles,
       LongSupplier nanos) {
     this.catalog = catalog;
     this.fanOut = fanOut;
     this.mover = mover;
     this.weights = weights;
+ this.work = work;
     this.detector = detector;
     this.minTiles = minTiles;
     this.nanos = nanos;
@@ -74,8 +93,13 @@ final class Balancer {
       lastEligible = eligible;
       nextLookAt = started + (snapshot.parts().isEmpty() ? 0 : PAUSE.toNanos());
     }
-    Inputs inputs =
-        new Inputs(snapshot.parts(), eligible, weights.anyAnnounced(), minTiles.getAsInt());
+    if (eligible.whole() && inStep(snapshot.layout(), eligible)) {
+      Optional<Sample> window = work.poll(eligible.hosts().keySet());
+      if (window.isPresent() && follow(snapshot, window.get(), eligible)) {
+        return;
+      }
+    }
+    Inputs inputs = new Inputs(snapshot.parts(), eligible, weights.anyAnnounced(), minTiles.getAsInt());
     if (inputs.equals(settled) || eligible.hosts().isEmpty() || started - nextLookAt < 0) {
       return;
     }
@@ -89,11 +113,50 @@ final class Balancer {
         ended + Math.clamp(REST_RATIO * (ended - started), PAUSE.toNanos(), LONGEST_REST.toNanos());
   }
 
+  private static boolean inStep(Layout layout, EligibleWorkers eligible) {
+    return ReplicaSelector.workersOf(layout).equals(eligible.hosts().keySet());
+  }
+
+  /** Weighs the tiles by a window of measured work, if that stays uneven. Whether it did. */
+  private boolean follow(Snapshot snapshot, Sample window, EligibleWorkers eligible) {
+    Layout layout = snapshot.layout();
+    double busiest = layout.busiest(window.weigh(layout.cells()));
+    unevenWindows = busiest > UNEVEN ? unevenWindows + 1 : 0;
+    if (Knobs.get("log", 0) > 0) {
+      LOG.info("WINDOW busiest {}", busiest);
+    }
+    if (unevenWindows < WINDOWS_TO_REASSIGN
+        || Knobs.get("follow", 1) == 0
+        || weights.anyAnnounced()
+        || LayoutReservation.active(catalog).isPresent()) {
+      return false;
+    }
+    Sample rows = weigh(snapshot);
+    Layout measured = TileCosts.measured(layout.reweighed(rows), window);
+    Layout target = Placement.reassign(measured, rows);
+    if (LayoutDrift.of(target, rows, eligible.hosts(), minTiles.getAsInt()) == LayoutDrift.PLACEMENT) {
+      if (unevenWindows < WINDOWS_TO_COPY || busiest < WORTH_COPYING) {
+        return false;
+      }
+      target = Placement.plan(measured, rows, Sample.NONE, eligible.hosts(), minTiles.getAsInt());
+    }
+    unevenWindows = 0;
+    LOG.info(
+        "the busiest worker's tiles cost {}% of the mean; weighing them anew, and copying {}% of all rows",
+        Math.round(100 * busiest),
+        Math.round(100 * target.weightCopiedFrom(layout) / Math.max(1, target.rowWeight())));
+    mover.move(target, unhurried(eligible));
+    return true;
+  }
+
+  private CopyRate unhurried(EligibleWorkers eligible) {
+    return CopyRate.throttled(catalog, Math.max(2, eligible.hosts().size() / WORKERS_PER_FETCHER));
+  }
+
   private boolean correct(Snapshot snapshot, Sample rows, Inputs inputs) {
     Layout layout = snapshot.layout();
     EligibleWorkers eligible = inputs.eligible;
-    CopyRate rate =
-        CopyRate.throttled(catalog, Math.max(2, eligible.hosts().size() / WORKERS_PER_FETCHER));
+    CopyRate rate = unhurried(eligible);
     return switch (LayoutDrift.of(layout, rows, eligible.hosts(), minTiles.getAsInt())) {
       case NONE -> true;
       case WEIGHTS -> inputs.loading || mover.move(layout.reweighed(rows), rate);

@@ -64,7 +64,7 @@ public final class ControlClient implements LoadPreparation {
    */
   @Override
   public void prepare(long load, Sample rows) {
-    if (rows.weight() >= Math.max(LEAST_WEIGHT, LEAST_FRACTION * catalog.layout().weight())
+    if (rows.weight() >= Math.max(LEAST_WEIGHT, LEAST_FRACTION * catalog.layout().rowWeight())
         && LayoutReservation.active(catalog).isEmpty()) {
       long share = (long) rows.weight() / Math.max(1, catalog.members().workers().size());
       Duration limit = PREPARE_LIMIT.plus(PREPARE_LIMIT_PER_POINT.multipliedBy(share));

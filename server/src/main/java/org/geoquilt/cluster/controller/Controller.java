@@ -1,5 +1,10 @@
 package org.geoquilt.cluster.controller;
 
+import java.util.Map;
+import java.util.Set;
+import org.geoquilt.rpc.EmptyMessage;
+import org.geoquilt.cluster.health.WorkProfile;
+
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -75,7 +80,8 @@ public final class Controller implements AutoCloseable {
   private final WorkerFanOut fanOut;
   private final FailureDetector detector;
   private final BiFunction<String, WeightSurvey.Request, Sample> surveys;
-  private final ControlSettings settings;
+  private final PeerRoutes routes;
+ private final ControlSettings settings;
   private final BlockingQueue<Request> requests = new ArrayBlockingQueue<>(MOST_REQUESTS);
   private final Cache<Ticket, CompletableFuture<Progress>> rebalances =
       CacheBuilder.newBuilder().maximumSize(MOST_REQUESTS).build();
@@ -87,6 +93,7 @@ public final class Controller implements AutoCloseable {
     this.name = name;
     this.catalog = catalog;
     this.settings = settings;
+ this.routes = routes;
     fanOut = new WorkerFanOut(catalog.members(), new RemoteReplicas(routes));
     detector =
         new FailureDetector(catalog.members(), fanOut, settings.gracePeriod(), System::nanoTime);
@@ -113,7 +120,13 @@ public final class Controller implements AutoCloseable {
   /** Has a worker pass on calls from and to the controller, for those who have no link. */
   public static void relay(RpcServer server, RpcClient client) {
     Relay.offer(server, client, WeightSurvey.METHOD);
-    Relay.offer(server, client, REBALANCE);
+    Relay.offer(server, client, WorkProfile.DRAIN);
+ Relay.offer(server, client, REBALANCE);
+  }
+
+  private Map<String, WorkProfile> profiles(Set<String> workers) {
+    Duration limit = WorkerFanOut.ANSWER_LIMIT;
+    return fanOut.each(workers, limit, worker -> routes.call(worker, WorkProfile.DRAIN, new EmptyMessage(), limit));
   }
 
   public boolean isLeading() {
@@ -173,9 +186,7 @@ public final class Controller implements AutoCloseable {
           new Reconciler(
               catalog,
               term,
-              fanOut,
-              surveys,
-              detector,
+              fanOut, surveys, this::profiles, detector,
               settings.minTiles(),
               this::inBackground,
               System::nanoTime);

@@ -1,5 +1,10 @@
 package org.geoquilt.cluster.controller;
 
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.geoquilt.cluster.health.WorkProfile;
+
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
@@ -30,8 +35,8 @@ final class Reconciler {
       Lease term,
       WorkerFanOut fanOut,
       BiFunction<String, WeightSurvey.Request, Sample> surveys,
-      FailureDetector detector,
-      IntSupplier minTiles,
+      Function<Set<String>, Map<String, WorkProfile>> profiles,
+ FailureDetector detector, IntSupplier minTiles,
       Executor background,
       LongSupplier nanos) {
     this.catalog = catalog;
@@ -42,7 +47,7 @@ final class Reconciler {
     mover = new TileMover(catalog, term, fanOut);
     balancer =
         new Balancer(
-            catalog, fanOut, mover, new TileWeights(fanOut, surveys), detector, minTiles, nanos);
+            catalog, fanOut, mover, new TileWeights(fanOut, surveys), new MeasuredWork(profiles, nanos), detector, minTiles, nanos);
   }
 
   /** Does whatever is due. */

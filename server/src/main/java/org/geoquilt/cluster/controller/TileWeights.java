@@ -107,7 +107,7 @@ final class TileWeights {
   private static Sample asRecorded(List<Tile> tiles) {
     return new Sample(
         tiles.stream().mapToLong(tile -> tile.cell().firstKey()).toArray(),
-        tiles.stream().mapToDouble(Tile::weight).toArray(),
+        tiles.stream().mapToDouble(Tile::rowWeight).toArray(),
         List.of());
   }
 }

@@ -1,5 +1,13 @@
 package org.geoquilt.cluster.dispatch;
 
+import com.google.common.collect.Sets;
+import java.util.stream.Stream;
+import java.util.Map;
+import java.util.Comparator;
+import java.util.function.ToDoubleFunction;
+import org.geoquilt.tiling.Knobs;
+import org.geoquilt.tiling.routing.ReplicaSelector;
+
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
@@ -52,11 +60,11 @@ final class Dispatch implements BatchSource {
   private final BlockingQueue<TaskAttempt> news = new LinkedBlockingQueue<>();
   private final ResultStream result;
   private final MemoryReservation planMemory;
-  private final Set<TaskAttempt> hedges = new HashSet<>();
-  private boolean readsMemo;
+ private boolean hasHedged;
+ private boolean readsMemo;
   private int completed;
   private long slowestAcceptedNanos;
-  private long bulkNanos = HedgingPolicy.NOT_YET;
+  
   private int chancesLeft = SECOND_CHANCES;
   private long lastTick = System.nanoTime();
 
@@ -151,7 +159,7 @@ final class Dispatch implements BatchSource {
     if (now - lastTick >= TICK_NANOS) {
       lastTick = now;
       hedgeStragglers();
-    }
+ withdrawUnstarted(); }
   }
 
   private void settle(TaskAttempt attempt) {
@@ -166,6 +174,7 @@ final class Dispatch implements BatchSource {
     }
     switch (attempt.outcome()) {
       case TaskReply.Complete _ -> accept(attempt);
+ case TaskReply.Withdrawn _ -> rebind(attempt);
       case TaskReply.Missing(KeyRanges ranges) -> {
         routing.follow(scope.await(dispatcher.directory()::refreshLayout));
         retry(attempt, ranges, "it lacks rows of this snapshot");
@@ -192,14 +201,12 @@ final class Dispatch implements BatchSource {
     result.accept(winner.rows);
     completed++;
     slowestAcceptedNanos = Math.max(slowestAcceptedNanos, winner.elapsedNanos());
-    if (bulkNanos == HedgingPolicy.NOT_YET && HedgingPolicy.areTail(running.size(), completed)) {
-      bulkNanos = slowestAcceptedNanos;
-    }
+    
     stopRivals(winner);
   }
 
   private void stopRivals(TaskAttempt winner) {
-    if (hedges.isEmpty()) {
+    if (!hasHedged) {
       return;
     }
     KeyRanges dropped = KeyRanges.NONE;
@@ -239,10 +246,10 @@ final class Dispatch implements BatchSource {
   }
 
   private void send(KeyRanges ranges) {
-    KeyRanges left = launch(ranges, routing.divide(ranges, dispatcher.peers().health()));
+    KeyRanges left = launch(ranges, routing.divide(ranges));
     while (!left.isEmpty()) {
       routing.follow(scope.await(dispatcher.directory()::refreshLayout));
-      left = launch(left, routing.divide(left, dispatcher.peers().health()));
+      left = launch(left, routing.divide(left));
       Division lastResort = routing.divideAmongAll(left);
       left = launch(left, lastResort);
       if (!left.isEmpty()) {
@@ -272,31 +279,27 @@ final class Dispatch implements BatchSource {
 
   private void hedgeStragglers() {
     ClusterHealth health = dispatcher.peers().health();
-    if (readsMemo) {
-      running.forEach(each -> dispatcher.peers().watch(each.worker));
-      if (running.stream()
-          .noneMatch(each -> HedgingPolicy.isLost(health, each.worker, silentNanos(each)))) {
-        return;
-      }
+    running.forEach(each -> dispatcher.peers().watch(each.worker));
+    if (readsMemo && running.stream().noneMatch(each -> HedgingPolicy.isLost(health, each.worker, silentNanos(each)))) {
+      return;
     }
-    boolean healthyAreDone = running.stream().noneMatch(other -> health.isHealthy(other.worker));
-    HedgingPolicy policy = new HedgingPolicy(health, healthyAreDone, slowestAcceptedNanos);
-    int awaited = workersOf(running).size();
-    List<TaskAttempt> stuck =
+    Set<String> awaited = workersOf(running.stream());
+    HedgingPolicy policy =
+        new HedgingPolicy(
+            health, awaited.size(), awaited.stream().noneMatch(health::isHealthy), completed, slowestAcceptedNanos);
+    List<TaskAttempt> overdue =
         running.stream()
-            .filter(each -> policy.isStuck(each.quietNanos(), awaited, completed))
+            .filter(each -> policy.isOverdue(each.worker, each.elapsedNanos(), each.quietNanos()))
             .toList();
-    for (TaskAttempt attempt : List.copyOf(running)) {
-      dispatcher.peers().watch(attempt.worker);
-      if (policy.includes(attempt.worker, attempt.elapsedNanos())) {
-        hedge(attempt, health.betterThan(attempt.worker));
-      } else if (stuck.contains(attempt)) {
-        // Without all of them, or two that share a tile would each count on the other.
-        hedge(attempt, health.without(workersOf(stuck)));
+    // Without all of them, or two that share a tile would each count on the other.
+    Set<String> behind = workersOf(overdue.stream());
+    Set<String> hung =
+        workersOf(overdue.stream().filter(each -> policy.needsLastResort(each.worker, each.quietNanos())));
+    for (TaskAttempt attempt : overdue) {
+      if (!hedge(attempt, Sets.difference(health.usable(), behind)) && !health.usable().contains(attempt.worker)) {
+        hedge(attempt, hung.contains(attempt.worker) ? Sets.difference(routing.everyReplica(), hung) : health.usable());
       }
     }
-    stealTail(health);
-    tryOtherLastResorts(policy);
   }
 
   /** So that one silence is not waited out again at each level of an exchange. */
@@ -304,43 +307,69 @@ final class Dispatch implements BatchSource {
     return Math.max(attempt.quietNanos(), dispatcher.peers().suspectNanos(attempt.worker));
   }
 
-  /** Where no replica is usable, one with a full disk may yet answer for one that hangs. */
-  private void tryOtherLastResorts(HedgingPolicy policy) {
-    List<TaskAttempt> overdue =
-        running.stream().filter(each -> policy.isOverdue(each.worker, each.quietNanos())).toList();
-    overdue.forEach(each -> hedge(each, routing.everyReplica().without(workersOf(overdue))));
-  }
-
-  /** Only once, since a hedge that is late too suggests that the keys are dear anywhere. */
-  private void stealTail(ClusterHealth health) {
-    List<TaskAttempt> late =
-        running.stream()
-            .filter(each -> HedgingPolicy.isLate(each.quietNanos(), bulkNanos))
-            .toList();
-    ClusterHealth prompt = health.without(workersOf(late));
-    late.stream().filter(each -> !hedges.contains(each)).forEach(each -> hedge(each, prompt));
-  }
-
-  private static Set<String> workersOf(Collection<TaskAttempt> attempts) {
-    return attempts.stream().map(each -> each.worker).collect(Collectors.toSet());
+  private static Set<String> workersOf(Stream<TaskAttempt> attempts) {
+    return attempts.map(each -> each.worker).collect(Collectors.toSet());
   }
 
   /**
-   * Gives the attempt's keys to better workers as well, if they can take all of them. The slow one
-   * has not failed, so it remains a replica to fall back on.
+   * Gives the attempt's keys to better workers as well, if they can take all of them, and says
+   * whether they can. The slow one has not failed, so it remains a replica to fall back on.
    */
-  private void hedge(TaskAttempt attempt, ClusterHealth better) {
+  private boolean hedge(TaskAttempt attempt, Set<String> better) {
     KeyRanges late = attempt.ranges;
     for (TaskAttempt other : running) {
-      late = better.usable().contains(other.worker) ? late.minus(other.ranges) : late;
+      late = better.contains(other.worker) ? late.minus(other.ranges) : late;
     }
-    if (late.isEmpty()) {
+    Division division = routing.divideAmong(better, late);
+    if (division.stranded().isEmpty()) {
+      hasHedged = true;
+      division.shares().forEach(this::launch);
+      meter.addRetries(division.shares().size());
+    }
+    return division.stranded().isEmpty();
+  }
+
+  /** Asks for the unstarted tasks back whose stand-ins have ended their own and are idle. */
+  private void withdrawUnstarted() {
+    double lag = Knobs.get("withdraw", 0);
+    if (lag == 0 || completed == 0 || template.narrow() || !scope.isGateway()) {
       return;
     }
-    Division division = routing.divide(late, better);
-    if (division.stranded().isEmpty()) {
-      division.shares().forEach((worker, ranges) -> hedges.add(launch(worker, ranges)));
-      meter.addRetries(division.shares().size());
+    ToDoubleFunction<String> backlogs = dispatcher.peers().backlogs();
+    for (TaskAttempt attempt : running) {
+      if (attempt.mayBeWithdrawn && backlogs.applyAsDouble(attempt.worker) > lag && !thefts(attempt).isEmpty()) {
+        attempt.mayBeWithdrawn = false;
+        Task.Withdrawal request = new Task.Withdrawal(scope.queryId(), attempt.ranges);
+        Thread.startVirtualThread(() -> dispatcher.rpc().call(attempt.worker, Task.WITHDRAW, request, Duration.ofSeconds(5)));
+      }
+    }
+  }
+
+  private List<Map.Entry<String, KeyRanges>> thefts(TaskAttempt attempt) {
+    ToDoubleFunction<String> backlogs = dispatcher.peers().backlogs();
+    Set<String> idle = new HashSet<>(dispatcher.peers().health().usable());
+    idle.removeAll(workersOf(running.stream()));
+    idle.remove(attempt.worker);
+    idle.removeIf(worker -> backlogs.applyAsDouble(worker) > Knobs.get("idle", 2));
+    return idle.isEmpty() ? List.of() : routing.divideAmong(idle, attempt.ranges).shares().entrySet().stream()
+        .sorted(Comparator.comparingDouble(each -> -ReplicaSelector.sharesIn(scope.layout(), each.getValue())))
+        .limit(2)
+        .toList();
+  }
+
+  private void rebind(TaskAttempt attempt) {
+    giveUp(attempt);
+    KeyRanges left = attempt.ranges;
+    if (hasHedged) {
+      resend(left);
+      return;
+    }
+    for (Map.Entry<String, KeyRanges> theft : thefts(attempt)) {
+      launch(theft.getKey(), theft.getValue()).mayBeWithdrawn = false;
+      left = left.minus(theft.getValue());
+    }
+    if (!left.isEmpty()) {
+      launch(attempt.worker, left).mayBeWithdrawn = false;
     }
   }
 

@@ -1,5 +1,7 @@
 package org.geoquilt.cluster.dispatch;
 
+import org.geoquilt.cluster.health.PeerMonitor;
+
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -24,10 +26,12 @@ final class KeyRouting {
 
   private final Map<String, String> reasons = new HashMap<>();
   private final double compactWeight;
-  private Layout layout;
+  private final PeerMonitor peers;
+ private Layout layout;
   private boolean steady;
 
-  KeyRouting(Layout layout, double compactWeight) {
+  KeyRouting(Layout layout, double compactWeight, PeerMonitor peers) {
+ this.peers = peers;
     this.compactWeight = compactWeight;
     this.layout = layout;
   }
@@ -52,9 +56,14 @@ final class KeyRouting {
   }
 
   /** Among the usable workers. */
-  Division divide(KeyRanges ranges, ClusterHealth health) {
-    Terms terms = steady ? Terms.USUAL : new Terms(health.speeds(), compactWeight);
-    return ReplicaSelector.divide(layout, ranges, health.usable(), failed, terms);
+  Division divide(KeyRanges ranges) {
+    Terms terms = steady ? Terms.USUAL : new Terms(peers.backlogs(), compactWeight);
+    return ReplicaSelector.divide(layout, ranges, peers.health().usable(), failed, terms);
+  }
+
+  /** Among as few of some workers as can read the keys. */
+  Division divideAmong(Set<String> workers, KeyRanges ranges) {
+    return ReplicaSelector.divide(layout, ranges, workers, failed, new Terms(peers.backlogs(), Double.POSITIVE_INFINITY));
   }
 
   /** The keys that are in no share of their division. */
@@ -78,9 +87,7 @@ final class KeyRouting {
     return ReplicaSelector.divide(other, ranges, replicas, failed);
   }
 
-  /** As if all workers were well. */
-  ClusterHealth everyReplica() {
-    return new ClusterHealth(ReplicaSelector.workersOf(layout), Map.of(), Set.of());
+  Set<String> everyReplica() { return ReplicaSelector.workersOf(layout);
   }
 
   /** The error for a tile that no replica could answer for. */

@@ -53,7 +53,10 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
   /** In points: some tens of milliseconds of work. */
   private static final double NARROW_COMPACT_WEIGHT = 4e6;
 
-  /** A wait for the network or the clock. */
+  /** What any task costs, whatever its keys. */
+ private static final double LEAST_SHARES = 0.1;
+
+ /** A wait for the network or the clock. */
   public interface Wait<T> {
     T run() throws InterruptedException;
   }
@@ -188,7 +191,7 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
 
   @Override
   public final List<KeyRanges> divide(KeyRanges ranges) {
-    Division division = newRouting(isNarrow(ranges)).divide(ranges, dispatcher.peers().health());
+    Division division = newRouting(isNarrow(ranges)).divide(ranges);
     lastDivision.clear();
     division.shares().forEach((worker, share) -> lastDivision.put(share, worker));
     return Stream.concat(
@@ -253,12 +256,16 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
    */
   final KeyRouting newRouting(boolean narrow) {
     if (origin.depth > 0) {
-      return new KeyRouting(layout(), Double.POSITIVE_INFINITY);
+      return new KeyRouting(layout(), Double.POSITIVE_INFINITY, dispatcher.peers());
     }
-    return new KeyRouting(layout(), narrow ? NARROW_COMPACT_WEIGHT : Terms.USUAL.compactWeight());
+    return new KeyRouting(layout(), narrow ? NARROW_COMPACT_WEIGHT : Terms.USUAL.compactWeight(), dispatcher.peers());
   }
 
-  final Task task(TaskTemplate template, KeyRanges ranges) {
+  final boolean isGateway() {
+ return origin.depth == 0;
+ }
+
+ final Task task(TaskTemplate template, KeyRanges ranges) {
     long age = System.nanoTime() - origin.started;
     return new Task(
         origin.query,
@@ -269,8 +276,8 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
         origin.depth,
         snapshot().version(),
         template.tables(),
-        template.plan(),
-        ranges);
+        template.plan(), ranges,
+ LEAST_SHARES + (origin.depth > 0 ? 0 : ReplicaSelector.sharesIn(layout(), ranges)));
   }
 
   /** For an error message. */

@@ -1,5 +1,7 @@
 package org.geoquilt.cluster.dispatch;
 
+import org.geoquilt.rpc.EmptyMessage;
+
 import java.util.Map;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.rpc.RpcMethod;
@@ -15,6 +17,7 @@ import org.geoquilt.rpc.RpcMethod;
  * @param depth 0 if a gateway sent it, and one more for each delegation
  * @param snapshot the version that the tables are from
  * @param tables each {@code Table} that the plan reads, by id
+ * @param shares how much it adds to its worker's backlog: 1 for an even share of all keys
  */
 public record Task(
     long query,
@@ -26,7 +29,14 @@ public record Task(
     long snapshot,
     Map<Long, byte[]> tables,
     byte[] plan,
-    KeyRanges ranges) {
+    KeyRanges ranges,
+ double shares) {
+  /** Asks for a task back, if it has not begun. */
+  public record Withdrawal(long query, KeyRanges ranges) {}
+
+  public static final RpcMethod.Unary<Withdrawal, EmptyMessage> WITHDRAW =
+      new RpcMethod.Unary<>("query/Withdraw", Withdrawal.class, EmptyMessage.class);
+
   public static final RpcMethod.ServerStreaming<Task, TaskReply> RUN =
       new RpcMethod.ServerStreaming<>("query/RunTask", Task.class, TaskReply.class);
 }

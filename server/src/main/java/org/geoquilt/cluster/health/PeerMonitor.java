@@ -1,5 +1,7 @@
 package org.geoquilt.cluster.health;
 
+import java.util.function.ToDoubleFunction;
+
 import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.HashMap;
@@ -41,6 +43,21 @@ public final class PeerMonitor {
 
   public void heardFrom(String worker, WorkerLoad load) {
     invalidateIf(peer(worker).endedTask(load, System.nanoTime()));
+  }
+
+  /** A task is on its way, which adds so much to the worker's backlog. */
+  public void sent(String worker, double shares) {
+    peer(worker).sent(shares);
+  }
+
+  /** How long a task would wait at each worker, in even shares of all keys on a usual core. */
+  public ToDoubleFunction<String> backlogs() {
+    Map<String, Double> lagging = health().lagging();
+    long now = System.nanoTime();
+    return worker -> {
+      PeerState peer = peers.get(worker);
+      return peer == null ? 0 : (peer.backlog(now) + 1) * lagging.getOrDefault(worker, 1.0) - 1;
+    };
   }
 
   public void couldNotReach(String worker) {
@@ -105,7 +122,7 @@ public final class PeerMonitor {
     Set<String> usable = suspects.isEmpty() ? live : Sets.difference(live, suspects);
     ClusterHealth health = ClusterHealth.of(usable, news, assumed.get());
     suspects.forEach(this::watch);
-    health.lagging().forEach(this::watch);
+    health.lagging().keySet().forEach(this::watch);
     return health;
   }
 

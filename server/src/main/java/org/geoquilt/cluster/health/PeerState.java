@@ -23,6 +23,7 @@ final class PeerState {
   private long askedAt;
   private long answerNanos;
   private WorkerLoad load;
+  private double sentSinceLoad;
   private boolean suspect;
   private long lastTrusted;
 
@@ -49,20 +50,33 @@ final class PeerState {
   synchronized boolean answered(WorkerLoad latest, long now) {
     answerNanos = now - askedAt;
     quietNanos = Math.min(2 * quietNanos, MOST_QUIET_NANOS);
-    load = latest;
-    return note(latest.degraded(), now);
+    return note(latest, now);
   }
 
   synchronized boolean endedTask(WorkerLoad latest, long now) {
     answerNanos = now - askedAt - answerNanos > MEMORY_NANOS ? 0 : answerNanos;
     quietNanos = LEAST_QUIET_NANOS;
-    load = latest;
-    return note(latest.degraded(), now);
+    return note(latest, now);
   }
 
   synchronized boolean failed(long now) {
     quietNanos = LEAST_QUIET_NANOS;
     return note(true, now);
+  }
+
+  private boolean note(WorkerLoad latest, long now) {
+    load = latest;
+    sentSinceLoad = 0;
+    return note(latest.degraded(), now);
+  }
+
+  synchronized void sent(double shares) {
+    sentSinceLoad += shares;
+  }
+
+  /** What it last said, and what it has been sent since. So that of a silent one keeps growing. */
+  synchronized double backlog(long now) {
+    return sentSinceLoad + (load != null && isRecent(now) ? load.backlog() : 0);
   }
 
   private boolean note(boolean failed, long now) {

@@ -5,16 +5,24 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
 /**
- * A duty cycle: called often by work that nobody waits for, it lets that work run for a third of
+ * A duty cycle: called often by work that nobody waits for, it lets that work run for a part of
  * the time while queries want the cores, and for all of it otherwise. For one thread.
  */
-final class BackgroundThrottle implements Runnable {
+public final class BackgroundThrottle implements Runnable {
   private static final long SLICE_NANOS = Duration.ofMillis(25).toNanos();
 
   private final BooleanSupplier coresAreBusy;
-  private long sliceStart = System.nanoTime();
+  private final int rests;
+ private long sliceStart = System.nanoTime();
 
+  /** For a third of the time. */
   BackgroundThrottle(BooleanSupplier coresAreBusy) {
+    this(coresAreBusy, 2);
+  }
+
+  /** With a rest so many times as long after each slice. */
+  public BackgroundThrottle(BooleanSupplier coresAreBusy, int rests) {
+    this.rests = rests;
     this.coresAreBusy = coresAreBusy;
   }
 
@@ -22,7 +30,7 @@ final class BackgroundThrottle implements Runnable {
   public void run() {
     if (System.nanoTime() - sliceStart >= SLICE_NANOS) {
       if (coresAreBusy.getAsBoolean()) {
-        LockSupport.parkNanos(2 * SLICE_NANOS);
+        LockSupport.parkNanos(rests * SLICE_NANOS);
       }
       sliceStart = System.nanoTime();
     }

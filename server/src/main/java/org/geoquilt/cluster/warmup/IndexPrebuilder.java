@@ -1,5 +1,9 @@
 package org.geoquilt.cluster.warmup;
 
+import java.util.function.BooleanSupplier;
+import org.geoquilt.tiling.Knobs;
+import org.geoquilt.cluster.replication.BackgroundThrottle;
+
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -19,7 +23,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Speculative indexing: builds one worker's indexes for the {@link LikelyJoins}: while it is idle,
+ * Speculative indexing: builds one worker's indexes for the {@link LikelyJoins}: in the background,
  * and for a merged part before that takes the place of parts whose indexes queries may be using.
  */
 public final class IndexPrebuilder {
@@ -32,7 +36,10 @@ public final class IndexPrebuilder {
   /** Segments arrive before their commit, so it is read again after 1, 2, 4... glances. */
   private static final int LAST_LOOK = 64;
 
-  private static final Duration GLANCE = Duration.ofSeconds(1);
+  /** A stand-in is needed most when all are busy, so even then this gets a tenth of a core. */
+ private static final int RESTS_WHILE_BUSY = 9;
+
+ private static final Duration GLANCE = Duration.ofSeconds(1);
   private static final Duration NOTABLE_TIME = Duration.ofMillis(500);
   private static final Logger LOG = LoggerFactory.getLogger(IndexPrebuilder.class);
 
@@ -65,27 +72,28 @@ public final class IndexPrebuilder {
     }
   }
 
-  /** Goes on until it is interrupted. {@code work} is the CPU time that queries have had. */
-  void useIdleTime(Supplier<Duration> work) throws InterruptedException {
+  /** Goes on until it is interrupted. {@code busy} says whether queries want the cores. */
+  void keepWarm(BooleanSupplier busy) throws InterruptedException {
     long bytes = 0;
     int glances = 0;
     while (true) {
-      Duration before = work.get();
       Thread.sleep(GLANCE);
       if (Math.abs(store.bytes() - bytes) > NOTABLE_CHANGE * bytes) {
         bytes = store.bytes();
         glances = 0;
       }
       boolean looks = Integer.bitCount(glances) == 1;
-      if (glances <= LAST_LOOK && (!looks || buildAll(() -> requireIdleness(work, before)))) {
+      Runnable pause = new BackgroundThrottle(busy, (int) Knobs.get("rest", RESTS_WHILE_BUSY));
+      if (glances <= LAST_LOOK && (!looks || buildAll(() -> requireCalm(pause)))) {
         glances++;
       }
     }
   }
 
   /** While segments are being written, the parts that are there may not last. */
-  private void requireIdleness(Supplier<Duration> work, Duration before) {
-    if (!work.get().equals(before) || store.isWriting() || Thread.currentThread().isInterrupted()) {
+  private void requireCalm(Runnable pause) {
+    pause.run();
+    if (store.isWriting() || Thread.currentThread().isInterrupted()) {
       throw new CancellationException();
     }
   }

@@ -102,7 +102,7 @@ public final class JitWarmUp implements AutoCloseable {
         delete(directory);
       }
       LOG.info("warmed up");
-      prebuilder.useIdleTime(tasks::cpu);
+      prebuilder.keepWarm(tasks::isBusy);
     } catch (IOException | InterruptedException | RuntimeException e) {
       LOG.info("stopped warming up: {}", e.toString());
     }

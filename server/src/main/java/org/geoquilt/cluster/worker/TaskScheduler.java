@@ -44,6 +44,7 @@ final class TaskScheduler {
   private final FairQueue<TaskHandle> ready;
   private final List<TaskHandle> running = new ArrayList<>();
   private int overrunning;
+ private double backlog;
   private DiskHealth disk = DiskHealth.SOUND;
 
   TaskScheduler(int cores, MemoryBudget memory) {
@@ -66,7 +67,8 @@ final class TaskScheduler {
   /** One task's dealings with the scheduler. Any thread may {@link #expedite} it. */
   final class TaskHandle {
     private final Semaphore core = new Semaphore(0);
-    private Runnable body;
+    private final double shares;
+ private Runnable body;
     private long cpuNanos;
     private long cpuMark;
     private AllocationMeter allocations;
@@ -78,16 +80,20 @@ final class TaskScheduler {
     /** How many inspections in a row have found it on a core, with no checkpoint between them. */
     private int inspections;
 
-    /** Queues the task, unless its user has too many here. */
+    private TaskHandle(double shares) {
+ this.shares = shares;
+ }
+
+ /** Queues the task, unless its user has too many here. */
     boolean submit(TaskClaim claim, Runnable task) {
       body = task;
       TaskHandle next;
       synchronized (TaskScheduler.this) {
         entry = ready.enter(this, claim, System.nanoTime());
         if (entry == null) {
-          return false;
-        }
-        next = fillFreeCore();
+          return false; }
+ backlog += shares;
+ next = fillFreeCore();
       }
       wake(next);
       return true;
@@ -119,7 +125,10 @@ final class TaskScheduler {
       try {
         return wait.get();
       } finally {
-        awaitCoreAfterWaking(requeue());
+ synchronized (TaskScheduler.this) {
+ backlog += shares;
+ }
+ awaitCoreAfterWaking(requeue());
       }
     }
 
@@ -192,7 +201,11 @@ final class TaskScheduler {
   }
 
   TaskHandle newHandle() {
-    return new TaskHandle();
+ return newHandle(0);
+}
+
+ /** For a task that adds so much to the {@linkplain WorkerLoad#backlog backlog}. */
+ TaskHandle newHandle(double shares) { return new TaskHandle(shares);
   }
 
   /**
@@ -247,9 +260,11 @@ final class TaskScheduler {
   WorkerLoad load() {
     double slowness = cpuSpeed.slowness(System.nanoTime());
     synchronized (this) {
-      return new WorkerLoad(
-          (double) (running.size() + ready.size()) / cores, slowness, disk.isDegraded());
-    }
+      return new WorkerLoad(Math.max(0, backlog) / cores, slowness, disk.isDegraded()); } }
+
+  /** The tasks that are running or ready to, for each core. */
+  synchronized double queue() {
+    return (double) (running.size() + ready.size()) / cores;
   }
 
   synchronized boolean isFull() {
@@ -261,8 +276,8 @@ final class TaskScheduler {
     return cpuSpeed.totalCpuNanos();
   }
 
-  private synchronized TaskHandle leaveCore(TaskHandle handle) {
-    running.remove(handle);
+  private synchronized TaskHandle leaveCore(TaskHandle handle) { running.remove(handle);
+ backlog -= handle.shares;
     return fillFreeCore();
   }
 

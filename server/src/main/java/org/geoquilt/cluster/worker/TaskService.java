@@ -1,5 +1,10 @@
 package org.geoquilt.cluster.worker;
 
+import org.geoquilt.rpc.EmptyMessage;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+import org.geoquilt.cluster.health.WorkProfile;
+
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -34,7 +39,7 @@ public final class TaskService {
   private record QueryMemory(MemoryBudget memory, int tasks) {}
 
   /** The rows that a task reads, and the queue that it waits in and is accounted to. */
-  private record Environment(SegmentStore store, TaskScheduler scheduler) {}
+  private record Environment(SegmentStore store, TaskScheduler scheduler, KeyProfiler profiler) {}
 
   public static final Duration INSPECTION_PAUSE = Duration.ofMillis(500);
 
@@ -51,7 +56,9 @@ public final class TaskService {
   private final MemoryBudget memory;
   private final TaskScheduler scheduler;
   private final Map<Long, QueryMemory> queryMemory = new ConcurrentHashMap<>();
-  private volatile Environment warmUp;
+  private final KeyProfiler profiler = new KeyProfiler();
+ private final Map<Task.Withdrawal, Runnable> unstarted = new ConcurrentHashMap<>();
+ private volatile Environment warmUp;
 
   /** A service for the worker of this name, which runs as many tasks at once as it has cores. */
   public TaskService(
@@ -74,12 +81,20 @@ public final class TaskService {
 
   /** The tasks that are running or waiting, for each core. */
   public double queue() {
-    return scheduler.load().queue();
+    return scheduler.queue();
   }
 
   public void serveOn(RpcServer server) {
     dispatcher.serveOn(server);
     server.serveDetached(Task.RUN, this::queue);
+    server.serve(Task.WITHDRAW, which -> {
+      Runnable withdraw = unstarted.remove(which);
+      if (withdraw != null) {
+        withdraw.run();
+      }
+      return new EmptyMessage();
+    });
+ server.serve(WorkProfile.DRAIN, _ -> profiler.drain());
     server.serve(WorkerStatus.ASK, _ -> new WorkerStatus(scheduler.load(), scheduler.cpuNanos()));
   }
 
@@ -112,7 +127,7 @@ public final class TaskService {
    */
   public void runWarmUpTask(SegmentStore rows, Snapshot snapshot, Plan plan, KeyRanges ranges) {
     if (warmUp == null || !warmUp.store.equals(rows)) {
-      warmUp = new Environment(rows, new TaskScheduler(1, memory));
+      warmUp = new Environment(rows, new TaskScheduler(1, memory), new KeyProfiler());
     }
     Map<Long, byte[]> tables = new HashMap<>();
     snapshot
@@ -129,8 +144,7 @@ public final class TaskService {
             0,
             snapshot.version(),
             tables,
-            encoded,
-            ranges);
+            encoded, ranges, 0);
     try (OutgoingCall<Task, TaskReply> call =
         dispatcher.rpc().open(dispatcher.node(), Task.RUN, task)) {
       for (TaskReply reply = call.next(); reply != null; reply = call.next()) {
@@ -143,8 +157,8 @@ public final class TaskService {
   }
 
   private void queue(Task task, IncomingCall<Task, TaskReply> call) {
-    Environment environment = task.query() == WARM_UP ? warmUp : new Environment(store, scheduler);
-    TaskScheduler.TaskHandle handle = environment.scheduler.newHandle();
+    Environment environment = task.query() == WARM_UP ? warmUp : new Environment(store, scheduler, profiler);
+    TaskScheduler.TaskHandle handle = environment.scheduler.newHandle(task.shares());
     WorkerScope scope =
         new WorkerScope(
             dispatcher,
@@ -152,6 +166,7 @@ public final class TaskService {
             call::send,
             handle,
             environment.store.newRefs(),
+ environment.profiler.newTrace(),
             acquireMemory(task.query(), task.principal()));
     TaskClaim claim =
         new TaskClaim(
@@ -176,7 +191,25 @@ public final class TaskService {
           new TaskReply.Failed(noRoom.state(), noRoom.getMessage(), noRoom.hint()));
       return;
     }
-    if (!handle.submit(claim, () -> run(task, handle, scope, call, plan))) {
+    Task.Withdrawal name = new Task.Withdrawal(task.query(), task.ranges());
+    AtomicBoolean withdrawn = new AtomicBoolean();
+    if (task.depth() == 0) {
+      unstarted.put(name, () -> {
+        withdrawn.set(true);
+        handle.expedite();
+      });
+    }
+    Runnable body = () -> {
+      unstarted.remove(name);
+      if (withdrawn.get()) {
+        plan.close();
+        scope.close();
+        finish(task, scope, call, List.of(), new TaskReply.Withdrawn());
+      } else {
+        run(task, handle, scope, call, plan);
+      }
+    };
+    if (!handle.submit(claim, body)) {
       plan.close();
       scope.close();
       finish(task, scope, call, List.of(), new TaskReply.Unable("it has too many tasks"));

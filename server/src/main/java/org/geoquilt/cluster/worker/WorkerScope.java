@@ -1,5 +1,7 @@
 package org.geoquilt.cluster.worker;
 
+import java.util.function.LongSupplier;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -52,6 +54,7 @@ final class WorkerScope extends QueryScope {
   private final Consumer<TaskReply> caller;
   private final TaskScheduler.TaskHandle handle;
   private final SegmentRefs refs;
+ private final KeyProfiler.Trace trace;
   private final Map<Long, Table> tables = new HashMap<>();
   private final Map<Long, TableSegments> views = new HashMap<>();
   private final List<DoubleSupplier> scans = new ArrayList<>();
@@ -65,8 +68,7 @@ final class WorkerScope extends QueryScope {
       Task task,
       Consumer<TaskReply> caller,
       TaskScheduler.TaskHandle handle,
-      SegmentRefs refs,
-      MemoryBudget memory) {
+      SegmentRefs refs, KeyProfiler.Trace trace, MemoryBudget memory) {
     super(
         dispatcher,
         new Origin(
@@ -79,6 +81,7 @@ final class WorkerScope extends QueryScope {
     this.caller = caller;
     this.handle = handle;
     this.refs = refs;
+ this.trace = trace;
   }
 
   @Override
@@ -122,6 +125,7 @@ final class WorkerScope extends QueryScope {
   public void checkpoint() {
     Checkpoint.reached();
     handle.checkpoint();
+ trace.sample(handle.cpuNanos());
     throwIfCancelled();
     if (handle.cpuNanos() - reportedCpuNanos >= REPORT_CPU_NANOS) {
       flush();
@@ -171,7 +175,15 @@ final class WorkerScope extends QueryScope {
         .orElseGet(progress()::fraction);
   }
 
+  @Override
+  public void watchPosition(LongSupplier key) {
+    trace.follow(key);
+  }
+
   ResourceUsage unreportedUsage() {
+    if (!views.isEmpty()) {
+      trace.charge(handle.cpuNanos(), task.ranges());
+    }
     meter().addWork(node(), handle.cpuNanos() - reportedCpuNanos, memory());
     reportedCpuNanos = handle.cpuNanos();
     return meter().drain();

@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.controller;
 
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -91,8 +92,7 @@ public final class SimulatedController {
               catalog,
               term,
               fanOut,
-              (_, _) -> Sample.NONE,
-              detector,
+              (_, _) -> Sample.NONE, _ -> Map.of(), detector,
               () -> 0,
               Runnable::run,
               time::nanos);

@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.controller;
 
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -144,8 +145,7 @@ class SlowWorkersTest {
         catalog,
         term,
         fanOut,
-        surveys,
-        detector,
+        surveys, _ -> Map.of(), detector,
         () -> 0,
         Thread::startVirtualThread,
         System::nanoTime);

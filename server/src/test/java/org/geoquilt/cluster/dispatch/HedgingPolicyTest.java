@@ -12,28 +12,25 @@ import org.junit.jupiter.api.Test;
 class HedgingPolicyTest {
   private static final long SECOND = Duration.ofSeconds(1).toNanos();
 
-  @Test
-  void theTailIsShortHoweverManyWorkersThereAre() {
-    assertThat(HedgingPolicy.areTail(1, 9)).isFalse();
-    assertThat(HedgingPolicy.areTail(2, 48)).isTrue();
-    assertThat(HedgingPolicy.areTail(6, 394)).isTrue();
-    assertThat(HedgingPolicy.areTail(20, 380)).isFalse();
-  }
-
-  @Test
-  void nothingIsLateUntilTheBulkHasEnded() {
-    assertThat(HedgingPolicy.isLate(60 * SECOND, HedgingPolicy.NOT_YET)).isFalse();
-    assertThat(HedgingPolicy.isLate(2 * SECOND, SECOND)).isFalse();
-    assertThat(HedgingPolicy.isLate(3 * SECOND, SECOND)).isTrue();
+  private static HedgingPolicy awaiting(int awaited, int completed) {
+    return new HedgingPolicy(new ClusterHealth(Set.of("well"), Map.of()), awaited, false, completed, SECOND);
   }
 
   @Test
   void onlyTheLastFewOfManyCanBeStuck() {
-    HedgingPolicy stragglers =
-        new HedgingPolicy(ClusterHealth.of(Set.of(), Map.of(), WorkerLoad.NONE), false, SECOND);
-    assertThat(stragglers.isStuck(4 * SECOND, 2, 398)).isTrue();
-    assertThat(stragglers.isStuck(2 * SECOND, 2, 398)).isFalse();
-    assertThat(stragglers.isStuck(4 * SECOND, 100, 300)).isFalse();
-    assertThat(stragglers.isStuck(60 * SECOND, 1, 7)).isFalse();
+    assertThat(awaiting(2, 398).isOverdue("well", 4 * SECOND, 4 * SECOND)).isTrue();
+    assertThat(awaiting(2, 398).isOverdue("well", 2 * SECOND, 2 * SECOND)).isFalse();
+    assertThat(awaiting(100, 300).isOverdue("well", 4 * SECOND, 4 * SECOND)).isFalse();
+    assertThat(awaiting(1, 7).isOverdue("well", 60 * SECOND, 60 * SECOND)).isFalse();
+  }
+
+  @Test
+  void aLongTaskThatReportsIsLeftAlone() {
+    assertThat(awaiting(1, 399).isOverdue("well", 60 * SECOND, SECOND / 4)).isFalse();
+  }
+
+  @Test
+  void aSilentWorkerIsOverdueWhateverTheOthersDo() {
+    assertThat(awaiting(400, 0).isOverdue("silent", SECOND, SECOND)).isTrue();
   }
 }

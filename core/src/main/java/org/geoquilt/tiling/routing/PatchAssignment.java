@@ -1,0 +1,107 @@
+package org.geoquilt.tiling.routing;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.geoquilt.tiling.Knobs;
+
+/**
+ * Backpressure routing: binds each of one query's {@link Patches} to a reader, by the work that
+ * already waits at each candidate. A worker that falls behind, whether its places are dear or its
+ * machine is slow, gives patches to its stand-ins until it keeps up. See journal/equal-work.md.
+ */
+final class PatchAssignment {
+  /** Work, in points, that costs about as much as starting one more task. */
+  static final double TASK_WEIGHT = 100_000;
+
+  /** How many times work may be passed on, from neighbour to neighbour. */
+  private static final int PASSES = 4;
+
+  private final Patches patches;
+  private final double[] backlogs;
+  private final int[] readers;
+ private final boolean[] hasTask;
+
+  /** The backlogs are those of all workers, in tasks of an even share of all keys. */
+  PatchAssignment(Patches patches, double[] backlogs) {
+    this.patches = patches;
+    this.backlogs = backlogs;
+    readers = new int[patches.size()];
+ hasTask = new boolean[backlogs.length];
+  }
+
+  /** The candidate that can read most of what is left takes all of that, until nothing is left. */
+  int[] fewestReaders() {
+    double[] reach = new double[backlogs.length];
+    int[] left = IntStream.range(0, readers.length).toArray();
+    while (left.length > 0) {
+      Arrays.fill(reach, 0);
+      for (int patch : left) {
+        int[] candidates = patches.candidates(patch);
+        for (int rank = 0; rank < candidates.length; rank++) {
+          reach[candidates[rank]] += (1 + patches.weight(patch)) * (1 - rank * RANK_DISCOUNT);
+        }
+      }
+      int reader = farthestReaching(reach);
+      Arrays.stream(left).forEach(patch -> readers[patch] = reader);
+      left =
+          Arrays.stream(left)
+              .filter(patch -> Arrays.stream(patches.candidates(patch)).noneMatch(each -> each == reader))
+              .toArray();
+    }
+    return readers;
+  }
+
+  private static final double RANK_DISCOUNT = 0.1;
+
+  private int farthestReaching(double[] reach) {
+    double gain = Knobs.get("gain", 0.1);
+    int best = 0;
+    double bestScore = 0;
+    for (int worker : patches.workers) {
+      double score = reach[worker] / (1 + gain * backlogs[worker]);
+      if (score > bestScore) {
+        best = worker;
+        bestScore = score;
+      }
+    }
+    return best;
+  }
+
+  /** Starts from the owners, and passes patches on for as long as that evens out the loads. */
+  int[] evenReaders() {
+    double share = patches.totalWeight / patches.workers.length;
+    double[] loads = new double[backlogs.length];
+    double gain = Knobs.get("gain", 0.1);
+    Arrays.setAll(loads, worker -> gain * share * backlogs[worker]);
+    for (int patch = 0; patch < readers.length; patch++) {
+      readers[patch] = patches.candidates(patch)[0];
+      loads[readers[patch]] += patches.weight(patch);
+ hasTask[readers[patch]] = true; } double toll = Knobs.get("toll", 0.08) * share;
+    int pass = 0;
+    while (pass < PASSES && passOn(loads, toll)) {
+      pass++;
+    }
+    return readers;
+  }
+
+  private boolean passOn(double[] loads, double toll) {
+    boolean moved = false;
+    for (int patch = 0; patch < readers.length; patch++) {
+      int[] candidates = patches.candidates(patch);
+      int before = readers[patch];
+      loads[before] -= patches.weight(patch);
+      double least = Double.POSITIVE_INFINITY;
+      for (int rank = 0; rank < candidates.length; rank++) {
+        double price = loads[candidates[rank]] + rank * toll + (hasTask[candidates[rank]] ? 0 : TASK_WEIGHT);
+        if (price < least) {
+          least = price;
+          readers[patch] = candidates[rank];
+        }
+      }
+      loads[readers[patch]] += patches.weight(patch);
+      hasTask[readers[patch]] = true;
+ moved |= readers[patch] != before;
+    }
+    return moved;
+  }
+}
