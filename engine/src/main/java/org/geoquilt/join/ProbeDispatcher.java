@@ -197,8 +197,7 @@ final class ProbeDispatcher {
   }
 
   private Iterator<CandidatePairs> lookUpShapes(StoredColumn shapes) {
-    KeyRanges region = edge.atReferencePoint() ? context.ranges() : side.get().held();
-    int[] interior = JoinIndexLookup.interior(shapes, region);
+    int[] interior = JoinIndexLookup.interior(shapes, side.get().held());
     JoinIndexLookup search = lookup(shapes.take(interior));
     BitSet rest = new BitSet();
     rest.set(0, shapes.size());
@@ -209,7 +208,8 @@ final class ProbeDispatcher {
     // Remote probes go first, so that their responses come while the rest is looked up.
     Iterator<CandidatePairs> others =
         ofSome(shapes, rest.stream().toArray(), some -> search(some, null));
-    return Iterators.concat(renumber(expand(search.find()), interior), others);
+    Iterator<Matches> found = edge.atReferencePoint() ? search.findOwnedBy(context.ranges()) : search.find();
+ return Iterators.concat(renumber(expand(found), interior), others);
   }
 
   private static Iterator<CandidatePairs> ofSome(

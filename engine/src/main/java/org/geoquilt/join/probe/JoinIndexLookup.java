@@ -88,6 +88,42 @@ public final class JoinIndexLookup {
         Iterators.transform(IntStream.range(0, sides.size()).iterator(), this::find));
   }
 
+  /**
+   * For probes that are ordinary shapes: the pairs that belong to some keys, by their reference
+   * point, or by the probe's home if they have none. So a border that runs through shapes which are
+   * held here costs no test of geometry.
+   */
+  public Iterator<Matches> findOwnedBy(KeyRanges keys) {
+    int[] inside = interior(probes, keys);
+    if (inside.length == probes.size()) {
+      return find();
+    }
+    Box[] crossing = new Box[probes.size()];
+    for (int probe = 0, next = 0; probe < crossing.length; probe++) {
+      if (next < inside.length && inside[next] == probe) {
+        next++;
+      } else {
+        crossing[probe] = SegmentIndex.box(probes.segment, probes.rows[probe]);
+      }
+    }
+    return Iterators.transform(
+        find(),
+        found ->
+            found.keep(
+                pair -> {
+                  Box box = crossing[found.probes()[pair]];
+                  return box == null || keys.contains(owner(found, pair, box));
+                }));
+  }
+
+  private long owner(Matches found, int pair, Box probeBox) {
+    GeometryIndex side = found.side().geometries();
+    int row = found.rows()[pair];
+    return side.form(row) == SpatialForm.ORDINARY
+        ? ShapeSearch.referenceKey(probeBox, side.reach(row))
+        : probes.segment.homeKey(probes.rows[found.probes()[pair]]);
+  }
+
   private Iterator<Matches> find(int ordinal) {
     Iterator<Run> remaining =
         runs.stream().filter(run -> !run.bySide[ordinal].isEmpty()).toList().iterator();
