@@ -1,5 +1,7 @@
 # The slowest of many workers
 
+*Steering and stealing were later [replaced](equal-work.md).*
+
 **Problem.** At 400 machines, throughput was 37% of that at 10, with the workers' tasks using a quarter
 of their cores. [Scale](../docs/scale.md) has the hardware and the results; this is how they were reached.
 

@@ -1,5 +1,7 @@
 # The second and third replicas: a halo, and scattered patches
 
+*Scattered third replicas were later [replaced](equal-work.md).*
+
 **Problem.** Three wishes pull apart. A join probes a neighbouring tile locally if the worker holds *any*
 replica of it, and otherwise pays a round trip; that asks for replicas on the neighbours. A dead worker's
 tiles should fall on many others, and a hot region should have many servers; that asks for scattering.

@@ -1,10 +1,9 @@
 package org.geoquilt.tiling;
 
-import java.util.Arrays;
-import java.util.Collections;
-
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -122,7 +121,7 @@ public record Layout(List<Tile> tiles) {
     List<Tile> weighed = new ArrayList<>();
     for (Tile tile : tiles) {
       double weight = weights[weighed.size()] * tile.dearness();
- weighed.add(new Tile(tile.cell(), weight, tile.dearness(), tile.replicas()));
+      weighed.add(new Tile(tile.cell(), weight, tile.dearness(), tile.replicas()));
     }
     return new Layout(weighed);
   }
@@ -149,7 +148,9 @@ public record Layout(List<Tile> tiles) {
     return tiles.stream().mapToDouble(Tile::weight).sum();
   }
 
-  /** Of some work for each tile, the most that one worker is the first replica of, over the mean. */
+  /**
+   * Of some work for each tile, the most that one worker is the first replica of, over the mean.
+   */
   public double busiest(double[] work) {
     Map<String, Double> loads = new TreeMap<>();
     for (int tile = 0; tile < work.length; tile++) {

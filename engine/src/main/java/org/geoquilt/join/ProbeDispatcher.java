@@ -208,8 +208,9 @@ final class ProbeDispatcher {
     // Remote probes go first, so that their responses come while the rest is looked up.
     Iterator<CandidatePairs> others =
         ofSome(shapes, rest.stream().toArray(), some -> search(some, null));
-    Iterator<Matches> found = edge.atReferencePoint() ? search.findOwnedBy(context.ranges()) : search.find();
- return Iterators.concat(renumber(expand(found), interior), others);
+    Iterator<Matches> found =
+        edge.atReferencePoint() ? search.findOwnedBy(context.ranges()) : search.find();
+    return Iterators.concat(renumber(expand(found), interior), others);
   }
 
   private static Iterator<CandidatePairs> ofSome(

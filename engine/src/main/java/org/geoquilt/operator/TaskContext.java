@@ -1,11 +1,10 @@
 package org.geoquilt.operator;
 
-import java.util.function.LongSupplier;
-
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.DoubleSupplier;
+import java.util.function.LongSupplier;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.operator.memory.OperatorContext;

@@ -13,13 +13,13 @@ public final class ScanProgress {
   private final Supplier<int[]> rowsAtHome;
 
   private final List<SegmentScan> scans;
- private int begun;
- private long key = -1;
+  private int begun;
+  private long key = -1;
   private RowRanges unread = new RowRanges();
   private int wanted;
 
   public ScanProgress(List<SegmentScan> scans, KeyRanges homes) {
- this.scans = scans;
+    this.scans = scans;
     rowsAtHome =
         Suppliers.memoize(
             () -> scans.stream().mapToInt(scan -> scan.atHome(homes).rows()).toArray());

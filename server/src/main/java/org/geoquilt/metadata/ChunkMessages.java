@@ -227,7 +227,7 @@ final class ChunkMessages {
               .setLevel(tile.cell().level())
               .setFirstKey(tile.cell().firstKey())
               .setWeight(tile.weight())
-.setDearness(tile.dearness() == 1 ? 0 : tile.dearness());
+              .setDearness(tile.dearness() == 1 ? 0 : tile.dearness());
       for (String worker : tile.replicas()) {
         message.addReplicas(workers.computeIfAbsent(worker, _ -> workers.size()));
       }
@@ -242,7 +242,7 @@ final class ChunkMessages {
                 new Tile(
                     new Cell(tile.getLevel(), tile.getFirstKey()),
                     tile.getWeight(),
- tile.getDearness() == 0 ? 1 : tile.getDearness(),
+                    tile.getDearness() == 0 ? 1 : tile.getDearness(),
                     Lists.transform(tile.getReplicasList(), run::getWorkers)))
         .toList();
   }

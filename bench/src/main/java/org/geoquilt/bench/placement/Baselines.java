@@ -23,13 +23,16 @@ final class Baselines {
     return new Layout(tiles);
   }
 
-  /** The curve cut into ranges of equal weight, each copied to the next two workers. */
-  static Layout hilbertRanges(Layout layout, List<String> workers) {
-    double share = layout.weight() / workers.size();
+  /**
+   * The curve cut into ranges of equal weight, so many a worker, each copied to the next two
+   * workers.
+   */
+  static Layout hilbertRanges(Layout layout, List<String> workers, int each) {
+    double share = layout.weight() / workers.size() / each;
     double before = 0;
     List<Tile> tiles = new ArrayList<>();
     for (Tile tile : layout.tiles()) {
-      int first = Math.min(workers.size() - 1, (int) ((before + tile.weight() / 2) / share));
+      int first = Math.min(each * workers.size() - 1, (int) ((before + tile.weight() / 2) / share));
       List<String> replicas =
           IntStream.range(first, first + Placement.REPLICAS)
               .mapToObj(worker -> workers.get(worker % workers.size()))

@@ -48,11 +48,12 @@ final class Figures {
     figures.put(description, String.format(Locale.ROOT, format, figure));
   }
 
-  private void balance(double[] unseen) { IntToDoubleFunction planned = tile -> layout.tiles().get(tile).weight();
- IntToDoubleFunction stored = tile -> layout.tiles().get(tile).rowWeight();
+  private void balance(double[] unseen) {
+    IntToDoubleFunction planned = tile -> layout.tiles().get(tile).weight();
+    IntToDoubleFunction stored = tile -> layout.tiles().get(tile).rowWeight();
     put("busiest / mean, replica 1", "%.3f", busiest(planned, 0, 1));
     put("busiest / mean, replica 1, unseen rows", "%.3f", busiest(tile -> unseen[tile], 0, 1));
-    
+
     put("fullest / mean, all replicas", "%.3f", busiest(stored, 0, Placement.REPLICAS));
   }
 

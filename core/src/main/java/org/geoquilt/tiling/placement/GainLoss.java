@@ -1,19 +1,15 @@
 package org.geoquilt.tiling.placement;
 
-import org.geoquilt.tiling.Knobs;
-
 import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
-import org.geoquilt.geometry.Box;
 
 /**
  * Gain/loss reinsertion: each tile's <em>reader</em>, which is its preferred replica, while they
- * are being chosen. Each of a worker's {@link Regions} is a subtree of an R*-tree and a tile an entry. Taken out of its
- * worker, a tile scores each candidate by
+ * are being chosen. Each of a worker's {@link Regions} is a subtree of an R*-tree and a tile an
+ * entry. Taken out of its worker, a tile scores each candidate by
  *
  * <pre>
  *   colocated work gained   its ties to tiles there, over the mean ties of a tile
@@ -37,12 +33,17 @@ final class GainLoss {
   private final List<IntSet> tilesByWorker;
   private final double[] loads;
   private final Regions regions;
- final boolean copies;
+  final boolean copies;
   private final double meanLoad;
 
   /** Unless it {@code copies}, a tile may only go to a worker that holds it. */
- GainLoss(TileGraph graph, CurrentReplicas currentReplicas, int[] readers, int workers, boolean copies) {
- this.copies = copies;
+  GainLoss(
+      TileGraph graph,
+      CurrentReplicas currentReplicas,
+      int[] readers,
+      int workers,
+      boolean copies) {
+    this.copies = copies;
     this.graph = graph;
     this.currentReplicas = currentReplicas;
     this.readers = readers.clone();
@@ -100,7 +101,10 @@ final class GainLoss {
     double load = loads[worker] / meanLoad - (reads ? weight : 0);
     double loadAdded = weight * (2 * load + weight) * graph.size() / loads.length / 2;
     Regions.Growth growth = regions.growth(tile, worker);
- return Knobs.get("ties", 1) * shared.get(worker) - Knobs.get("load", LOAD_PRICE) * loadAdded - Knobs.get("overlap", 1) * growth.overlap() - Knobs.get("spread", 1) * growth.spread()
+    return shared.get(worker)
+        - LOAD_PRICE * loadAdded
+        - growth.overlap()
+        - growth.spread()
         - MOVE_PRICE * currentReplicas.moveCost(tile, worker);
   }
 
@@ -118,11 +122,11 @@ final class GainLoss {
     readers[tile] = worker;
     tilesOf(worker).add(tile);
     loads[worker] += graph.weight(tile);
-    
   }
 
   boolean mayRead(int tile, int worker) {
-    return !graph.striped.contains(tile) && (copies || currentReplicas.holders(tile).contains(worker));
+    return !graph.striped.contains(tile)
+        && (copies || currentReplicas.holders(tile).contains(worker));
   }
 
   int workers() {

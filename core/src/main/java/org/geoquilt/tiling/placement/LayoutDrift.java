@@ -45,7 +45,7 @@ public enum LayoutDrift {
       return PLACEMENT;
     }
     Sample rows = layout.workOf(stored);
- double total = rows.weight();
+    double total = rows.weight();
     double tileLimit = MOST_TILE_WEIGHT * TileSplitter.limit(total, workers.size(), minTiles);
     double[] weights = rows.weigh(layout.cells());
     Map<String, Double> loads = new HashMap<>();

@@ -10,8 +10,8 @@ import java.util.stream.IntStream;
 
 /**
  * Load balancing by diffusion: restores balance with few moves, where reinsertion alone would
- * stall. A worker with no tiles gets a region from each of the busiest, by an R* split. Then excess load
- * flows downhill, from neighbour to neighbour, towards the nearest worker with room; each step
+ * stall. A worker with no tiles gets a region from each of the busiest, by an R* split. Then excess
+ * load flows downhill, from neighbour to neighbour, towards the nearest worker with room; each step
  * moves the tiles that score best there.
  */
 final class LoadLeveller {
@@ -41,7 +41,9 @@ final class LoadLeveller {
   /** Does what it can within a bounded effort; the caller judges the result. */
   static void level(TileGraph graph, GainLoss placement) {
     LoadLeveller levelling = new LoadLeveller(graph, placement);
-    IntStream.range(0, placement.workers()).filter(worker -> placement.copies && placement.tilesOf(worker).isEmpty()).forEach(levelling::seed);
+    IntStream.range(0, placement.workers())
+        .filter(worker -> placement.copies && placement.tilesOf(worker).isEmpty())
+        .forEach(levelling::seed);
     int round = 0;
     while (round < ROUNDS && levelling.flow()) {
       round++;
@@ -108,7 +110,7 @@ final class LoadLeveller {
   private boolean shed(int worker, int[] distances) {
     List<Offer> offers = new ArrayList<>();
     for (int tile : placement.tilesOf(worker).toIntArray()) {
-      
+
       graph
           .neighbours(tile)
           .intStream()

@@ -1,8 +1,5 @@
 package org.geoquilt.tiling.placement;
 
-import org.geoquilt.tiling.Knobs;
-import java.util.stream.Stream;
-
 import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -12,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
 import org.geoquilt.tiling.sampling.Sample;
@@ -27,6 +25,9 @@ import org.geoquilt.tiling.sampling.Sample;
 public final class Placement {
   public static final int REPLICAS = 3;
 
+  /** How many compact regions a worker reads, unless there are too few tiles. */
+  public static final int REGIONS = 4;
+
   /** Cutting one more percent of the tied work is as bad as moving this many of the rows. */
   private static final double CUT_PRICE = 3;
 
@@ -34,9 +35,9 @@ public final class Placement {
   private static final double IMBALANCE_PRICE = 20;
 
   /** Where shapes lie deep, tiles split, and the smaller ones show better just where that is. */
- private static final int ESTIMATES = 2;
+  private static final int ESTIMATES = 2;
 
- private final TileGraph graph;
+  private final TileGraph graph;
   private final CurrentReplicas currentReplicas;
   private final int workers;
 
@@ -59,17 +60,15 @@ public final class Placement {
     List<String> names = hosts.keySet().stream().sorted().toList();
     Sample all = Sample.merge(List.of(stored, incoming));
     boolean mostlyNew = stored.weight() <= incoming.weight();
-    Layout cut = TileSplitter.cut(current, all, names.size(), minTiles);
+    Layout cut = TileSplitter.cut(TileCosts.forCopying(current), all, names.size(), minTiles);
     for (int round = 0; round < ESTIMATES && mostlyNew; round++) {
       cut = TileSplitter.cut(TileCosts.estimated(cut, all), all, names.size(), minTiles);
     }
-    if (Knobs.get("hilbert", 0) > 0 && all.weight() > 0) {
- return hilbert(cut, names);
-}
- TileGraph graph = new TileGraph(cut, all, names.size());
+    TileGraph graph = new TileGraph(cut, all, names.size());
     CurrentReplicas currentReplicas = new CurrentReplicas(cut, names, stored);
     int[] readers =
-        new Placement(graph, currentReplicas, names.size()).readers(stored.weight() > incoming.weight() / 4);
+        new Placement(graph, currentReplicas, names.size())
+            .readers(stored.weight() > incoming.weight() / 4);
     List<IntList> replicas =
         ReplicaPlacer.place(
             graph, currentReplicas, readers, names.stream().map(hosts::get).toList());
@@ -90,27 +89,16 @@ public final class Placement {
     Layout cut = TileSplitter.split(current, stored, names.size());
     TileGraph graph = new TileGraph(cut, stored, names.size());
     CurrentReplicas holders = new CurrentReplicas(cut, names, stored);
-    int[] present = IntStream.range(0, graph.size()).map(tile -> holders.holders(tile).getInt(0)).toArray();
+    int[] present =
+        IntStream.range(0, graph.size()).map(tile -> holders.holders(tile).getInt(0)).toArray();
     GainLoss placement = new GainLoss(graph, holders, present, names.size(), false);
     LoadLeveller.level(graph, placement);
     placement.reinsert();
     List<Tile> tiles = new ArrayList<>();
     for (Tile tile : cut.tiles()) {
       Stream<String> reader = Stream.of(names.get(placement.reader(tiles.size())));
-      tiles.add(tile.withReplicas(Stream.concat(reader, tile.replicas().stream()).distinct().toList()));
-    }
-    return new Layout(tiles);
-  }
-
-  private static Layout hilbert(Layout layout, List<String> workers) {
-    double share = Math.max(1, layout.weight()) / workers.size();
-    double before = 0;
-    List<Tile> tiles = new ArrayList<>();
-    for (Tile tile : layout.tiles()) {
-      int first = Math.min(workers.size() - 1, (int) ((before + tile.weight() / 2) / share));
-      int side = (before + tile.weight() / 2) / share - first < 0.5 ? workers.size() - 1 : 1;
-      tiles.add(tile.withReplicas(IntStream.of(first, first + side, first + workers.size() - side).mapToObj(worker -> workers.get(worker % workers.size())).toList()));
-      before += tile.weight();
+      tiles.add(
+          tile.withReplicas(Stream.concat(reader, tile.replicas().stream()).distinct().toList()));
     }
     return new Layout(tiles);
   }

@@ -6,7 +6,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
-import org.geoquilt.tiling.Knobs;
 
 /**
  * Over-decomposition, and greedy vector packing: cuts the tiles into several compact
@@ -14,7 +13,6 @@ import org.geoquilt.tiling.Knobs;
  * One query may spend all its time in the open country, and another where shapes lie deep.
  */
 final class RegionDealer {
-  private static final int REGIONS_PER_WORKER = 4;
 
   /** A smaller region would be all border. */
   private static final int LEAST_TILES = 16;
@@ -22,8 +20,7 @@ final class RegionDealer {
   private RegionDealer() {}
 
   static int regionsPerWorker(TileGraph graph, int workers) {
-    return Math.clamp(
-        graph.size() / workers / LEAST_TILES, 1, (int) Knobs.get("regions", REGIONS_PER_WORKER));
+    return Math.clamp(graph.size() / workers / LEAST_TILES, 1, Placement.REGIONS);
   }
 
   /** The tiles of each worker, in no order of workers. */
@@ -32,7 +29,8 @@ final class RegionDealer {
     List<int[]> regions =
         new RStarSplit(graph).divide(IntStream.range(0, graph.size()).toArray(), workers * each);
     double[] area = shares(regions, tile -> Math.sqrt(graph.box(tile).area()));
-    double[] depth = shares(regions, tile -> Math.max(0, graph.weight(tile) - graph.rowWeight(tile)));
+    double[] depth =
+        shares(regions, tile -> Math.max(0, graph.weight(tile) - graph.rowWeight(tile)));
     double[] areaDealt = new double[workers];
     double[] depthDealt = new double[workers];
     int[] dealt = new int[workers];
@@ -40,7 +38,8 @@ final class RegionDealer {
     IntStream.range(0, workers).forEach(_ -> hands.add(new int[0]));
     Comparator<Integer> byOddness =
         Comparator.comparingDouble(region -> Math.hypot(area[region], depth[region]));
-    for (int region : IntStream.range(0, regions.size()).boxed().sorted(byOddness.reversed()).toList()) {
+    for (int region :
+        IntStream.range(0, regions.size()).boxed().sorted(byOddness.reversed()).toList()) {
       int best = -1;
       double leastAlike = Double.POSITIVE_INFINITY;
       for (int worker = 0; worker < workers; worker++) {
@@ -55,7 +54,8 @@ final class RegionDealer {
       dealt[best]++;
       hands.set(
           best,
-          IntStream.concat(Arrays.stream(hands.get(best)), Arrays.stream(regions.get(region))).toArray());
+          IntStream.concat(Arrays.stream(hands.get(best)), Arrays.stream(regions.get(region)))
+              .toArray());
     }
     return hands;
   }
@@ -63,7 +63,9 @@ final class RegionDealer {
   /** How much of something each region has, above or below the mean, in means. */
   private static double[] shares(List<int[]> regions, IntToDoubleFunction ofTile) {
     double[] sums =
-        regions.stream().mapToDouble(tiles -> Arrays.stream(tiles).mapToDouble(ofTile).sum()).toArray();
+        regions.stream()
+            .mapToDouble(tiles -> Arrays.stream(tiles).mapToDouble(ofTile).sum())
+            .toArray();
     double mean = Arrays.stream(sums).average().orElseThrow();
     return Arrays.stream(sums).map(sum -> mean > 0 ? sum / mean - 1 : 0).toArray();
   }

@@ -1,7 +1,5 @@
 package org.geoquilt.tiling.placement;
 
-import org.geoquilt.tiling.Knobs;
-
 import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -18,19 +16,19 @@ import java.util.stream.IntStream;
  * three.
  *
  * <p>Goals, in order. Rows stay where they are. A worker holds the tiles that share shapes with
- * those it reads, its <em>halo</em>, so that a join rarely asks another worker. The third replicas
- * are scattered in small patches, so that many workers can take over from a dead one or help with a
- * hot region. All workers store about the same.
+ * those it reads, its <em>halo</em>, so that a join rarely asks another worker. Halos grow until
+ * every tile has its replicas, so a worker can stand in for its neighbours as cheaply as it reads
+ * its own tiles. All workers store about the same: what no neighbour has room for is scattered.
  */
 final class ReplicaPlacer {
   /** A worker takes no more halo above this multiple of the mean stored weight. */
   private static final double MOST_STORED = 1.05;
 
-  /** A worker below this multiple, such as a new one, takes patches from all above the mean. */
+  /** A worker below this multiple, such as a new one, takes runs from all above the mean. */
   private static final double LEAST_STORED = 0.75;
 
-  /** A scattered patch weighs at most about this part of what one worker reads. */
-  private static final double PATCH = 1.0 / 8;
+  /** A scattered run weighs at most about this part of what one worker reads. */
+  private static final double RUN = 1.0 / 8;
 
   /** How many tiles deep a halo may grow. */
   private static final int HALO_DEPTH = 8;
@@ -81,7 +79,7 @@ final class ReplicaPlacer {
         IntStream.range(0, readers.length).mapToObj(tile -> graph.shared(tile, readers)).toList();
     placer.keepHolders(shared);
     placer.joinHalos(shared);
-    for (int near = 2; near <= Knobs.get("near", 3); near++) {
+    for (int near = 2; near <= placer.copies; near++) {
       for (int depth = 1; depth < HALO_DEPTH; depth++) {
         placer.widenHalos(near);
       }
@@ -136,7 +134,7 @@ final class ReplicaPlacer {
   }
 
   /** Lets every halo grow by one ring, over the tiles that have fewer replicas than this. */
- private void widenHalos(int near) {
+  private void widenHalos(int near) {
     List<int[]> before = replicas.stream().map(IntList::toIntArray).toList();
     for (int tile = 0; tile < readers.length; tile++) {
       for (int neighbour : graph.neighbours(tile).toIntArray()) {
@@ -150,30 +148,30 @@ final class ReplicaPlacer {
   }
 
   /**
-   * Deals patches of tiles, along the curve, to whoever stores least: the tiles with no replica of
+   * Deals runs of tiles, along the curve, to whoever stores least: the tiles with no replica of
    * this rank, and those that an overfull worker holds outside its halo.
    *
    * @param full the multiple of the mean stored weight above which a worker is overfull
    */
   private void scatter(int rank, List<Int2DoubleMap> shared, double full) {
     int taker = NOBODY;
-    double patch = 0;
+    double run = 0;
     for (int tile = 0; tile < readers.length; tile++) {
       int holder = rank < replicas.get(tile).size() ? replicas.get(tile).getInt(rank) : NOBODY;
       if (holder != NOBODY
           && (stored[holder] <= ofMean(full) || shared.get(tile).containsKey(holder))) {
         continue;
       }
-      if (taker == NOBODY || patch >= PATCH * share || !allowed(tile, rank, taker)) {
+      if (taker == NOBODY || run >= RUN * share || !allowed(tile, rank, taker)) {
         taker = leastStored(tile, rank);
-        patch = 0;
+        run = 0;
       }
       if (holder == NOBODY) {
         add(tile, taker);
-      } else if (taker != NOBODY && stored[taker] + PATCH * share < stored[holder]) {
+      } else if (taker != NOBODY && stored[taker] + RUN * share < stored[holder]) {
         replace(tile, rank, taker);
       }
-      patch += graph.rowWeight(tile);
+      run += graph.rowWeight(tile);
     }
   }
 

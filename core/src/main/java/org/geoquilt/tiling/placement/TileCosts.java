@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.geoquilt.geometry.Box;
-import org.geoquilt.tiling.Knobs;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
 import org.geoquilt.tiling.sampling.Sample;
@@ -15,10 +14,15 @@ import org.geoquilt.tiling.sampling.Sample;
  * way all tiles together weigh about as much as their rows.
  */
 public final class TileCosts {
-  /** So the tiles that a worker reads have no more rows than about four workers' shares. */
-  private static final double LEAST_DEARNESS = 0.25;
+  private static final double LEAST_DEARNESS = 1.0 / 16;
+
+  /** So that no worker has to store over three shares of rows for the tiles that it reads. */
+  private static final double LEAST_DEARNESS_TO_COPY = 0.5;
 
   private static final double MOST_DEARNESS = 256;
+
+  /** What a pair costs, over the row that makes it. Fitted to measured weights, roughly. */
+  private static final double PAIR_COST = 0.25;
 
   /** How far a weight goes towards a new measurement. */
   private static final double GAIN = 0.75;
@@ -44,14 +48,26 @@ public final class TileCosts {
       }
     }
     double[] work = new double[depths.length];
-    double pair = Knobs.get("pair", 0.25);
-    Arrays.setAll(work, tile -> tiles.get(tile).rowWeight() * (1 + pair * depths[tile]));
-    return towards(layout, work, 1);
+
+    Arrays.setAll(work, tile -> tiles.get(tile).rowWeight() * (1 + PAIR_COST * depths[tile]));
+    return forCopying(towards(layout, work, 1));
   }
 
   /** The same tiles on the same workers, weighed mostly by the work that was measured on them. */
   public static Layout measured(Layout layout, Sample work) {
     return towards(layout, work.weigh(layout.cells()), GAIN);
+  }
+
+  /** For a placement that copies rows, and so must mind the disks however few ask for them. */
+  static Layout forCopying(Layout layout) {
+    return new Layout(
+        layout.tiles().stream()
+            .map(
+                tile ->
+                    tile.dearness() < LEAST_DEARNESS_TO_COPY
+                        ? tile.withDearness(LEAST_DEARNESS_TO_COPY)
+                        : tile)
+            .toList());
   }
 
   private static Layout towards(Layout layout, double[] work, double gain) {

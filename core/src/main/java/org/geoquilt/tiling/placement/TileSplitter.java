@@ -35,10 +35,12 @@ final class TileSplitter {
   /** Tiles on different workers merge only this far below the limit, since their rows must move. */
   private static final double COSTLY_MERGE = 0.25;
 
-  /** Measured work wavers, and a tile that splits by it may stay so, so it must be this far over. */
- private static final double SPLIT_AGAIN = 2;
+  /**
+   * Measured work wavers, and a tile that splits by it may stay so, so it must be this far over.
+   */
+  private static final double SPLIT_AGAIN = 2;
 
- private static final Box WORLD = new Box(-180, -90, 180, 90);
+  private static final Box WORLD = new Box(-180, -90, 180, 90);
 
   /**
    * A tile so far.
@@ -72,7 +74,7 @@ final class TileSplitter {
 
   /** The new tiles with their weights, on the workers that hold their first keys now. */
   static Layout cut(Layout current, Sample rows, int workers, int minTiles) {
- Sample sample = current.workOf(rows);
+    Sample sample = current.workOf(rows);
     double limit = limit(sample.weight(), workers, minTiles);
     int leastTiles = Math.max(minTiles, workers * LEAST_TILES_PER_WORKER);
     List<Cell> cells = new TileSplitter(sample).cells(current, limit, leastTiles);

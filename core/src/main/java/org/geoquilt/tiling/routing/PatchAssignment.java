@@ -2,7 +2,6 @@ package org.geoquilt.tiling.routing;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;
-import org.geoquilt.tiling.Knobs;
 
 /**
  * Backpressure routing: binds each of one query's {@link Patches} to a reader, by the work that
@@ -13,20 +12,29 @@ final class PatchAssignment {
   /** Work, in points, that costs about as much as starting one more task. */
   static final double TASK_WEIGHT = 100_000;
 
+  /**
+   * The part of a worker's backlog that one query makes up for. Several gateways act on the same
+   * news, so more would overshoot.
+   */
+  private static final double GAIN = 0.1;
+
+  /** A patch goes one stand-in further only if that is less loaded by this part of a share. */
+  private static final double TOLL = 0.08;
+
   /** How many times work may be passed on, from neighbour to neighbour. */
   private static final int PASSES = 4;
 
   private final Patches patches;
   private final double[] backlogs;
   private final int[] readers;
- private final boolean[] hasTask;
+  private final boolean[] hasTask;
 
   /** The backlogs are those of all workers, in tasks of an even share of all keys. */
   PatchAssignment(Patches patches, double[] backlogs) {
     this.patches = patches;
     this.backlogs = backlogs;
     readers = new int[patches.size()];
- hasTask = new boolean[backlogs.length];
+    hasTask = new boolean[backlogs.length];
   }
 
   /** The candidate that can read most of what is left takes all of that, until nothing is left. */
@@ -38,27 +46,27 @@ final class PatchAssignment {
       for (int patch : left) {
         int[] candidates = patches.candidates(patch);
         for (int rank = 0; rank < candidates.length; rank++) {
-          reach[candidates[rank]] += (1 + patches.weight(patch)) * (1 - rank * RANK_DISCOUNT);
+          reach[candidates[rank]] += (1 + patches.weight(patch)) * (1 - rank * TOLL);
         }
       }
       int reader = farthestReaching(reach);
       Arrays.stream(left).forEach(patch -> readers[patch] = reader);
       left =
           Arrays.stream(left)
-              .filter(patch -> Arrays.stream(patches.candidates(patch)).noneMatch(each -> each == reader))
+              .filter(
+                  patch ->
+                      Arrays.stream(patches.candidates(patch)).noneMatch(each -> each == reader))
               .toArray();
     }
     return readers;
   }
 
-  private static final double RANK_DISCOUNT = 0.1;
-
   private int farthestReaching(double[] reach) {
-    double gain = Knobs.get("gain", 0.1);
+
     int best = 0;
     double bestScore = 0;
     for (int worker : patches.workers) {
-      double score = reach[worker] / (1 + gain * backlogs[worker]);
+      double score = reach[worker] / (1 + GAIN * backlogs[worker]);
       if (score > bestScore) {
         best = worker;
         bestScore = score;
@@ -67,16 +75,21 @@ final class PatchAssignment {
     return best;
   }
 
-  /** Starts from the owners, and passes patches on for as long as that evens out the loads. */
+  /**
+   * Starts from the layout's readers, and passes patches on for as long as that evens out the
+   * loads.
+   */
   int[] evenReaders() {
     double share = patches.totalWeight / patches.workers.length;
     double[] loads = new double[backlogs.length];
-    double gain = Knobs.get("gain", 0.1);
-    Arrays.setAll(loads, worker -> gain * share * backlogs[worker]);
+
+    Arrays.setAll(loads, worker -> GAIN * share * backlogs[worker]);
     for (int patch = 0; patch < readers.length; patch++) {
       readers[patch] = patches.candidates(patch)[0];
       loads[readers[patch]] += patches.weight(patch);
- hasTask[readers[patch]] = true; } double toll = Knobs.get("toll", 0.08) * share;
+      hasTask[readers[patch]] = true;
+    }
+    double toll = TOLL * share;
     int pass = 0;
     while (pass < PASSES && passOn(loads, toll)) {
       pass++;
@@ -92,7 +105,8 @@ final class PatchAssignment {
       loads[before] -= patches.weight(patch);
       double least = Double.POSITIVE_INFINITY;
       for (int rank = 0; rank < candidates.length; rank++) {
-        double price = loads[candidates[rank]] + rank * toll + (hasTask[candidates[rank]] ? 0 : TASK_WEIGHT);
+        double price =
+            loads[candidates[rank]] + rank * toll + (hasTask[candidates[rank]] ? 0 : TASK_WEIGHT);
         if (price < least) {
           least = price;
           readers[patch] = candidates[rank];
@@ -100,7 +114,7 @@ final class PatchAssignment {
       }
       loads[readers[patch]] += patches.weight(patch);
       hasTask[readers[patch]] = true;
- moved |= readers[patch] != before;
+      moved |= readers[patch] != before;
     }
     return moved;
   }

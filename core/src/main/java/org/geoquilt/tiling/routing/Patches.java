@@ -15,8 +15,8 @@ import org.geoquilt.tiling.Tile;
 
 /**
  * The keys of one query, in the units that are given to workers. A <em>patch</em> is some keys that
- * have the same candidate replicas in the same order: its owner, and then its stand-ins. Replicas
- * are the workers of the nearest regions, so a patch is a compact piece of its owner's region that
+ * have the same candidate replicas in the same order: its reader, and then its stand-ins. Replicas
+ * are the workers of the nearest regions, so a patch is a compact piece of its reader's region that
  * lies towards those of its stand-ins. Immutable.
  */
 final class Patches {
@@ -46,7 +46,8 @@ final class Patches {
   Patches(List<Range> ranges, List<Tile> stranded) {
     this.stranded = List.copyOf(stranded);
     totalWeight = ranges.stream().mapToDouble(Range::weight).sum();
-    workers = ranges.stream().flatMapToInt(range -> Arrays.stream(range.candidates)).distinct().toArray();
+    workers =
+        ranges.stream().flatMapToInt(range -> Arrays.stream(range.candidates)).distinct().toArray();
     double largest = LARGEST * totalWeight / workers.length;
     double[] sums = new double[ranges.size()];
     Map<IntList, Integer> open = new HashMap<>();
@@ -59,7 +60,9 @@ final class Patches {
         candidates.add(range.candidates);
       }
       sums[patch] += range.weight;
-      if (!bounds.isEmpty() && bounds.topLong() == range.firstKey && patchOfRun.getInt(patchOfRun.size() - 1) == patch) {
+      if (!bounds.isEmpty()
+          && bounds.topLong() == range.firstKey
+          && patchOfRun.getInt(patchOfRun.size() - 1) == patch) {
         bounds.popLong();
       } else {
         bounds.add(range.firstKey);
@@ -78,7 +81,7 @@ final class Patches {
     return weights[patch];
   }
 
-  /** The owner first. */
+  /** The reader first. */
   int[] candidates(int patch) {
     return candidates.get(patch);
   }

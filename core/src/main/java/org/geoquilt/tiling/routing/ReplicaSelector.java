@@ -1,14 +1,13 @@
 package org.geoquilt.tiling.routing;
 
-import java.util.ArrayList;
-import java.util.function.ToDoubleFunction;
-
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.tiling.Layout;
@@ -55,7 +54,7 @@ public final class ReplicaSelector {
   /** For each tile, its replicas as positions in {@link #workers}, the preferred first. */
   private final int[][] replicas;
 
- private final double[] weightBefore;
+  private final double[] weightBefore;
 
   private ReplicaSelector(Layout layout) {
     this.layout = layout;
@@ -94,9 +93,10 @@ public final class ReplicaSelector {
       Map<String, KeyRanges> excluded,
       Terms terms) {
     ReplicaSelector choice = of(layout);
-    Patches patches = excluded.isEmpty() && choice.spansMostTiles(ranges)
-        ? choice.cutAgain(new Question(ranges, Set.copyOf(usable)))
-        : choice.cut(ranges, usable, excluded);
+    Patches patches =
+        excluded.isEmpty() && choice.spansMostTiles(ranges)
+            ? choice.cutAgain(new Question(ranges, Set.copyOf(usable)))
+            : choice.cut(ranges, usable, excluded);
     return choice.assign(patches, terms);
   }
 
@@ -107,7 +107,9 @@ public final class ReplicaSelector {
     }
     PatchAssignment assignment = new PatchAssignment(patches, backlogs);
     int[] readers =
-        patches.totalWeight <= terms.compactWeight ? assignment.fewestReaders() : assignment.evenReaders();
+        patches.totalWeight <= terms.compactWeight
+            ? assignment.fewestReaders()
+            : assignment.evenReaders();
     return new Division(patches.shares(readers, workers), patches.stranded);
   }
 
@@ -117,7 +119,9 @@ public final class ReplicaSelector {
     double[] before = selector.weightBefore;
     double weight = 0;
     for (int range = 0; range < ranges.size(); range++) {
-      weight += before[layout.indexOf(ranges.endKey(range) - 1) + 1] - before[layout.indexOf(ranges.firstKey(range))];
+      weight +=
+          before[layout.indexOf(ranges.endKey(range) - 1) + 1]
+              - before[layout.indexOf(ranges.firstKey(range))];
     }
     return weight * selector.workers.size() / Math.max(1, before[before.length - 1]);
   }

@@ -3,7 +3,6 @@ package org.geoquilt.tiling.sampling;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Fragment;
 import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.Presence;

@@ -2,6 +2,7 @@ package org.geoquilt.tiling.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -181,5 +182,58 @@ class PlacementTest {
         .isEqualTo(LayoutDrift.WEIGHTS);
     assertThat(LayoutDrift.of(layout.reweighed(doubled), doubled, Clouds.hosts(8, 1), 0))
         .isEqualTo(LayoutDrift.NONE);
+  }
+
+  @Test
+  void measuredWorkIsEvenedOutWithoutCopyingAndThenStaysPut() {
+    Sample work = Sample.merge(List.of(Clouds.square(0, 0, 10, 8e9), Clouds.square(1, 6, 2, 1e9)));
+    Layout first = Clouds.placed(SKEWED, 16);
+    assertThat(first.busiest(work.weigh(first.cells()))).isGreaterThan(1.25);
+    Layout layout = first;
+    for (int round = 0; round < 4; round++) {
+      layout = Placement.reassign(TileCosts.measured(layout, work), SKEWED);
+    }
+    assertThat(layout.busiest(work.weigh(layout.cells()))).isLessThan(1.1);
+    assertThat(layout.weightCopiedFrom(first)).isZero();
+    assertSound(layout, Clouds.hosts(16, 1));
+
+    Layout again = Placement.reassign(TileCosts.measured(layout, work), SKEWED);
+    Layout before = layout;
+    assertThat(
+            again.tiles().stream()
+                .filter(
+                    tile ->
+                        !tile.replicas()
+                            .equals(
+                                before
+                                    .tiles()
+                                    .get(before.indexOf(tile.cell().firstKey()))
+                                    .replicas()))
+                .mapToDouble(Tile::weight)
+                .sum())
+        .isLessThan(0.02 * again.weight());
+  }
+
+  @Test
+  void rowsUnderManyShapesAreDearBeforeAnyQuery() {
+    Sample points = Clouds.square(0, 0, 10, 1e6);
+    Sample.Shape pile = new Sample.Shape(new Box(2, 2, 3, 3), 1000, 20);
+    Layout layout = Clouds.placed(new Sample(points.keys(), points.weights(), List.of(pile)), 4);
+    Tile under = layout.tiles().get(layout.indexOf(Grid.key(2.5, 2.5)));
+    Tile clear = layout.tiles().get(layout.indexOf(Grid.key(7.5, 7.5)));
+    assertThat(under.dearness() / clear.dearness()).isBetween(4.0, 8.0);
+    assertThat(busiest(layout, 1)).isLessThan(1.05);
+  }
+
+  @Test
+  void everyWorkerGetsSomeOfTheCityAndSomeOfTheCountry() {
+    Box city = new Box(3, 3, 3.3, 3.3);
+    Layout layout =
+        Clouds.placed(
+            Sample.merge(List.of(Clouds.square(0, 0, 10, 5e6), Clouds.square(3, 3, 0.3, 5e6))), 16);
+    double[] inCity = new double[layout.tiles().size()];
+    Arrays.stream(layout.touching(city))
+        .forEach(tile -> inCity[tile] = layout.tiles().get(tile).weight());
+    assertThat(layout.busiest(inCity)).isLessThan(1.5);
   }
 }

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Cell;
@@ -15,6 +16,7 @@ import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
 import org.geoquilt.tiling.routing.ReplicaSelector.Division;
+import org.geoquilt.tiling.routing.ReplicaSelector.Terms;
 import org.geoquilt.tiling.sampling.Clouds;
 import org.junit.jupiter.api.Test;
 
@@ -110,5 +112,44 @@ class ReplicaSelectorTest {
       tasks += ReplicaSelector.divide(LAYOUT, light, HELD.keySet(), Map.of()).shares().size();
     }
     assertThat(tasks).isLessThan(105);
+  }
+
+  private static Division behind(double backlog) {
+    Terms terms = new Terms(worker -> worker.equals("w3") ? 10 + backlog : 10, 0);
+    return ReplicaSelector.divide(LAYOUT, KeyRanges.ALL, HELD.keySet(), Map.of(), terms);
+  }
+
+  @Test
+  void aWorkerGivesAwayMoreTheFurtherBehindItIs() {
+    double[] kept =
+        DoubleStream.of(0, 3, 6, 20)
+            .mapToObj(backlog -> behind(backlog).shares().getOrDefault("w3", KeyRanges.NONE))
+            .mapToDouble(share -> ReplicaSelector.sharesIn(LAYOUT, share))
+            .toArray();
+    assertThat(kept[0]).isBetween(0.9, 1.1);
+    assertThat(kept[1]).isBetween(0.65, 0.9);
+    assertThat(kept[2]).isBetween(0.35, 0.65);
+    assertThat(kept[3]).isZero();
+    assertThat(busiest(behind(20))).isLessThan(1.2 * LAYOUT.weight() / 16);
+  }
+
+  /** Each query is bound by the backlogs that those before it left, as at a gateway. */
+  @Test
+  void workersOfUnequalSpeedAllKeepUpWithNineTenthsOfTheirCapacity() {
+    Map<String, Double> speeds = new HashMap<>();
+    HELD.keySet().forEach(worker -> speeds.put(worker, speeds.size() % 2 == 0 ? 0.74 : 1.48));
+    Map<String, Double> backlogs = new HashMap<>();
+    Terms terms = new Terms(worker -> backlogs.getOrDefault(worker, 0.0), 0);
+    for (int query = 0; query < 500; query++) {
+      Map<String, KeyRanges> shares =
+          ReplicaSelector.divide(LAYOUT, KeyRanges.ALL, HELD.keySet(), Map.of(), terms).shares();
+      assertThat(shares)
+          .allSatisfy((worker, keys) -> assertThat(HELD.get(worker).contains(keys)).isTrue());
+      shares.forEach(
+          (worker, keys) ->
+              backlogs.merge(worker, ReplicaSelector.sharesIn(LAYOUT, keys), Double::sum));
+      backlogs.replaceAll((worker, backlog) -> Math.max(0, backlog - speeds.get(worker)));
+    }
+    assertThat(backlogs.values()).allMatch(backlog -> backlog < 10);
   }
 }

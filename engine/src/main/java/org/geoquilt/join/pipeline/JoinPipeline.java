@@ -1,8 +1,5 @@
 package org.geoquilt.join.pipeline;
 
-import java.util.concurrent.ThreadLocalRandom;
-import org.geoquilt.scan.StoredColumn;
-
 import com.google.common.collect.Iterators;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -13,6 +10,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.expression.ir.Expr;
@@ -36,6 +34,7 @@ import org.geoquilt.scan.RowRanges;
 import org.geoquilt.scan.ScanProgress;
 import org.geoquilt.scan.SecondaryScan;
 import org.geoquilt.scan.SegmentScan;
+import org.geoquilt.scan.StoredColumn;
 
 /**
  * A pipeline of joins with sideways information passing: a source of rows and the spatial joins
@@ -101,7 +100,7 @@ final class JoinPipeline implements BatchSource {
     List<BlockFilter> runtimeFilters = splits.isEmpty() ? List.of() : runtimeFilters(scan, splits);
     ScanProgress progress = new ScanProgress(splits, ranges);
     task.context.watchScan(progress::fraction);
- task.context.watchPosition(progress::key);
+    task.context.watchPosition(progress::key);
     return Iterators.concat(
         Iterators.transform(
             splits.iterator(),
@@ -214,7 +213,8 @@ final class JoinPipeline implements BatchSource {
     task.context.watchScan(() -> 1 - batches.size() / all);
     Batch[] current = {null};
     task.context.watchPosition(() -> current[0] == null ? -1 : anyHome(current[0]));
-    return Iterators.transform(Iterators.consumingIterator(batches.iterator()), batch -> current[0] = batch);
+    return Iterators.transform(
+        Iterators.consumingIterator(batches.iterator()), batch -> current[0] = batch);
   }
 
   private static long anyHome(Batch batch) {

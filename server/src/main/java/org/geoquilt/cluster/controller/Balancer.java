@@ -1,12 +1,8 @@
 package org.geoquilt.cluster.controller;
 
-import java.util.Optional;
-import org.geoquilt.tiling.Knobs;
-import org.geoquilt.tiling.placement.TileCosts;
-import org.geoquilt.tiling.routing.ReplicaSelector;
-
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.geoquilt.catalog.Part;
@@ -15,6 +11,8 @@ import org.geoquilt.metadata.Catalog;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.placement.LayoutDrift;
 import org.geoquilt.tiling.placement.Placement;
+import org.geoquilt.tiling.placement.TileCosts;
+import org.geoquilt.tiling.routing.ReplicaSelector;
 import org.geoquilt.tiling.sampling.Sample;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,18 +32,6 @@ final class Balancer {
   /** In a move that nobody waits for, one worker in this many fetches at a time. */
   private static final int WORKERS_PER_FETCHER = 4;
 
-  /** The busiest worker's measured work over the mean, above which the layout follows it. */
-  private static final double UNEVEN = 1.08;
-
-  /** After so many uneven windows in a row, tiles may get other readers among their replicas. */
-  private static final int WINDOWS_TO_REASSIGN = 2;
-
-  /** And after so many, rows are copied, which costs join indexes. */
-  private static final int WINDOWS_TO_COPY = 6;
-
-  /** Rows are copied only for this much. Less is left to the stand-ins. */
-  private static final double WORTH_COPYING = 1.25;
-
   private static final Logger LOG = LoggerFactory.getLogger(Balancer.class);
 
   /** All that the wanted layout depends on. */
@@ -56,7 +42,8 @@ final class Balancer {
   private final WorkerFanOut fanOut;
   private final TileMover mover;
   private final TileWeights weights;
- private final MeasuredWork work;
+  private final MeasuredWork work;
+  private final Imbalance imbalance = new Imbalance();
   private final FailureDetector detector;
   private final IntSupplier minTiles;
   private final LongSupplier nanos;
@@ -64,20 +51,21 @@ final class Balancer {
   private Inputs settled;
   private EligibleWorkers lastEligible;
   private long nextLookAt;
- private int unevenWindows;
 
   Balancer(
       Catalog catalog,
       WorkerFanOut fanOut,
       TileMover mover,
-      TileWeights weights, MeasuredWork work, FailureDetector detector,
+      TileWeights weights,
+      MeasuredWork work,
+      FailureDetector detector,
       IntSupplier minTiles,
       LongSupplier nanos) {
     this.catalog = catalog;
     this.fanOut = fanOut;
     this.mover = mover;
     this.weights = weights;
- this.work = work;
+    this.work = work;
     this.detector = detector;
     this.minTiles = minTiles;
     this.nanos = nanos;
@@ -93,13 +81,11 @@ final class Balancer {
       lastEligible = eligible;
       nextLookAt = started + (snapshot.parts().isEmpty() ? 0 : PAUSE.toNanos());
     }
-    if (eligible.whole() && inStep(snapshot.layout(), eligible)) {
-      Optional<Sample> window = work.poll(eligible.hosts().keySet());
-      if (window.isPresent() && follow(snapshot, window.get(), eligible)) {
-        return;
-      }
+    if (eligible.whole() && inStep(snapshot.layout(), eligible) && follow(snapshot, eligible)) {
+      return;
     }
-    Inputs inputs = new Inputs(snapshot.parts(), eligible, weights.anyAnnounced(), minTiles.getAsInt());
+    Inputs inputs =
+        new Inputs(snapshot.parts(), eligible, weights.anyAnnounced(), minTiles.getAsInt());
     if (inputs.equals(settled) || eligible.hosts().isEmpty() || started - nextLookAt < 0) {
       return;
     }
@@ -117,36 +103,44 @@ final class Balancer {
     return ReplicaSelector.workersOf(layout).equals(eligible.hosts().keySet());
   }
 
-  /** Weighs the tiles by a window of measured work, if that stays uneven. Whether it did. */
-  private boolean follow(Snapshot snapshot, Sample window, EligibleWorkers eligible) {
+  /** Weighs the tiles by measured work, if that has long been uneven. Whether it did. */
+  private boolean follow(Snapshot snapshot, EligibleWorkers eligible) {
     Layout layout = snapshot.layout();
-    double busiest = layout.busiest(window.weigh(layout.cells()));
-    unevenWindows = busiest > UNEVEN ? unevenWindows + 1 : 0;
-    if (Knobs.get("log", 0) > 0) {
-      LOG.info("WINDOW busiest {}", busiest);
-    }
-    if (unevenWindows < WINDOWS_TO_REASSIGN
-        || Knobs.get("follow", 1) == 0
+    Optional<Imbalance.Finding> found =
+        work.poll(eligible.hosts().keySet()).flatMap(window -> imbalance.judge(layout, window));
+    if (found.isEmpty()
         || weights.anyAnnounced()
         || LayoutReservation.active(catalog).isPresent()) {
       return false;
     }
     Sample rows = weigh(snapshot);
-    Layout measured = TileCosts.measured(layout.reweighed(rows), window);
-    Layout target = Placement.reassign(measured, rows);
-    if (LayoutDrift.of(target, rows, eligible.hosts(), minTiles.getAsInt()) == LayoutDrift.PLACEMENT) {
-      if (unevenWindows < WINDOWS_TO_COPY || busiest < WORTH_COPYING) {
-        return false;
-      }
-      target = Placement.plan(measured, rows, Sample.NONE, eligible.hosts(), minTiles.getAsInt());
+    Layout measured = TileCosts.measured(layout.reweighed(rows), found.get().work());
+    Optional<Layout> reassigned = reassigned(measured, rows, eligible);
+    if (reassigned.isEmpty() && !found.get().isWorthCopying()) {
+      return false;
     }
-    unevenWindows = 0;
+    Layout target =
+        reassigned.orElseGet(
+            () ->
+                Placement.plan(measured, rows, Sample.NONE, eligible.hosts(), minTiles.getAsInt()));
     LOG.info(
-        "the busiest worker's tiles cost {}% of the mean; weighing them anew, and copying {}% of all rows",
-        Math.round(100 * busiest),
+        "one worker's tiles cost {}% of the mean: weighing all anew, and copying {}% of the rows",
+        Math.round(100 * found.get().busiest()),
         Math.round(100 * target.weightCopiedFrom(layout) / Math.max(1, target.rowWeight())));
+    imbalance.forget();
     mover.move(target, unhurried(eligible));
     return true;
+  }
+
+  /** With other readers among the same replicas, if that is all that the layout needs. */
+  private Optional<Layout> reassigned(Layout layout, Sample rows, EligibleWorkers eligible) {
+    return Optional.of(layout)
+        .filter(present -> inStep(present, eligible))
+        .map(present -> Placement.reassign(present, rows))
+        .filter(
+            target ->
+                LayoutDrift.of(target, rows, eligible.hosts(), minTiles.getAsInt())
+                    != LayoutDrift.PLACEMENT);
   }
 
   private CopyRate unhurried(EligibleWorkers eligible) {
@@ -162,8 +156,11 @@ final class Balancer {
       case WEIGHTS -> inputs.loading || mover.move(layout.reweighed(rows), rate);
       case PLACEMENT -> {
         // Mere imbalance can wait until a worker that is down has come back, or been given up.
-        boolean waits = !eligible.whole() && layout.workers().equals(eligible.hosts().keySet());
-        yield waits || place(layout, rows, Sample.NONE, eligible, rate);
+        boolean waits = !eligible.whole() && inStep(layout, eligible);
+        yield waits
+            || reassigned(layout, rows, eligible)
+                .map(target -> mover.move(target, rate))
+                .orElseGet(() -> place(layout, rows, Sample.NONE, eligible, rate));
       }
     };
   }

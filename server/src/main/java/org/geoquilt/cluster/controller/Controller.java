@@ -1,26 +1,25 @@
 package org.geoquilt.cluster.controller;
 
-import java.util.Map;
-import java.util.Set;
-import org.geoquilt.rpc.EmptyMessage;
-import org.geoquilt.cluster.health.WorkProfile;
-
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import org.geoquilt.cluster.health.WorkProfile;
 import org.geoquilt.cluster.replication.RemoteReplicas;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.Lease;
+import org.geoquilt.rpc.EmptyMessage;
 import org.geoquilt.rpc.PeerRoutes;
 import org.geoquilt.rpc.Relay;
 import org.geoquilt.rpc.RpcClient;
@@ -81,7 +80,7 @@ public final class Controller implements AutoCloseable {
   private final FailureDetector detector;
   private final BiFunction<String, WeightSurvey.Request, Sample> surveys;
   private final PeerRoutes routes;
- private final ControlSettings settings;
+  private final ControlSettings settings;
   private final BlockingQueue<Request> requests = new ArrayBlockingQueue<>(MOST_REQUESTS);
   private final Cache<Ticket, CompletableFuture<Progress>> rebalances =
       CacheBuilder.newBuilder().maximumSize(MOST_REQUESTS).build();
@@ -93,7 +92,7 @@ public final class Controller implements AutoCloseable {
     this.name = name;
     this.catalog = catalog;
     this.settings = settings;
- this.routes = routes;
+    this.routes = routes;
     fanOut = new WorkerFanOut(catalog.members(), new RemoteReplicas(routes));
     detector =
         new FailureDetector(catalog.members(), fanOut, settings.gracePeriod(), System::nanoTime);
@@ -121,12 +120,15 @@ public final class Controller implements AutoCloseable {
   public static void relay(RpcServer server, RpcClient client) {
     Relay.offer(server, client, WeightSurvey.METHOD);
     Relay.offer(server, client, WorkProfile.DRAIN);
- Relay.offer(server, client, REBALANCE);
+    Relay.offer(server, client, REBALANCE);
   }
 
   private Map<String, WorkProfile> profiles(Set<String> workers) {
     Duration limit = WorkerFanOut.ANSWER_LIMIT;
-    return fanOut.each(workers, limit, worker -> routes.call(worker, WorkProfile.DRAIN, new EmptyMessage(), limit));
+    return fanOut.each(
+        workers,
+        limit,
+        worker -> routes.call(worker, WorkProfile.DRAIN, new EmptyMessage(), limit));
   }
 
   public boolean isLeading() {
@@ -186,7 +188,10 @@ public final class Controller implements AutoCloseable {
           new Reconciler(
               catalog,
               term,
-              fanOut, surveys, this::profiles, detector,
+              fanOut,
+              surveys,
+              this::profiles,
+              detector,
               settings.minTiles(),
               this::inBackground,
               System::nanoTime);

@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.geoquilt.cluster.health.WorkProfile;
-import org.geoquilt.tiling.Knobs;
 import org.geoquilt.tiling.sampling.Sample;
 
 /**
@@ -42,23 +41,25 @@ final class MeasuredWork {
     dueAt = nanos.getAsLong() + POLL_PAUSE.toNanos();
   }
 
-  /** A window, if one ends now. A poll that a worker missed is left out: its keys would seem free. */
+  /**
+   * A window, if one ends now. A poll that a worker missed is left out: its keys would seem free.
+   */
   Optional<Sample> poll(Set<String> workers) {
     if (nanos.getAsLong() - dueAt < 0 || workers.isEmpty()) {
       return Optional.empty();
     }
     Map<String, WorkProfile> profiles = drain.apply(workers);
-    dueAt = nanos.getAsLong() + POLL_PAUSE.plus(POLL_PAUSE_PER_WORKER.multipliedBy(workers.size())).toNanos();
-    if (Knobs.get("log", 0) > 0) {
-      profiles.forEach((worker, profile) -> System.out.printf("PROFILE %d %s %d %.0f%n", dueAt / 1_000_000_000, worker, profile.yardstickNanos(), profile.cpuNanos().weight() / 1e6));
-    }
+    dueAt =
+        nanos.getAsLong()
+            + POLL_PAUSE.plus(POLL_PAUSE_PER_WORKER.multipliedBy(workers.size())).toNanos();
     if (profiles.size() == workers.size()) {
       polls.add(atUsualSpeed(profiles.values()));
     }
     if (polls.size() > MOST_POLLS) {
       polls.removeFirst();
     }
-    if (polls.stream().mapToDouble(Sample::weight).sum() < (double) ENOUGH.toNanos() * workers.size()) {
+    if (polls.stream().mapToDouble(Sample::weight).sum()
+        < (double) ENOUGH.toNanos() * workers.size()) {
       return Optional.empty();
     }
     Sample window = Sample.merge(polls);
@@ -68,13 +69,18 @@ final class MeasuredWork {
 
   static Sample atUsualSpeed(Collection<WorkProfile> profiles) {
     long[] yardsticks =
-        profiles.stream().mapToLong(WorkProfile::yardstickNanos).filter(time -> time > 0).sorted().toArray();
+        profiles.stream()
+            .mapToLong(WorkProfile::yardstickNanos)
+            .filter(time -> time > 0)
+            .sorted()
+            .toArray();
     double usual = yardsticks.length == 0 ? 1 : (double) yardsticks[yardsticks.length / 2];
-    return Sample.merge(profiles.stream().map(each -> each.cpuNanos().times(speed(each, usual))).toList());
+    return Sample.merge(
+        profiles.stream().map(each -> each.cpuNanos().times(speed(each, usual))).toList());
   }
 
   private static double speed(WorkProfile profile, double usualNanos) {
-    return profile.yardstickNanos() == 0 || Knobs.get("yardstick", 1) == 0
+    return profile.yardstickNanos() == 0
         ? 1
         : Math.clamp(usualNanos / profile.yardstickNanos(), 1 / MOST_SPEED, MOST_SPEED);
   }

@@ -1,16 +1,7 @@
 package org.geoquilt.cluster.dispatch;
 
 import com.google.common.collect.Sets;
-import java.util.stream.Stream;
-import java.util.Map;
-import java.util.Comparator;
-import java.util.function.ToDoubleFunction;
-import org.geoquilt.tiling.Knobs;
-import org.geoquilt.tiling.routing.ReplicaSelector;
-
 import java.time.Duration;
-import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
@@ -18,6 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.geoquilt.cluster.health.ClusterHealth;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
@@ -60,11 +52,11 @@ final class Dispatch implements BatchSource {
   private final BlockingQueue<TaskAttempt> news = new LinkedBlockingQueue<>();
   private final ResultStream result;
   private final MemoryReservation planMemory;
- private boolean hasHedged;
- private boolean readsMemo;
+  private boolean hasHedged;
+  private boolean readsMemo;
   private int completed;
   private long slowestAcceptedNanos;
-  
+
   private int chancesLeft = SECOND_CHANCES;
   private long lastTick = System.nanoTime();
 
@@ -159,7 +151,7 @@ final class Dispatch implements BatchSource {
     if (now - lastTick >= TICK_NANOS) {
       lastTick = now;
       hedgeStragglers();
- withdrawUnstarted(); }
+    }
   }
 
   private void settle(TaskAttempt attempt) {
@@ -174,7 +166,7 @@ final class Dispatch implements BatchSource {
     }
     switch (attempt.outcome()) {
       case TaskReply.Complete _ -> accept(attempt);
- case TaskReply.Withdrawn _ -> rebind(attempt);
+
       case TaskReply.Missing(KeyRanges ranges) -> {
         routing.follow(scope.await(dispatcher.directory()::refreshLayout));
         retry(attempt, ranges, "it lacks rows of this snapshot");
@@ -201,7 +193,7 @@ final class Dispatch implements BatchSource {
     result.accept(winner.rows);
     completed++;
     slowestAcceptedNanos = Math.max(slowestAcceptedNanos, winner.elapsedNanos());
-    
+
     stopRivals(winner);
   }
 
@@ -280,13 +272,19 @@ final class Dispatch implements BatchSource {
   private void hedgeStragglers() {
     ClusterHealth health = dispatcher.peers().health();
     running.forEach(each -> dispatcher.peers().watch(each.worker));
-    if (readsMemo && running.stream().noneMatch(each -> HedgingPolicy.isLost(health, each.worker, silentNanos(each)))) {
+    if (readsMemo
+        && running.stream()
+            .noneMatch(each -> HedgingPolicy.isLost(health, each.worker, silentNanos(each)))) {
       return;
     }
     Set<String> awaited = workersOf(running.stream());
     HedgingPolicy policy =
         new HedgingPolicy(
-            health, awaited.size(), awaited.stream().noneMatch(health::isHealthy), completed, slowestAcceptedNanos);
+            health,
+            awaited.size(),
+            awaited.stream().noneMatch(health::isHealthy),
+            completed,
+            slowestAcceptedNanos);
     List<TaskAttempt> overdue =
         running.stream()
             .filter(each -> policy.isOverdue(each.worker, each.elapsedNanos(), each.quietNanos()))
@@ -294,10 +292,17 @@ final class Dispatch implements BatchSource {
     // Without all of them, or two that share a tile would each count on the other.
     Set<String> behind = workersOf(overdue.stream());
     Set<String> hung =
-        workersOf(overdue.stream().filter(each -> policy.needsLastResort(each.worker, each.quietNanos())));
+        workersOf(
+            overdue.stream()
+                .filter(each -> policy.needsLastResort(each.worker, each.quietNanos())));
     for (TaskAttempt attempt : overdue) {
-      if (!hedge(attempt, Sets.difference(health.usable(), behind)) && !health.usable().contains(attempt.worker)) {
-        hedge(attempt, hung.contains(attempt.worker) ? Sets.difference(routing.everyReplica(), hung) : health.usable());
+      if (!hedge(attempt, Sets.difference(health.usable(), behind))
+          && !health.usable().contains(attempt.worker)) {
+        hedge(
+            attempt,
+            hung.contains(attempt.worker)
+                ? Sets.difference(routing.everyReplica(), hung)
+                : health.usable());
       }
     }
   }
@@ -327,50 +332,6 @@ final class Dispatch implements BatchSource {
       meter.addRetries(division.shares().size());
     }
     return division.stranded().isEmpty();
-  }
-
-  /** Asks for the unstarted tasks back whose stand-ins have ended their own and are idle. */
-  private void withdrawUnstarted() {
-    double lag = Knobs.get("withdraw", 0);
-    if (lag == 0 || completed == 0 || template.narrow() || !scope.isGateway()) {
-      return;
-    }
-    ToDoubleFunction<String> backlogs = dispatcher.peers().backlogs();
-    for (TaskAttempt attempt : running) {
-      if (attempt.mayBeWithdrawn && backlogs.applyAsDouble(attempt.worker) > lag && !thefts(attempt).isEmpty()) {
-        attempt.mayBeWithdrawn = false;
-        Task.Withdrawal request = new Task.Withdrawal(scope.queryId(), attempt.ranges);
-        Thread.startVirtualThread(() -> dispatcher.rpc().call(attempt.worker, Task.WITHDRAW, request, Duration.ofSeconds(5)));
-      }
-    }
-  }
-
-  private List<Map.Entry<String, KeyRanges>> thefts(TaskAttempt attempt) {
-    ToDoubleFunction<String> backlogs = dispatcher.peers().backlogs();
-    Set<String> idle = new HashSet<>(dispatcher.peers().health().usable());
-    idle.removeAll(workersOf(running.stream()));
-    idle.remove(attempt.worker);
-    idle.removeIf(worker -> backlogs.applyAsDouble(worker) > Knobs.get("idle", 2));
-    return idle.isEmpty() ? List.of() : routing.divideAmong(idle, attempt.ranges).shares().entrySet().stream()
-        .sorted(Comparator.comparingDouble(each -> -ReplicaSelector.sharesIn(scope.layout(), each.getValue())))
-        .limit(2)
-        .toList();
-  }
-
-  private void rebind(TaskAttempt attempt) {
-    giveUp(attempt);
-    KeyRanges left = attempt.ranges;
-    if (hasHedged) {
-      resend(left);
-      return;
-    }
-    for (Map.Entry<String, KeyRanges> theft : thefts(attempt)) {
-      launch(theft.getKey(), theft.getValue()).mayBeWithdrawn = false;
-      left = left.minus(theft.getValue());
-    }
-    if (!left.isEmpty()) {
-      launch(attempt.worker, left).mayBeWithdrawn = false;
-    }
   }
 
   /** Starts the division's shares, and returns the keys that are in none. */

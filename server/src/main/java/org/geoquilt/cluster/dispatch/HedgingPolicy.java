@@ -14,7 +14,11 @@ import org.geoquilt.cluster.health.ClusterHealth;
  * @param slowestAcceptedNanos how long the slowest attempt that has completed took
  */
 record HedgingPolicy(
-    ClusterHealth health, int awaited, boolean healthyAreDone, int completed, long slowestAcceptedNanos) {
+    ClusterHealth health,
+    int awaited,
+    boolean healthyAreDone,
+    int completed,
+    long slowestAcceptedNanos) {
   /** The last few workers are at most one for so many attempts that have completed. */
   private static final int FEW = 16;
 

@@ -1,12 +1,10 @@
 package org.geoquilt.cluster.dispatch;
 
-import org.geoquilt.cluster.health.PeerMonitor;
-
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.geoquilt.cluster.health.ClusterHealth;
+import org.geoquilt.cluster.health.PeerMonitor;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.KeyRanges;
@@ -27,11 +25,11 @@ final class KeyRouting {
   private final Map<String, String> reasons = new HashMap<>();
   private final double compactWeight;
   private final PeerMonitor peers;
- private Layout layout;
+  private Layout layout;
   private boolean steady;
 
   KeyRouting(Layout layout, double compactWeight, PeerMonitor peers) {
- this.peers = peers;
+    this.peers = peers;
     this.compactWeight = compactWeight;
     this.layout = layout;
   }
@@ -63,7 +61,8 @@ final class KeyRouting {
 
   /** Among as few of some workers as can read the keys. */
   Division divideAmong(Set<String> workers, KeyRanges ranges) {
-    return ReplicaSelector.divide(layout, ranges, workers, failed, new Terms(peers.backlogs(), Double.POSITIVE_INFINITY));
+    return ReplicaSelector.divide(
+        layout, ranges, workers, failed, new Terms(peers.backlogs(), Double.POSITIVE_INFINITY));
   }
 
   /** The keys that are in no share of their division. */
@@ -87,7 +86,8 @@ final class KeyRouting {
     return ReplicaSelector.divide(other, ranges, replicas, failed);
   }
 
-  Set<String> everyReplica() { return ReplicaSelector.workersOf(layout);
+  Set<String> everyReplica() {
+    return ReplicaSelector.workersOf(layout);
   }
 
   /** The error for a tile that no replica could answer for. */

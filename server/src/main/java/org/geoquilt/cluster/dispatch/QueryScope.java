@@ -54,9 +54,9 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
   private static final double NARROW_COMPACT_WEIGHT = 4e6;
 
   /** What any task costs, whatever its keys. */
- private static final double LEAST_SHARES = 0.1;
+  private static final double LEAST_SHARES = 0.1;
 
- /** A wait for the network or the clock. */
+  /** A wait for the network or the clock. */
   public interface Wait<T> {
     T run() throws InterruptedException;
   }
@@ -203,7 +203,7 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
 
   @Override
   public final Map<String, KeyRanges> shares(KeyRanges ranges) {
-    return newRouting(isNarrow(ranges)).divide(ranges, dispatcher.peers().health()).shares();
+    return newRouting(isNarrow(ranges)).divide(ranges).shares();
   }
 
   /** The same in every query, so that a node keeps to a few peers, and another on every node. */
@@ -258,14 +258,11 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
     if (origin.depth > 0) {
       return new KeyRouting(layout(), Double.POSITIVE_INFINITY, dispatcher.peers());
     }
-    return new KeyRouting(layout(), narrow ? NARROW_COMPACT_WEIGHT : Terms.USUAL.compactWeight(), dispatcher.peers());
+    return new KeyRouting(
+        layout(), narrow ? NARROW_COMPACT_WEIGHT : Terms.USUAL.compactWeight(), dispatcher.peers());
   }
 
-  final boolean isGateway() {
- return origin.depth == 0;
- }
-
- final Task task(TaskTemplate template, KeyRanges ranges) {
+  final Task task(TaskTemplate template, KeyRanges ranges) {
     long age = System.nanoTime() - origin.started;
     return new Task(
         origin.query,
@@ -276,8 +273,9 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
         origin.depth,
         snapshot().version(),
         template.tables(),
-        template.plan(), ranges,
- LEAST_SHARES + (origin.depth > 0 ? 0 : ReplicaSelector.sharesIn(layout(), ranges)));
+        template.plan(),
+        ranges,
+        LEAST_SHARES + (origin.depth > 0 ? 0 : ReplicaSelector.sharesIn(layout(), ranges)));
   }
 
   /** For an error message. */

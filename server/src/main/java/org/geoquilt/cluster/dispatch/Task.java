@@ -1,7 +1,5 @@
 package org.geoquilt.cluster.dispatch;
 
-import org.geoquilt.rpc.EmptyMessage;
-
 import java.util.Map;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.rpc.RpcMethod;
@@ -30,13 +28,7 @@ public record Task(
     Map<Long, byte[]> tables,
     byte[] plan,
     KeyRanges ranges,
- double shares) {
-  /** Asks for a task back, if it has not begun. */
-  public record Withdrawal(long query, KeyRanges ranges) {}
-
-  public static final RpcMethod.Unary<Withdrawal, EmptyMessage> WITHDRAW =
-      new RpcMethod.Unary<>("query/Withdraw", Withdrawal.class, EmptyMessage.class);
-
+    double shares) {
   public static final RpcMethod.ServerStreaming<Task, TaskReply> RUN =
       new RpcMethod.ServerStreaming<>("query/RunTask", Task.class, TaskReply.class);
 }

@@ -22,7 +22,6 @@ final class TaskAttempt implements AutoCloseable {
   final String worker;
   final KeyRanges ranges;
   final AttemptBuffer rows;
- volatile boolean mayBeWithdrawn = true;
 
   private final QueryScope scope;
   private final ResourceUsage.Meter meter;
@@ -64,7 +63,7 @@ final class TaskAttempt implements AutoCloseable {
 
   /** Sends the task. Whatever happens, the attempt then ends. */
   void start(Task task) {
- scope.dispatcher().peers().sent(worker, task.shares());
+    scope.dispatcher().peers().sent(worker, task.shares());
     try {
       call = scope.dispatcher().rpc().open(worker, Task.RUN, task, this::arrived);
     } catch (RpcException | SqlException e) {
@@ -83,7 +82,7 @@ final class TaskAttempt implements AutoCloseable {
   private void arrived(OutgoingCall<Task, TaskReply> own) {
     int count = arrivals.incrementAndGet();
     lastArrival = System.nanoTime();
- mayBeWithdrawn = false;
+
     call = own;
     if (count <= 2 && own.hasEnded()) {
       announceEnd();

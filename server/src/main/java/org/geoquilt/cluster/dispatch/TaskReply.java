@@ -29,9 +29,6 @@ public record TaskReply(List<byte[]> batches, ResourceUsage usage, double progre
   /** The worker is unreachable, overloaded or has a bad disk. Another replica may do better. */
   public record Unable(String reason) implements Outcome {}
 
-  /** The task was asked back before it began. */
- public record Withdrawn() implements Outcome {}
-
- /** The task raised an error. */
+  /** The task raised an error. */
   public record Failed(SqlState state, String message, String hint) implements Outcome {}
 }

@@ -1,7 +1,5 @@
 package org.geoquilt.cluster.health;
 
-import java.util.function.ToDoubleFunction;
-
 import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.HashMap;
@@ -10,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.rpc.EmptyMessage;
 import org.geoquilt.rpc.RpcClient;

@@ -1,16 +1,14 @@
 package org.geoquilt.cluster.warmup;
 
-import java.util.function.BooleanSupplier;
-import org.geoquilt.tiling.Knobs;
-import org.geoquilt.cluster.replication.BackgroundThrottle;
-
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.cluster.replication.BackgroundThrottle;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.join.index.JoinIndexPrebuild;
 import org.geoquilt.operator.memory.DerivedDataCache;
@@ -37,9 +35,9 @@ public final class IndexPrebuilder {
   private static final int LAST_LOOK = 64;
 
   /** A stand-in is needed most when all are busy, so even then this gets a tenth of a core. */
- private static final int RESTS_WHILE_BUSY = 9;
+  private static final int RESTS_WHILE_BUSY = 9;
 
- private static final Duration GLANCE = Duration.ofSeconds(1);
+  private static final Duration GLANCE = Duration.ofSeconds(1);
   private static final Duration NOTABLE_TIME = Duration.ofMillis(500);
   private static final Logger LOG = LoggerFactory.getLogger(IndexPrebuilder.class);
 
@@ -83,7 +81,7 @@ public final class IndexPrebuilder {
         glances = 0;
       }
       boolean looks = Integer.bitCount(glances) == 1;
-      Runnable pause = new BackgroundThrottle(busy, (int) Knobs.get("rest", RESTS_WHILE_BUSY));
+      Runnable pause = new BackgroundThrottle(busy, RESTS_WHILE_BUSY);
       if (glances <= LAST_LOOK && (!looks || buildAll(() -> requireCalm(pause)))) {
         glances++;
       }

@@ -98,10 +98,12 @@ public final class JitWarmUp implements AutoCloseable {
           delete(directory);
           runOnNewMap(directory);
         }
+        LOG.info("warmed up");
+      } catch (RuntimeException e) {
+        LOG.warn("gave up warming up the compiler: {}", e.toString());
       } finally {
         delete(directory);
       }
-      LOG.info("warmed up");
       prebuilder.keepWarm(tasks::isBusy);
     } catch (IOException | InterruptedException | RuntimeException e) {
       LOG.info("stopped warming up: {}", e.toString());

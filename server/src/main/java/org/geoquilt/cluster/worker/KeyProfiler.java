@@ -48,7 +48,8 @@ final class KeyProfiler {
     void charge(long cpuNanos, KeyRanges ranges) {
       if (reached.isEmpty() && !ranges.isEmpty()) {
         int range = ThreadLocalRandom.current().nextInt(ranges.size());
-        reached.add(ThreadLocalRandom.current().nextLong(ranges.firstKey(range), ranges.endKey(range)));
+        reached.add(
+            ThreadLocalRandom.current().nextLong(ranges.firstKey(range), ranges.endKey(range)));
         spent.add(1);
       }
       add(reached, spent, (cpuNanos - chargedNanos) / spent.doubleStream().sum());

@@ -44,7 +44,7 @@ final class TaskScheduler {
   private final FairQueue<TaskHandle> ready;
   private final List<TaskHandle> running = new ArrayList<>();
   private int overrunning;
- private double backlog;
+  private double backlog;
   private DiskHealth disk = DiskHealth.SOUND;
 
   TaskScheduler(int cores, MemoryBudget memory) {
@@ -68,7 +68,7 @@ final class TaskScheduler {
   final class TaskHandle {
     private final Semaphore core = new Semaphore(0);
     private final double shares;
- private Runnable body;
+    private Runnable body;
     private long cpuNanos;
     private long cpuMark;
     private AllocationMeter allocations;
@@ -81,19 +81,20 @@ final class TaskScheduler {
     private int inspections;
 
     private TaskHandle(double shares) {
- this.shares = shares;
- }
+      this.shares = shares;
+    }
 
- /** Queues the task, unless its user has too many here. */
+    /** Queues the task, unless its user has too many here. */
     boolean submit(TaskClaim claim, Runnable task) {
       body = task;
       TaskHandle next;
       synchronized (TaskScheduler.this) {
         entry = ready.enter(this, claim, System.nanoTime());
         if (entry == null) {
-          return false; }
- backlog += shares;
- next = fillFreeCore();
+          return false;
+        }
+        backlog += shares;
+        next = fillFreeCore();
       }
       wake(next);
       return true;
@@ -125,10 +126,12 @@ final class TaskScheduler {
       try {
         return wait.get();
       } finally {
- synchronized (TaskScheduler.this) {
- backlog += shares;
- }
- awaitCoreAfterWaking(requeue());
+        TaskHandle next;
+        synchronized (TaskScheduler.this) {
+          backlog += shares;
+          next = requeue();
+        }
+        awaitCoreAfterWaking(next);
       }
     }
 
@@ -201,11 +204,12 @@ final class TaskScheduler {
   }
 
   TaskHandle newHandle() {
- return newHandle(0);
-}
+    return newHandle(0);
+  }
 
- /** For a task that adds so much to the {@linkplain WorkerLoad#backlog backlog}. */
- TaskHandle newHandle(double shares) { return new TaskHandle(shares);
+  /** For a task that adds so much to the {@linkplain WorkerLoad#backlog backlog}. */
+  TaskHandle newHandle(double shares) {
+    return new TaskHandle(shares);
   }
 
   /**
@@ -260,7 +264,9 @@ final class TaskScheduler {
   WorkerLoad load() {
     double slowness = cpuSpeed.slowness(System.nanoTime());
     synchronized (this) {
-      return new WorkerLoad(Math.max(0, backlog) / cores, slowness, disk.isDegraded()); } }
+      return new WorkerLoad(Math.max(0, backlog) / cores, slowness, disk.isDegraded());
+    }
+  }
 
   /** The tasks that are running or ready to, for each core. */
   synchronized double queue() {
@@ -276,8 +282,10 @@ final class TaskScheduler {
     return cpuSpeed.totalCpuNanos();
   }
 
-  private synchronized TaskHandle leaveCore(TaskHandle handle) { running.remove(handle);
- backlog -= handle.shares;
+  private synchronized TaskHandle leaveCore(TaskHandle handle) {
+    running.remove(handle);
+    // Exactly 0 when idle, whatever has been rounded meanwhile.
+    backlog = running.isEmpty() && ready.size() == 0 ? 0 : backlog - handle.shares;
     return fillFreeCore();
   }
 

@@ -1,10 +1,5 @@
 package org.geoquilt.cluster.worker;
 
-import org.geoquilt.rpc.EmptyMessage;
-import java.util.concurrent.atomic.AtomicBoolean;
-
-import org.geoquilt.cluster.health.WorkProfile;
-
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +12,7 @@ import org.geoquilt.cluster.dispatch.Principal;
 import org.geoquilt.cluster.dispatch.Task;
 import org.geoquilt.cluster.dispatch.TaskReply;
 import org.geoquilt.cluster.health.ClusterDirectory;
+import org.geoquilt.cluster.health.WorkProfile;
 import org.geoquilt.cluster.health.WorkerStatus;
 import org.geoquilt.data.codec.RecordCodec;
 import org.geoquilt.data.vector.Batch;
@@ -57,8 +53,8 @@ public final class TaskService {
   private final TaskScheduler scheduler;
   private final Map<Long, QueryMemory> queryMemory = new ConcurrentHashMap<>();
   private final KeyProfiler profiler = new KeyProfiler();
- private final Map<Task.Withdrawal, Runnable> unstarted = new ConcurrentHashMap<>();
- private volatile Environment warmUp;
+
+  private volatile Environment warmUp;
 
   /** A service for the worker of this name, which runs as many tasks at once as it has cores. */
   public TaskService(
@@ -87,14 +83,7 @@ public final class TaskService {
   public void serveOn(RpcServer server) {
     dispatcher.serveOn(server);
     server.serveDetached(Task.RUN, this::queue);
-    server.serve(Task.WITHDRAW, which -> {
-      Runnable withdraw = unstarted.remove(which);
-      if (withdraw != null) {
-        withdraw.run();
-      }
-      return new EmptyMessage();
-    });
- server.serve(WorkProfile.DRAIN, _ -> profiler.drain());
+    server.serve(WorkProfile.DRAIN, _ -> profiler.drain());
     server.serve(WorkerStatus.ASK, _ -> new WorkerStatus(scheduler.load(), scheduler.cpuNanos()));
   }
 
@@ -144,7 +133,9 @@ public final class TaskService {
             0,
             snapshot.version(),
             tables,
-            encoded, ranges, 0);
+            encoded,
+            ranges,
+            0);
     try (OutgoingCall<Task, TaskReply> call =
         dispatcher.rpc().open(dispatcher.node(), Task.RUN, task)) {
       for (TaskReply reply = call.next(); reply != null; reply = call.next()) {
@@ -157,7 +148,8 @@ public final class TaskService {
   }
 
   private void queue(Task task, IncomingCall<Task, TaskReply> call) {
-    Environment environment = task.query() == WARM_UP ? warmUp : new Environment(store, scheduler, profiler);
+    Environment environment =
+        task.query() == WARM_UP ? warmUp : new Environment(store, scheduler, profiler);
     TaskScheduler.TaskHandle handle = environment.scheduler.newHandle(task.shares());
     WorkerScope scope =
         new WorkerScope(
@@ -166,7 +158,7 @@ public final class TaskService {
             call::send,
             handle,
             environment.store.newRefs(),
- environment.profiler.newTrace(),
+            environment.profiler.newTrace(),
             acquireMemory(task.query(), task.principal()));
     TaskClaim claim =
         new TaskClaim(
@@ -191,25 +183,7 @@ public final class TaskService {
           new TaskReply.Failed(noRoom.state(), noRoom.getMessage(), noRoom.hint()));
       return;
     }
-    Task.Withdrawal name = new Task.Withdrawal(task.query(), task.ranges());
-    AtomicBoolean withdrawn = new AtomicBoolean();
-    if (task.depth() == 0) {
-      unstarted.put(name, () -> {
-        withdrawn.set(true);
-        handle.expedite();
-      });
-    }
-    Runnable body = () -> {
-      unstarted.remove(name);
-      if (withdrawn.get()) {
-        plan.close();
-        scope.close();
-        finish(task, scope, call, List.of(), new TaskReply.Withdrawn());
-      } else {
-        run(task, handle, scope, call, plan);
-      }
-    };
-    if (!handle.submit(claim, body)) {
+    if (!handle.submit(claim, () -> run(task, handle, scope, call, plan))) {
       plan.close();
       scope.close();
       finish(task, scope, call, List.of(), new TaskReply.Unable("it has too many tasks"));

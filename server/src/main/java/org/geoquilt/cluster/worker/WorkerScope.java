@@ -1,7 +1,5 @@
 package org.geoquilt.cluster.worker;
 
-import java.util.function.LongSupplier;
-
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -10,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
@@ -54,7 +53,7 @@ final class WorkerScope extends QueryScope {
   private final Consumer<TaskReply> caller;
   private final TaskScheduler.TaskHandle handle;
   private final SegmentRefs refs;
- private final KeyProfiler.Trace trace;
+  private final KeyProfiler.Trace trace;
   private final Map<Long, Table> tables = new HashMap<>();
   private final Map<Long, TableSegments> views = new HashMap<>();
   private final List<DoubleSupplier> scans = new ArrayList<>();
@@ -68,7 +67,9 @@ final class WorkerScope extends QueryScope {
       Task task,
       Consumer<TaskReply> caller,
       TaskScheduler.TaskHandle handle,
-      SegmentRefs refs, KeyProfiler.Trace trace, MemoryBudget memory) {
+      SegmentRefs refs,
+      KeyProfiler.Trace trace,
+      MemoryBudget memory) {
     super(
         dispatcher,
         new Origin(
@@ -81,7 +82,7 @@ final class WorkerScope extends QueryScope {
     this.caller = caller;
     this.handle = handle;
     this.refs = refs;
- this.trace = trace;
+    this.trace = trace;
   }
 
   @Override
@@ -125,7 +126,7 @@ final class WorkerScope extends QueryScope {
   public void checkpoint() {
     Checkpoint.reached();
     handle.checkpoint();
- trace.sample(handle.cpuNanos());
+    trace.sample(handle.cpuNanos());
     throwIfCancelled();
     if (handle.cpuNanos() - reportedCpuNanos >= REPORT_CPU_NANOS) {
       flush();

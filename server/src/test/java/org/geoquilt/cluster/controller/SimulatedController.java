@@ -1,6 +1,5 @@
 package org.geoquilt.cluster.controller;
 
-
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -92,7 +91,9 @@ public final class SimulatedController {
               catalog,
               term,
               fanOut,
-              (_, _) -> Sample.NONE, _ -> Map.of(), detector,
+              (_, _) -> Sample.NONE,
+              _ -> Map.of(),
+              detector,
               () -> 0,
               Runnable::run,
               time::nanos);

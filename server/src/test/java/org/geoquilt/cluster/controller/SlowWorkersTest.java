@@ -1,6 +1,5 @@
 package org.geoquilt.cluster.controller;
 
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -145,7 +144,9 @@ class SlowWorkersTest {
         catalog,
         term,
         fanOut,
-        surveys, _ -> Map.of(), detector,
+        surveys,
+        _ -> Map.of(),
+        detector,
         () -> 0,
         Thread::startVirtualThread,
         System::nanoTime);

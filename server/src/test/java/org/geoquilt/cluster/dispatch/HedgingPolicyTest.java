@@ -6,14 +6,14 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import org.geoquilt.cluster.health.ClusterHealth;
-import org.geoquilt.cluster.health.WorkerLoad;
 import org.junit.jupiter.api.Test;
 
 class HedgingPolicyTest {
   private static final long SECOND = Duration.ofSeconds(1).toNanos();
 
   private static HedgingPolicy awaiting(int awaited, int completed) {
-    return new HedgingPolicy(new ClusterHealth(Set.of("well"), Map.of()), awaited, false, completed, SECOND);
+    return new HedgingPolicy(
+        new ClusterHealth(Set.of("well"), Map.of()), awaited, false, completed, SECOND);
   }
 
   @Test

@@ -2,10 +2,8 @@ package org.geoquilt.cluster.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ClusterHealthTest {
@@ -21,7 +19,6 @@ class ClusterHealthTest {
                 "c",
                 new WorkerLoad(420, 2)));
     assertThat(health.lagging()).isEmpty();
-    
   }
 
   @Test
@@ -36,7 +33,6 @@ class ClusterHealthTest {
                 "backlogged", new WorkerLoad(25, 1),
                 "slow", new WorkerLoad(10, 10)));
     assertThat(health.lagging()).isEqualTo(Map.of("slow", 10.0));
-    
   }
 
   @Test

@@ -136,7 +136,7 @@ class QueriesOnClusterTest {
             .node("coordinator-1")
             .client()
             .call(worker, WorkerStatus.ASK, new EmptyMessage(), Duration.ofMinutes(1));
-    return status.load().queue() == 0;
+    return status.load().backlog() == 0;
   }
 
   @Test

@@ -30,7 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Enough workers that two of them are the last few. Each one's tiles fall on several others. */
 @Tag("slow")
-class TailStealingTest {
+class StuckWorkersTest {
   private static final int WORKERS = 36;
   private static final List<Cell> CELLS = quarters(quarters(ScriptedWorkers.CELLS));
 
@@ -70,7 +70,7 @@ class TailStealingTest {
         tiles.filter(tile -> task.ranges().contains(CELLS.get((int) tile))).toArray(), call);
   }
 
-  /** The pauses end at about the time of the theft, so that either side may win, or fail. */
+  /** The pauses end at about the time of the hedge, so that either side may win, or fail. */
   @Test
   void everyKeyIsAnsweredOnceWhoeverWins() {
     Random random = new Random(1);
@@ -81,7 +81,8 @@ class TailStealingTest {
           name(worker),
           (task, call) -> {
             sendRows(task, call);
-            LockSupport.parkNanos(slow ? Duration.ofMillis(random.nextInt(500)).toNanos() : 0);
+            LockSupport.parkNanos(
+                slow ? Duration.ofMillis(800 + random.nextInt(500)).toNanos() : 0);
             boolean fails = broken && random.nextBoolean();
             end(call, fails ? new TaskReply.Unable("bad disk") : new TaskReply.Complete());
           });
@@ -103,7 +104,7 @@ class TailStealingTest {
   /** One seems well when the other's keys are stolen, and so is given some of them. */
   @Test
   void aThiefThatHangsIsReplacedToo() {
-    hangAfterStealing(TailStealingTest::sendRows);
+    hangAfterStealing(StuckWorkersTest::sendRows);
     assertEveryTileOnce(new Sort(PLAN, SortKey.ascending(List.of(0)), CELLS.size()));
   }
 
