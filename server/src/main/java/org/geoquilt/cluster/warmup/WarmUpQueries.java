@@ -54,7 +54,7 @@ record WarmUpQueries(Snapshot map, RandomGenerator random) {
             grouped(star, NUMBER, COUNT, aggregate("min", false, List.of(ID))),
             grouped(meeting(ANTI, some(POINTS), some(PATCHES)), NAME, COUNT),
             grouped(later(INNER, all(PATCHES), some(PATCHES)), WIDTH + NAME, COUNT),
-            grouped(near(some(PATCHES), some(POINTS)), ID, COUNT),
+            grouped(near(some(PATCHES), all(POINTS)), ID, COUNT),
             grouped(
                 meeting(INNER, meeting(INNER, inWindow(), all(CELLS)), all(PATCHES)),
                 WIDTH + NAME,
