@@ -28,7 +28,11 @@ final class ChunkMessages {
 
   /** The table's parts are left out: they are in the runs. */
   static CatalogProto.TableIndex tableIndex(Table table, List<Long> partRuns) {
-    return CatalogProto.TableIndex.newBuilder()
+    CatalogProto.TableIndex.Builder index = CatalogProto.TableIndex.newBuilder();
+    if (!table.statistics().equals(TableStatistics.NONE)) {
+      index.setStatistics(message(table.statistics()));
+    }
+    return index
         .setId(table.id())
         .setName(table.name())
         .addAllColumns(Lists.transform(table.columns(), ChunkMessages::message))
@@ -36,7 +40,6 @@ final class ChunkMessages {
         .setDeletions(table.deletions())
         .setKeyWrites(table.keyWrites())
         .addAllPartRuns(partRuns)
-        .setStatistics(message(table.statistics()))
         .build();
   }
 

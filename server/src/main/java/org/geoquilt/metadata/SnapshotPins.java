@@ -77,8 +77,8 @@ final class SnapshotPins {
   }
 
   /**
-   * An older version, if some node has it pinned. That pin must last until this returns; if it does
-   * not, the new one is as good as that of a node that was cut off.
+   * An older version, if some node has it pinned or may be about to. That pin must last until this
+   * returns; if it does not, the new one is as good as that of a node that was cut off.
    */
   Optional<SnapshotPin> pin(long version) {
     writing.lock();

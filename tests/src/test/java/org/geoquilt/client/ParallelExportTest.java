@@ -2,6 +2,7 @@ package org.geoquilt.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -146,7 +147,13 @@ class ParallelExportTest {
         other.run("ROLLBACK");
         assertThat(other.failure("BEGIN;" + join)).isEqualTo("0A000");
       }
-      for (String name : List.of("x", "0-0", "999999-0")) {
+      // The exporter's gateway tells the catalog a moment later.
+      TestCluster.await(
+          () ->
+              catchThrowable(() -> other.run("ROLLBACK;" + begin + join))
+                      instanceof SQLException refusal
+                  && refusal.getSQLState().equals("22023"));
+      for (String name : List.of("x", "999999-0")) {
         other.run("ROLLBACK");
         assertThat(other.failure(begin + "SET TRANSACTION SNAPSHOT '" + name + "'"))
             .isEqualTo("22023");
