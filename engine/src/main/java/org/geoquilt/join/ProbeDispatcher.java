@@ -41,6 +41,7 @@ import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.JoinOperand;
 import org.geoquilt.plan.JoinSide;
 import org.geoquilt.scan.DistinctRows;
+import org.geoquilt.scan.SecondaryRows;
 import org.geoquilt.scan.StoredColumn;
 
 /**
@@ -54,6 +55,7 @@ final class ProbeDispatcher {
   private final RemoteTasks remoteTasks;
   private final TaskContext context;
   private final PairList scratch = new PairList();
+  private final SecondaryRows secondaryRows;
   private final Evaluator geometry;
 
   /** Null if the probes supply none. */
@@ -74,6 +76,7 @@ final class ProbeDispatcher {
     this.joinIndexes = joinIndexes;
     this.remoteTasks = remoteTasks;
     this.context = context;
+    secondaryRows = new SecondaryRows(context);
     JoinOperand probe = edge.probe();
     geometry = ExpressionCompiler.compile(probe.geometry());
     distance = probe.distance() == null ? null : ExpressionCompiler.compile(probe.distance());
@@ -83,6 +86,23 @@ final class ProbeDispatcher {
   /** Every pair of the batch's rows with the side that satisfies the predicate, once. */
   Iterator<CandidatePairs> pairs(Batch batch) {
     Vector probes = geometry.evaluate(batch);
+    SecondaryRows.Found indexed =
+        edge.findsIndexedMatchesAtPoints() ? secondaryRows.find(probes) : null;
+    if (indexed == null) {
+      return pairs(batch, probes);
+    }
+    // Remote probes go first, so that their responses come while the rest is looked up.
+    int[] others = indexed.others();
+    Iterator<CandidatePairs> rest =
+        others.length == 0
+            ? Collections.emptyIterator()
+            : renumber(pairs(batch.take(others), probes.take(others)), others);
+    return Iterators.concat(
+        renumber(pairs(batch.take(indexed.positions()), indexed.points()), indexed.positions()),
+        rest);
+  }
+
+  private Iterator<CandidatePairs> pairs(Batch batch, Vector probes) {
     StoredColumn stored = StoredColumn.tiledBehind(probes);
     SridCheck srids = side.get().srids();
     if ((stored == null || !srids.accepts(stored.segment.srids()))

@@ -33,7 +33,7 @@ public final class StoredColumn extends LazyVector {
   /** Keys among which all the rows are known to have their homes. */
   public final KeyRanges homes;
 
-  private final int column;
+  final int column;
   private final Taken taken;
   private KeyRanges span;
   private PointColumn plain;
@@ -67,6 +67,17 @@ public final class StoredColumn extends LazyVector {
       return behind == null ? null : behind.take(pointers.ids());
     }
     return vector instanceof StoredColumn stored && stored.isTiled() ? stored : null;
+  }
+
+  /** The same for any other column that is likely to have only points. */
+  static StoredColumn otherPointsBehind(Vector vector) {
+    if (vector instanceof DictionaryVector pointers) {
+      StoredColumn behind = otherPointsBehind(pointers.dictionary());
+      return behind == null ? null : behind.take(pointers.ids());
+    }
+    return vector instanceof StoredColumn stored && !stored.isTiled() && stored.isPoints()
+        ? stored
+        : null;
   }
 
   private boolean isTiled() {

@@ -50,6 +50,7 @@ class SecondColumnTest {
           "SELECT count(*), sum(t.id) FROM trips t JOIN zones z ON ST_Intersects(g, finish) WHERE z.id < 0",
           "SELECT count(*), sum(t.id) FROM trips t JOIN zones z ON ST_DWithin(g, finish, 0.3) WHERE z.id % 50 = 3",
           "SELECT count(*), sum(id) FROM trips WHERE NOT EXISTS (SELECT FROM zones WHERE ST_Intersects(g, finish))",
+          "SELECT count(*), sum(a.id * b.id), count(b.id) FROM trips JOIN zones a ON ST_Within(start, a.g) LEFT JOIN zones b ON ST_Within(finish, b.g) AND a.id <> b.id",
           "SELECT count(*) FROM zones WHERE EXISTS (SELECT FROM trips WHERE id < 9000 AND ST_Intersects(g, finish))",
           "SELECT count(*), sum(z.id) FROM trips JOIN zones z ON ST_Intersects(g, start) WHERE ST_DWithin(finish, ST_Point(5, 30, 4326), 3)");
 
