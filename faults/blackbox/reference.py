@@ -161,7 +161,10 @@ class Snapshot:
         return _groups(self._join("nests", "nests", "metres"))
 
     def nearest_fires(self):
-        nearest = self.reference.distances_to_fires[:, self._totals("fires")[0] > 0].min(axis=1)
+        burning = self._totals("fires")[0] > 0
+        if not burning.any():  # Only before the first load, which a wrong answer is compared with too.
+            return []
+        nearest = self.reference.distances_to_fires[:, burning].min(axis=1)
         counts = self._totals("nests")[0, :FEW]
         return _groups(numpy.array([counts, counts * numpy.floor(nearest * 1000)]))
 
