@@ -98,7 +98,8 @@ public final class HeapGuard implements AutoCloseable {
     }
   }
 
-  static boolean isFilling() {
+  /** Whether over a quarter of the heap has survived collections. Some may have died since. */
+  public static boolean isFilling() {
     return OldGeneration.used() > HEAP / 4;
   }
 

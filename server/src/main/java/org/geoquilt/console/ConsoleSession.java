@@ -41,6 +41,11 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
     session.beginWork();
   }
 
+  List<Command> parse(String sql) {
+    session.beginWork();
+    return session.parse(sql);
+  }
+
   /**
    * The result is {@link StatementResult.Done}, or {@link StatementResult.Rows} that the caller
    * closes.
@@ -59,18 +64,18 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
     if (!isOneQuery(sql)) {
       throw SqlException.unsupported("downloading anything but a single query");
     }
-    return (StatementResult.Rows) execute(Command.parse(sql).getFirst());
+    return (StatementResult.Rows) execute(parse(sql).getFirst());
   }
 
-  private static boolean isOneQuery(String sql) {
-    List<Command> commands = Command.parse(sql);
+  private boolean isOneQuery(String sql) {
+    List<Command> commands = parse(sql);
     return commands.size() == 1 && commands.getFirst().statement() instanceof Statement.Query;
   }
 
   /** All the rows of one statement that the console itself has written. */
   List<Object[]> read(String sql) {
     List<Object[]> all = new ArrayList<>();
-    StatementResult.Rows rows = (StatementResult.Rows) execute(Command.parse(sql).getFirst());
+    StatementResult.Rows rows = (StatementResult.Rows) execute(parse(sql).getFirst());
     try (BatchSource _ = rows.source()) {
       for (Batch batch = next(rows); batch != null; batch = next(rows)) {
         List<Vector> columns = batch.flat().columns();

@@ -1,5 +1,8 @@
 package org.geoquilt.console;
 
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.ObjectWriter;
+import com.google.common.io.CountingOutputStream;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -26,6 +29,13 @@ final class QueryRun {
 
   private static final Duration PULSE = Duration.ofMillis(200);
 
+  private static final ObjectWriter EVENTS =
+      ConsoleRequest.JSON
+          .writer()
+          .withoutFeatures(
+              JsonGenerator.Feature.AUTO_CLOSE_TARGET,
+              JsonGenerator.Feature.FLUSH_PASSED_TO_STREAM);
+
   private final ConsoleSession session;
   private final OutputStream page;
   private final CountDownLatch ended = new CountDownLatch(1);
@@ -42,7 +52,7 @@ final class QueryRun {
     RunEvent outcome;
     try {
       String tag = "";
-      for (Command command : Command.parse(sql)) {
+      for (Command command : session.parse(sql)) {
         StatementResult result = session.execute(command);
         tag =
             result instanceof StatementResult.Rows rows
@@ -106,12 +116,14 @@ final class QueryRun {
         query.workerCpuNanos(), status.exchangedBytes(), status.retries(), status.progress());
   }
 
-  /** Returns how many bytes it took. */
-  private synchronized int send(RunEvent event) throws IOException {
-    byte[] line = ConsoleRequest.JSON.writeValueAsBytes(event);
-    page.write(line);
+  /**
+   * Returns how many bytes it took. It is not built first: escapes can make it six times larger.
+   */
+  private synchronized long send(RunEvent event) throws IOException {
+    CountingOutputStream line = new CountingOutputStream(page);
+    EVENTS.writeValue(line, event);
     page.write('\n');
     page.flush();
-    return line.length;
+    return line.getCount();
   }
 }

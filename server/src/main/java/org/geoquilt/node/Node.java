@@ -254,22 +254,32 @@ public final class Node implements AutoCloseable {
         .name(what)
         .start(
             () -> {
-              String lastFailure = null;
-              while (pause(pause)) {
+              while (closed.getCount() > 0) {
                 try {
-                  job.run();
-                  lastFailure = null;
-                } catch (SqlException e) {
-                  // Once, and not every second of an outage.
-                  if (!e.getMessage().equals(lastFailure)) {
-                    LOG.warn("{}: cannot {}: {}", name(), what, e.getMessage());
-                  }
-                  lastFailure = e.getMessage();
-                } catch (RuntimeException | OutOfMemoryError e) {
-                  LOG.error("{}: cannot {}", name(), what, e);
+                  repeatUntilClosed(what, pause, job);
+                } catch (VirtualMachineError _) {
+                  // With a full heap even the log fails, and nobody would do the job again.
                 }
               }
             });
+  }
+
+  private void repeatUntilClosed(String what, Duration pause, Runnable job) {
+    String lastFailure = null;
+    while (pause(pause)) {
+      try {
+        job.run();
+        lastFailure = null;
+      } catch (SqlException e) {
+        // Once, and not every second of an outage.
+        if (!e.getMessage().equals(lastFailure)) {
+          LOG.warn("{}: cannot {}: {}", name(), what, e.getMessage());
+        }
+        lastFailure = e.getMessage();
+      } catch (RuntimeException | VirtualMachineError e) {
+        LOG.error("{}: cannot {}", name(), what, e);
+      }
+    }
   }
 
   /** Whether the node still runs after the pause. */

@@ -33,7 +33,7 @@ final class ExtendedQueries {
   void parse(FrontendMessage message) {
     String name = message.string();
     requireFree(statements, name, "prepared statement", SqlState.DUPLICATE_PREPARED_STATEMENT);
-    List<Command> commands = Command.parse(message.string());
+    List<Command> commands = session.parse(message.string());
     if (commands.size() > 1) {
       throw new SqlException(
           SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");

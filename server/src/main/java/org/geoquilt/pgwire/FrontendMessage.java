@@ -44,11 +44,15 @@ final class FrontendMessage {
       int next = (int) Math.min(length, Math.max(CHUNK_BYTES, 2L * done));
       try {
         HeapGuard.require(next);
-      } catch (SqlException noRoom) {
+        body = Arrays.copyOf(body, next);
+      } catch (SqlException | OutOfMemoryError noRoom) {
         input.skipNBytes(length - done);
-        return new FrontendMessage(new byte[0], noRoom);
+        return new FrontendMessage(
+            new byte[0],
+            noRoom instanceof SqlException refusal
+                ? refusal
+                : new SqlException(SqlState.OUT_OF_MEMORY, "the gateway is out of memory"));
       }
-      body = Arrays.copyOf(body, next);
       input.readFully(body, done, next - done);
     } while (body.length < length);
     return new FrontendMessage(body, null);

@@ -186,7 +186,7 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
   }
 
   private void simpleQuery(String text) throws IOException {
-    List<Command> commands = Command.parse(text);
+    List<Command> commands = session.parse(text);
     for (int i = 0; i < commands.size(); i++) {
       if (i > 0) {
         beginWork();

@@ -182,6 +182,10 @@ public final class Session implements Backend.Target, AutoCloseable {
     cancellation.disconnect(new SqlException(SqlState.QUERY_CANCELED, "connection to client lost"));
   }
 
+  public List<Command> parse(String sql) {
+    return Checkpoint.during(this::giveWay, () -> Command.parse(sql));
+  }
+
   /** The parameters and rows of a command; declared types that are UNKNOWN are inferred. */
   public StatementDescription describe(Command command, List<Type> declared) {
     return Checkpoint.during(this::giveWay, () -> description(command, declared));
@@ -298,6 +302,7 @@ public final class Session implements Backend.Target, AutoCloseable {
         transaction,
         temporaryTables,
         signals,
+        memory,
         statement,
         command.text(),
         parameters);

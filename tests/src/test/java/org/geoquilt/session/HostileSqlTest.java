@@ -150,6 +150,14 @@ class HostileSqlTest {
       assertThat(analyst.run(large)).containsExactly("300000");
       hoarder.run("CLOSE ALL");
       assertThat(hoarder.run(large)).containsExactly("300000");
+
+      String rows = "SELECT repeat('a', 200000 + n) FROM generate_series(1, 2) n";
+      hoarder.run("DECLARE a CURSOR WITH HOLD FOR " + rows);
+      hoarder.run("MOVE 1 FROM a");
+      assertThat(hoarder.failure(rows)).isEqualTo("53200");
+      assertThat(analyst.run(rows)).hasSize(2);
+      hoarder.run("CLOSE ALL");
+      assertThat(hoarder.run(rows)).hasSize(2);
     }
   }
 }

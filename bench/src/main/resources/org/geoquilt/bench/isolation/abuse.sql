@@ -38,6 +38,14 @@ SELECT max(n) FROM (SELECT cardinality(array_agg(md5(id::text))) AS n FROM sight
 SELECT sum(ST_NPoints(ST_Buffer(ST_Points(ST_Buffer(geom, 1, 500)), 1, 100))) FROM sightings
 -- gateway_tangles: 40 repeating
 SELECT sum(ST_NPoints(ST_Buffer(ST_Points(ST_Buffer(ST_MakePoint(i, 0), 1, 500)), 1, 100))) FROM generate_series(1, 1000) i
+-- gateway_strpos: 400 repeating
+SELECT strpos(repeat('a', 4000000), repeat('a', 2000000) || 'b')
+-- gateway_json: 100 repeating
+SELECT jsonb_array_length(('[' || repeat('{},', 4000000) || '1]')::jsonb)
+-- gateway_numerics: 400 repeating
+SELECT repeat('987654321', 14000)::numeric > 0
+-- unread_values: 100 stalling
+COPY (SELECT repeat('x', 15000000 + i) FROM generate_series(1, 3) i) TO STDOUT
 -- cursors: 100 holding
 BEGIN;
 DECLARE c CURSOR FOR SELECT * FROM sightings s JOIN parcels p ON ST_DWithin(s.geom, p.geom, 0.1);

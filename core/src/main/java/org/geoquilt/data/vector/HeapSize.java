@@ -1,11 +1,16 @@
 package org.geoquilt.data.vector;
 
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
+import java.util.function.ToLongFunction;
 import org.locationtech.jts.geom.Geometry;
 
 /** Estimates of the heap that values occupy. */
 public final class HeapSize {
   private static final int OBJECT_BYTES = 48;
+  private static final int LARGE_BYTES = 512;
 
   /** A JTS coordinate with its header and the reference to it. */
   public static final int VERTEX_BYTES = 36;
@@ -14,12 +19,27 @@ public final class HeapSize {
 
   /** A batch as if it were flat. Lazy vectors are read. */
   public static long of(Batch batch) {
+    return of(batch, HeapSize::ofValue);
+  }
+
+  /** The same, but a large value that many rows share counts once. */
+  public static long retainedBy(Batch batch) {
+    Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+    return of(
+        batch,
+        value -> {
+          long bytes = ofValue(value);
+          return bytes < LARGE_BYTES || seen.add(value) ? bytes : 0;
+        });
+  }
+
+  private static long of(Batch batch, ToLongFunction<Object> size) {
     long bytes = OBJECT_BYTES;
     for (Vector column : batch.columns()) {
       bytes += OBJECT_BYTES;
       if (column.flat() instanceof ObjectVector objects) {
         for (Object value : objects.values()) {
-          bytes += Integer.BYTES + ofValue(value);
+          bytes += Integer.BYTES + size.applyAsLong(value);
         }
       } else {
         bytes += (Long.BYTES + 1L) * batch.size();

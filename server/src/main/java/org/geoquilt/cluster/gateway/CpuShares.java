@@ -1,7 +1,8 @@
 package org.geoquilt.cluster.gateway;
 
+import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
+import java.lang.management.ThreadInfo;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -9,9 +10,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
-import org.geoquilt.runtime.AllocationMeter;
+import java.util.function.BooleanSupplier;
+import java.util.function.ToIntFunction;
 import org.geoquilt.runtime.Checkpoint;
 
 /**
@@ -21,59 +23,119 @@ import org.geoquilt.runtime.Checkpoint;
  * {@linkplain Checkpoint#greedyBytes greedy} call keeps its place to its end, in a third lane,
  * since calls that all grew side by side would fill the heap.
  *
- * <p>A thread that blocks, or stays away from its checkpoint, loses its place to the next. So it
- * may wait for anything without telling, and nothing can deadlock here.
+ * <p>Statements that wait half done may hold all that they have allocated, outside any budget.
+ * While that is much, and the heap is filling, their user starts no more.
+ *
+ * <p>A thread that blocks loses its place to the next. So it may wait for anything without telling,
+ * and nothing can deadlock here. One that computes keeps it, however long it stays away from its
+ * checkpoint, or a user could have any number of those.
  */
 public final class CpuShares {
   private static final long SLICE = Duration.ofMillis(5).toNanos();
+
+  /**
+   * A thread that is in the operating system after so long is taken to wait for a socket or disk.
+   */
   private static final long LEASE = Duration.ofMillis(100).toNanos();
 
-  /** Longer than a pause for garbage. */
-  private static final long GREEDY_LEASE = Duration.ofSeconds(2).toNanos();
+  /** Of one that waits for a monitor, as all do who ask for a collection of garbage. */
+  private static final long MONITOR_LEASE = Duration.ofSeconds(2).toNanos();
 
   private static final long LONG_CPU = Duration.ofMillis(50).toNanos();
   private static final int SHORT_PER_CORE = 8;
+
+  /** After a step that was greedy or long, a user's new statements get one place a core so long. */
+  private static final long PROBATION = Duration.ofSeconds(2).toNanos();
+
+  /** Most of what a statement allocates is garbage, so it takes many to hold back their user. */
+  private static final long MOST_HELD_BY_ONE = Runtime.getRuntime().maxMemory() / 128;
+
+  static final int FEWEST_THAT_HOLD_BACK = 12;
 
   /** The first in a queue looks for a holder that has blocked; the others only for a cancel. */
   private static final long FIRST_PAUSE = Duration.ofMillis(2).toNanos();
 
   private static final long OTHERS_PAUSE = Duration.ofMillis(250).toNanos();
-  private static final long HELD_BACK_PAUSE = Duration.ofMillis(25).toNanos();
-  private static final ThreadMXBean CPU_CLOCK = ManagementFactory.getThreadMXBean();
+  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
   private static final ThreadLocal<Work> CURRENT = new ThreadLocal<>();
 
   /** One statement, or one step of it, on one thread. */
   private static final class Work {
     final Thread thread = Thread.currentThread();
-    final long cpuAtStart = CPU_CLOCK.getCurrentThreadCpuTime();
-    final AllocationMeter allocations = new AllocationMeter();
-    final Lanes lanes;
+    final long cpuAtStart = THREADS.getCurrentThreadCpuTime();
+    final long allocatedAtStart = THREADS.getCurrentThreadAllocatedBytes();
+    final User user;
+    long cpuAtLastPass = cpuAtStart;
     Lane lane;
+    boolean started;
     volatile long sliceStart;
 
-    Work(Lanes lanes) {
-      this.lanes = lanes;
+    Work(User user) {
+      this.user = user;
+    }
+
+    boolean hasBlocked(long now) {
+      return switch (thread.getState()) {
+        case RUNNABLE -> now - sliceStart > LEASE && isInOperatingSystem();
+        case BLOCKED -> now - sliceStart > MONITOR_LEASE;
+        default -> true;
+      };
+    }
+
+    /** Without a stack trace, this stops no thread. */
+    private boolean isInOperatingSystem() {
+      ThreadInfo info = THREADS.getThreadInfo(thread.threadId());
+      return info == null || info.isInNative();
+    }
+
+    /** Returns its CPU time so far. */
+    long endStep(boolean greedy) {
+      long cpu = THREADS.getCurrentThreadCpuTime();
+      if (greedy || cpu - cpuAtLastPass > LONG_CPU) {
+        user.probationEnd = System.nanoTime() + PROBATION;
+      }
+      cpuAtLastPass = cpu;
+      return cpu - cpuAtStart;
     }
   }
 
-  private record Lanes(Lane ofShort, Lane ofLong, Lane ofGreedy, AtomicInteger hungry) {}
+  private final class User {
+    final Lane ofShort = new Lane(this::shortPlaces);
+    final Lane ofLong = new Lane(_ -> cores);
+    final Lane ofGreedy = new Lane(_ -> heapIsFilling.getAsBoolean() ? 1 : cores);
+
+    /** What the statements that wait half done may hold. */
+    final AtomicLong held = new AtomicLong();
+
+    volatile long probationEnd = System.nanoTime();
+
+    private int shortPlaces(Work next) {
+      if (!next.started
+          && held.get() >= FEWEST_THAT_HOLD_BACK * MOST_HELD_BY_ONE
+          && heapIsFilling.getAsBoolean()) {
+        return 0;
+      }
+      return System.nanoTime() - probationEnd < 0 ? cores : SHORT_PER_CORE * cores;
+    }
+  }
 
   private static final class Lane {
-    private final int places;
-    private final long lease;
-    private final List<Work> holders = new ArrayList<>();
-    private final Queue<Work> waiting = new ArrayDeque<>();
+    /** How many there are, as far as this work is concerned. */
+    private final ToIntFunction<Work> places;
 
-    Lane(int places, long lease) {
-      this.lease = lease;
+    private final List<Work> holders = new ArrayList<>();
+    private final Queue<Work> halfDone = new ArrayDeque<>();
+    private final Queue<Work> fresh = new ArrayDeque<>();
+
+    Lane(ToIntFunction<Work> places) {
       this.places = places;
     }
 
     void enter(Work work, Runnable stopIfCancelled) {
       work.lane = this;
       synchronized (this) {
-        waiting.add(work);
+        queueOf(work).add(work);
       }
       try {
         for (long pause = tryToHold(work); pause > 0; pause = tryToHold(work)) {
@@ -86,22 +148,30 @@ public final class CpuShares {
       }
     }
 
+    private Queue<Work> queueOf(Work work) {
+      return work.started ? halfDone : fresh;
+    }
+
+    private Work first() {
+      return halfDone.isEmpty() ? fresh.peek() : halfDone.peek();
+    }
+
     /** Returns how long to wait before trying again, or 0 if it has a place. */
     private synchronized long tryToHold(Work work) {
-      if (!work.equals(waiting.peek())) {
+      if (!work.equals(first())) {
         return OTHERS_PAUSE;
       }
       long now = System.nanoTime();
-      if (holders.size() == places) {
-        holders.removeIf(
-            each ->
-                now - each.sliceStart > lease || each.thread.getState() != Thread.State.RUNNABLE);
+      int most = places.applyAsInt(work);
+      if (holders.size() >= most) {
+        holders.removeIf(each -> each.hasBlocked(now));
       }
-      if (holders.size() == places) {
+      if (holders.size() >= most) {
         return FIRST_PAUSE;
       }
       work.sliceStart = now;
-      holders.add(waiting.remove());
+      holders.add(queueOf(work).remove());
+      work.started = true;
       wakeFirst();
       return 0;
     }
@@ -113,23 +183,26 @@ public final class CpuShares {
     }
 
     synchronized void leave(Work work) {
-      if (holders.remove(work) || waiting.remove(work)) {
+      if (holders.remove(work) || queueOf(work).remove(work)) {
         wakeFirst();
       }
     }
 
     private void wakeFirst() {
-      if (!waiting.isEmpty()) {
-        LockSupport.unpark(waiting.element().thread);
+      Work first = first();
+      if (first != null) {
+        LockSupport.unpark(first.thread);
       }
     }
   }
 
   private final int cores;
-  private final Map<String, Lanes> users = new ConcurrentHashMap<>();
+  private final BooleanSupplier heapIsFilling;
+  private final Map<String, User> users = new ConcurrentHashMap<>();
 
-  CpuShares(int cores) {
+  CpuShares(int cores, BooleanSupplier heapIsFilling) {
     this.cores = cores;
+    this.heapIsFilling = heapIsFilling;
   }
 
   /** This thread starts some work for the user, once it is its turn. {@link #end} must follow. */
@@ -139,18 +212,9 @@ public final class CpuShares {
       // It has no CPU clock, and leaves all real work to one that has.
       return;
     }
-    Work work =
-        new Work(
-            users.computeIfAbsent(
-                user,
-                _ ->
-                    new Lanes(
-                        new Lane(SHORT_PER_CORE * cores, LEASE),
-                        new Lane(cores, LEASE),
-                        new Lane(cores, GREEDY_LEASE),
-                        new AtomicInteger())));
+    Work work = new Work(users.computeIfAbsent(user, _ -> new User()));
     CURRENT.set(work);
-    work.lanes.ofShort.enter(work, stopIfCancelled);
+    work.user.ofShort.enter(work, stopIfCancelled);
   }
 
   /** Gives way if this thread has had its slice. The caller must hold no lock. */
@@ -159,30 +223,30 @@ public final class CpuShares {
     if (work == null || System.nanoTime() - work.sliceStart < SLICE) {
       return;
     }
+    User user = work.user;
     boolean greedy = Checkpoint.greedyBytes() > 0;
-    boolean hungry = work.allocations.endStep();
-    Lanes lanes = work.lanes;
-    if (greedy && lanes.ofGreedy.renew(work)) {
+    boolean isLong = work.endStep(greedy) > LONG_CPU;
+    if (greedy && user.ofGreedy.renew(work)) {
       return;
     }
-    boolean isLong = CPU_CLOCK.getCurrentThreadCpuTime() - work.cpuAtStart > LONG_CPU;
-    work.lane.leave(work);
-    while (!hungry && AllocationMeter.areTooMany(lanes.hungry.get(), lanes.ofLong.places)) {
-      LockSupport.parkNanos(HELD_BACK_PAUSE);
-      stopIfCancelled.run();
-    }
-    lanes.hungry.addAndGet(hungry ? 1 : 0);
+    long held =
+        Math.min(
+            MOST_HELD_BY_ONE, THREADS.getCurrentThreadAllocatedBytes() - work.allocatedAtStart);
+    user.held.addAndGet(held);
     try {
-      (greedy ? lanes.ofGreedy : isLong ? lanes.ofLong : lanes.ofShort)
-          .enter(work, stopIfCancelled);
+      work.lane.leave(work);
+      (greedy ? user.ofGreedy : isLong ? user.ofLong : user.ofShort).enter(work, stopIfCancelled);
     } finally {
-      lanes.hungry.addAndGet(hungry ? -1 : 0);
+      user.held.addAndGet(-held);
     }
   }
 
   public static void end() {
     Work work = CURRENT.get();
     if (work != null) {
+      if (System.nanoTime() - work.sliceStart > LONG_CPU) {
+        var _ = work.endStep(false);
+      }
       work.lane.leave(work);
       CURRENT.remove();
     }

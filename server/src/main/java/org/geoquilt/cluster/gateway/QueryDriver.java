@@ -24,6 +24,7 @@ import org.geoquilt.rpc.EmptyMessage;
 import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.rpc.RpcMethod;
 import org.geoquilt.rpc.RpcServer;
+import org.geoquilt.runtime.HeapGuard;
 
 /** The gateway's entry point for queries: starts, explains and lists them. Thread-safe. */
 public final class QueryDriver {
@@ -36,7 +37,8 @@ public final class QueryDriver {
   private final Dispatcher dispatcher;
   private final MemoryBudget memory;
   private final Admission admission = new Admission(Admission.MOST_RUNNING);
-  private final CpuShares cpuShares = new CpuShares(Runtime.getRuntime().availableProcessors());
+  private final CpuShares cpuShares =
+      new CpuShares(Runtime.getRuntime().availableProcessors(), HeapGuard::isFilling);
   private final QueryLog log = new QueryLog();
   private volatile Consumer<QueryStatus> whenEnded = log::ended;
   private final AtomicLong lastId =

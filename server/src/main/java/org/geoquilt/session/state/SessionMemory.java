@@ -3,14 +3,16 @@ package org.geoquilt.session.state;
 import com.google.common.util.concurrent.AtomicLongMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.HeapSize;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.sql.statement.Statement;
 
 /**
  * Memory accounting: what one session makes the gateway keep between statements, or while it waits
- * for the rest of a message. All the sessions of a user share one limit, so that user runs out and
- * nobody else.
+ * for its client to send or to read. All the sessions of a user share one limit, so that user runs
+ * out and nobody else.
  */
 public final class SessionMemory implements AutoCloseable {
   private static final long BYTES_OF_A_USER = Runtime.getRuntime().maxMemory() / 4;
@@ -19,6 +21,11 @@ public final class SessionMemory implements AutoCloseable {
   private static final long TOKEN_BYTES = 80;
 
   private static final long KEEPING_BYTES = 256;
+
+  private static final long UNCOUNTED_ROWS_BYTES = 64 << 10;
+
+  /** Of the one row that is being written. */
+  private static final long PRINTED_COPIES = 2;
 
   /** For the whole process, as the heap is. */
   private static final AtomicLongMap<String> USED = AtomicLongMap.create();
@@ -37,12 +44,28 @@ public final class SessionMemory implements AutoCloseable {
       USED.addAndGet(user, -counted);
       throw new SqlException(
           SqlState.OUT_OF_MEMORY,
-          "out of memory: the messages, prepared statements and cursors of \"%s\" would take more than %d MiB of this gateway"
+          "out of memory: the messages, prepared statements, cursors and unread rows of \"%s\" would take more than %d MiB of this gateway"
               .formatted(user, BYTES_OF_A_USER >> 20),
           "Close some, or send large values by COPY.",
           null);
     }
     kept.merge(thing, counted, Long::sum);
+  }
+
+  /**
+   * Counts the rows that a result has ready for its client, in place of its last. A client need not
+   * read them. However large they are, they fit if the user keeps little else.
+   *
+   * @param rows null after the last
+   */
+  public void keepUnread(Object result, Batch rows) {
+    release(result);
+    if (rows != null && rows.size() > 0) {
+      long bytes = HeapSize.retainedBy(rows);
+      if (bytes > UNCOUNTED_ROWS_BYTES) {
+        keep(result, Math.min(BYTES_OF_A_USER / 2, bytes + PRINTED_COPIES * bytes / rows.size()));
+      }
+    }
   }
 
   /** What a statement takes once it is parsed. */

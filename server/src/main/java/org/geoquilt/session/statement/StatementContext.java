@@ -30,6 +30,7 @@ import org.geoquilt.security.Accounts;
 import org.geoquilt.session.activity.SignalFunctions;
 import org.geoquilt.session.state.Cancellation;
 import org.geoquilt.session.state.GatewayServices;
+import org.geoquilt.session.state.SessionMemory;
 import org.geoquilt.session.state.Setting;
 import org.geoquilt.session.state.Settings;
 import org.geoquilt.session.state.TemporaryTables;
@@ -67,6 +68,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   private final Transaction transaction;
   private final TemporaryTables temporaryTables;
   private final SignalFunctions signals;
+  private final SessionMemory memory;
   private final String text;
   private final List<Expr.Constant> parameters;
 
@@ -87,6 +89,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
       Transaction transaction,
       TemporaryTables temporaryTables,
       SignalFunctions signals,
+      SessionMemory memory,
       Statement statement,
       String text,
       List<Expr.Constant> parameters) {
@@ -96,6 +99,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     this.transaction = transaction;
     this.temporaryTables = temporaryTables;
     this.signals = signals;
+    this.memory = memory;
     this.defining = statement instanceof Statement.Definition;
     this.text = text;
     this.parameters = parameters;
@@ -270,18 +274,18 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   public BatchSource run(Plan plan) {
     cancellation.check();
     repeatable &= Determinism.isRepeatable(plan);
-    return watched(services.driver().start(request(plan)), null);
+    return watched(services.driver().start(request(plan)), null, null);
   }
 
   /** The rows of a distributed plan, which must be closed before this context is. */
   public BatchSource run(QueryRequest request, Plan distributed) {
     cancellation.check();
-    return watched(services.driver().start(request, () -> distributed), null);
+    return watched(services.driver().start(request, () -> distributed), null, null);
   }
 
-  private Query watched(Query query, SnapshotPin own) {
+  private Query watched(Query query, SnapshotPin own, SessionMemory unread) {
     return new PinnedQuery(
-        query, own, cancellation.listen(query::cancel, transaction.access().timeLimit()));
+        query, own, unread, cancellation.listen(query::cancel, transaction.access().timeLimit()));
   }
 
   public String setting(String name) {
@@ -299,7 +303,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
         shard.isEmpty()
             ? services.driver().start(request)
             : services.driver().start(request, () -> sharded(request, ResultShard.parse(shard)));
-    Query running = watched(query, pin);
+    Query running = watched(query, pin, memory);
     pin = null;
     return running;
   }
@@ -319,21 +323,35 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     }
   }
 
-  /** The pin is null if the query needs none of its own. */
+  /**
+   * The pin is null if the query needs none of its own, and the memory unless the rows are for the
+   * client.
+   */
   private static final class PinnedQuery implements Query {
     private final Query query;
     private final Runnable stopListening;
+    private final SessionMemory unread;
     private SnapshotPin pin;
 
-    PinnedQuery(Query query, SnapshotPin pin, Runnable stopListening) {
+    PinnedQuery(Query query, SnapshotPin pin, SessionMemory unread, Runnable stopListening) {
       this.query = query;
       this.pin = pin;
+      this.unread = unread;
       this.stopListening = stopListening;
     }
 
     @Override
     public Batch next() {
-      return query.next();
+      Batch rows = query.next();
+      if (unread != null) {
+        try {
+          unread.keepUnread(this, rows);
+        } catch (SqlException refused) {
+          query.cancel(refused);
+          throw refused;
+        }
+      }
+      return rows;
     }
 
     @Override
@@ -366,6 +384,9 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
       try (SnapshotPin _ = pin) {
         pin = null;
         stopListening.run();
+        if (unread != null) {
+          unread.release(this);
+        }
         query.close();
       }
     }

@@ -3,19 +3,27 @@ package org.geoquilt.cluster.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.nio.channels.Selector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class CpuSharesTest {
   private static final int THREADS = 12;
 
-  private final CpuShares shares = new CpuShares(1);
+  private volatile boolean heapIsFilling;
+  private final CpuShares shares = new CpuShares(1, () -> heapIsFilling);
   private final List<Thread> threads = new ArrayList<>();
   private volatile boolean over;
+  volatile byte[] garbage;
 
   @AfterEach
   void stop() throws InterruptedException {
@@ -92,6 +100,75 @@ class CpuSharesTest {
                 CpuShares.pass(CpuSharesTest::refuseToWait);
               }
             })
+        .isInstanceOf(IllegalStateException.class);
+  }
+
+  @Test
+  void threadsThatComputeWithoutACheckpointKeepTheirPlaces() throws InterruptedException {
+    AtomicInteger started = new AtomicInteger();
+    for (int i = 0; i < THREADS; i++) {
+      start(
+          () -> {
+            started.incrementAndGet();
+            while (!over) {
+              Thread.onSpinWait();
+            }
+          });
+    }
+    while (started.get() < 8) {
+      Thread.sleep(1);
+    }
+    // Several leases.
+    Thread.sleep(500);
+    assertThat(started).hasValue(8);
+  }
+
+  @Test
+  void aThreadThatWaitsInTheOperatingSystemLosesItsPlace() throws Exception {
+    CountDownLatch started = new CountDownLatch(THREADS);
+    List<Selector> selectors = new ArrayList<>();
+    for (int i = 0; i < THREADS; i++) {
+      Selector selector = Selector.open();
+      selectors.add(selector);
+      start(
+          () -> {
+            started.countDown();
+            try (selector) {
+              selector.select();
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+          });
+    }
+    started.await();
+    selectors.forEach(Selector::wakeup);
+  }
+
+  @Test
+  void whileManyWaitWithWhatTheyAllocatedAndTheHeapFillsTheirUserStartsNoMore()
+      throws InterruptedException {
+    int many = 2 * CpuShares.FEWEST_THAT_HOLD_BACK;
+    CountDownLatch areLong = new CountDownLatch(many);
+    for (int i = 0; i < many; i++) {
+      start(
+          () -> {
+            garbage = new byte[(int) (Runtime.getRuntime().maxMemory() / 128)];
+            ThreadMXBean clock = ManagementFactory.getThreadMXBean();
+            long start = clock.getCurrentThreadCpuTime();
+            while (clock.getCurrentThreadCpuTime() - start < 70_000_000) {
+              CpuShares.pass(() -> {});
+            }
+            areLong.countDown();
+            while (!over) {
+              CpuShares.pass(() -> {});
+            }
+          });
+    }
+    areLong.await();
+    shares.begin("ann", () -> {});
+    heapIsFilling = true;
+    shares.begin("bob", CpuSharesTest::refuseToWait);
+    assertThatThrownBy(() -> shares.begin("ann", CpuSharesTest::refuseToWait))
         .isInstanceOf(IllegalStateException.class);
   }
 

@@ -6,6 +6,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import org.geoquilt.runtime.HeapGuard;
 
 /** Bytes on their way to a client: a growing array, without locks, that can be patched. */
 public final class OutputBuffer {
@@ -104,7 +105,9 @@ public final class OutputBuffer {
 
   private void reserve(int count) {
     if (count > bytes.length - size) {
-      bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, count), bytes.length * 2));
+      int capacity = Math.max(Math.addExact(size, count), bytes.length * 2);
+      HeapGuard.require(capacity);
+      bytes = Arrays.copyOf(bytes, capacity);
     }
   }
 }
