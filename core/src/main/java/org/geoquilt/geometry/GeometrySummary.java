@@ -1,5 +1,8 @@
 package org.geoquilt.geometry;
 
+import java.util.Arrays;
+import java.util.TreeMap;
+import java.util.Map;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -8,53 +11,88 @@ import org.locationtech.jts.geom.Geometry;
 /**
  * Column statistics: what a planner needs to know about the geometries of many rows.
  *
+ * @param points how many are {@link SpatialForm#POINT}
+ * @param pointKeys their keys while they are few, and after that all keys
  * @param shapes how many are {@link SpatialForm#ORDINARY} or {@link SpatialForm#GIANT}
+ * @param shapeKeys their home keys, likewise
  * @param area the sum of their areas
  * @param span the greatest width or height of any of their boxes
  * @param bulge in degrees, the farthest that any of them strays from its planar self when its edges
  *     are read as geodesics
+ * @param extents by SRID, each within the extent
  * @param widest some of the shapes, widest first
  */
 public record GeometrySummary(
     Box extent,
-    boolean hasPoints,
+    long points,
+    KeyRanges pointKeys,
     boolean hasEmpties,
     long shapes,
+    KeyRanges shapeKeys,
     long giants,
     double area,
     double span,
     double bulge,
-    Set<Integer> srids,
+    Map<Integer, Box> extents,
     List<WideShape> widest) {
-  public static final GeometrySummary NONE =
-      new GeometrySummary(Box.EMPTY, false, false, 0, 0, 0, 0, 0, Set.of(), List.of());
+  public static final GeometrySummary NONE = placeless(false);
+
+  /** Each task carries the keys, for each part of each table that it reads. */
+  private static final int FEW = 32;
+
+  private static GeometrySummary placeless(boolean hasEmpties) {
+    return new GeometrySummary(
+        Box.EMPTY, 0, KeyRanges.NONE, hasEmpties, 0, KeyRanges.NONE, 0, 0, 0, 0, Map.of(), List.of());
+  }
 
   /** Of one row, whose geometry may be null. */
   public static GeometrySummary of(Geometry geometry, Presence presence) {
     Box box = presence.box();
     return switch (presence.form()) {
-      case PLACELESS ->
-          new GeometrySummary(
-              Box.EMPTY, false, geometry != null, 0, 0, 0, 0, 0, Set.of(), List.of());
-      case POINT -> ofPoints(box, geometry.getSRID());
+      case PLACELESS -> placeless(geometry != null);
+      case POINT -> ofPoints(box, geometry.getSRID(), presence.homeKey());
       case ORDINARY, GIANT ->
           new GeometrySummary(
               box,
-              false,
+              0,
+              KeyRanges.NONE,
               false,
               1,
+              only(presence.homeKey()),
               presence.form() == SpatialForm.GIANT ? 1 : 0,
               geometry.getArea(),
               Math.nextUp(WideShape.spanOf(box)),
               Geodesy.bulge(geometry),
-              Set.of(geometry.getSRID()),
+              Map.of(geometry.getSRID(), box),
               List.of(new WideShape(presence.homeKey(), WideShape.spanOf(box))));
     };
   }
 
-  /** Of any number of points. */
-  public static GeometrySummary ofPoints(Box extent, int srid) {
-    return new GeometrySummary(extent, true, false, 0, 0, 0, 0, 0, Set.of(srid), List.of());
+  /** Of the points that have these keys. */
+  public static GeometrySummary ofPoints(Box extent, int srid, long... keys) {
+    KeyRanges known =
+        keys.length > FEW
+            ? KeyRanges.ALL
+            : Arrays.stream(keys).mapToObj(GeometrySummary::only).reduce(KeyRanges.NONE, KeyRanges::union);
+    return new GeometrySummary(
+        extent, keys.length, known, false, 0, KeyRanges.NONE, 0, 0, 0, 0, Map.of(srid, extent), List.of());
+  }
+
+  private static KeyRanges only(long key) {
+    return KeyRanges.of(key, key + 1);
+  }
+
+  public Set<Integer> srids() {
+    return extents.keySet();
+  }
+
+  /** This and the next steer costs. Whatever they say, a plan must serve the other rows too. */
+  public boolean isMostlyPoints() {
+    return points > shapes;
+  }
+
+  public boolean isMostlyShapes() {
+    return shapes > points;
   }
 
   /** How many of the shapes lie over a typical place in their extent. */
@@ -69,23 +107,32 @@ public record GeometrySummary(
     return giants > 0 && span > extent.margin() / 16;
   }
 
-  public GeometrySummary withSrids(Set<Integer> others) {
+  /** Once it is known that only rows with these SRIDs count. */
+  public GeometrySummary withSrids(Set<Integer> srids) {
+    Map<Integer, Box> kept = new TreeMap<>(extents);
+    kept.keySet().retainAll(srids);
+    Box around = kept.values().stream().reduce(Box.EMPTY, Box::union);
     return new GeometrySummary(
-        extent, hasPoints, hasEmpties, shapes, giants, area, span, bulge, others, widest);
+        around, points, pointKeys, hasEmpties, shapes, shapeKeys, giants, area, span, bulge, kept, widest);
+  }
+
+  /** With more points, which change nothing but the count. */
+  public GeometrySummary plusPoints(long more) {
+    return new GeometrySummary(
+        extent, points + more, pointKeys, hasEmpties, shapes, shapeKeys, giants, area, span, bulge, extents, widest);
   }
 
   public GeometrySummary merge(GeometrySummary other) {
-    Set<Integer> both = srids;
-    if (!srids.containsAll(other.srids)) {
-      both = new TreeSet<>(srids);
-      both.addAll(other.srids);
-    }
+    Map<Integer, Box> both = new TreeMap<>(extents);
+    other.extents.forEach((srid, box) -> both.merge(srid, box, Box::union));
     Box around = extent.union(other.extent);
     return new GeometrySummary(
         around,
-        hasPoints || other.hasPoints,
+        points + other.points,
+        points + other.points > FEW ? KeyRanges.ALL : pointKeys.union(other.pointKeys),
         hasEmpties || other.hasEmpties,
         shapes + other.shapes,
+        shapes + other.shapes > FEW ? KeyRanges.ALL : shapeKeys.union(other.shapeKeys),
         giants + other.giants,
         area + other.area,
         Math.max(span, other.span),

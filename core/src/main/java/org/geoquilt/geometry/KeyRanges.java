@@ -185,6 +185,22 @@ public record KeyRanges(long[] bounds) {
     return new KeyRanges(result.toLongArray());
   }
 
+  /** With all the other slices of each place that has any here. */
+  public KeyRanges inAllSlices() {
+    long slices = (1L << Grid.SLICE_BITS) - 1;
+    LongArrayList whole = new LongArrayList();
+    for (int range = 0; range < size(); range++) {
+      long first = firstKey(range) & ~slices;
+      if (!whole.isEmpty() && first <= whole.topLong()) {
+        whole.popLong();
+      } else {
+        whole.add(first);
+      }
+      whole.add((endKey(range) + slices) & ~slices);
+    }
+    return new KeyRanges(whole.toLongArray());
+  }
+
   /** A superset of at most this many ranges, made by filling the narrowest gaps. */
   public KeyRanges coarsen(int mostRanges) {
     if (size() <= mostRanges) {

@@ -20,20 +20,13 @@ final class JoinIndexes {
     this.context = context;
   }
 
-  /** Whether join indexes decide the edge for stored points. */
-  static boolean decideForPoints(JoinEdge edge, LookupSource side, Segment probes) {
-    return probes.onlyPoints()
-        && side.refinement().wherePointMustBeInArea(true) != null
-        && applyTo(edge, side, probes);
-  }
-
-  /** Whether they decide it for those stored shapes that reach nothing but what is held here. */
-  static boolean decideForShapes(JoinEdge edge, LookupSource side, Segment probes) {
-    return !probes.onlyPoints() && side.refinement().isIntersects() && applyTo(edge, side, probes);
-  }
-
-  private static boolean applyTo(JoinEdge edge, LookupSource side, Segment probes) {
-    return edge.findsIndexedMatchesAtPoints() && side.srids().accepts(probes.srids());
+  /** Whether they decide the edge for the stored probes that reach nothing but what is held here. */
+  static boolean decide(JoinEdge edge, LookupSource side, Segment probes) {
+    return edge.findsIndexedMatchesAtPoints()
+        && side.srids().accepts(probes.srids())
+        && (probes.onlyPoints()
+            ? side.refinement().wherePointMustBeInArea(true) != null
+            : side.refinement().isIntersects());
   }
 
   /** One for each of the side's indexes, in their order. */

@@ -1,5 +1,6 @@
 package org.geoquilt.join;
 
+import org.geoquilt.geometry.GeometrySummary;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -70,12 +71,14 @@ public final class LookupSourceFactory {
       case JoinSide.IndexedSide indexed -> {
         open(indexed, reach);
         KeyRanges held = task.table(indexed.scan().table()).view.held();
-        yield source(indexed.geometry().srids(), indexed.geometry().extent(), held);
+        GeometrySummary rows = indexed.geometry();
+ KeyRanges atPoints = rows.points() == 0 ? held : held.minus(rows.pointKeys().minus(held).inAllSlices());
+ yield source(rows.srids(), rows.extent(), held, atPoints);
       }
     };
   }
 
-  private LookupSource source(Set<Integer> srids, Box extent, KeyRanges held) {
+  private LookupSource source(Set<Integer> srids, Box extent, KeyRanges held, KeyRanges atPoints) {
     return new LookupSource(
         indexes,
         pages,
@@ -84,7 +87,8 @@ public final class LookupSourceFactory {
         new SridCheck(edge.predicate().reach(), srids),
         extent,
         held,
-        this::release);
+atPoints,
+this::release);
   }
 
   private LookupSource open(JoinSide.BroadcastSide side, Reach reach) {
@@ -101,7 +105,7 @@ public final class LookupSourceFactory {
         extent = extent.union(file.cover().bounds());
       }
     }
-    return source(srids, extent, KeyRanges.ALL);
+    return source(srids, extent, KeyRanges.ALL, KeyRanges.ALL);
   }
 
   private Batch hold(Plan plan) {

@@ -116,12 +116,10 @@ final class ProbeDispatcher {
       srids.verify(probes);
     }
     return switch (ProbeStrategy.choose(edge, side.get(), stored, context.ranges())) {
-      case POINT_JOIN_INDEX -> lookUpPoints(stored);
-      case POINT_SEARCH -> searchPoints(stored);
-      case COMPUTED_POINT_SEARCH -> searchComputed(probes);
-      case SHAPE_JOIN_INDEX -> onceForEachRow(stored, this::lookUpShapes);
+      case JOIN_INDEX -> stored.segment.onlyPoints() ? lookUpPoints(stored) : onceForEachRow(stored, this::lookUpShapes);
+      case POINT_SEARCH -> stored == null ? searchComputed(probes) : searchHere(new PointProbes.Stored(stored));
       case HALO_SEARCH -> searchHalo(batch, probes);
-      case BROADCAST_SEARCH, REFERENCE_POINT_SEARCH, LOCAL_THEN_REMOTE -> {
+      case TREE_SEARCH -> {
         Vector distances = distance == null ? null : distance.evaluate(batch);
         yield stored == null || distanceVaries
             ? search(probes, distances)
@@ -130,10 +128,15 @@ final class ProbeDispatcher {
     };
   }
 
+  private void count(ProbeStrategy strategy, int probes) {
+    context.count(strategy.title, probes);
+  }
+
   private Iterator<CandidatePairs> searchHalo(Batch batch, Vector probes) {
     Vector distances = distance == null ? null : distance.evaluate(batch);
     HaloJoin.Found found = halo.get().search(batch, probes, distances);
     int[] left = found.left();
+count(ProbeStrategy.HALO_SEARCH, batch.size() - left.length);
     if (left.length == 0) {
       return found.pairs();
     }
@@ -174,12 +177,12 @@ final class ProbeDispatcher {
   private Iterator<CandidatePairs> lookUpPoints(StoredColumn points) {
     JoinIndexLookup search = lookup(points);
     return Iterators.concat(
-        expand(search.find()), ofSome(points, search.unindexed(), this::searchPoints));
+        expand(search.find()), ofSome(points, search.unindexed(), some -> searchHere(new PointProbes.Stored(some))));
   }
 
-  private Iterator<CandidatePairs> searchPoints(StoredColumn points) {
-    return expand(
-        new PointSearch(side.get(), new PointProbes.Stored(points), context::checkpoint).find());
+  private Iterator<CandidatePairs> searchHere(PointProbes points) {
+    count(ProbeStrategy.POINT_SEARCH, points.size());
+    return expand(new PointSearch(side.get(), points, context::checkpoint).find());
   }
 
   /** Points whose keys are held here have all their matches here, as stored ones do. */
@@ -189,31 +192,47 @@ final class ProbeDispatcher {
         || !EnvelopeExpansion.isFaithful(edge.predicate().reach(), points.bounds())) {
       return search(probes, null);
     }
-    KeyRanges held = side.get().held();
-    if (held.contains(points.bounds())) {
-      return searchHere(points);
+    KeyRanges local = side.get().atPoints();
+    if (local.contains(points.bounds())) {
+      return searchComputedHere(points);
     }
     IntArrayList here = new IntArrayList();
     IntArrayList elsewhere = new IntArrayList();
-    points.divide(held, here, elsewhere);
+    points.divide(local, here, elsewhere);
     // Remote probes go first, so that their responses come while the rest is searched.
-    Iterator<CandidatePairs> others =
-        new RemotePointProber(edge, remoteTasks)
-            .pairs(points.take(elsewhere.toIntArray()), side.get());
-    return Iterators.concat(searchHere(points.take(here.toIntArray())), others);
+    Iterator<CandidatePairs> others = searchElsewhere(points.take(elsewhere.toIntArray()));
+    return Iterators.concat(searchComputedHere(points.take(here.toIntArray())), others);
   }
 
-  private Iterator<CandidatePairs> searchHere(PointProbes.Computed points) {
+  private Iterator<CandidatePairs> searchComputedHere(PointProbes.Computed points) {
     return points.size() == 0
         ? Collections.emptyIterator()
-        : renumber(
-            expand(new PointSearch(side.get(), points, context::checkpoint).find()),
-            points.positions());
+        : renumber(searchHere(points), points.positions());
+  }
+
+  /** One worker has all that a point can touch, unless the side may have points at its place. */
+  private Iterator<CandidatePairs> searchElsewhere(PointProbes.Computed points) {
+    IntArrayList sliced = new IntArrayList();
+    IntArrayList whole = new IntArrayList();
+    points.divide(indexedRows().pointKeys().inAllSlices(), sliced, whole);
+    count(ProbeStrategy.POINT_SEARCH, whole.size());
+    Iterator<CandidatePairs> found =
+        new RemotePointProber(edge, remoteTasks).pairs(points.take(whole.toIntArray()), side.get());
+    int[] rest = RowNumbers.take(points.positions(), sliced.toIntArray());
+    return rest.length == 0
+        ? found
+        : Iterators.concat(found, renumber(search(points.column().take(rest), null), rest));
+  }
+
+  private GeometrySummary indexedRows() {
+    return ((JoinSide.IndexedSide) edge.side()).geometry();
   }
 
   private JoinIndexLookup lookup(StoredColumn probes) {
-    return new JoinIndexLookup(
+    JoinIndexLookup lookup = new JoinIndexLookup(
         side.get().indexes(), probes, joinIndexes.of(probes, side.get()), scratch);
+    count(ProbeStrategy.JOIN_INDEX, probes.size() - lookup.unindexed().length);
+    return lookup;
   }
 
   private Iterator<CandidatePairs> lookUpShapes(StoredColumn shapes) {
@@ -245,17 +264,17 @@ final class ProbeDispatcher {
         : renumber(search.apply(probes.take(positions)), positions);
   }
 
-  /** By whichever strategy serves any probes. The distances may be null. */
+  /** Serves any probes. The distances may be null. */
   private Iterator<CandidatePairs> search(Vector shapes, Vector distances) {
     BatchIndex probes = BatchIndex.ofProbes(edge, shapes, distances);
-    ProbeStrategy strategy = ProbeStrategy.bySearch(edge);
-    if (strategy == ProbeStrategy.BROADCAST_SEARCH) {
+    count(ProbeStrategy.TREE_SEARCH, shapes.size());
+if (edge.side() instanceof JoinSide.BroadcastSide) {
       return expand(searchIn(KeyRanges.ALL, Scope.ALL, probes).find());
     }
     KeyRanges held = side.get().held();
     KeyRanges region =
         probes.stored == null ? held : held.intersection(probes.stored.table.view.held());
-    return strategy == ProbeStrategy.REFERENCE_POINT_SEARCH
+    return edge.atReferencePoint()
         ? searchAtReferencePoints(probes, region)
         : withRemoteProbes(searchIn(region, Scope.ALL, probes));
   }
@@ -264,13 +283,12 @@ final class ProbeDispatcher {
     KeyRanges ranges = context.ranges();
     Iterator<CandidatePairs> owned = expand(searchIn(ranges, Scope.ORDINARY_PAIRS, probes).find());
     // The other pairs have no reference point, and belong to the probe's home.
-    GeometrySummary table = ((JoinSide.IndexedSide) edge.side()).geometry();
-    boolean onlyOrdinary = table.giants() == 0 && !table.hasPoints();
+    GeometrySummary table = indexedRows();
     ShapeSearch others =
         searchIn(region, Scope.OTHER_PAIRS, probes)
             .without(
                 probe ->
-                    (onlyOrdinary && probes.storedForm(probe) == SpatialForm.ORDINARY)
+                    (table.giants() == 0 && probes.storedForm(probe) == SpatialForm.ORDINARY && (table.points() == 0 || !table.pointKeys().intersects(probes.reach(probe))))
                         || !ranges.contains(probes.homeKey(probe)));
     return others.hasProbes() ? Iterators.concat(owned, withRemoteProbes(others)) : owned;
   }

@@ -13,34 +13,26 @@ import org.geoquilt.scan.StoredColumn;
 import org.geoquilt.storage.Segment;
 
 /**
- * How a batch of probes finds its matches, chosen for each batch at run time, within the {@code
- * JoinStrategy} that the optimiser gave the edge. The first that is sure to find them all is the
- * cheapest. {@link ProbeDispatcher} carries the choice out.
+ * How a batch of probes finds its matches. The optimiser's {@code JoinStrategy} says where the two
+ * sides meet; this is chosen there, for each batch, from the stratum that the batch comes from. Each
+ * strategy leaves the probes that it cannot serve to a later one. {@link ProbeDispatcher} carries
+ * the choice out, and counts the probes for EXPLAIN ANALYZE.
  */
 enum ProbeStrategy {
-  /** Stored points look their matches up in join indexes. Blocks not yet indexed are searched. */
-  POINT_JOIN_INDEX,
+  /** Stored rows that reach only what is held here look their matches up, where a block is built. */
+  JOIN_INDEX("join index"),
+  /** A tree over points is searched with each shape near them. Computed ones go to their keys. */
+  POINT_SEARCH("point search"),
+  /** For a distance: the side's rows near the task are pulled, and searched with those held here. */
+  HALO_SEARCH("halo search"),
+  /** Serves any probes: an R-tree join with what is here, and remote probes for what is not. */
+  TREE_SEARCH("tree search");
 
-  /** Stored points, whose matches are all held here, are searched for each shape near them. */
-  POINT_SEARCH,
+  final String title;
 
-  /** The same for computed points whose keys are held here; the rest go where theirs are. */
-  COMPUTED_POINT_SEARCH,
-
-  /** Stored shapes within what is held here use join indexes; the rest go {@link #bySearch}. */
-  SHAPE_JOIN_INDEX,
-
-  /** The side is broadcast, so a search of its R-tree here is complete. */
-  BROADCAST_SEARCH,
-
-  /** Each task that has a shape reports the pairs whose reference point it owns. */
-  REFERENCE_POINT_SEARCH,
-
-  /** The side's rows near the task are pulled. Probes that do not suit go {@link #bySearch}. */
-  HALO_SEARCH,
-
-  /** A search of what is held here, and remote probes for whatever reaches beyond it. */
-  LOCAL_THEN_REMOTE;
+  ProbeStrategy(String title) {
+    this.title = title;
+  }
 
   /**
    * Decides, and changes nothing.
@@ -56,37 +48,25 @@ enum ProbeStrategy {
       boolean atPoints =
           edge.side() instanceof JoinSide.BroadcastSide || edge.findsIndexedMatchesAtPoints();
       return atPoints && edge.probe().distance() == null && !edge.atReferencePoint()
-          ? COMPUTED_POINT_SEARCH
-          : bySearch(edge);
+          ? POINT_SEARCH
+          : TREE_SEARCH;
     }
-    if (areLocalPoints(edge, side, probes, ranges)) {
-      return JoinIndexes.decideForPoints(edge, side, probes.segment)
-          ? POINT_JOIN_INDEX
-          : POINT_SEARCH;
+    boolean points = probes.segment.onlyPoints();
+    if (points && !areLocal(edge, side, probes, ranges)) {
+      return TREE_SEARCH;
     }
-    return JoinIndexes.decideForShapes(edge, side, probes.segment)
-        ? SHAPE_JOIN_INDEX
-        : bySearch(edge);
+    return JoinIndexes.decide(edge, side, probes.segment) ? JOIN_INDEX : points ? POINT_SEARCH : TREE_SEARCH;
   }
 
-  /** The strategy that serves any probes of an edge. */
-  static ProbeStrategy bySearch(JoinEdge edge) {
-    if (edge.side() instanceof JoinSide.BroadcastSide) {
-      return BROADCAST_SEARCH;
-    }
-    return edge.atReferencePoint() ? REFERENCE_POINT_SEARCH : LOCAL_THEN_REMOTE;
-  }
-
-  private static boolean areLocalPoints(
-      JoinEdge edge, LookupSource side, StoredColumn probes, KeyRanges ranges) {
-    return probes.segment.onlyPoints()
-        && isLocalForPoints(edge, probes.segment)
+  private static boolean areLocal(
+      JoinEdge edge, LookupSource side, StoredColumn points, KeyRanges ranges) {
+    return isLocalForPoints(edge, points.segment)
         && (edge.side() instanceof JoinSide.BroadcastSide
-            || probes.homes.equals(ranges)
-            || PointSearch.areWithin(probes, side.held()));
+            || (points.homes.equals(ranges) && side.atPoints().equals(side.held()))
+            || PointSearch.areWithin(points, side.atPoints()));
   }
 
-  /** Whether a stored point in the task's ranges has all its possible matches at its own key. */
+  /** Whether a stored point has all its matches here if its key is in {@link LookupSource#atPoints}. */
   static boolean isLocalForPoints(JoinEdge edge, Segment points) {
     if (edge.side() instanceof JoinSide.IndexedSide) {
       return edge.findsIndexedMatchesAtPoints();

@@ -1,5 +1,6 @@
 package org.geoquilt.join;
 
+import org.geoquilt.geometry.KeyRanges;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -79,7 +80,12 @@ public final class SpatialJoinOperator implements AutoCloseable {
                 plan, metric, edge -> LookupSourceFactory.open(edge, task), table, task.context));
   }
 
-  /** Whether a stored point in the task's ranges has all its possible matches at its own key. */
+  /** The keys of the task at which a point may touch a point of the side that is held elsewhere. */
+  public KeyRanges keysInDoubt() {
+    return side().atPoints().equals(side().held()) ? KeyRanges.NONE : task.context.ranges().minus(side().atPoints());
+  }
+
+  /** Whether a stored point at any other of the task's keys has all its possible matches here. */
   public boolean isLocalForPoints(Segment points) {
     return ProbeStrategy.isLocalForPoints(plan, points);
   }
@@ -87,7 +93,8 @@ public final class SpatialJoinOperator implements AutoCloseable {
   /** For each of the side's indexes, its join index with stored points; null if none would do. */
   public List<JoinIndex.Lookup> pointIndexes(StoredColumn points) {
     return plan.findsIndexedMatchesAtPoints()
-            && JoinIndexes.decideForPoints(plan, side(), points.segment)
+            && points.segment.onlyPoints()
+&& JoinIndexes.decide(plan, side(), points.segment)
         ? joinIndexes.of(points, side())
         : null;
   }

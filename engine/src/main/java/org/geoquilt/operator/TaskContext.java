@@ -67,6 +67,9 @@ public interface TaskContext extends OperatorContext {
   /** Offers the key that a scan has reached, or -1, to be asked on the task's own thread. */
   default void watchPosition(LongSupplier key) {}
 
+  /** Counts rows that were joined in a certain way, for EXPLAIN ANALYZE. */
+  default void count(String way, long rows) {}
+
   /** About how many workers a plan over all keys would run on. */
   default int workers() {
     return 1;

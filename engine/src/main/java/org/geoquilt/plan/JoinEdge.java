@@ -40,11 +40,14 @@ public record JoinEdge(
     return probe.geometry() instanceof Expr.Input(int index, _) && index == column;
   }
 
-  /** Whether the side is indexed, and all that a point can find of it is at the point's key. */
+  /**
+   * Whether the side is indexed, and points had best look for their matches at their own keys. That
+   * finds them all, except where {@code LookupSource} says.
+   */
   public boolean findsIndexedMatchesAtPoints() {
     return side instanceof JoinSide.IndexedSide indexed
         && predicate.reach() == SpatialPredicate.Reach.INTERSECTION
-        && !indexed.geometry().hasPoints();
+        && !indexed.geometry().isMostlyPoints();
   }
 
   /** This edge, after its input's columns and the side's have moved. */

@@ -1,5 +1,6 @@
 package org.geoquilt.scan;
 
+import org.geoquilt.storage.Segment;
 import java.util.BitSet;
 
 /** Data skipping: rules out whole groups of a segment's rows before any of them is read. */
@@ -7,7 +8,7 @@ public interface BlockFilter {
   /**
    * Clears the bits of groups in which no row is wanted. It may leave some of those set.
    *
-   * @param groups a bit for each {@link SegmentScan#GROUP_ROWS} consecutive rows
+   * @param groups a bit for each {@link Segment#GROUP_ROWS} consecutive rows
    */
   void narrow(SegmentScan scan, BitSet groups);
 }

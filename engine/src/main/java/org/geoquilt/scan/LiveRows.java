@@ -55,12 +55,13 @@ public final class LiveRows {
   private int[] filter(int block) {
     int[] bits = new int[FILTERED_TOGETHER / Segment.RUN_ROWS];
     int from = block * FILTERED_TOGETHER;
-    if (scan.passesAll()) {
+    int count = Math.min(scan.segment.rows() - from, FILTERED_TOGETHER);
+    if (scan.passesAll(from, from + count)) {
       Arrays.fill(bits, -1);
     } else {
-      int[] rows = new int[Math.min(scan.segment.rows() - from, FILTERED_TOGETHER)];
-      int count = scan.select(from, from + rows.length, rows, 0);
-      for (int i = 0; i < count; i++) {
+      int[] rows = new int[count];
+ int passing = scan.select(from, from + count, rows, 0);
+ for (int i = 0; i < passing; i++) {
         bits[runInBlock(rows[i])] |= 1 << rows[i] % Segment.RUN_ROWS;
       }
     }

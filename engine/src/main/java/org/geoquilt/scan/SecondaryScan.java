@@ -73,7 +73,7 @@ public final class SecondaryScan extends SegmentScan {
   }
 
   @Override
-  public boolean passesAll() {
+  boolean passesAll(int from, int to) {
     return false;
   }
 

@@ -1,5 +1,6 @@
 package org.geoquilt.scan;
 
+import static org.geoquilt.storage.Segment.GROUP_ROWS;
 import static org.geoquilt.storage.Segment.RUN_ROWS;
 
 import com.google.common.collect.AbstractIterator;
@@ -31,8 +32,6 @@ import org.geoquilt.storage.TableSegments.Split;
  * thread.
  */
 public sealed class SegmentScan permits SecondaryScan {
-  /** Skipping fewer rows than this saves less than the test costs. */
-  public static final int GROUP_ROWS = PackedRTree.FANOUT * RUN_ROWS;
 
   /** A batch ends once its shapes or its texts are this large, since all may be decoded at once. */
   private static final long MOST_BYTES = 1 << 20;
@@ -69,7 +68,7 @@ public sealed class SegmentScan permits SecondaryScan {
     segment = split.segment();
     ranges = split.ranges();
     deleted = table.deleted(segment);
-    isAllOfItsPart = table.segmentsOfSamePart(segment).size() == 1;
+    isAllOfItsPart = table.hasOneSegmentOf(segment.part());
   }
 
   /** The same scan of another order of the rows. */
@@ -97,7 +96,17 @@ public sealed class SegmentScan permits SecondaryScan {
   }
 
   public boolean passesAll() {
-    return bounds.isEmpty() && rest == null && deleted.isEmpty();
+    return passesAll(0, segment.rows());
+  }
+
+  /** Whether the rows of [from, to) are known to pass without a test. */
+  boolean passesAll(int from, int to) {
+    return bounds.isEmpty() && rest == null && !hasDeleted(from, to);
+  }
+
+  private boolean hasDeleted(int from, int to) {
+    return from < deleted.length()
+        && (to >= deleted.length() || !deleted.get(from, to).isEmpty());
   }
 
   /** The scan's columns, of which nothing is read yet. */
@@ -147,13 +156,13 @@ public sealed class SegmentScan permits SecondaryScan {
         selected[i] = from + i;
       }
     }
-    return keepLive(selected, count);
+return keepLive(selected, count);
   }
 
-  /** In place, for the first rows. Returns how many are left. */
+  /** In place, for the first rows, which ascend. Returns how many are left. */
   int keepLive(int[] rows, int count) {
-    if (deleted.isEmpty()) {
-      return count;
+    if (count == 0 || !hasDeleted(rows[0], rows[count - 1] + 1)) {
+return count;
     }
     int kept = 0;
     for (int i = 0; i < count; i++) {
@@ -210,6 +219,11 @@ public sealed class SegmentScan permits SecondaryScan {
     return kept;
   }
 
+  /** A bit for each group of so many rows that has any whose home is in the ranges. */
+  public BitSet groupsAtHome(KeyRanges homes, int groupRows) {
+    return homes.isEmpty() ? new BitSet(0) : atHome(homes).groups(groupRows);
+  }
+
   RowRanges atHome(KeyRanges homes) {
     KeyRanges mine = homes.intersection(ranges);
     RowRanges wanted = new RowRanges();
@@ -217,7 +231,7 @@ public sealed class SegmentScan permits SecondaryScan {
       wanted.add(
           segment.firstRowFrom(mine.firstKey(range)), segment.firstRowFrom(mine.endKey(range)));
     }
-    return wanted;
+    return segment.foreignRows().isEmpty() ? wanted : wanted.within(segment.occupiedGroups(), GROUP_ROWS);
   }
 
   /** Those of the rows that pass, ascending, in batches. */

@@ -1,5 +1,7 @@
 package org.geoquilt.scan;
 
+import java.util.OptionalInt;
+import java.util.Set;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.IntFunction;
 import org.geoquilt.data.vector.DictionaryVector;
@@ -128,9 +130,12 @@ public final class StoredColumn extends LazyVector {
         bounds = bounds.union(runs.leaf(lastRun));
       }
     }
-    return least >= 0 && least < segment.rows() && !Grid.mayBePlaceless(segment.homeKey(least))
-        ? bounds
-        : null;
+    return havePlaces(least) ? bounds : null;
+  }
+
+  /** Whether all rows from this one on surely have a place; those that have none come first. */
+  private boolean havePlaces(int least) {
+    return least >= 0 && least < segment.rows() && !Grid.mayBePlaceless(segment.homeKey(least));
   }
 
   /** For the tiled column of a segment that has only points. */
@@ -185,6 +190,16 @@ public final class StoredColumn extends LazyVector {
             new double[rows.length], new double[rows.length], segment.srids().iterator().next());
     segment.readPoints(rows, points.x(), points.y());
     return points;
+  }
+
+  @Override
+  public OptionalInt srid() {
+    int least = Integer.MAX_VALUE;
+    for (int row : rows) {
+      least = Math.min(least, row);
+    }
+    Set<Integer> srids = segment.srids();
+    return isTiled() && srids.size() == 1 && havePlaces(least) ? OptionalInt.of(srids.iterator().next()) : OptionalInt.empty();
   }
 
   @Override

@@ -39,7 +39,11 @@ import org.locationtech.jts.geom.Geometry;
  */
 public final class StoredTable {
   public final long id;
+  
+/** Its segments are strata. */
   public final TableSegments view;
+
+  private final List<Split> files;
 
   private final TaskContext context;
   private final Long2ObjectMap<PreparedShape> giants = new Long2ObjectOpenHashMap<>();
@@ -53,23 +57,34 @@ public final class StoredTable {
   public StoredTable(long id, TaskContext context) {
     this.id = id;
     this.context = context;
-    view = context.table(id);
+    TableSegments held = context.table(id);
+    files = held.rows();
+    view = held.stratified();
   }
 
   /**
    * The rows to leave out: those that are deleted, and those of which that cannot be known here.
    * Around a move a segment covers more than is held, and a shape that is present only in that
-   * surplus has no tombstone here. Its pairs belong to whoever holds it.
+   * surplus has no tombstone here. Its pairs belong to whoever holds it. The set may be shared, and is not to be changed.
    */
   BitSet deleted(Segment segment) {
-    BitSet deleted = new BitSet();
+    BitSet deleted = segment.foreignRows();
     if (!segment.onlyPoints() && !view.held().contains(segment.coverage())) {
-      deleted.or(derived(segment).absentFrom(view.held()));
+      deleted = union(deleted, derived(segment).absentFrom(view.held()));
     }
     for (Split tombstones : view.tombstones()) {
-      deleted.or(derived(segment).deletedBy(tombstones.segment()));
+      deleted = union(deleted, derived(segment).deletedBy(tombstones.segment()));
     }
     return deleted;
+  }
+
+  private static BitSet union(BitSet one, BitSet other) {
+    if (one.isEmpty() || other.isEmpty()) {
+      return one.isEmpty() ? other : one;
+    }
+    BitSet both = BitSet.valueOf(one.toLongArray());
+    both.or(other);
+    return both;
   }
 
   /** Of a giant, the fragments that are held here, in whichever segments. Null for a collection. */
@@ -84,15 +99,20 @@ public final class StoredTable {
     return derived(segment).indexed(row, metric);
   }
 
-  List<Segment> segmentsOfSamePart(Segment segment) {
+  /** Whether one file has all that is here of a part. */
+  boolean hasOneSegmentOf(long part) {
+    return files.stream().filter(split -> split.segment().part() == part).count() == 1;
+  }
+
+  private List<Segment> shapesOfSamePart(Segment segment) {
     return view.rows().stream()
         .map(Split::segment)
-        .filter(other -> other.part() == segment.part())
+        .filter(other -> other.part() == segment.part() && !other.onlyPoints())
         .toList();
   }
 
   private PreparedShape gatherFragments(Segment segment, int row, Box box) {
-    List<Segment> siblings = segmentsOfSamePart(segment);
+    List<Segment> siblings = shapesOfSamePart(segment);
     if (siblings.size() == 1) {
       return derived(segment).shape(row, box);
     }

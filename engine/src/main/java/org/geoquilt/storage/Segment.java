@@ -1,5 +1,7 @@
 package org.geoquilt.storage;
 
+import org.geoquilt.geometry.PackedRTree;
+import java.util.BitSet;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Set;
@@ -19,6 +21,38 @@ import org.geoquilt.geometry.SpatialForm;
 public interface Segment {
   /** The rows in one entry of {@link #runBounds}. */
   int RUN_ROWS = 32;
+
+  /** Skipping fewer rows than this saves less than the test costs. */
+  int GROUP_ROWS = PackedRTree.FANOUT * RUN_ROWS;
+
+  /**
+   * Views that divide the rows among them, and keep their numbers, so that in each either all or
+   * none are points, and nearly always all have one SRID. Usually that is just this segment. They
+   * are the same objects on every call.
+   */
+  default List<Segment> strata() {
+    return List.of(this);
+  }
+
+  /**
+   * Of a {@linkplain #strata stratum}, the rows of the others. They have no place here, and their
+   * values must not be used. Not to be changed.
+   */
+  default BitSet foreignRows() {
+    return new BitSet(0);
+  }
+
+  /** How many rows are not foreign. */
+  default int ownRows() {
+    return rows();
+  }
+
+  /** A bit for each {@link #GROUP_ROWS} rows that are not all foreign. Not to be changed. */
+  default BitSet occupiedGroups() {
+    BitSet all = new BitSet();
+    all.set(0, Math.ceilDiv(rows(), GROUP_ROWS));
+    return all;
+  }
 
   long part();
 

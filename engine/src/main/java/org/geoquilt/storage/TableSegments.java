@@ -1,5 +1,6 @@
 package org.geoquilt.storage;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.geoquilt.geometry.KeyRanges;
 
@@ -16,6 +17,15 @@ import org.geoquilt.geometry.KeyRanges;
 public record TableSegments(KeyRanges held, List<Split> rows, List<Split> tombstones) {
   public static final TableSegments NOTHING =
       new TableSegments(KeyRanges.NONE, List.of(), List.of());
+
+  /** With each segment's {@linkplain Segment#strata strata} in its place, all with its ranges. */
+  public TableSegments stratified() {
+    List<Split> strata = new ArrayList<>();
+    for (Split split : rows) {
+      split.segment.strata().forEach(stratum -> strata.add(new Split(stratum, split.ranges)));
+    }
+    return new TableSegments(held, strata, tombstones);
+  }
 
   /**
    * A segment, and the share of its coverage for which it speaks. A row of it that is not present

@@ -43,18 +43,18 @@ class ProbeStrategyTest {
   @Test
   void joinIndexesServeWhereIntersectionSettlesThePredicate() {
     assertThat(choose(points, "st_within", indexed(areas)))
-        .isEqualTo(ProbeStrategy.POINT_JOIN_INDEX);
+        .isEqualTo(ProbeStrategy.JOIN_INDEX);
     assertThat(choose(points, "st_equals", indexed(areas))).isEqualTo(ProbeStrategy.POINT_SEARCH);
     assertThat(choose(areas, "st_intersects", indexed(areas)))
-        .isEqualTo(ProbeStrategy.SHAPE_JOIN_INDEX);
+        .isEqualTo(ProbeStrategy.JOIN_INDEX);
     assertThat(choose(areas, "st_within", indexed(areas)))
-        .isEqualTo(ProbeStrategy.LOCAL_THEN_REMOTE);
+        .isEqualTo(ProbeStrategy.TREE_SEARCH);
   }
 
   @Test
   void aSideOfPointsHasNoJoinIndex() {
     assertThat(choose(areas, "st_intersects", indexed(points)))
-        .isEqualTo(ProbeStrategy.LOCAL_THEN_REMOTE);
+        .isEqualTo(ProbeStrategy.TREE_SEARCH);
   }
 
   @Test
@@ -62,7 +62,7 @@ class ProbeStrategyTest {
     JoinSide side =
         new JoinSide.BroadcastSide(areas.scan(), new JoinOperand(SIDE, null), List.of());
     assertThat(choose(points, "st_intersects", side)).isEqualTo(ProbeStrategy.POINT_SEARCH);
-    assertThat(choose(areas, "st_intersects", side)).isEqualTo(ProbeStrategy.BROADCAST_SEARCH);
+    assertThat(choose(areas, "st_intersects", side)).isEqualTo(ProbeStrategy.TREE_SEARCH);
   }
 
   @Test
@@ -72,18 +72,10 @@ class ProbeStrategyTest {
                 points,
                 edge("st_intersects", indexed(areas), JoinStrategy.COLOCATED),
                 KeyRanges.of(0, 1)))
-        .isEqualTo(ProbeStrategy.LOCAL_THEN_REMOTE);
+        .isEqualTo(ProbeStrategy.TREE_SEARCH);
   }
 
-  @Test
-  void presentShapesAreJoinedAtTheirReferencePoints() {
-    assertThat(
-            choose(
-                areas,
-                edge("st_overlaps", indexed(areas), JoinStrategy.REFERENCE_POINT),
-                KeyRanges.ALL))
-        .isEqualTo(ProbeStrategy.REFERENCE_POINT_SEARCH);
-  }
+  
 
   private static ProbeStrategy choose(RandomTable probes, String function, JoinSide side) {
     JoinStrategy planned =
@@ -99,7 +91,7 @@ class ProbeStrategyTest {
     Refinement refinement = new Refinement(edge.predicate());
     LookupSource side =
         new LookupSource(
-            List.of(), SidePages.NONE, refinement, false, srids, Box.EVERYWHERE, held, () -> {});
+            List.of(), SidePages.NONE, refinement, false, srids, Box.EVERYWHERE, held, held, () -> {});
     return ProbeStrategy.choose(edge, side, column, held);
   }
 

@@ -1,5 +1,6 @@
 package org.geoquilt.join;
 
+import org.locationtech.jts.geom.Point;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -45,8 +46,13 @@ public final class RandomTable {
     Supplier<Geometry> kind = kinds.get(random.nextInt(kinds.size()));
     for (int part = random.nextInt(2); part < 2; part++) {
       Supplier<Geometry> own = random.nextInt(8) == 0 ? shapes::point : kind;
-      addPart(random, () -> place.apply(own.get()), 45);
+      int oddOneIn = random.nextBoolean() ? random.nextInt(4, 30) : Integer.MAX_VALUE;
+      addPart(random, () -> place.apply(random.nextInt(oddOneIn) == 0 ? unlike(own.get(), shapes) : own.get()), 45);
     }
+  }
+
+  private static Geometry unlike(Geometry usual, AwkwardShapes shapes) {
+    return usual instanceof Point ? shapes.shape() : shapes.point();
   }
 
   /** A table of one kind of geometry, in two parts that each have fewer rows than the limit. */

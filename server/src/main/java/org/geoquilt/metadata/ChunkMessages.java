@@ -1,5 +1,6 @@
 package org.geoquilt.metadata;
 
+import java.util.TreeMap;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
@@ -181,7 +182,7 @@ final class ChunkMessages {
         part.getTombstones(),
         part.getRows(),
         new KeyRanges(Longs.toArray(part.getFootprintList())),
-        summary(part.getGeometry()));
+        summary(part.getGeometry(), part.getRows()));
   }
 
   private static CatalogProto.GeometrySummary message(GeometrySummary summary) {
@@ -191,7 +192,10 @@ final class ChunkMessages {
             .setMinY(summary.extent().minY())
             .setMaxX(summary.extent().maxX())
             .setMaxY(summary.extent().maxY())
-            .setHasPoints(summary.hasPoints())
+            .setHasPoints(summary.points() > 0)
+.setPoints(summary.points())
+.addAllPointKeys(Longs.asList(summary.pointKeys().bounds()))
+.addAllShapeKeys(Longs.asList(summary.shapeKeys().bounds()))
             .setHasEmpties(summary.hasEmpties())
             .setShapes(summary.shapes())
             .setGiants(summary.giants())
@@ -199,23 +203,41 @@ final class ChunkMessages {
             .setSpan(summary.span())
             .setBulge(summary.bulge())
             .addAllSrids(summary.srids());
+    if (summary.srids().size() > 1) {
+      for (Box box : summary.extents().values()) {
+        message.addAllExtents(List.of(box.minX(), box.minY(), box.maxX(), box.maxY()));
+      }
+    }
     for (WideShape wide : summary.widest()) {
       message.addWidestBuilder().setHomeKey(wide.homeKey()).setSpan(wide.span());
     }
     return message.build();
   }
 
-  private static GeometrySummary summary(CatalogProto.GeometrySummary summary) {
+  private static KeyRanges keys(List<Long> bounds, boolean anyRow) {
+    return anyRow && bounds.isEmpty() ? KeyRanges.ALL : new KeyRanges(Longs.toArray(bounds));
+  }
+
+  private static GeometrySummary summary(CatalogProto.GeometrySummary summary, long rows) {
+    Box extent = new Box(summary.getMinX(), summary.getMinY(), summary.getMaxX(), summary.getMaxY());
+    Map<Integer, Box> extents = new TreeMap<>();
+    for (int i = 0; i < summary.getSridsCount(); i++) {
+      List<Double> box = summary.getExtentsCount() == 0 ? null : summary.getExtentsList().subList(4 * i, 4 * i + 4);
+      extents.put(summary.getSrids(i), box == null ? extent : new Box(box.get(0), box.get(1), box.get(2), box.get(3)));
+    }
+    boolean uncounted = summary.getHasPoints() && summary.getPoints() == 0;
     return new GeometrySummary(
-        new Box(summary.getMinX(), summary.getMinY(), summary.getMaxX(), summary.getMaxY()),
-        summary.getHasPoints(),
+        extent,
+        uncounted ? Math.max(1, rows - summary.getShapes()) : summary.getPoints(),
+        keys(summary.getPointKeysList(), summary.getHasPoints()),
         summary.getHasEmpties(),
         summary.getShapes(),
+        keys(summary.getShapeKeysList(), summary.getShapes() > 0),
         summary.getGiants(),
         summary.getArea(),
         summary.getSpan(),
         summary.getBulge(),
-        ImmutableSet.copyOf(summary.getSridsList()),
+        extents,
         summary.getWidestList().stream()
             .map(wide -> new WideShape(wide.getHomeKey(), wide.getSpan()))
             .toList());

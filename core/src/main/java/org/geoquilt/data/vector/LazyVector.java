@@ -1,5 +1,6 @@
 package org.geoquilt.data.vector;
 
+import java.util.OptionalInt;
 /**
  * Late materialisation: stored values that are not read until somebody looks at them. Taking rows
  * reads nothing, so only the rows that survive every filter and join are ever decoded. For one
@@ -24,6 +25,11 @@ public abstract non-sealed class LazyVector implements Vector {
   /** Such points, without an object for each; null if they are not all plain, and of one SRID. */
   public PointColumn asPoints() {
     return null;
+  }
+
+  /** The SRID of these shapes, if it is known unread that they all have that one, and a place. */
+  public OptionalInt srid() {
+    return OptionalInt.empty();
   }
 
   /** The values, but with a {@code GiantShape} in place of any shape that is dear to fetch. */

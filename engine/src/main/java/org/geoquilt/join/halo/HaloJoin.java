@@ -107,9 +107,9 @@ public final class HaloJoin {
     };
   }
 
-  /** For a scan of points in the task's ranges: rules out the groups that are near no shape. */
+  /** For a scan of points in the task's ranges: rules out the groups that are near no row. */
   public BlockFilter runtimeFilter() {
-    if (side.side.geometry().hasPoints() || !coverRim(0)) {
+    if (side.side.geometry().isMostlyPoints() || !coverRim(0)) {
       return (_, _) -> {};
     }
     PackedRTree near = boxesOfMatches();
@@ -126,7 +126,7 @@ public final class HaloJoin {
     Predicate<Box> meetsRanges = ranges::intersects;
     double distance = constantDistance();
     List<Box> boxes = new ArrayList<>();
-    for (Neighbours source : side.shapes()) {
+    for (Neighbours source : side.all()) {
       for (int row :
           source.near(box -> side.reach(box, 0, distance).stream().anyMatch(meetsRanges))) {
         Neighbour shape = source.get(row);

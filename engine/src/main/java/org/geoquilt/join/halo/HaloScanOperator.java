@@ -100,8 +100,7 @@ public final class HaloScanOperator implements BatchSource {
         .filter(
             row ->
                 switch (segment.form(row)) {
-                  case PLACELESS -> false;
-                  case POINT -> mine.contains(segment.homeKey(row));
+                  case PLACELESS, POINT -> false;
                   case ORDINARY -> sent.add(segment.rowId(row));
                   case GIANT -> !fragments(side, row).isEmpty() && sent.add(segment.rowId(row));
                 })
@@ -159,10 +158,6 @@ public final class HaloScanOperator implements BatchSource {
         ids[i] = segment.rowId(rows[i]);
         homes[i] = segment.homeKey(rows[i]);
         giants[i] = form == SpatialForm.GIANT ? GiantPart.CODEC.encode(part(side, rows[i])) : null;
-      } else if (!segment.onlyPoints()) {
-        Box place = side.geometries().reach(rows[i]);
-        x[i] = place.minX();
-        y[i] = place.minY();
       }
     }
     return new Batch(

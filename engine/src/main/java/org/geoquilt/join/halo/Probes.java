@@ -44,7 +44,7 @@ final class Probes {
     boolean[] searched = new boolean[places.size()];
     boolean alike = !places.hasShapes() && DistanceTest.suits(distances[0]);
     // Few shapes have many points near them, so they had better go to those.
-    boolean shapesStay = side.side.geometry().shapes() > 0;
+    boolean shapesStay = side.side.geometry().isMostlyShapes();
     for (int row = 0; row < searched.length; row++) {
       boolean matters = (places.isPoint(row) || places.isShape(row)) && !limits.isNull(row);
       searched[row] =

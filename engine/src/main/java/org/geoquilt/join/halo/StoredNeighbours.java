@@ -155,7 +155,7 @@ final class StoredNeighbours implements Neighbours {
   }
 
   private boolean isOwn(int row) {
-    if (segment.onlyPoints() || segment.form(row) == SpatialForm.POINT) {
+    if (segment.onlyPoints()) {
       return side.scan().ranges.contains(segment.homeKey(row));
     }
     if (!longEdged.isEmpty() && longEdged.contains(segment.rowId(row))) {

@@ -1,5 +1,6 @@
 package org.geoquilt.join.index;
 
+import org.geoquilt.storage.Segment;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import java.util.Arrays;
 import org.geoquilt.scan.LiveRows;
@@ -11,7 +12,7 @@ import org.geoquilt.scan.SegmentScan;
  */
 public final class BlockSummary {
   /** The groups of rows in a block of points. */
-  public static final int GROUPS = (1 << JoinIndex.POINT_BLOCK_SHIFT) / SegmentScan.GROUP_ROWS;
+  public static final int GROUPS = (1 << JoinIndex.POINT_BLOCK_SHIFT) / Segment.GROUP_ROWS;
 
   static final BlockSummary NONE = JoinIndexBlock.NONE.summarise();
 

@@ -1,5 +1,6 @@
 package org.geoquilt.join.index;
 
+import org.geoquilt.storage.Segment;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -87,7 +88,7 @@ public final class JoinIndexBlock {
     int[] groupsOfList = new int[lists()];
     Arrays.fill(groupsOfList, probes == 0 ? -1 : 0);
     for (int probe = 0; probe < probes; probe++) {
-      groupsOfList[listOf(probe)] |= 1 << (probe / SegmentScan.GROUP_ROWS);
+      groupsOfList[listOf(probe)] |= 1 << (probe / Segment.GROUP_ROWS);
     }
     Int2IntMap groupsOfShape = new Int2IntOpenHashMap();
     for (int list = 0; list < groupsOfList.length; list++) {

@@ -14,7 +14,7 @@ public final class JoinIndexPrebuild {
    * Indexes the probes that have their homes in some ranges. It stops short when the cache has no
    * room to spare, and evicts no index.
    *
-   * @param others segments that have no points
+   * @param others segments of tables that have few points
    * @param checkpoint called often; it may pause, or throw to stop
    */
   public static void build(

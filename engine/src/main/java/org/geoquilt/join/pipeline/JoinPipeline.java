@@ -1,5 +1,6 @@
 package org.geoquilt.join.pipeline;
 
+import org.geoquilt.storage.Segment;
 import com.google.common.collect.Iterators;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -89,6 +90,26 @@ final class JoinPipeline implements BatchSource {
 
   private Iterator<Batch> homeRows(Scan scan, List<SegmentScan> splits) {
     KeyRanges ranges = task.context.ranges();
+    boolean points = areMostlyPoints(splits);
+    List<SegmentScan> usual = splits.stream().filter(split -> split.segment.onlyPoints() == points).toList();
+    List<SegmentScan> odd = splits.stream().filter(split -> split.segment.onlyPoints() != points).toList();
+    // The others are too few to pay for a runtime filter or another order.
+    return Iterators.concat(
+        usualRows(scan, usual),
+        Iterators.concat(Iterators.transform(odd.iterator(), split -> batches(split, split.atHome(ranges, List.of())))));
+  }
+
+  private static boolean areMostlyPoints(List<SegmentScan> splits) {
+    long lead = 0;
+    for (SegmentScan split : splits) {
+      lead += split.segment.onlyPoints() ? split.segment.ownRows() : -split.segment.ownRows();
+    }
+    return lead > 0;
+  }
+
+  /** Of splits that all have points, or all have shapes. */
+  private Iterator<Batch> usualRows(Scan scan, List<SegmentScan> splits) {
+    KeyRanges ranges = task.context.ranges();
     Optional<SecondaryOrder> order =
         SecondaryOrder.choose(scan, joins.stream().map(join -> join.plan).toList(), splits);
     if (order.isPresent()) {
@@ -97,23 +118,28 @@ final class JoinPipeline implements BatchSource {
               order.get().scans(splits, task.context),
               chunk -> batches(chunk, chunk.atHome(ranges, runtimeFilters(order.get(), chunk)))));
     }
-    List<BlockFilter> runtimeFilters = splits.isEmpty() ? List.of() : runtimeFilters(scan, splits);
     ScanProgress progress = new ScanProgress(splits, ranges);
     task.context.watchScan(progress::fraction);
     task.context.watchPosition(progress::key);
     return Iterators.concat(
         Iterators.transform(
             splits.iterator(),
-            split -> batches(split, progress.begin(split.atHome(ranges, runtimeFilters)))));
+            split -> batches(split, progress.begin(split.atHome(ranges, runtimeFilters(scan, split.segment))))));
   }
 
   private Iterator<Batch> batches(SegmentScan split, RowRanges rowRanges) {
     TaskContext context = task.context;
-    return source instanceof PreAggregate preAggregate
-        ? new PreAggregation(
-            preAggregate, split, rowRanges, pointIndexes(split, preAggregate.geometry()), context)
-        : Iterators.transform(
-            split.passing(rowRanges), rows -> split.batch(rows, context.ranges()));
+    if (!(source instanceof PreAggregate preAggregate)) {
+      return Iterators.transform(split.passing(rowRanges), rows -> split.batch(rows, context.ranges()));
+    }
+    List<JoinIndex.Lookup> indexes = pointIndexes(split, preAggregate.geometry());
+    KeyRanges inDoubt = KeyRanges.NONE;
+    for (SpatialJoinOperator join : joins) {
+      if (indexes != null && join.plan.probesWith(preAggregate.geometry())) {
+        inDoubt = inDoubt.union(join.keysInDoubt());
+      }
+    }
+    return new PreAggregation(preAggregate, split, rowRanges, indexes, inDoubt, context);
   }
 
   /** Of every edge that probes with this column; null if some edge has none for these points. */
@@ -136,18 +162,18 @@ final class JoinPipeline implements BatchSource {
   }
 
   /** One for each join that drops rows and can tell beforehand which. */
-  private List<BlockFilter> runtimeFilters(Scan scan, List<SegmentScan> splits) {
-    int tiled = scan.columns().indexOf(splits.getFirst().segment.tiledColumn());
-    boolean points = splits.stream().allMatch(split -> split.segment.onlyPoints());
+  private List<BlockFilter> runtimeFilters(Scan scan, Segment segment) {
+    int tiled = scan.columns().indexOf(segment.tiledColumn());
+    boolean points = segment.onlyPoints();
     List<BlockFilter> runtimeFilters = new ArrayList<>();
     for (SpatialJoinOperator join : joins) {
       if (!join.plan.needsMatch() || !join.plan.probesWith(tiled)) {
         continue;
       }
       boolean broadcast = join.plan.side() instanceof JoinSide.BroadcastSide;
-      boolean local = splits.stream().allMatch(split -> join.isLocalForPoints(split.segment));
+      boolean local = join.isLocalForPoints(segment);
       if ((local || (points && join.hasHalo()))
-          && splits.stream().allMatch(split -> join.side().srids().accepts(split.segment.srids()))
+          && join.side().srids().accepts(segment.srids())
           && (points
               ? !isDense(join.plan.side())
               : broadcast && join.plan.predicate().reach() != Reach.GEODESIC)) {
@@ -163,7 +189,7 @@ final class JoinPipeline implements BatchSource {
   /** A stray may lie anywhere, so only a side that is known everywhere can rule it out. */
   private List<BlockFilter> runtimeFilters(SecondaryOrder order, SecondaryScan chunk) {
     if (chunk.rows == SecondaryScan.Rows.NEAR) {
-      return runtimeFilters(order.scan(), List.of(chunk));
+      return runtimeFilters(order.scan(), chunk.segment);
     }
     return joins.stream()
         .filter(join -> join.plan.needsMatch() && join.plan.probesWith(order.column()))
@@ -192,7 +218,8 @@ final class JoinPipeline implements BatchSource {
     Deque<Batch> batches = new ArrayDeque<>();
     for (SegmentScan split : splits) {
       KeyRanges mine = split.ranges.intersection(task.context.ranges());
-      KeyRanges read = readByPart.getOrDefault(split.segment.part(), KeyRanges.NONE);
+      // The strata of one segment share their ranges, but no rows.
+KeyRanges read = readByPart.getOrDefault(split.segment.part(), KeyRanges.NONE).minus(mine);
       readByPart.put(split.segment.part(), read.union(mine));
       FilteredSegmentIndex geometries = new FilteredSegmentIndex(split, Reach.INTERSECTION);
       int[] rows =

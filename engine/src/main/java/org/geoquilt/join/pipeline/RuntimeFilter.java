@@ -1,5 +1,6 @@
 package org.geoquilt.join.pipeline;
 
+import org.geoquilt.storage.Segment;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -51,6 +52,7 @@ final class RuntimeFilter implements BlockFilter {
     List<JoinIndex.Lookup> indexes = join.pointIndexes(scan.geometry(new int[0]));
     PackedRTree runs = SegmentIndex.of(scan.segment).runs;
     BitSet unmatched = (BitSet) groups.clone();
+unmatched.andNot(scan.groupsAtHome(join.keysInDoubt(), Segment.GROUP_ROWS));
     for (int ordinal = 0; ordinal < nearRows.size(); ordinal++) {
       NearRows near = nearRows.get(ordinal);
       BitSet unindexed = (BitSet) unmatched.clone();
@@ -92,7 +94,7 @@ final class RuntimeFilter implements BlockFilter {
         rows =
             side.resolve(
                 side.geometries() instanceof FilteredSegmentIndex segment
-                    ? segment.near(ranges.intersection(segment.scan.ranges))
+                    ? segment.near(ranges.inAllSlices().intersection(segment.scan.ranges))
                     : side.geometries().search(ranges::intersects));
       }
       return rows;

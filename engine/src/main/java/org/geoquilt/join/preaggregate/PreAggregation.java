@@ -1,5 +1,7 @@
 package org.geoquilt.join.preaggregate;
 
+import org.geoquilt.geometry.KeyRanges;
+import java.util.BitSet;
 import com.google.common.collect.AbstractIterator;
 import java.util.Arrays;
 import java.util.List;
@@ -35,9 +37,11 @@ public final class PreAggregation extends AbstractIterator<Batch> {
   /** Null if some edge cannot use its indexes for this segment. */
   private final List<JoinIndex.Lookup> indexes;
 
-  private final ClassTotals totals;
+  private final BitSet blocksInDoubt;
+private final ClassTotals totals;
   private final int[] representatives;
   private int represented;
+private int classified;
 
   /** Of the last block, which the next one is likely to resemble. */
   private boolean hadLongRuns;
@@ -55,13 +59,15 @@ public final class PreAggregation extends AbstractIterator<Batch> {
    * For some rows of a segment.
    *
    * @param indexes those of every edge that probes with the points; null if some edge has none
+   * @param inDoubt the keys at which a point may have matches that those do not know
    */
   public PreAggregation(
       PreAggregate plan,
       SegmentScan scan,
       RowRanges rowRanges,
       List<JoinIndex.Lookup> indexes,
-      TaskContext context) {
+KeyRanges inDoubt,
+ TaskContext context) {
     this.scan = scan;
     this.rowRanges = rowRanges;
     this.context = context;
@@ -74,6 +80,7 @@ public final class PreAggregation extends AbstractIterator<Batch> {
     placeOfClass = new int[most];
     totals = new ClassTotals(plan, scan, most);
     this.indexes = indexes;
+blocksInDoubt = scan.groupsAtHome(inDoubt, BLOCK_ROWS);
   }
 
   @Override
@@ -87,6 +94,8 @@ public final class PreAggregation extends AbstractIterator<Batch> {
     }
     int[] representativeRows = Arrays.copyOf(representatives, represented);
     represented = 0;
+context.count("pre-aggregation", classified);
+classified = 0;
     return scan.batch(representativeRows, context.ranges())
         .beside(totals.drain(representativeRows.length));
   }
@@ -102,9 +111,10 @@ public final class PreAggregation extends AbstractIterator<Batch> {
     if (count == 0) {
       return;
     }
-    int classCount = count < LEAST_ROWS || indexes == null ? 0 : classify(block, count);
+    int classCount = count < LEAST_ROWS || indexes == null || blocksInDoubt.get(block) ? 0 : classify(block, count);
     GroupRuns classes = classCount == 0 ? eachAlone(count) : runsOfClasses(count, classCount);
     totals.add(rows, count, classes, represented);
+classified += classCount == 0 ? 0 : count;
   }
 
   private GroupRuns eachAlone(int count) {

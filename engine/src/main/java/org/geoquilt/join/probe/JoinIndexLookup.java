@@ -37,7 +37,7 @@ public final class JoinIndexLookup {
   private final Set<Witnessed> witnessed = new HashSet<>();
 
   /**
-   * For an indexed side that has only shapes.
+   * For an indexed side.
    *
    * @param scratch an empty list, which is empty again between any two calls
    */
@@ -157,8 +157,10 @@ public final class JoinIndexLookup {
     Matches found = Matches.drain(pairs, side);
     if (geometries.scan.isAllOfItsPart) {
       return found;
-    }
-    return probes.segment.onlyPoints()
+} else if (geometries.scan.segment.onlyPoints()) {
+return PointSearch.keepAtHome(found);
+}
+ return probes.segment.onlyPoints()
         ? PointSearch.keepOwn(new PointProbes.Stored(probes), found)
         : found.keep(pair -> isOwn(geometries, found.probes()[pair], found.rows()[pair]));
   }

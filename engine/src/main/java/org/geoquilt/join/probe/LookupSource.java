@@ -16,6 +16,8 @@ import org.geoquilt.geometry.KeyRanges;
  * @param firstMatchSuffices whether a probe's first match decides its fate, as in a semi-join
  * @param extent holds the envelope of every row of the side, here or elsewhere
  * @param held the keys at which this node has all of the side
+ * @param atPoints those of them at which it has all that a point can touch. A shape is present in
+ *     all slices of a place, but a point of the side only in its own, which may be held elsewhere
  * @param release frees the indexes and whatever feeds them
  */
 public record LookupSource(
@@ -26,7 +28,8 @@ public record LookupSource(
     SridCheck srids,
     Box extent,
     KeyRanges held,
-    Runnable release)
+KeyRanges atPoints,
+ Runnable release)
     implements AutoCloseable {
   /** The indexes, and then the pages that {@link SidePages#near} gives. */
   Iterator<SideIndex> near(Predicate<Box> test, boolean fragmentsSuffice) {

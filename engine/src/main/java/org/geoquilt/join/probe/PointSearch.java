@@ -1,5 +1,6 @@
 package org.geoquilt.join.probe;
 
+import org.geoquilt.scan.SegmentScan;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterators;
 import java.util.Arrays;
@@ -87,11 +88,19 @@ public final class PointSearch {
    */
   static Matches keepOwn(PointProbes points, Matches found) {
     KeyRanges ranges = found.side().scan().ranges;
-    if (ranges.contains(points.span())) {
+    if (found.side().scan().segment.onlyPoints()) {
+      return keepAtHome(found);
+    } else if (ranges.contains(points.span())) {
       return found;
     } else if (!ranges.intersects(points.span())) {
       return found.take(new int[0]);
     }
     return found.keep(pair -> ranges.contains(points.key(found.probes()[pair])));
+  }
+
+  /** A point of the side is reported by the segment that speaks for its own key. */
+  static Matches keepAtHome(Matches found) {
+    SegmentScan scan = found.side().scan();
+    return found.keep(pair -> scan.ranges.contains(scan.segment.homeKey(found.rows()[pair])));
   }
 }

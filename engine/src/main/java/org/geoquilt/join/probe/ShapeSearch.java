@@ -180,8 +180,7 @@ public final class ShapeSearch {
       } else if (isWitnessed(side, probe, row)) {
         return tested.add(new Witnessed(probe, scan.segment.rowId(row)));
       }
-      Box reach = probes.reach(probe);
-      long owner = form == SpatialForm.POINT ? scan.segment.homeKey(row) : referenceKey(reach, box);
+      long owner = referenceKey(probes.reach(probe), box);
       return region.contains(owner) && scan.ranges.contains(owner);
     }
   }

@@ -95,7 +95,7 @@ public final class BroadcastSubjoin {
   private KeyRanges homesToMaterialize(JoinSide.IndexedSide branch) {
     Table table = snapshot.table(branch.scan().table()).orElseThrow();
     boolean few =
-        branch.geometry().shapes() > 0 && table.rows() <= (long) FEW_ROWS_A_WORKER * workers;
+        branch.geometry().isMostlyShapes() && table.rows() <= (long) FEW_ROWS_A_WORKER * workers;
     KeyRanges near =
         few ? table.footprint().intersection(ranges).coarsen(MOST_RANGES) : KeyRanges.NONE;
     return branch.geometry().widest().stream()

@@ -78,20 +78,26 @@ public final class PartitionPruning {
 
     Pruning pruning = new Pruning(table.footprint(), false);
     int tiled = scan.columns().indexOf(Column.tiledAmong(table.columns()));
-    for (JoinEdge edge : edges) {
+    boolean readAtHome = edges.stream().noneMatch(JoinEdge::atReferencePoint);
+for (JoinEdge edge : edges) {
       if (edge.needsMatch() && edge.probe().distance() == null && edge.probesWith(tiled)) {
-        pruning = pruning.intersection(near(edge, table.geometry()));
+        pruning = pruning.intersection(near(edge, table.geometry(), readAtHome));
       }
     }
     return pruning;
   }
 
-  /** Every key at which a row that has a match by this edge can be present. */
-  private static Pruning near(JoinEdge edge, GeometrySummary probes) {
+  /**
+   * Every key at which a row that has a match by this edge can be read. If there are few shapes and
+   * they are read at their homes, it is those, and the keys of the points that can have one.
+   */
+  private static Pruning near(JoinEdge edge, GeometrySummary probes, boolean readAtHome) {
     Reach reach = edge.predicate().reach();
+    boolean fewShapes = probes.shapes() == 0 || (readAtHome && probes.isMostlyPoints() && !probes.shapeKeys().equals(KeyRanges.ALL));
+    double span = fewShapes ? 0 : probes.span();
     if (!(edge.side() instanceof JoinSide.BroadcastSide side)
         || !EnvelopeExpansion.isFaithful(reach, probes.extent())
-        || (reach == Reach.GEODESIC && probes.shapes() > 0)) {
+        || (reach == Reach.GEODESIC && !fewShapes)) {
       return Pruning.ALL_KEYS;
     }
     Plan rows = side.rows() instanceof Broadcast broadcast ? broadcast.input() : side.rows();
@@ -119,9 +125,9 @@ public final class PartitionPruning {
     }
     List<Cell> cells = new ArrayList<>();
     for (Box window : windows) {
-      Box box = window.widen(probes.span(), probes.span());
+      Box box = window.widen(span, span);
       cells.addAll(Cell.covering(box.intersection(probes.extent()), kept.isEmpty() ? DETAIL : 1));
     }
-    return new Pruning(KeyRanges.of(cells), false);
+    return new Pruning(KeyRanges.of(cells).union(fewShapes ? probes.shapeKeys() : KeyRanges.NONE), false);
   }
 }

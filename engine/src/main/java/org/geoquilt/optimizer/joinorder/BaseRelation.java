@@ -40,8 +40,9 @@ record BaseRelation(
     return isTiledBy(condition.side()) && !condition.hasDistanceFrom(ids());
   }
 
+  /** But for a minority. */
   boolean isPoints() {
-    return geometry != null && geometry.shapes() == 0;
+    return geometry != null && !geometry.isMostlyShapes();
   }
 
   boolean hasGiants() {

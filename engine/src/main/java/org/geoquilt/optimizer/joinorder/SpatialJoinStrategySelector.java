@@ -43,7 +43,7 @@ final class SpatialJoinStrategySelector {
     } else if (DistanceTest.of(edge.predicate()) != null) {
       // Few shapes have many points near them, so they had better go to those.
       boolean shapesProbe = edge.probesWith(0) && probes.geometry() != null && !probes.isPoints();
-      boolean amongPoints = ((JoinSide.IndexedSide) edge.side()).geometry().shapes() == 0;
+      boolean amongPoints = !((JoinSide.IndexedSide) edge.side()).geometry().isMostlyShapes();
       return shapesProbe && amongPoints ? JoinStrategy.REMOTE_PROBE : JoinStrategy.HALO;
     }
     return probes.isPoints()
@@ -82,7 +82,7 @@ final class SpatialJoinStrategySelector {
         && edge.predicate().reach() == Reach.INTERSECTION
         && edge.probesWith(0)
         && edge.side() instanceof JoinSide.IndexedSide side
-        && side.geometry().shapes() > 0;
+        && side.geometry().isMostlyShapes();
   }
 
   private static boolean isPipeline(Plan plan) {

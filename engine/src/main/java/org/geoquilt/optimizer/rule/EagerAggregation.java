@@ -84,13 +84,14 @@ public final class EagerAggregation {
       return Optional.empty();
     }
     Table table = estimates.table(scan);
+
     int tiled = scan.columns().indexOf(Column.tiledAmong(table.columns()));
     // Whether another column has points is found for each chunk of its secondary index.
     int geometry =
         edges.getFirst().probe().geometry() instanceof Expr.Input(int column, _) ? column : tiled;
     return geometry >= 0
             && (geometry != tiled
-                || (table.geometry().hasPoints() && table.geometry().shapes() == 0))
+                || table.geometry().isMostlyPoints())
         ? Optional.of(new EagerAggregation(scan, geometry, edges, condition, read.columns()))
         : Optional.empty();
   }

@@ -13,6 +13,8 @@ import static org.geoquilt.storage.format.SegmentFields.ROW_ID;
 import static org.geoquilt.storage.format.SegmentFields.SHAPE;
 import static org.geoquilt.storage.format.SegmentFields.SRID;
 
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.SoftReference;
 import java.util.ArrayList;
@@ -52,6 +54,7 @@ public final class SegmentFile implements Segment {
   private final SegmentFields fields;
   private final boolean onlyPoints;
   private final ColumnReader[] columns;
+  private final Supplier<List<Segment>> strata = Suppliers.memoize(() -> Stratum.divide(this));
   private volatile SoftReference<float[]> runBounds = new SoftReference<>(null);
 
   public SegmentFile(MemorySegment bytes, String name) {
@@ -132,6 +135,11 @@ public final class SegmentFile implements Segment {
 
   public SegmentSchema schema() {
     return descriptor.schema();
+  }
+
+  @Override
+  public List<Segment> strata() {
+    return strata.get();
   }
 
   @Override

@@ -32,14 +32,18 @@ public record PartFacts(long rows, KeyRanges footprint, GeometrySummary geometry
     private GeometrySummary summary = GeometrySummary.NONE;
     private long rows;
 
+/** Those that the summary has yet to count. */
+private long morePoints;
+
     void add(Geometry geometry, Presence presence) {
       addTombstone(presence);
       boolean nothingNew =
           presence.form() == SpatialForm.POINT
-              && summary.hasPoints()
-              && summary.extent().contains(presence.box())
-              && summary.srids().contains(geometry.getSRID());
-      if (!nothingNew) {
+              && summary.pointKeys().equals(KeyRanges.ALL)
+ && summary.extents().getOrDefault(geometry.getSRID(), Box.EMPTY).contains(presence.box());
+ if (nothingNew) {
+ morePoints++;
+ } else {
         summary = summary.merge(GeometrySummary.of(geometry, presence));
       }
     }
@@ -49,7 +53,7 @@ public record PartFacts(long rows, KeyRanges footprint, GeometrySummary geometry
       DoubleSummaryStatistics x = Arrays.stream(points.x()).summaryStatistics();
       DoubleSummaryStatistics y = Arrays.stream(points.y()).summaryStatistics();
       Box extent = new Box(x.getMin(), y.getMin(), x.getMax(), y.getMax());
-      summary = summary.merge(GeometrySummary.ofPoints(extent, points.srid()));
+      summary = summary.merge(GeometrySummary.ofPoints(extent, points.srid(), keys));
     }
 
     void addTombstone(Presence presence) {
@@ -69,7 +73,7 @@ public record PartFacts(long rows, KeyRanges footprint, GeometrySummary geometry
     }
 
     PartFacts facts() {
-      return new PartFacts(rows, footprint.ranges(), summary);
+      return new PartFacts(rows, footprint.ranges(), summary.plusPoints(morePoints));
     }
   }
 }

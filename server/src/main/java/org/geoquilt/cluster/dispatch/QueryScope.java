@@ -131,6 +131,13 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
   }
 
   @Override
+  public void count(String way, long rows) {
+    if (rows > 0) {
+      meter().addJoined(way, rows);
+    }
+  }
+
+  @Override
   public final BatchSource delegate(KeyRanges ranges, Plan plan) {
     String worker = lastDivision.get(ranges);
     return worker != null

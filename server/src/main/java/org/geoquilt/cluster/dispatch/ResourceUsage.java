@@ -10,12 +10,14 @@ import org.geoquilt.operator.memory.MemoryBudget;
  *
  * @param nodes by name, the caller of the tasks included
  * @param bytes of all requests and replies, each counted by the node that made the call
+ * @param joined how many rows were joined in each way
  */
-public record ResourceUsage(Map<String, NodeUsage> nodes, long bytes, int tasks, int retries) {
+public record ResourceUsage(Map<String, NodeUsage> nodes, long bytes, int tasks, int retries, Map<String, Long> joined) {
   /** A running total. Thread-safe. */
   public static final class Meter {
     private final Map<String, NodeUsage> nodes = new HashMap<>();
-    private final Meter whole;
+    private final Map<String, Long> joined = new HashMap<>();
+private final Meter whole;
     private long bytes;
     private int tasks;
     private int retries;
@@ -34,12 +36,17 @@ public record ResourceUsage(Map<String, NodeUsage> nodes, long bytes, int tasks,
         whole.add(usage);
       }
       usage.nodes.forEach(this::add);
-      bytes += usage.bytes;
+      usage.joined.forEach(this::addJoined);
+bytes += usage.bytes;
       tasks += usage.tasks;
       retries += usage.retries;
     }
 
-    private void add(String node, NodeUsage usage) {
+    synchronized void addJoined(String way, long rows) {
+joined.merge(way, rows, Long::sum);
+}
+
+private void add(String node, NodeUsage usage) {
       nodes.merge(node, usage, NodeUsage::plus);
     }
 
@@ -62,11 +69,11 @@ public record ResourceUsage(Map<String, NodeUsage> nodes, long bytes, int tasks,
     }
 
     synchronized void addTask() {
-      add(new ResourceUsage(Map.of(), 0, 1, 0));
+      add(new ResourceUsage(Map.of(), 0, 1, 0, Map.of()));
     }
 
     synchronized void addRetries(int more) {
-      add(new ResourceUsage(Map.of(), 0, 0, more));
+      add(new ResourceUsage(Map.of(), 0, 0, more, Map.of()));
     }
 
     /** The mean over all nodes but this one, or 0. */
@@ -83,6 +90,7 @@ public record ResourceUsage(Map<String, NodeUsage> nodes, long bytes, int tasks,
     public synchronized ResourceUsage drain() {
       ResourceUsage usage = read();
       nodes.clear();
+joined.clear();
       bytes = 0;
       tasks = 0;
       retries = 0;
@@ -90,7 +98,7 @@ public record ResourceUsage(Map<String, NodeUsage> nodes, long bytes, int tasks,
     }
 
     public synchronized ResourceUsage read() {
-      return new ResourceUsage(Map.copyOf(nodes), bytes, tasks, retries);
+      return new ResourceUsage(Map.copyOf(nodes), bytes, tasks, retries, Map.copyOf(joined));
     }
   }
 }

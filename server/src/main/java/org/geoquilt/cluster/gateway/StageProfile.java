@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.gateway;
 
+import com.google.common.base.Joiner;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -30,7 +31,7 @@ final class StageProfile {
     return meters.computeIfAbsent(current, _ -> new ResourceUsage.Meter(total));
   }
 
-  /** Two lines for each stage that had tasks, in the order in which they began. */
+  /** Two or three lines for each stage that had tasks, in the order in which they began. */
   List<String> lines(String gateway) {
     List<String> lines = new ArrayList<>();
     meters.forEach(
@@ -41,7 +42,7 @@ final class StageProfile {
           lines.add(
               "Stage %d, %s: %d rows, %d tasks, %d bytes sent, %d bytes written"
                   .formatted(
-                      lines.size() / 2 + 1,
+                      lines.stream().filter(line -> line.startsWith("Stage")).count() + 1,
                       stage.description(),
                       stage.rows(),
                       usage.tasks(),
@@ -53,7 +54,10 @@ final class StageProfile {
                       most(workers, each -> each.cpuNanos() / 1_000_000, " ms"),
                       most(usage.nodes(), NodeUsage::bytes, ""),
                       most(workers, NodeUsage::peakMemoryBytes, " bytes")));
-        });
+ if (!usage.joined().isEmpty()) {
+ lines.add("  Rows joined by " + Joiner.on("; ").withKeyValueSeparator(": ").join(new TreeMap<>(usage.joined())));
+ }
+ });
     return lines;
   }
 

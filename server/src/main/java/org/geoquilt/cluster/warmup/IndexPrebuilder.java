@@ -131,7 +131,7 @@ public final class IndexPrebuilder {
                 .flatMap(shapes -> segments(refs, shapes).stream())
                 .toList();
         segments(refs, part).stream()
-            .filter(probes -> probes.rows() >= LEAST_ROWS)
+            .filter(probes -> probes.ownRows() >= LEAST_ROWS)
             .forEach(probes -> JoinIndexPrebuild.build(probes, others, homes, cache, checkpoint));
       }
     }
@@ -146,13 +146,15 @@ public final class IndexPrebuilder {
 
   private long rowsHere(Part part) {
     try (SegmentRefs refs = store.newRefs()) {
-      return segments(refs, part).stream().mapToLong(Segment::rows).sum();
+      return segments(refs, part).stream().mapToLong(Segment::ownRows).sum();
     }
   }
 
+  
+
   private static List<Segment> segments(SegmentRefs refs, Part part) {
-    return refs.view(List.of(part.ref())).rows().stream()
-        .map(TableSegments.Split::segment)
+    return refs.view(List.of(part.ref())).stratified().rows().stream()
+.map(TableSegments.Split::segment)
         .toList();
   }
 }

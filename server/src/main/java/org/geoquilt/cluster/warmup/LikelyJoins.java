@@ -53,6 +53,6 @@ record LikelyJoins(List<Part> parts) {
 
   /** Those that can be the other side of an index. */
   List<Part> shapes() {
-    return parts.stream().filter(part -> !part.geometry().hasPoints()).toList();
+    return parts.stream().filter(part -> !part.geometry().isMostlyPoints()).toList();
   }
 }

@@ -48,7 +48,7 @@ final class ScriptedWorkers implements ClusterDirectory, AutoCloseable {
       Cell.ROOT.children().stream().flatMap(cell -> cell.children().stream()).toList();
   static final Plan PLAN = new Scan(1, "points", List.of(0), List.of(Type.BIGINT), Expr.TRUE);
 
-  private static final ResourceUsage NO_USAGE = new ResourceUsage(Map.of(), 0, 0, 0);
+  private static final ResourceUsage NO_USAGE = new ResourceUsage(Map.of(), 0, 0, 0, Map.of());
 
   /** What a worker does with a task. */
   interface Script {

@@ -10,6 +10,8 @@ import static org.geoquilt.data.type.Type.SMALLINT;
 import static org.geoquilt.data.type.Type.TEXT;
 import static org.geoquilt.expression.function.spatial.DimensionRule.AS_FIRST;
 
+import org.geoquilt.data.vector.Vector;
+import java.util.OptionalInt;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -41,7 +43,7 @@ public final class GeometryAccessors {
 
   public static void defineIn(FunctionRegistry registry) {
     for (Type type : List.of(GEOMETRY, GEOGRAPHY)) {
-      registry.define("st_srid", type).returns(INTEGER, row -> row.shape(0).getSRID());
+      registry.define("st_srid", type).kernel(_ -> GeometryAccessors::knownSrid).returns(INTEGER, row -> row.shape(0).getSRID());
       registry
           .define("geometrytype", type)
           .returns(
@@ -138,6 +140,12 @@ public final class GeometryAccessors {
     registry
         .define("st_interiorringn", GEOMETRY, INTEGER)
         .returns(GEOMETRY, row -> hole(row.shape(0), row.integer(1)));
+  }
+
+  /** A kernel for stored shapes, none of which it reads. */
+  static Vector knownSrid(Vector[] arguments) {
+    OptionalInt srid = arguments[0] instanceof LazyVector lazy ? lazy.srid() : OptionalInt.empty();
+    return srid.isEmpty() ? null : Vector.constant(INTEGER, (long) srid.getAsInt(), arguments[0].size());
   }
 
   private static void definePlanarOrdinate(FunctionRegistry registry, String name, int axis) {
