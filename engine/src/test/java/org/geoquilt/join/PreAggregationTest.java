@@ -56,10 +56,12 @@ class PreAggregationTest {
   private static boolean agreesAndPreAggregates(long seed) {
     Random random = new Random(seed * 0x9E3779B97F4A7C15L);
     AwkwardShapes shapes = new AwkwardShapes(random);
-    Supplier<Geometry> areas = () -> area(shapes);
+    boolean odd = seed % 3 == 0;
+    Supplier<Geometry> areas = () -> odd && random.nextInt(4) == 0 ? shapes.point() : area(shapes);
+    Supplier<Geometry> points = () -> odd && random.nextInt(500) == 0 ? shapes.shape() : shapes.point();
     List<RandomTable> tables =
         List.of(
-            new RandomTable(1, random, shapes::point, 9000),
+            new RandomTable(1, random, points, 9000),
             new RandomTable(2, random, areas, 9),
             new RandomTable(3, random, random.nextInt(4) == 0 ? shapes::shape : areas, 5));
     Snapshot snapshot =

@@ -33,7 +33,11 @@ final class GeneratedTable {
   /** The planner treats a table without empty geometries differently. */
   private final boolean hasGaps;
 
-  private long serial;
+  
+/** A few points among shapes, or multipoints among points. */
+private final boolean hasOddRows;
+
+private long serial;
 
   GeneratedTable(String name, Kind kind, RandomGenerator random, ShapeDomain domain) {
     this.name = name;
@@ -41,6 +45,7 @@ final class GeneratedTable {
     this.random = random;
     this.domain = domain;
     hasGaps = random.nextInt(3) > 0;
+hasOddRows = hasGeometry() && random.nextInt(3) == 0;
   }
 
   boolean hasGeometry() {
@@ -92,7 +97,10 @@ final class GeneratedTable {
     if (hasGaps && random.nextInt(12) == 0) {
       return random.nextBoolean() ? null : domain.empty();
     }
-    List<OracleRow> lent = others.get(random.nextInt(others.size())).rows;
+    if (hasOddRows && random.nextInt(16) == 0) {
+return hasOnlyPoints() ? domain.points() : domain.point();
+}
+ List<OracleRow> lent = others.get(random.nextInt(others.size())).rows;
     if (!suitsGeography() && !lent.isEmpty() && random.nextInt(8) == 0) {
       Geometry borrowed = lent.get(random.nextInt(lent.size())).geom();
       return borrowed == null || random.nextBoolean() ? borrowed : borrowed.reverse();
