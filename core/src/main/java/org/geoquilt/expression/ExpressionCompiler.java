@@ -39,6 +39,9 @@ public final class ExpressionCompiler {
       Set.of(
           "and", "not", "is_null", "is_not_null", "+", "-", "*", "=", "<>", "<", "<=", ">", ">=");
 
+  /** Their kernels answer for stored shapes unread, whereas a dictionary would decode them. */
+  private static final Set<String> UNREAD = Set.of("st_srid", "srid_unless_empty");
+
   /** Whether a subtree may be evaluated per dictionary entry: not inside one that already is. */
   private final boolean perEntry;
 
@@ -62,6 +65,7 @@ public final class ExpressionCompiler {
         if (!perEntry
             || inputs.cardinality() != 1
             || isQuick(call)
+            || UNREAD.contains(call.function())
             || BuiltinFunctions.REGISTRY.isVolatile(call)) {
           yield call(call);
         }

@@ -1,11 +1,10 @@
 package org.geoquilt.geometry;
 
 import java.util.Arrays;
-import java.util.TreeMap;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import org.locationtech.jts.geom.Geometry;
 
 /**
@@ -42,7 +41,18 @@ public record GeometrySummary(
 
   private static GeometrySummary placeless(boolean hasEmpties) {
     return new GeometrySummary(
-        Box.EMPTY, 0, KeyRanges.NONE, hasEmpties, 0, KeyRanges.NONE, 0, 0, 0, 0, Map.of(), List.of());
+        Box.EMPTY,
+        0,
+        KeyRanges.NONE,
+        hasEmpties,
+        0,
+        KeyRanges.NONE,
+        0,
+        0,
+        0,
+        0,
+        Map.of(),
+        List.of());
   }
 
   /** Of one row, whose geometry may be null. */
@@ -73,9 +83,22 @@ public record GeometrySummary(
     KeyRanges known =
         keys.length > FEW
             ? KeyRanges.ALL
-            : Arrays.stream(keys).mapToObj(GeometrySummary::only).reduce(KeyRanges.NONE, KeyRanges::union);
+            : Arrays.stream(keys)
+                .mapToObj(GeometrySummary::only)
+                .reduce(KeyRanges.NONE, KeyRanges::union);
     return new GeometrySummary(
-        extent, keys.length, known, false, 0, KeyRanges.NONE, 0, 0, 0, 0, Map.of(srid, extent), List.of());
+        extent,
+        keys.length,
+        known,
+        false,
+        0,
+        KeyRanges.NONE,
+        0,
+        0,
+        0,
+        0,
+        Map.of(srid, extent),
+        List.of());
   }
 
   private static KeyRanges only(long key) {
@@ -113,13 +136,35 @@ public record GeometrySummary(
     kept.keySet().retainAll(srids);
     Box around = kept.values().stream().reduce(Box.EMPTY, Box::union);
     return new GeometrySummary(
-        around, points, pointKeys, hasEmpties, shapes, shapeKeys, giants, area, span, bulge, kept, widest);
+        around,
+        points,
+        pointKeys,
+        hasEmpties,
+        shapes,
+        shapeKeys,
+        giants,
+        area,
+        span,
+        bulge,
+        kept,
+        widest);
   }
 
   /** With more points, which change nothing but the count. */
   public GeometrySummary plusPoints(long more) {
     return new GeometrySummary(
-        extent, points + more, pointKeys, hasEmpties, shapes, shapeKeys, giants, area, span, bulge, extents, widest);
+        extent,
+        points + more,
+        pointKeys,
+        hasEmpties,
+        shapes,
+        shapeKeys,
+        giants,
+        area,
+        span,
+        bulge,
+        extents,
+        widest);
   }
 
   public GeometrySummary merge(GeometrySummary other) {

@@ -20,7 +20,9 @@ final class JoinIndexes {
     this.context = context;
   }
 
-  /** Whether they decide the edge for the stored probes that reach nothing but what is held here. */
+  /**
+   * Whether they decide the edge for the stored probes that reach nothing but what is held here.
+   */
   static boolean decide(JoinEdge edge, LookupSource side, Segment probes) {
     return edge.findsIndexedMatchesAtPoints()
         && side.srids().accepts(probes.srids())

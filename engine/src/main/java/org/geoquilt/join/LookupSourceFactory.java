@@ -1,6 +1,5 @@
 package org.geoquilt.join;
 
-import org.geoquilt.geometry.GeometrySummary;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -12,6 +11,7 @@ import org.geoquilt.expression.ExpressionCompiler;
 import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.join.exchange.PulledPages;
 import org.geoquilt.join.probe.BatchIndex;
@@ -72,8 +72,9 @@ public final class LookupSourceFactory {
         open(indexed, reach);
         KeyRanges held = task.table(indexed.scan().table()).view.held();
         GeometrySummary rows = indexed.geometry();
- KeyRanges atPoints = rows.points() == 0 ? held : held.minus(rows.pointKeys().minus(held).inAllSlices());
- yield source(rows.srids(), rows.extent(), held, atPoints);
+        KeyRanges atPoints =
+            rows.points() == 0 ? held : held.minus(rows.pointKeys().minus(held).inAllSlices());
+        yield source(rows.srids(), rows.extent(), held, atPoints);
       }
     };
   }
@@ -87,8 +88,8 @@ public final class LookupSourceFactory {
         new SridCheck(edge.predicate().reach(), srids),
         extent,
         held,
-atPoints,
-this::release);
+        atPoints,
+        this::release);
   }
 
   private LookupSource open(JoinSide.BroadcastSide side, Reach reach) {

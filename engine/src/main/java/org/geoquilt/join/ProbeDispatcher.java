@@ -116,8 +116,12 @@ final class ProbeDispatcher {
       srids.verify(probes);
     }
     return switch (ProbeStrategy.choose(edge, side.get(), stored, context.ranges())) {
-      case JOIN_INDEX -> stored.segment.onlyPoints() ? lookUpPoints(stored) : onceForEachRow(stored, this::lookUpShapes);
-      case POINT_SEARCH -> stored == null ? searchComputed(probes) : searchHere(new PointProbes.Stored(stored));
+      case JOIN_INDEX ->
+          stored.segment.onlyPoints()
+              ? lookUpPoints(stored)
+              : onceForEachRow(stored, this::lookUpShapes);
+      case POINT_SEARCH ->
+          stored == null ? searchComputed(probes) : searchHere(new PointProbes.Stored(stored));
       case HALO_SEARCH -> searchHalo(batch, probes);
       case TREE_SEARCH -> {
         Vector distances = distance == null ? null : distance.evaluate(batch);
@@ -136,7 +140,7 @@ final class ProbeDispatcher {
     Vector distances = distance == null ? null : distance.evaluate(batch);
     HaloJoin.Found found = halo.get().search(batch, probes, distances);
     int[] left = found.left();
-count(ProbeStrategy.HALO_SEARCH, batch.size() - left.length);
+    count(ProbeStrategy.HALO_SEARCH, batch.size() - left.length);
     if (left.length == 0) {
       return found.pairs();
     }
@@ -177,7 +181,8 @@ count(ProbeStrategy.HALO_SEARCH, batch.size() - left.length);
   private Iterator<CandidatePairs> lookUpPoints(StoredColumn points) {
     JoinIndexLookup search = lookup(points);
     return Iterators.concat(
-        expand(search.find()), ofSome(points, search.unindexed(), some -> searchHere(new PointProbes.Stored(some))));
+        expand(search.find()),
+        ofSome(points, search.unindexed(), some -> searchHere(new PointProbes.Stored(some))));
   }
 
   private Iterator<CandidatePairs> searchHere(PointProbes points) {
@@ -229,8 +234,9 @@ count(ProbeStrategy.HALO_SEARCH, batch.size() - left.length);
   }
 
   private JoinIndexLookup lookup(StoredColumn probes) {
-    JoinIndexLookup lookup = new JoinIndexLookup(
-        side.get().indexes(), probes, joinIndexes.of(probes, side.get()), scratch);
+    JoinIndexLookup lookup =
+        new JoinIndexLookup(
+            side.get().indexes(), probes, joinIndexes.of(probes, side.get()), scratch);
     count(ProbeStrategy.JOIN_INDEX, probes.size() - lookup.unindexed().length);
     return lookup;
   }
@@ -268,7 +274,7 @@ count(ProbeStrategy.HALO_SEARCH, batch.size() - left.length);
   private Iterator<CandidatePairs> search(Vector shapes, Vector distances) {
     BatchIndex probes = BatchIndex.ofProbes(edge, shapes, distances);
     count(ProbeStrategy.TREE_SEARCH, shapes.size());
-if (edge.side() instanceof JoinSide.BroadcastSide) {
+    if (edge.side() instanceof JoinSide.BroadcastSide) {
       return expand(searchIn(KeyRanges.ALL, Scope.ALL, probes).find());
     }
     KeyRanges held = side.get().held();
@@ -288,7 +294,10 @@ if (edge.side() instanceof JoinSide.BroadcastSide) {
         searchIn(region, Scope.OTHER_PAIRS, probes)
             .without(
                 probe ->
-                    (table.giants() == 0 && probes.storedForm(probe) == SpatialForm.ORDINARY && (table.points() == 0 || !table.pointKeys().intersects(probes.reach(probe))))
+                    (table.giants() == 0
+                            && probes.storedForm(probe) == SpatialForm.ORDINARY
+                            && (table.points() == 0
+                                || !table.pointKeys().intersects(probes.reach(probe))))
                         || !ranges.contains(probes.homeKey(probe)));
     return others.hasProbes() ? Iterators.concat(owned, withRemoteProbes(others)) : owned;
   }

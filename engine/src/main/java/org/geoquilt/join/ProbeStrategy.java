@@ -14,16 +14,20 @@ import org.geoquilt.storage.Segment;
 
 /**
  * How a batch of probes finds its matches. The optimiser's {@code JoinStrategy} says where the two
- * sides meet; this is chosen there, for each batch, from the stratum that the batch comes from. Each
- * strategy leaves the probes that it cannot serve to a later one. {@link ProbeDispatcher} carries
- * the choice out, and counts the probes for EXPLAIN ANALYZE.
+ * sides meet; this is chosen there, for each batch, from the stratum that the batch comes from.
+ * Each strategy leaves the probes that it cannot serve to a later one. {@link ProbeDispatcher}
+ * carries the choice out, and counts the probes for EXPLAIN ANALYZE.
  */
 enum ProbeStrategy {
-  /** Stored rows that reach only what is held here look their matches up, where a block is built. */
+  /**
+   * Stored rows that reach only what is held here look their matches up, where a block is built.
+   */
   JOIN_INDEX("join index"),
   /** A tree over points is searched with each shape near them. Computed ones go to their keys. */
   POINT_SEARCH("point search"),
-  /** For a distance: the side's rows near the task are pulled, and searched with those held here. */
+  /**
+   * For a distance: the side's rows near the task are pulled, and searched with those held here.
+   */
   HALO_SEARCH("halo search"),
   /** Serves any probes: an R-tree join with what is here, and remote probes for what is not. */
   TREE_SEARCH("tree search");
@@ -55,7 +59,9 @@ enum ProbeStrategy {
     if (points && !areLocal(edge, side, probes, ranges)) {
       return TREE_SEARCH;
     }
-    return JoinIndexes.decide(edge, side, probes.segment) ? JOIN_INDEX : points ? POINT_SEARCH : TREE_SEARCH;
+    return JoinIndexes.decide(edge, side, probes.segment)
+        ? JOIN_INDEX
+        : points ? POINT_SEARCH : TREE_SEARCH;
   }
 
   private static boolean areLocal(
@@ -66,7 +72,9 @@ enum ProbeStrategy {
             || PointSearch.areWithin(points, side.atPoints()));
   }
 
-  /** Whether a stored point has all its matches here if its key is in {@link LookupSource#atPoints}. */
+  /**
+   * Whether a stored point has all its matches here if its key is in {@link LookupSource#atPoints}.
+   */
   static boolean isLocalForPoints(JoinEdge edge, Segment points) {
     if (edge.side() instanceof JoinSide.IndexedSide) {
       return edge.findsIndexedMatchesAtPoints();

@@ -1,12 +1,12 @@
 package org.geoquilt.join;
 
-import org.geoquilt.geometry.KeyRanges;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.Metric;
 import org.geoquilt.join.halo.HaloJoin;
 import org.geoquilt.join.halo.Neighbourhood;
@@ -82,7 +82,9 @@ public final class SpatialJoinOperator implements AutoCloseable {
 
   /** The keys of the task at which a point may touch a point of the side that is held elsewhere. */
   public KeyRanges keysInDoubt() {
-    return side().atPoints().equals(side().held()) ? KeyRanges.NONE : task.context.ranges().minus(side().atPoints());
+    return side().atPoints().equals(side().held())
+        ? KeyRanges.NONE
+        : task.context.ranges().minus(side().atPoints());
   }
 
   /** Whether a stored point at any other of the task's keys has all its possible matches here. */
@@ -94,7 +96,7 @@ public final class SpatialJoinOperator implements AutoCloseable {
   public List<JoinIndex.Lookup> pointIndexes(StoredColumn points) {
     return plan.findsIndexedMatchesAtPoints()
             && points.segment.onlyPoints()
-&& JoinIndexes.decide(plan, side(), points.segment)
+            && JoinIndexes.decide(plan, side(), points.segment)
         ? joinIndexes.of(points, side())
         : null;
   }

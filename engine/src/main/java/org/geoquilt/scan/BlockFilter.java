@@ -1,7 +1,7 @@
 package org.geoquilt.scan;
 
-import org.geoquilt.storage.Segment;
 import java.util.BitSet;
+import org.geoquilt.storage.Segment;
 
 /** Data skipping: rules out whole groups of a segment's rows before any of them is read. */
 public interface BlockFilter {

@@ -60,8 +60,8 @@ public final class LiveRows {
       Arrays.fill(bits, -1);
     } else {
       int[] rows = new int[count];
- int passing = scan.select(from, from + count, rows, 0);
- for (int i = 0; i < passing; i++) {
+      int passing = scan.select(from, from + count, rows, 0);
+      for (int i = 0; i < passing; i++) {
         bits[runInBlock(rows[i])] |= 1 << rows[i] % Segment.RUN_ROWS;
       }
     }

@@ -45,7 +45,9 @@ public final class SegmentIndex {
         high = middle;
       }
     }
-    return low < segment.rows() && segment.rowId(low) == rowId && !segment.foreignRows().get(low) ? low : -1;
+    return low < segment.rows() && segment.rowId(low) == rowId && !segment.foreignRows().get(low)
+        ? low
+        : -1;
   }
 
   private static boolean isBefore(Segment segment, int row, long homeKey, long rowId) {

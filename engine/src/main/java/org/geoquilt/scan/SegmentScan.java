@@ -105,8 +105,7 @@ public sealed class SegmentScan permits SecondaryScan {
   }
 
   private boolean hasDeleted(int from, int to) {
-    return from < deleted.length()
-        && (to >= deleted.length() || !deleted.get(from, to).isEmpty());
+    return from < deleted.length() && (to >= deleted.length() || !deleted.get(from, to).isEmpty());
   }
 
   /** The scan's columns, of which nothing is read yet. */
@@ -156,13 +155,13 @@ public sealed class SegmentScan permits SecondaryScan {
         selected[i] = from + i;
       }
     }
-return keepLive(selected, count);
+    return keepLive(selected, count);
   }
 
   /** In place, for the first rows, which ascend. Returns how many are left. */
   int keepLive(int[] rows, int count) {
     if (count == 0 || !hasDeleted(rows[0], rows[count - 1] + 1)) {
-return count;
+      return count;
     }
     int kept = 0;
     for (int i = 0; i < count; i++) {
@@ -231,7 +230,9 @@ return count;
       wanted.add(
           segment.firstRowFrom(mine.firstKey(range)), segment.firstRowFrom(mine.endKey(range)));
     }
-    return segment.foreignRows().isEmpty() ? wanted : wanted.within(segment.occupiedGroups(), GROUP_ROWS);
+    return segment.foreignRows().isEmpty()
+        ? wanted
+        : wanted.within(segment.occupiedGroups(), GROUP_ROWS);
   }
 
   /** Those of the rows that pass, ascending, in batches. */

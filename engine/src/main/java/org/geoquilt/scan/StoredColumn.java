@@ -1,8 +1,8 @@
 package org.geoquilt.scan;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.OptionalInt;
 import java.util.Set;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.IntFunction;
 import org.geoquilt.data.vector.DictionaryVector;
 import org.geoquilt.data.vector.DoubleVector;
@@ -199,7 +199,9 @@ public final class StoredColumn extends LazyVector {
       least = Math.min(least, row);
     }
     Set<Integer> srids = segment.srids();
-    return isTiled() && srids.size() == 1 && havePlaces(least) ? OptionalInt.of(srids.iterator().next()) : OptionalInt.empty();
+    return isTiled() && srids.size() == 1 && havePlaces(least)
+        ? OptionalInt.of(srids.iterator().next())
+        : OptionalInt.empty();
   }
 
   @Override

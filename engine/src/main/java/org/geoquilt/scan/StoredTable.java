@@ -39,8 +39,8 @@ import org.locationtech.jts.geom.Geometry;
  */
 public final class StoredTable {
   public final long id;
-  
-/** Its segments are strata. */
+
+  /** Its segments are strata. */
   public final TableSegments view;
 
   private final List<Split> files;
@@ -65,7 +65,8 @@ public final class StoredTable {
   /**
    * The rows to leave out: those that are deleted, and those of which that cannot be known here.
    * Around a move a segment covers more than is held, and a shape that is present only in that
-   * surplus has no tombstone here. Its pairs belong to whoever holds it. The set may be shared, and is not to be changed.
+   * surplus has no tombstone here. Its pairs belong to whoever holds it. The set may be shared, and
+   * is not to be changed.
    */
   BitSet deleted(Segment segment) {
     BitSet deleted = segment.foreignRows();

@@ -1,14 +1,14 @@
 package org.geoquilt.storage;
 
-import org.geoquilt.geometry.PackedRTree;
-import java.util.BitSet;
 import java.lang.foreign.MemorySegment;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import org.geoquilt.data.vector.PointColumn;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.geometry.Fragment;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.geometry.PackedRTree;
 import org.geoquilt.geometry.SpatialForm;
 
 /**

@@ -58,7 +58,8 @@ class PreAggregationTest {
     AwkwardShapes shapes = new AwkwardShapes(random);
     boolean odd = seed % 3 == 0;
     Supplier<Geometry> areas = () -> odd && random.nextInt(4) == 0 ? shapes.point() : area(shapes);
-    Supplier<Geometry> points = () -> odd && random.nextInt(500) == 0 ? shapes.shape() : shapes.point();
+    Supplier<Geometry> points =
+        () -> odd && random.nextInt(500) == 0 ? shapes.shape() : shapes.point();
     List<RandomTable> tables =
         List.of(
             new RandomTable(1, random, points, 9000),

@@ -42,13 +42,10 @@ class ProbeStrategyTest {
 
   @Test
   void joinIndexesServeWhereIntersectionSettlesThePredicate() {
-    assertThat(choose(points, "st_within", indexed(areas)))
-        .isEqualTo(ProbeStrategy.JOIN_INDEX);
+    assertThat(choose(points, "st_within", indexed(areas))).isEqualTo(ProbeStrategy.JOIN_INDEX);
     assertThat(choose(points, "st_equals", indexed(areas))).isEqualTo(ProbeStrategy.POINT_SEARCH);
-    assertThat(choose(areas, "st_intersects", indexed(areas)))
-        .isEqualTo(ProbeStrategy.JOIN_INDEX);
-    assertThat(choose(areas, "st_within", indexed(areas)))
-        .isEqualTo(ProbeStrategy.TREE_SEARCH);
+    assertThat(choose(areas, "st_intersects", indexed(areas))).isEqualTo(ProbeStrategy.JOIN_INDEX);
+    assertThat(choose(areas, "st_within", indexed(areas))).isEqualTo(ProbeStrategy.TREE_SEARCH);
   }
 
   @Test
@@ -75,8 +72,6 @@ class ProbeStrategyTest {
         .isEqualTo(ProbeStrategy.TREE_SEARCH);
   }
 
-  
-
   private static ProbeStrategy choose(RandomTable probes, String function, JoinSide side) {
     JoinStrategy planned =
         side instanceof JoinSide.BroadcastSide ? JoinStrategy.BROADCAST : JoinStrategy.REMOTE_PROBE;
@@ -91,7 +86,15 @@ class ProbeStrategyTest {
     Refinement refinement = new Refinement(edge.predicate());
     LookupSource side =
         new LookupSource(
-            List.of(), SidePages.NONE, refinement, false, srids, Box.EVERYWHERE, held, held, () -> {});
+            List.of(),
+            SidePages.NONE,
+            refinement,
+            false,
+            srids,
+            Box.EVERYWHERE,
+            held,
+            held,
+            () -> {});
     return ProbeStrategy.choose(edge, side, column, held);
   }
 

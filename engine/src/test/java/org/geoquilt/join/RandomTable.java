@@ -1,6 +1,5 @@
 package org.geoquilt.join;
 
-import org.locationtech.jts.geom.Point;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -22,6 +21,7 @@ import org.geoquilt.plan.Scan;
 import org.geoquilt.storage.SegmentSchema;
 import org.geoquilt.storage.write.TestSegments;
 import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.Point;
 
 /** A table of (id, n, geom) in a few parts, some of whose shapes are giants and some deleted. */
 public final class RandomTable {
@@ -47,7 +47,10 @@ public final class RandomTable {
     for (int part = random.nextInt(2); part < 2; part++) {
       Supplier<Geometry> own = random.nextInt(8) == 0 ? shapes::point : kind;
       int oddOneIn = random.nextBoolean() ? random.nextInt(4, 30) : Integer.MAX_VALUE;
-      addPart(random, () -> place.apply(random.nextInt(oddOneIn) == 0 ? unlike(own.get(), shapes) : own.get()), 45);
+      addPart(
+          random,
+          () -> place.apply(random.nextInt(oddOneIn) == 0 ? unlike(own.get(), shapes) : own.get()),
+          45);
     }
   }
 

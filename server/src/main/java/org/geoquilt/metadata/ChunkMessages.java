@@ -1,13 +1,12 @@
 package org.geoquilt.metadata;
 
-import java.util.TreeMap;
-import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
@@ -193,9 +192,9 @@ final class ChunkMessages {
             .setMaxX(summary.extent().maxX())
             .setMaxY(summary.extent().maxY())
             .setHasPoints(summary.points() > 0)
-.setPoints(summary.points())
-.addAllPointKeys(Longs.asList(summary.pointKeys().bounds()))
-.addAllShapeKeys(Longs.asList(summary.shapeKeys().bounds()))
+            .setPoints(summary.points())
+            .addAllPointKeys(Longs.asList(summary.pointKeys().bounds()))
+            .addAllShapeKeys(Longs.asList(summary.shapeKeys().bounds()))
             .setHasEmpties(summary.hasEmpties())
             .setShapes(summary.shapes())
             .setGiants(summary.giants())
@@ -219,11 +218,17 @@ final class ChunkMessages {
   }
 
   private static GeometrySummary summary(CatalogProto.GeometrySummary summary, long rows) {
-    Box extent = new Box(summary.getMinX(), summary.getMinY(), summary.getMaxX(), summary.getMaxY());
+    Box extent =
+        new Box(summary.getMinX(), summary.getMinY(), summary.getMaxX(), summary.getMaxY());
     Map<Integer, Box> extents = new TreeMap<>();
     for (int i = 0; i < summary.getSridsCount(); i++) {
-      List<Double> box = summary.getExtentsCount() == 0 ? null : summary.getExtentsList().subList(4 * i, 4 * i + 4);
-      extents.put(summary.getSrids(i), box == null ? extent : new Box(box.get(0), box.get(1), box.get(2), box.get(3)));
+      List<Double> box =
+          summary.getExtentsCount() == 0
+              ? null
+              : summary.getExtentsList().subList(4 * i, 4 * i + 4);
+      extents.put(
+          summary.getSrids(i),
+          box == null ? extent : new Box(box.get(0), box.get(1), box.get(2), box.get(3)));
     }
     boolean uncounted = summary.getHasPoints() && summary.getPoints() == 0;
     return new GeometrySummary(

@@ -33,11 +33,10 @@ final class GeneratedTable {
   /** The planner treats a table without empty geometries differently. */
   private final boolean hasGaps;
 
-  
-/** A few points among shapes, or multipoints among points. */
-private final boolean hasOddRows;
+  /** A few points among shapes, or multipoints among points. */
+  private final boolean hasOddRows;
 
-private long serial;
+  private long serial;
 
   GeneratedTable(String name, Kind kind, RandomGenerator random, ShapeDomain domain) {
     this.name = name;
@@ -45,7 +44,7 @@ private long serial;
     this.random = random;
     this.domain = domain;
     hasGaps = random.nextInt(3) > 0;
-hasOddRows = hasGeometry() && random.nextInt(3) == 0;
+    hasOddRows = hasGeometry() && random.nextInt(3) == 0;
   }
 
   boolean hasGeometry() {
@@ -98,9 +97,9 @@ hasOddRows = hasGeometry() && random.nextInt(3) == 0;
       return random.nextBoolean() ? null : domain.empty();
     }
     if (hasOddRows && random.nextInt(16) == 0) {
-return hasOnlyPoints() ? domain.points() : domain.point();
-}
- List<OracleRow> lent = others.get(random.nextInt(others.size())).rows;
+      return hasOnlyPoints() ? domain.points() : domain.point();
+    }
+    List<OracleRow> lent = others.get(random.nextInt(others.size())).rows;
     if (!suitsGeography() && !lent.isEmpty() && random.nextInt(8) == 0) {
       Geometry borrowed = lent.get(random.nextInt(lent.size())).geom();
       return borrowed == null || random.nextBoolean() ? borrowed : borrowed.reverse();

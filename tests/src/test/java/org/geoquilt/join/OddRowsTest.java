@@ -3,17 +3,17 @@ package org.geoquilt.join;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.geoquilt.node.TestCluster;
+import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.geoquilt.node.TestCluster;import org.geoquilt.session.SqlClient;
 
 /** One odd row in a segment leaves the others their fast joins, as EXPLAIN ANALYZE counts them. */
 @Tag("slow")
@@ -57,7 +57,9 @@ class OddRowsTest {
           """)
   void theOtherRowsAreJoinedAsBefore(String table, String shape) throws SQLException {
     analyst.run("DROP TABLE IF EXISTS odd");
-    analyst.run("CREATE TABLE odd AS SELECT * FROM %s UNION ALL SELECT -1, '%s'::geometry".formatted(table, shape));
+    analyst.run(
+        "CREATE TABLE odd AS SELECT * FROM %s UNION ALL SELECT -1, '%s'::geometry"
+            .formatted(table, shape));
     String from = table.equals("points") ? "odd p, cells c" : "points p, odd c";
     if (shape.contains("4326")) {
       assertFast(from);
@@ -65,7 +67,8 @@ class OddRowsTest {
     analyst.run("DELETE FROM odd WHERE id = -1");
     assertFast(from);
     String sum = "SELECT sum(p.id::bigint * c.id) FROM %s WHERE ST_Intersects(p.g, c.g)";
-    assertThat(analyst.run(sum.formatted(from))).isEqualTo(analyst.run(sum.formatted("points p, cells c")));
+    assertThat(analyst.run(sum.formatted(from)))
+        .isEqualTo(analyst.run(sum.formatted("points p, cells c")));
   }
 
   private static void assertFast(String from) throws SQLException {
@@ -76,12 +79,22 @@ class OddRowsTest {
             "join index",
             "SELECT sum(p.id % (c.id + 2)) FROM " + from + " WHERE ST_Intersects(p.g, c.g)",
             "halo search",
-            "SELECT count(*) FROM " + from + " WHERE ST_DWithin(p.g::geography, c.g::geography, 3000)",
+            "SELECT count(c.id) FROM "
+                + from.replace(", ", " LEFT JOIN ")
+                + " ON ST_DWithin(p.g::geography, c.g::geography, 3000)",
             "nearest search of a run",
-            "SELECT sum(n.id) FROM " + from.replace(", ", ", LATERAL (SELECT id FROM ") + " ORDER BY p.g <-> c.g, id LIMIT 1) n");
+            "SELECT sum(n.id) FROM "
+                + from.replace(", ", ", LATERAL (SELECT id FROM ")
+                + " ORDER BY p.g <-> c.g, id LIMIT 1) n");
     for (Map.Entry<String, String> way : ways.entrySet()) {
-      Map<String, Long> counts = counts(way.getValue());
-      assertThat(counts.getOrDefault(way.getKey(), 0L)).as("%s: %s", way, counts).isGreaterThan(POINTS * 9 / 10);
+      // Small blocks are indexed only after a few visits.
+      Map<String, Long> counts = Map.of();
+      for (int visit = 0; visit < 24 && counts.getOrDefault(way.getKey(), 0L) < POINTS; visit++) {
+        counts = counts(way.getValue());
+      }
+      assertThat(counts.getOrDefault(way.getKey(), 0L))
+          .as("%s: %s", way, counts)
+          .isGreaterThan(POINTS * 9 / 10);
       assertThat(counts.getOrDefault("tree search", 0L)).as("%s", way).isLessThan(10);
     }
   }

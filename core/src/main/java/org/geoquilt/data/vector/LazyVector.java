@@ -1,6 +1,7 @@
 package org.geoquilt.data.vector;
 
 import java.util.OptionalInt;
+
 /**
  * Late materialisation: stored values that are not read until somebody looks at them. Taking rows
  * reads nothing, so only the rows that survive every filter and join are ever decoded. For one

@@ -1,10 +1,9 @@
 package org.geoquilt.join.index;
 
-import org.geoquilt.storage.Segment;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import java.util.Arrays;
 import org.geoquilt.scan.LiveRows;
-import org.geoquilt.scan.SegmentScan;
+import org.geoquilt.storage.Segment;
 
 /**
  * An inverted index of a {@link JoinIndexBlock}, for runtime filters: for each shape, a bitmap of

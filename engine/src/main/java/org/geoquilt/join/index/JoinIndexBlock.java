@@ -1,6 +1,5 @@
 package org.geoquilt.join.index;
 
-import org.geoquilt.storage.Segment;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -9,7 +8,7 @@ import java.nio.ByteOrder;
 import java.nio.IntBuffer;
 import java.util.Arrays;
 import org.geoquilt.scan.LiveRows;
-import org.geoquilt.scan.SegmentScan;
+import org.geoquilt.storage.Segment;
 
 /**
  * Dictionary-encoded adjacency lists: for each probe of one block, the rows of the shapes that it

@@ -120,8 +120,8 @@ public final class NearestJoinOperator extends ConcatenatedSource {
         pending = searchRuns(pending, (int) wanted);
       }
       left.addElements(left.size(), pending);
-task.context.count("nearest search of a run", eligible.length - left.size());
- if (!left.isEmpty()) {
+      task.context.count("nearest search of a run", eligible.length - left.size());
+      if (!left.isEmpty()) {
         int[] rows = left.toIntArray();
         output.add(byRadius.search(batch.take(rows), firstGap(), at -> exhausted.get(rows[at])));
       }

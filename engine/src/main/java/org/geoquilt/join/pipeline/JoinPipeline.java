@@ -1,6 +1,5 @@
 package org.geoquilt.join.pipeline;
 
-import org.geoquilt.storage.Segment;
 import com.google.common.collect.Iterators;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -36,6 +35,7 @@ import org.geoquilt.scan.ScanProgress;
 import org.geoquilt.scan.SecondaryScan;
 import org.geoquilt.scan.SegmentScan;
 import org.geoquilt.scan.StoredColumn;
+import org.geoquilt.storage.Segment;
 
 /**
  * A pipeline of joins with sideways information passing: a source of rows and the spatial joins
@@ -91,12 +91,16 @@ final class JoinPipeline implements BatchSource {
   private Iterator<Batch> homeRows(Scan scan, List<SegmentScan> splits) {
     KeyRanges ranges = task.context.ranges();
     boolean points = areMostlyPoints(splits);
-    List<SegmentScan> usual = splits.stream().filter(split -> split.segment.onlyPoints() == points).toList();
-    List<SegmentScan> odd = splits.stream().filter(split -> split.segment.onlyPoints() != points).toList();
+    List<SegmentScan> usual =
+        splits.stream().filter(split -> split.segment.onlyPoints() == points).toList();
+    List<SegmentScan> odd =
+        splits.stream().filter(split -> split.segment.onlyPoints() != points).toList();
     // The others are too few to pay for a runtime filter or another order.
     return Iterators.concat(
         usualRows(scan, usual),
-        Iterators.concat(Iterators.transform(odd.iterator(), split -> batches(split, split.atHome(ranges, List.of())))));
+        Iterators.concat(
+            Iterators.transform(
+                odd.iterator(), split -> batches(split, split.atHome(ranges, List.of())))));
   }
 
   private static boolean areMostlyPoints(List<SegmentScan> splits) {
@@ -124,13 +128,17 @@ final class JoinPipeline implements BatchSource {
     return Iterators.concat(
         Iterators.transform(
             splits.iterator(),
-            split -> batches(split, progress.begin(split.atHome(ranges, runtimeFilters(scan, split.segment))))));
+            split ->
+                batches(
+                    split,
+                    progress.begin(split.atHome(ranges, runtimeFilters(scan, split.segment))))));
   }
 
   private Iterator<Batch> batches(SegmentScan split, RowRanges rowRanges) {
     TaskContext context = task.context;
     if (!(source instanceof PreAggregate preAggregate)) {
-      return Iterators.transform(split.passing(rowRanges), rows -> split.batch(rows, context.ranges()));
+      return Iterators.transform(
+          split.passing(rowRanges), rows -> split.batch(rows, context.ranges()));
     }
     List<JoinIndex.Lookup> indexes = pointIndexes(split, preAggregate.geometry());
     KeyRanges inDoubt = KeyRanges.NONE;
@@ -219,7 +227,7 @@ final class JoinPipeline implements BatchSource {
     for (SegmentScan split : splits) {
       KeyRanges mine = split.ranges.intersection(task.context.ranges());
       // The strata of one segment share their ranges, but no rows.
-KeyRanges read = readByPart.getOrDefault(split.segment.part(), KeyRanges.NONE).minus(mine);
+      KeyRanges read = readByPart.getOrDefault(split.segment.part(), KeyRanges.NONE).minus(mine);
       readByPart.put(split.segment.part(), read.union(mine));
       FilteredSegmentIndex geometries = new FilteredSegmentIndex(split, Reach.INTERSECTION);
       int[] rows =

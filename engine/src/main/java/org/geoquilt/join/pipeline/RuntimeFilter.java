@@ -1,6 +1,5 @@
 package org.geoquilt.join.pipeline;
 
-import org.geoquilt.storage.Segment;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -19,6 +18,7 @@ import org.geoquilt.scan.BlockFilter;
 import org.geoquilt.scan.SecondaryScan;
 import org.geoquilt.scan.SegmentIndex;
 import org.geoquilt.scan.SegmentScan;
+import org.geoquilt.storage.Segment;
 
 /**
  * A runtime filter: tells which groups of a scan's rows may have a match along one join edge,
@@ -52,7 +52,7 @@ final class RuntimeFilter implements BlockFilter {
     List<JoinIndex.Lookup> indexes = join.pointIndexes(scan.geometry(new int[0]));
     PackedRTree runs = SegmentIndex.of(scan.segment).runs;
     BitSet unmatched = (BitSet) groups.clone();
-unmatched.andNot(scan.groupsAtHome(join.keysInDoubt(), Segment.GROUP_ROWS));
+    unmatched.andNot(scan.groupsAtHome(join.keysInDoubt(), Segment.GROUP_ROWS));
     for (int ordinal = 0; ordinal < nearRows.size(); ordinal++) {
       NearRows near = nearRows.get(ordinal);
       BitSet unindexed = (BitSet) unmatched.clone();

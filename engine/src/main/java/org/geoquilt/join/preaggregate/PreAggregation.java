@@ -1,12 +1,12 @@
 package org.geoquilt.join.preaggregate;
 
-import org.geoquilt.geometry.KeyRanges;
-import java.util.BitSet;
 import com.google.common.collect.AbstractIterator;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.RowNumbers;
+import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.join.index.JoinIndex;
 import org.geoquilt.join.index.JoinIndexBlock;
 import org.geoquilt.operator.TaskContext;
@@ -38,10 +38,10 @@ public final class PreAggregation extends AbstractIterator<Batch> {
   private final List<JoinIndex.Lookup> indexes;
 
   private final BitSet blocksInDoubt;
-private final ClassTotals totals;
+  private final ClassTotals totals;
   private final int[] representatives;
   private int represented;
-private int classified;
+  private int classified;
 
   /** Of the last block, which the next one is likely to resemble. */
   private boolean hadLongRuns;
@@ -66,8 +66,8 @@ private int classified;
       SegmentScan scan,
       RowRanges rowRanges,
       List<JoinIndex.Lookup> indexes,
-KeyRanges inDoubt,
- TaskContext context) {
+      KeyRanges inDoubt,
+      TaskContext context) {
     this.scan = scan;
     this.rowRanges = rowRanges;
     this.context = context;
@@ -80,7 +80,7 @@ KeyRanges inDoubt,
     placeOfClass = new int[most];
     totals = new ClassTotals(plan, scan, most);
     this.indexes = indexes;
-blocksInDoubt = scan.groupsAtHome(inDoubt, BLOCK_ROWS);
+    blocksInDoubt = scan.groupsAtHome(inDoubt, BLOCK_ROWS);
   }
 
   @Override
@@ -94,8 +94,8 @@ blocksInDoubt = scan.groupsAtHome(inDoubt, BLOCK_ROWS);
     }
     int[] representativeRows = Arrays.copyOf(representatives, represented);
     represented = 0;
-context.count("pre-aggregation", classified);
-classified = 0;
+    context.count("pre-aggregation", classified);
+    classified = 0;
     return scan.batch(representativeRows, context.ranges())
         .beside(totals.drain(representativeRows.length));
   }
@@ -111,10 +111,13 @@ classified = 0;
     if (count == 0) {
       return;
     }
-    int classCount = count < LEAST_ROWS || indexes == null || blocksInDoubt.get(block) ? 0 : classify(block, count);
+    int classCount =
+        count < LEAST_ROWS || indexes == null || blocksInDoubt.get(block)
+            ? 0
+            : classify(block, count);
     GroupRuns classes = classCount == 0 ? eachAlone(count) : runsOfClasses(count, classCount);
     totals.add(rows, count, classes, represented);
-classified += classCount == 0 ? 0 : count;
+    classified += classCount == 0 ? 0 : count;
   }
 
   private GroupRuns eachAlone(int count) {

@@ -157,10 +157,10 @@ public final class JoinIndexLookup {
     Matches found = Matches.drain(pairs, side);
     if (geometries.scan.isAllOfItsPart) {
       return found;
-} else if (geometries.scan.segment.onlyPoints()) {
-return PointSearch.keepAtHome(found);
-}
- return probes.segment.onlyPoints()
+    } else if (geometries.scan.segment.onlyPoints()) {
+      return PointSearch.keepAtHome(found);
+    }
+    return probes.segment.onlyPoints()
         ? PointSearch.keepOwn(new PointProbes.Stored(probes), found)
         : found.keep(pair -> isOwn(geometries, found.probes()[pair], found.rows()[pair]));
   }

@@ -28,8 +28,8 @@ public record LookupSource(
     SridCheck srids,
     Box extent,
     KeyRanges held,
-KeyRanges atPoints,
- Runnable release)
+    KeyRanges atPoints,
+    Runnable release)
     implements AutoCloseable {
   /** The indexes, and then the pages that {@link SidePages#near} gives. */
   Iterator<SideIndex> near(Predicate<Box> test, boolean fragmentsSuffice) {

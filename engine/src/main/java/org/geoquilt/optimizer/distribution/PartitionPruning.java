@@ -79,7 +79,7 @@ public final class PartitionPruning {
     Pruning pruning = new Pruning(table.footprint(), false);
     int tiled = scan.columns().indexOf(Column.tiledAmong(table.columns()));
     boolean readAtHome = edges.stream().noneMatch(JoinEdge::atReferencePoint);
-for (JoinEdge edge : edges) {
+    for (JoinEdge edge : edges) {
       if (edge.needsMatch() && edge.probe().distance() == null && edge.probesWith(tiled)) {
         pruning = pruning.intersection(near(edge, table.geometry(), readAtHome));
       }
@@ -93,7 +93,9 @@ for (JoinEdge edge : edges) {
    */
   private static Pruning near(JoinEdge edge, GeometrySummary probes, boolean readAtHome) {
     Reach reach = edge.predicate().reach();
-    boolean fewShapes = probes.shapes() == 0 || (readAtHome && probes.isMostlyPoints() && !probes.shapeKeys().equals(KeyRanges.ALL));
+    boolean fewShapes =
+        probes.shapes() == 0
+            || (readAtHome && probes.isMostlyPoints() && !probes.shapeKeys().equals(KeyRanges.ALL));
     double span = fewShapes ? 0 : probes.span();
     if (!(edge.side() instanceof JoinSide.BroadcastSide side)
         || !EnvelopeExpansion.isFaithful(reach, probes.extent())
@@ -128,6 +130,7 @@ for (JoinEdge edge : edges) {
       Box box = window.widen(span, span);
       cells.addAll(Cell.covering(box.intersection(probes.extent()), kept.isEmpty() ? DETAIL : 1));
     }
-    return new Pruning(KeyRanges.of(cells).union(fewShapes ? probes.shapeKeys() : KeyRanges.NONE), false);
+    return new Pruning(
+        KeyRanges.of(cells).union(fewShapes ? probes.shapeKeys() : KeyRanges.NONE), false);
   }
 }

@@ -89,9 +89,7 @@ public final class EagerAggregation {
     // Whether another column has points is found for each chunk of its secondary index.
     int geometry =
         edges.getFirst().probe().geometry() instanceof Expr.Input(int column, _) ? column : tiled;
-    return geometry >= 0
-            && (geometry != tiled
-                || table.geometry().isMostlyPoints())
+    return geometry >= 0 && (geometry != tiled || table.geometry().isMostlyPoints())
         ? Optional.of(new EagerAggregation(scan, geometry, edges, condition, read.columns()))
         : Optional.empty();
   }

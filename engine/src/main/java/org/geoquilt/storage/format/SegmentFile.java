@@ -14,7 +14,6 @@ import static org.geoquilt.storage.format.SegmentFields.SHAPE;
 import static org.geoquilt.storage.format.SegmentFields.SRID;
 
 import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.SoftReference;
 import java.util.ArrayList;
@@ -22,6 +21,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.geoquilt.data.format.Ewkb;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.vector.HeapSize;

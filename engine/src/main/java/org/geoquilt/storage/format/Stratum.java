@@ -3,7 +3,6 @@ package org.geoquilt.storage.format;
 import static org.geoquilt.storage.format.SegmentFields.FORM;
 import static org.geoquilt.storage.format.SegmentFields.SRID;
 
-import org.geoquilt.data.vector.PointColumn;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -11,6 +10,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.geoquilt.data.vector.PointColumn;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Fragment;
@@ -29,7 +29,7 @@ final class Stratum implements Segment {
   private final boolean onlyPoints;
   private final Set<Integer> srids;
   private final int ownRows;
-private final BitSet foreign;
+  private final BitSet foreign;
   private final BitSet groups = new BitSet();
 
   /** The rows of one stratum, as they are found. */
@@ -65,7 +65,7 @@ private final BitSet foreign;
       row = members.rows.nextSetBit((int) Math.min(file.rows(), (row | GROUP_ROWS - 1) + 1L));
     }
     ownRows = members.rows.cardinality();
-members.rows.flip(0, file.rows());
+    members.rows.flip(0, file.rows());
     foreign = BitSet.valueOf(members.rows.toLongArray());
   }
 
@@ -138,12 +138,12 @@ members.rows.flip(0, file.rows());
   }
 
   @Override
-public int ownRows() {
-return ownRows;
-}
+  public int ownRows() {
+    return ownRows;
+  }
 
-@Override
- public BitSet occupiedGroups() {
+  @Override
+  public BitSet occupiedGroups() {
     return groups;
   }
 

@@ -32,18 +32,21 @@ public record PartFacts(long rows, KeyRanges footprint, GeometrySummary geometry
     private GeometrySummary summary = GeometrySummary.NONE;
     private long rows;
 
-/** Those that the summary has yet to count. */
-private long morePoints;
+    /** Those that the summary has yet to count. */
+    private long morePoints;
 
     void add(Geometry geometry, Presence presence) {
       addTombstone(presence);
       boolean nothingNew =
           presence.form() == SpatialForm.POINT
               && summary.pointKeys().equals(KeyRanges.ALL)
- && summary.extents().getOrDefault(geometry.getSRID(), Box.EMPTY).contains(presence.box());
- if (nothingNew) {
- morePoints++;
- } else {
+              && summary
+                  .extents()
+                  .getOrDefault(geometry.getSRID(), Box.EMPTY)
+                  .contains(presence.box());
+      if (nothingNew) {
+        morePoints++;
+      } else {
         summary = summary.merge(GeometrySummary.of(geometry, presence));
       }
     }

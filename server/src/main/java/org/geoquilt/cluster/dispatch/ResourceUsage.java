@@ -12,12 +12,13 @@ import org.geoquilt.operator.memory.MemoryBudget;
  * @param bytes of all requests and replies, each counted by the node that made the call
  * @param joined how many rows were joined in each way
  */
-public record ResourceUsage(Map<String, NodeUsage> nodes, long bytes, int tasks, int retries, Map<String, Long> joined) {
+public record ResourceUsage(
+    Map<String, NodeUsage> nodes, long bytes, int tasks, int retries, Map<String, Long> joined) {
   /** A running total. Thread-safe. */
   public static final class Meter {
     private final Map<String, NodeUsage> nodes = new HashMap<>();
     private final Map<String, Long> joined = new HashMap<>();
-private final Meter whole;
+    private final Meter whole;
     private long bytes;
     private int tasks;
     private int retries;
@@ -37,16 +38,16 @@ private final Meter whole;
       }
       usage.nodes.forEach(this::add);
       usage.joined.forEach(this::addJoined);
-bytes += usage.bytes;
+      bytes += usage.bytes;
       tasks += usage.tasks;
       retries += usage.retries;
     }
 
     synchronized void addJoined(String way, long rows) {
-joined.merge(way, rows, Long::sum);
-}
+      joined.merge(way, rows, Long::sum);
+    }
 
-private void add(String node, NodeUsage usage) {
+    private void add(String node, NodeUsage usage) {
       nodes.merge(node, usage, NodeUsage::plus);
     }
 
@@ -90,7 +91,7 @@ private void add(String node, NodeUsage usage) {
     public synchronized ResourceUsage drain() {
       ResourceUsage usage = read();
       nodes.clear();
-joined.clear();
+      joined.clear();
       bytes = 0;
       tasks = 0;
       retries = 0;

@@ -54,10 +54,14 @@ final class StageProfile {
                       most(workers, each -> each.cpuNanos() / 1_000_000, " ms"),
                       most(usage.nodes(), NodeUsage::bytes, ""),
                       most(workers, NodeUsage::peakMemoryBytes, " bytes")));
- if (!usage.joined().isEmpty()) {
- lines.add("  Rows joined by " + Joiner.on("; ").withKeyValueSeparator(": ").join(new TreeMap<>(usage.joined())));
- }
- });
+          if (!usage.joined().isEmpty()) {
+            lines.add(
+                "  Rows joined by "
+                    + Joiner.on("; ")
+                        .withKeyValueSeparator(": ")
+                        .join(new TreeMap<>(usage.joined())));
+          }
+        });
     return lines;
   }
 

@@ -150,11 +150,9 @@ public final class IndexPrebuilder {
     }
   }
 
-  
-
   private static List<Segment> segments(SegmentRefs refs, Part part) {
     return refs.view(List.of(part.ref())).stratified().rows().stream()
-.map(TableSegments.Split::segment)
+        .map(TableSegments.Split::segment)
         .toList();
   }
 }

@@ -77,7 +77,8 @@ final class WarmUpTables {
   static Snapshot described() {
     Geometry shape = Geometries.factory(Geometries.WGS_84).toGeometry(new Envelope(0, 1, 0, 1));
     GeometrySummary shapes = GeometrySummary.of(shape, Presence.of(shape, 1));
-    GeometrySummary points = GeometrySummary.ofPoints(Box.of(shape), Geometries.WGS_84, new long[POINTS_A_PART]);
+    GeometrySummary points =
+        GeometrySummary.ofPoints(Box.of(shape), Geometries.WGS_84, new long[POINTS_A_PART]);
     List<Table> tables =
         List.of(
             table(POINTS, new Part(1, false, POINTS_A_PART, KeyRanges.ALL, points)),

@@ -10,10 +10,9 @@ import static org.geoquilt.data.type.Type.SMALLINT;
 import static org.geoquilt.data.type.Type.TEXT;
 import static org.geoquilt.expression.function.spatial.DimensionRule.AS_FIRST;
 
-import org.geoquilt.data.vector.Vector;
-import java.util.OptionalInt;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import org.geoquilt.data.type.Dimensions;
@@ -21,6 +20,7 @@ import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.GeometryType;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.LazyVector;
+import org.geoquilt.data.vector.Vector;
 import org.geoquilt.expression.function.BoxedCall;
 import org.geoquilt.expression.function.FunctionRegistry;
 import org.geoquilt.expression.function.Validity;
@@ -43,7 +43,10 @@ public final class GeometryAccessors {
 
   public static void defineIn(FunctionRegistry registry) {
     for (Type type : List.of(GEOMETRY, GEOGRAPHY)) {
-      registry.define("st_srid", type).kernel(_ -> GeometryAccessors::knownSrid).returns(INTEGER, row -> row.shape(0).getSRID());
+      registry
+          .define("st_srid", type)
+          .kernel(_ -> GeometryAccessors::knownSrid)
+          .returns(INTEGER, row -> row.shape(0).getSRID());
       registry
           .define("geometrytype", type)
           .returns(
@@ -145,7 +148,9 @@ public final class GeometryAccessors {
   /** A kernel for stored shapes, none of which it reads. */
   static Vector knownSrid(Vector[] arguments) {
     OptionalInt srid = arguments[0] instanceof LazyVector lazy ? lazy.srid() : OptionalInt.empty();
-    return srid.isEmpty() ? null : Vector.constant(INTEGER, (long) srid.getAsInt(), arguments[0].size());
+    return srid.isEmpty()
+        ? null
+        : Vector.constant(INTEGER, (long) srid.getAsInt(), arguments[0].size());
   }
 
   private static void definePlanarOrdinate(FunctionRegistry registry, String name, int axis) {

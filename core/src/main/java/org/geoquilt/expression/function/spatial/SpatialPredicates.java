@@ -99,7 +99,7 @@ public final class SpatialPredicates {
               row -> row.shape(0).isEmpty() ? null : Grid.keyOfCentre(Box.of(row.shape(0))));
       registry
           .define("srid_unless_empty", type)
-.kernel(_ -> GeometryAccessors::knownSrid)
+          .kernel(_ -> GeometryAccessors::knownSrid)
           .returns(
               INTEGER, row -> row.shape(0).isEmpty() ? null : Long.valueOf(row.shape(0).getSRID()));
     }
