@@ -96,6 +96,7 @@ public final class Determinism {
       case Aggregate groups -> choosesNoRow(groups.calls());
       case Window window ->
           !window.tieBreaks().isEmpty()
+              || window.hasEqualPeers()
               || window.calls().stream().allMatch(WindowCall::treatsPeersAlike);
       default -> false;
     };

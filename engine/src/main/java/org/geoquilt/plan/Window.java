@@ -27,6 +27,11 @@ public record Window(
     return Stream.of(SortKey.ascending(partition), order, tieBreaks).flatMap(List::stream).toList();
   }
 
+  /** Whether peers are equal in every column, so that it does not show which came first. */
+  boolean hasEqualPeers() {
+    return sortKeys().stream().map(SortKey::column).distinct().count() == input.types().size();
+  }
+
   @Override
   public List<Type> types() {
     return Stream.concat(input.types().stream(), calls.stream().map(call -> call.function().type()))
