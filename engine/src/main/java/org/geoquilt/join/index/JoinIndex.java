@@ -1,6 +1,10 @@
 package org.geoquilt.join.index;
 
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import org.geoquilt.geometry.KeyRanges;
 import java.util.function.Consumer;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.geometry.Box;
@@ -35,7 +39,7 @@ public final class JoinIndex extends DerivedDataCache.Index {
   /** Rows that are the same above this bit are in one block. */
   public final int blockShift;
 
-  private final Where where;
+  final Where where;
   private final DerivedDataCache cache;
   private final JoinIndexBlock[] blocks;
   private final BlockSummary[] summaries;
@@ -44,6 +48,9 @@ public final class JoinIndex extends DerivedDataCache.Index {
   private final int[] accounts;
 
   private volatile SpilledIndexBlocks spilled;
+
+  /** Whether a query has used it, or the one whose place it took. */
+  volatile boolean asked;
 
   /** Of the last block that was built; the next will be much like it. */
   private int blockBytes = JoinIndexBlock.NONE.bytes();
@@ -77,6 +84,7 @@ public final class JoinIndex extends DerivedDataCache.Index {
   public static Lookup use(StoredColumn probes, Segment shapes, Where where, TaskContext context) {
     JoinIndex index = of(probes.segment, shapes, where, context.memory().cache());
     index.summaryRefused = false;
+    index.asked = true;
     return new Lookup(index, probes, shapes, context);
   }
 
@@ -122,12 +130,42 @@ public final class JoinIndex extends DerivedDataCache.Index {
 
   /** Builds a block that no query has paid for, if the indexes have room to spare. */
   void buildAhead(int block, Segment probes, Segment shapes, Runnable checkpoint) {
+    buildIf(cache::hasRoomToSpare, block, probes, shapes, checkpoint);
+  }
+
+  /** Builds a block that takes the place of others, if it fits on the heap beside them. */
+  void rebuild(int block, Segment probes, Segment shapes, Runnable checkpoint) {
+    buildIf(() -> cache.tierFor(blockBytes, false) == Tier.HEAP, block, probes, shapes, checkpoint);
+  }
+
+  /** The home keys of the blocks that need no building. */
+  KeyRanges builtKeys(Segment probes) {
+    LongList bounds = new LongArrayList();
+    SpilledIndexBlocks file = spilled;
+    for (int block = 0; block < blocks.length; block++) {
+      if (blocks[block] != null || (file != null && file.has(block))) {
+        int from = block << blockShift;
+        long first = probes.homeKey(from);
+        long end = probes.homeKey(from + rowsOf(block, probes) - 1) + 1;
+        if (!bounds.isEmpty() && first <= bounds.getLong(bounds.size() - 1)) {
+          bounds.removeLong(bounds.size() - 1);
+        } else {
+          bounds.add(first);
+        }
+        bounds.add(end);
+      }
+    }
+    return new KeyRanges(bounds.toLongArray());
+  }
+
+  private void buildIf(
+      BooleanSupplier hasRoom, int block, Segment probes, Segment shapes, Runnable checkpoint) {
     if (blocks[block] != null || accounts[block] == UNAVAILABLE) {
       return;
     }
     if (!anyShapeNear(probes, block << blockShift, rowsOf(block, probes), shapes)) {
       blocks[block] = JoinIndexBlock.NONE;
-    } else if (cache.hasRoomToSpare()) {
+    } else if (hasRoom.getAsBoolean()) {
       build(block, probes, shapes, checkpoint, built -> keepOnHeap(block, built));
     }
   }

@@ -1,6 +1,8 @@
 package org.geoquilt.join.index;
 
 import java.util.List;
+import java.util.Collection;
+import java.util.stream.IntStream;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.PointTree.Where;
 import org.geoquilt.operator.memory.DerivedDataCache;
@@ -29,17 +31,60 @@ public final class JoinIndexPrebuild {
             .toList();
     List<JoinIndex> indexes =
         shapes.stream().map(each -> JoinIndex.of(probes, each, Where.ANYWHERE, cache)).toList();
-    for (int range = 0; range < homes.size() && !shapes.isEmpty(); range++) {
-      int shift = indexes.getFirst().blockShift;
-      int last = (probes.firstRowFrom(homes.endKey(range)) - 1) >> shift;
-      for (int block = probes.firstRowFrom(homes.firstKey(range)) >> shift;
-          block <= last;
-          block++) {
-        checkpoint.run();
-        for (int other = 0; other < shapes.size(); other++) {
-          indexes.get(other).buildAhead(block, probes, shapes.get(other), checkpoint);
+    if (shapes.isEmpty()) {
+      return;
+    }
+    for (int block : blocksAt(homes, probes, indexes.getFirst().blockShift)) {
+      checkpoint.run();
+      for (int other = 0; other < shapes.size(); other++) {
+        indexes.get(other).buildAhead(block, probes, shapes.get(other), checkpoint);
+      }
+    }
+  }
+
+  /**
+   * Gives a segment the indexes that it will need once it has taken the place of some others: those
+   * of theirs that queries have used, on either side of a join, and at the same keys.
+   *
+   * @param old the segments of one of the parts that it was merged from
+   * @param others those that will be read beside it; the caller keeps them all open
+   */
+  public static void inherit(
+      Segment heir,
+      Collection<Segment> old,
+      Collection<Segment> others,
+      DerivedDataCache cache,
+      Runnable checkpoint) {
+    for (DerivedDataCache.PairIndex pair : cache.indexes()) {
+      Segment probes = old.contains(pair.one()) ? heir : pair.one();
+      Segment shapes = old.contains(pair.other()) ? heir : pair.other();
+      if (pair.index() instanceof JoinIndex index
+          && index.asked
+          && (probes.equals(heir) || shapes.equals(heir))
+          && (probes.equals(heir) || others.contains(probes))
+          && (shapes.equals(heir) || others.contains(shapes))
+          && probes.onlyPoints() == pair.one().onlyPoints()
+          && probes.srids().equals(pair.one().srids())
+          && shapes.srids().equals(pair.other().srids())) {
+        JoinIndex next = JoinIndex.of(probes, shapes, index.where, cache);
+        next.asked = true;
+        for (int block : blocksAt(index.builtKeys(pair.one()), probes, next.blockShift)) {
+          checkpoint.run();
+          next.rebuild(block, probes, shapes, checkpoint);
         }
       }
     }
+  }
+
+  private static int[] blocksAt(KeyRanges homes, Segment probes, int shift) {
+    return IntStream.range(0, homes.size())
+        .flatMap(
+            range -> {
+              int from = probes.firstRowFrom(homes.firstKey(range));
+              int to = probes.firstRowFrom(homes.endKey(range));
+              return from < to ? IntStream.rangeClosed(from >> shift, (to - 1) >> shift) : null;
+            })
+        .distinct()
+        .toArray();
   }
 }

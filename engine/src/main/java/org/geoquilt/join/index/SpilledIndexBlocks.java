@@ -46,9 +46,13 @@ final class SpilledIndexBlocks {
     return encoded == null ? null : JoinIndexBlock.decode(encoded);
   }
 
+  boolean has(int block) {
+    return open && entries.get(block) != ABSENT;
+  }
+
   private byte[] read(int block) {
     try {
-      return open && entries.get(block) != ABSENT ? file.read(entries.get(block)) : null;
+      return has(block) ? file.read(entries.get(block)) : null;
     } catch (SqlException e) {
       giveUp(e);
       return null;

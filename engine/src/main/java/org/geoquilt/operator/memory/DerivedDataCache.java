@@ -5,6 +5,8 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.MapMaker;
 import com.google.common.primitives.Ints;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Map;
@@ -52,6 +54,9 @@ public final class DerivedDataCache {
 
     protected abstract void clear();
   }
+
+  /** An index, with the segments that it is of. */
+  public record PairIndex(Segment one, Segment other, Index index) {}
 
   private record Key(Object segment, Object what) {}
 
@@ -110,6 +115,17 @@ public final class DerivedDataCache {
     index.lastUsed = System.nanoTime();
     indexes.add(index);
     return index;
+  }
+
+  /** All the indexes that there are now. It keeps their segments from being forgotten. */
+  public List<PairIndex> indexes() {
+    List<PairIndex> all = new ArrayList<>();
+    indexesByPair.forEach(
+        (one, others) ->
+            others.forEach(
+                (other, kinds) ->
+                    kinds.values().forEach(index -> all.add(new PairIndex(one, other, index)))));
+    return all;
   }
 
   /** Where a block of this size belongs now. Idle indexes are evicted to make room for it. */

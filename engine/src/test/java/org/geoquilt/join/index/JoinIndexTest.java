@@ -32,9 +32,9 @@ class JoinIndexTest {
 
   private final Random random = new Random(5);
   private final AwkwardShapes shapes = new AwkwardShapes(random);
-  private final Segment points = segment(new RandomTable(1, random, shapes::point, 9000));
-  private final Segment areas =
-      segment(
+  private final RandomTable pointTable = new RandomTable(1, random, shapes::point, 9000);
+  private final Segment points = segment(pointTable);
+  private final RandomTable areaTable =
           new RandomTable(
               2,
               random,
@@ -43,7 +43,8 @@ class JoinIndexTest {
                       .filter(Polygonal.class::isInstance)
                       .findFirst()
                       .orElseThrow(),
-              30));
+              30);
+  private final Segment areas = segment(areaTable);
 
   private static Segment segment(RandomTable table) {
     return table.parts.getFirst().covering(KeyRanges.ALL);
@@ -72,6 +73,34 @@ class JoinIndexTest {
     long all = prebuild(PLENTY);
     assertThat(prebuild(all * 3)).isEqualTo(all);
     assertThat(prebuild(all)).isBetween(all * 4 / 10, all * 9 / 10);
+  }
+
+  @Test
+  void aSegmentInheritsTheBlocksThatQueriesUsedOnEitherSide() {
+    JoinIndex.Lookup used = index(PLENTY, 0);
+    DerivedDataCache cache = used.context().memory().cache();
+    JoinIndexBlock expected = used.block(1, points.rows());
+    Segment newPoints = segment(pointTable);
+    Segment newAreas = segment(areaTable);
+    JoinIndexPrebuild.inherit(newPoints, List.of(points), List.of(areas), cache, () -> {});
+    JoinIndexPrebuild.inherit(newAreas, List.of(areas), List.of(newPoints), cache, () -> {});
+
+    StoredColumn probes = new StoredColumn(null, newPoints, points.tiledColumn(), new int[0]);
+    JoinIndex.Lookup heir = JoinIndex.use(probes, newAreas, Where.ANYWHERE, used.context());
+    assertThat(heir.block(1, 1).encode()).isEqualTo(expected.encode());
+    assertThat(heir.block(0, 1)).isNull();
+    assertThat(JoinIndex.of(points, newAreas, Where.ANYWHERE, cache).builtKeys(points))
+        .isEqualTo(KeyRanges.NONE);
+  }
+
+  @Test
+  void whatNoQueryHasUsedIsNotInherited() {
+    DerivedDataCache cache = new DerivedDataCache(PLENTY, 0, Duration.ofMinutes(1));
+    JoinIndexPrebuild.build(points, List.of(areas), KeyRanges.ALL, cache, () -> {});
+    Segment heir = segment(pointTable);
+    JoinIndexPrebuild.inherit(heir, List.of(points), List.of(areas), cache, () -> {});
+    assertThat(JoinIndex.of(heir, areas, Where.ANYWHERE, cache).builtKeys(heir))
+        .isEqualTo(KeyRanges.NONE);
   }
 
   private long prebuild(long heapBytes) {

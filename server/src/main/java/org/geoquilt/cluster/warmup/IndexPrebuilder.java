@@ -1,5 +1,7 @@
 package org.geoquilt.cluster.warmup;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -54,9 +56,15 @@ public final class IndexPrebuilder {
     this.latest = latest;
   }
 
-  /** Only where this worker is the preferred replica, since a load may be waiting. Never fails. */
+  /**
+   * Builds what queries have used of the sources; and the likely joins, though only where this
+   * worker is the preferred replica, since a load may be waiting. Never fails.
+   */
   public void afterMerging(List<Part> sources, Part merged, Runnable pause) {
     try {
+      if (!merged.tombstones() && rowsHere(merged) > 0) {
+        inherit(sources, merged, pause);
+      }
       if (store.bytes() >= JitWarmUp.LEAST_STORED_BYTES && rowsHere(merged) >= LEAST_ROWS) {
         Snapshot snapshot = latest.get();
         build(
@@ -67,6 +75,24 @@ public final class IndexPrebuilder {
       }
     } catch (RuntimeException e) {
       LOG.info("left the indexes of part {} to the queries: {}", merged.id(), e.toString());
+    }
+  }
+
+  /** A join reads every part of a table, so the largest speaks for all. */
+  private void inherit(List<Part> sources, Part merged, Runnable pause) {
+    Part largest =
+        sources.stream()
+            .filter(part -> !part.tombstones())
+            .max(Comparator.comparingLong(Part::rows))
+            .orElseThrow();
+    try (SegmentRefs refs = store.newRefs()) {
+      List<Segment> others = new ArrayList<>();
+      latest.get().parts().stream()
+          .filter(part -> !part.tombstones() && !sources.contains(part))
+          .forEach(part -> others.addAll(segments(refs, part)));
+      for (Segment heir : segments(refs, merged)) {
+        JoinIndexPrebuild.inherit(heir, segments(refs, largest), others, cache, pause);
+      }
     }
   }
 
