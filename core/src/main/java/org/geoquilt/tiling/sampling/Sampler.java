@@ -1,5 +1,6 @@
 package org.geoquilt.tiling.sampling;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -87,6 +88,11 @@ public final class Sampler {
 
   private static Sample.Shape standingFor(Sample.Shape shape, double weight) {
     return shape.times(weight / shape.weight());
+  }
+
+  /** That of {@link #sample}, which takes far longer. */
+  public double weight() {
+    return Arrays.stream(keys.weights()).sum();
   }
 
   /** Of all the rows so far. */

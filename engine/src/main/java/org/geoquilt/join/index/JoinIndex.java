@@ -1,13 +1,13 @@
 package org.geoquilt.join.index;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
-import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import org.geoquilt.geometry.KeyRanges;
 import java.util.function.Consumer;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.PointTree.Where;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.operator.memory.DerivedDataCache;

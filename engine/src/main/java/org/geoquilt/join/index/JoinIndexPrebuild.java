@@ -1,7 +1,7 @@
 package org.geoquilt.join.index;
 
-import java.util.List;
 import java.util.Collection;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.PointTree.Where;

@@ -1,8 +1,12 @@
 package org.geoquilt.storage.write;
 
+import com.google.common.base.Throwables;
 import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.LongVector;
@@ -48,6 +52,7 @@ public final class PartSorter implements AutoCloseable {
   private final PartFacts.Collector facts = new PartFacts.Collector();
   private RowBuffer buffer;
   private int flushes;
+  private CompletableFuture<Void> sorting = CompletableFuture.completedFuture(null);
   private volatile SqlException damage;
 
   /** For a part that no catalog will list. */
@@ -148,12 +153,36 @@ public final class PartSorter implements AutoCloseable {
 
   /** The same, calling {@code pause} every few thousand rows. */
   public void flush(Runnable pause) {
-    if (buffer.rows() == 0) {
-      return;
+    awaitSorting();
+    if (buffer.rows() > 0) {
+      takeBuffer(pause).run();
     }
-    runs.add(out -> buffer.writeSorted(part, out, pause), pause);
+  }
+
+  /** Sorts them on another thread, beside which a second buffer fills. Errors come later. */
+  public void flushInBackground() {
+    awaitSorting();
+    if (buffer.rows() > 0) {
+      sorting =
+          CompletableFuture.runAsync(
+              takeBuffer(() -> {}), Thread.ofPlatform().daemon().name("sort")::start);
+    }
+  }
+
+  private Runnable takeBuffer(Runnable pause) {
+    RowBuffer full = buffer;
     flushes++;
     buffer = new RowBuffer(schema);
+    return () -> runs.add(out -> full.writeSorted(part, out, pause), pause);
+  }
+
+  private void awaitSorting() {
+    try {
+      sorting.join();
+    } catch (CompletionException failed) {
+      Throwables.throwIfUnchecked(failed.getCause());
+      throw failed;
+    }
   }
 
   /** Ends the adding of rows. */
@@ -166,6 +195,13 @@ public final class PartSorter implements AutoCloseable {
     flush(pause);
     runs.finish(pause);
     return facts.facts();
+  }
+
+  /** Once it is finished, keeps the rows on the heap if they are granted so many bytes. */
+  public void cacheIf(LongPredicate granted) {
+    if (granted.test(runs.bytes())) {
+      runs.cache();
+    }
   }
 
   public long part() {
@@ -206,6 +242,6 @@ public final class PartSorter implements AutoCloseable {
   /** Frees the runs. */
   @Override
   public void close() {
-    runs.close();
+    var _ = sorting.whenComplete((_, _) -> runs.close());
   }
 }

@@ -3,6 +3,8 @@ package org.geoquilt.storage.write;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -44,6 +46,9 @@ public final class SortedRuns implements AutoCloseable {
   private final Volume scratch;
   private final List<Run> runs = new CopyOnWriteArrayList<>();
 
+  /** Null unless the runs have been read back. */
+  private volatile List<SegmentFile> cached;
+
   /** Of runs that all have this coverage. */
   public SortedRuns(PartIdentity part, KeyRanges coverage, Volume scratch) {
     this.part = part;
@@ -83,6 +88,31 @@ public final class SortedRuns implements AutoCloseable {
     }
   }
 
+  /** What {@link #cache} would take of the heap. */
+  long bytes() {
+    return runs.stream().mapToLong(run -> run.bytes.size()).sum();
+  }
+
+  /**
+   * Reads the finished runs back, for all merges to share. A merge of a few rows from here and
+   * there would otherwise read and check a whole block for each.
+   */
+  void cache() {
+    List<SegmentFile> files = new ArrayList<>();
+    for (Run run : runs) {
+      try (Arena arena = Arena.ofConfined()) {
+        MemorySegment bytes = MemorySegment.ofArray(new byte[Math.toIntExact(run.bytes.size())]);
+        run.bytes.reader(arena, 1).read(0, bytes);
+        files.add(new SegmentFile(bytes, name()));
+      }
+    }
+    cached = files;
+  }
+
+  private String name() {
+    return "a run of part " + part.id();
+  }
+
   private void mergeSmallest(int count, Runnable pause) {
     List<Run> smallest =
         runs.stream()
@@ -117,11 +147,13 @@ public final class SortedRuns implements AutoCloseable {
       OutputStream out,
       Runnable pause) {
     try (Arena arena = Arena.ofConfined()) {
-      String name = "a run of part " + part.id();
+      List<SegmentFile> shared = cached;
       List<SegmentFile> files =
-          sources.stream()
-              .map(run -> new SegmentFile(run.bytes.reader(arena, FRAMES_A_RUN), name))
-              .toList();
+          shared != null
+              ? shared
+              : sources.stream()
+                  .map(run -> new SegmentFile(run.bytes.reader(arena, FRAMES_A_RUN), name()))
+                  .toList();
       SegmentMerger.write(into, ranges, files, List.of(), change, scratch, out, pause);
     } catch (IOException e) {
       throw DiskErrors.of("merge a load", scratch.path(), e);
@@ -143,6 +175,7 @@ public final class SortedRuns implements AutoCloseable {
   /** Frees the runs. A thread that is still merging them fails, or writes a whole segment. */
   @Override
   public void close() {
+    cached = null;
     runs.forEach(run -> run.file.close());
   }
 }

@@ -35,15 +35,15 @@ class JoinIndexTest {
   private final RandomTable pointTable = new RandomTable(1, random, shapes::point, 9000);
   private final Segment points = segment(pointTable);
   private final RandomTable areaTable =
-          new RandomTable(
-              2,
-              random,
-              () ->
-                  Stream.generate(shapes::shape)
-                      .filter(Polygonal.class::isInstance)
-                      .findFirst()
-                      .orElseThrow(),
-              30);
+      new RandomTable(
+          2,
+          random,
+          () ->
+              Stream.generate(shapes::shape)
+                  .filter(Polygonal.class::isInstance)
+                  .findFirst()
+                  .orElseThrow(),
+          30);
   private final Segment areas = segment(areaTable);
 
   private static Segment segment(RandomTable table) {

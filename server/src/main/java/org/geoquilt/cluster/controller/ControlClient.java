@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.controller.Controller.Progress;
@@ -63,12 +64,12 @@ public final class ControlClient implements LoadPreparation {
    * @param rows only those that were not announced before
    */
   @Override
-  public void prepare(long load, Sample rows) {
-    if (rows.weight() >= Math.max(LEAST_WEIGHT, LEAST_FRACTION * catalog.layout().rowWeight())
+  public void prepare(long load, double weight, Supplier<Sample> rows) {
+    if (weight >= Math.max(LEAST_WEIGHT, LEAST_FRACTION * catalog.layout().rowWeight())
         && LayoutReservation.active(catalog).isEmpty()) {
-      long share = (long) rows.weight() / Math.max(1, catalog.members().workers().size());
+      long share = (long) weight / Math.max(1, catalog.members().workers().size());
       Duration limit = PREPARE_LIMIT.plus(PREPARE_LIMIT_PER_POINT.multipliedBy(share));
-      announce(new LoadAnnouncement(load, rows), limit);
+      announce(new LoadAnnouncement(load, rows.get()), limit);
     }
   }
 

@@ -207,7 +207,7 @@ public final class Load implements AutoCloseable {
 
   /** Takes the rows that were added since the last call for a sample of so many times as many. */
   public void expect(double factor) {
-    expected = Sample.merge(List.of(expected, sorters.takeSample().times(factor)));
+    expected = Sample.merge(List.of(expected, sorters.takeSampler().sample().times(factor)));
   }
 
   /** All that {@link #expect} was told of. */

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.write.Load.KeySearch;
@@ -18,6 +19,7 @@ import org.geoquilt.metadata.LoadRequest;
 import org.geoquilt.metadata.LoadSignature;
 import org.geoquilt.metadata.SnapshotPin;
 import org.geoquilt.tiling.sampling.Sample;
+import org.geoquilt.tiling.sampling.Sampler;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -172,16 +174,17 @@ final class LoadCommitter {
 
   private List<StagedPart> seal() {
     sorters.sealAll();
-    prepare(sorters.takeSample());
+    Sampler rows = sorters.takeSampler();
+    prepare(rows.weight(), rows::sample);
     return writes.edits().stream()
         .flatMap(edit -> edit.added().stream())
         .map(sorters::staged)
         .toList();
   }
 
-  private void prepare(Sample rows) {
+  private void prepare(double weight, Supplier<Sample> rows) {
     try {
-      preparation.prepare(lease.id(), rows);
+      preparation.prepare(lease.id(), weight, rows);
     } catch (SqlException e) {
       LOG.info("load {} goes on with the tiles as they are: {}", lease.id(), e.getMessage());
     }
@@ -190,7 +193,7 @@ final class LoadCommitter {
   /** Has a quorum sync some parts now, while their spools last. */
   void replicateSpooled(List<StagedPart> staged, Sample rows, Runnable checkpoint) {
     if (!staged.isEmpty()) {
-      prepare(rows);
+      prepare(rows.weight(), () -> rows);
       writer.replicate(staged, catalog::latest, writes::keptParts, checkpoint);
     }
   }

@@ -2,14 +2,17 @@ package org.geoquilt.cluster.write;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.tiling.sampling.Sample;
 
 /** What a load owes the controller. All calls return within a bounded time. */
 public interface LoadPreparation {
-  /** Lets tiles split and spread before these rows land; the load is named by its lease. */
-  void prepare(long load, Sample rows);
+  /**
+   * Lets tiles split and spread before rows of this weight land; the load is named by its lease.
+   */
+  void prepare(long load, double weight, Supplier<Sample> rows);
 
   /** Called before a commit, so that a stream of small loads cannot starve a move. */
   void yieldToCutover();

@@ -16,7 +16,6 @@ import org.geoquilt.storage.PartIdentity;
 import org.geoquilt.storage.SegmentSchema;
 import org.geoquilt.storage.write.PartFacts;
 import org.geoquilt.storage.write.PartSorter;
-import org.geoquilt.tiling.sampling.Sample;
 import org.geoquilt.tiling.sampling.Sampler;
 import org.locationtech.jts.geom.Geometry;
 
@@ -36,6 +35,7 @@ final class PartSorters implements AutoCloseable {
   private final Map<Long, PartSorter> sealed = new HashMap<>();
   private Sampler sampler;
   private boolean leaseIdTaken;
+  private long cachedBytes;
 
   /** {@code onSealed} is given each finished part, with its table's id. */
   PartSorters(Catalog catalog, long leaseId, SortSpace room, BiConsumer<Long, Part> onSealed) {
@@ -64,7 +64,13 @@ final class PartSorters implements AutoCloseable {
                     this::weigh));
     append.accept(sorter, rows);
     if (open.values().stream().mapToLong(PartSorter::heapBytes).sum() > room.heapBytes()) {
-      Collections.max(open.values(), Comparator.comparingLong(PartSorter::heapBytes)).flush();
+      PartSorter largest =
+          Collections.max(open.values(), Comparator.comparingLong(PartSorter::heapBytes));
+      if (open.size() == 1 && room.hasRoomForTwo()) {
+        largest.flushInBackground();
+      } else {
+        largest.flush();
+      }
     }
   }
 
@@ -90,10 +96,10 @@ final class PartSorters implements AutoCloseable {
   }
 
   /** Of the rows that were added since the last call. */
-  Sample takeSample() {
-    Sample sample = sampler == null ? Sample.NONE : sampler.sample();
+  Sampler takeSampler() {
+    Sampler taken = sampler == null ? new Sampler(1) : sampler;
     sampler = null;
-    return sample;
+    return taken;
   }
 
   /** Turns every open sorter into a part. */
@@ -104,8 +110,15 @@ final class PartSorters implements AutoCloseable {
   private void seal(Target target) {
     PartSorter sorter = open.get(target);
     PartFacts facts = sorter.finish();
+    sorter.cacheIf(this::tryCache);
     sealed.put(sorter.part(), open.remove(target));
     onSealed.accept(target.table, Part.of(sorter.part(), sorter.nonce(), target.tombstones, facts));
+  }
+
+  private boolean tryCache(long bytes) {
+    boolean granted = room.tryCache(bytes);
+    cachedBytes += granted ? bytes : 0;
+    return granted;
   }
 
   /** Throws away a table's rows that are not yet in a part. */
@@ -124,6 +137,7 @@ final class PartSorters implements AutoCloseable {
   @Override
   public void close() {
     room.leave();
+    room.uncache(cachedBytes);
     open.values().forEach(PartSorter::close);
     sealed.values().forEach(PartSorter::close);
   }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
@@ -28,8 +29,9 @@ import org.geoquilt.tiling.Tile;
 /**
  * Quorum writes: gets a load's parts onto the replicas of their tiles. Each round compares what the
  * workers have synced with the layout as it now is, and sends the difference, so a restart, a lost
- * message and a moved tile all need the same remedy. Every worker is probed as well, because a load
- * is refused while any tile, touched or not, has no reachable replica that is up to date.
+ * message and a moved tile all need the same remedy. A load is refused while any tile, touched or
+ * not, has no reachable replica that is up to date. So {@link Witnesses} are probed as well, and
+ * the other workers only if those prove too little.
  */
 final class QuorumWriter {
   private static final Duration ROUND = Duration.ofMillis(100);
@@ -39,6 +41,9 @@ final class QuorumWriter {
 
   /** How long nothing at all may move; it ends the wait for a disk that hangs. */
   private static final Duration STALL = Duration.ofSeconds(18);
+
+  /** How long the witnesses have before all workers are probed. */
+  private static final Duration WITNESS_LIMIT = Duration.ofMillis(300);
 
   /** The third replica gets this much, and half the time that the other two took. */
   private static final Duration GRACE = Duration.ofMillis(500);
@@ -87,16 +92,24 @@ final class QuorumWriter {
     ConditionTimer saved = new ConditionTimer();
     ConditionTimer sinceRead = new ConditionTimer();
     Snapshot latest = target.get();
+    look(latest.layout());
+    Set<String> probed = witnesses(staged);
     while (true) {
       checkpoint.run();
       look(latest.layout());
       staged.forEach(this::requireSource);
-      Optional<Tile> awaited = unsaved(staged).or(() -> unreached(false));
-      Optional<Tile> lost = unsavable(staged).or(() -> unreached(true));
+      Optional<Tile> unproved = unreached(false);
+      if (unproved.isPresent()
+          && (!awaitsAny(unproved.get(), probed)
+              || transport.nanoTime() - started > WITNESS_LIMIT.toNanos())) {
+        probed = assigned.keySet();
+      }
+      Optional<Tile> awaited = unsaved(staged).or(() -> unproved);
+      Optional<Tile> lost = unsavable(staged).or(() -> unproved.flatMap(_ -> unreached(true)));
       if (hopeless.lasted(lost.isPresent()).compareTo(UNREACHABLE_LIMIT) > 0) {
         throw refusal(lost.orElseThrow(), latest);
       }
-      dispatch(staged, kept.apply(latest), lost.isPresent());
+      dispatch(staged, kept.apply(latest), probed, lost.isPresent());
       Duration waited = saved.lasted(awaited.isEmpty());
       Duration grace = GRACE.plusNanos((transport.nanoTime() - started - waited.toNanos()) / 2);
       if (awaited.isEmpty() && (!anyShipping() || waited.compareTo(grace) > 0)) {
@@ -111,6 +124,20 @@ final class QuorumWriter {
         sinceRead.lasted(false);
       }
     }
+  }
+
+  private Set<String> witnesses(List<StagedPart> staged) {
+    return Witnesses.choose(
+        layout,
+        worker -> members.containsKey(worker) && members.get(worker).up(),
+        worker ->
+            staged.stream()
+                .anyMatch(each -> each.part().footprint().intersects(assigned.get(worker))));
+  }
+
+  private boolean awaitsAny(Tile tile, Set<String> probed) {
+    return tile.replicas().stream()
+        .anyMatch(worker -> probed.contains(worker) && stateOf(worker).isUnheard());
   }
 
   /** Throws if a part's rows are beyond the reach of a quorum for good. */
@@ -203,7 +230,8 @@ final class QuorumWriter {
             hopeful && stateOf(worker).isUnheard() ? KeyRanges.ALL : stateOf(worker).current());
   }
 
-  private void dispatch(List<StagedPart> staged, List<PartRef> committed, boolean probeAgain) {
+  private void dispatch(
+      List<StagedPart> staged, List<PartRef> committed, Set<String> probed, boolean probeAgain) {
     // Loads that began with the same workers would all wait for those few.
     List<String> workers = new ArrayList<>(assigned.keySet());
     Collections.shuffle(workers, new SplittableRandom(staged.getFirst().part().id()));
@@ -211,7 +239,8 @@ final class QuorumWriter {
         worker -> {
           KeyRanges keys = assigned.get(worker);
           ReplicaState replica = stateOf(worker);
-          if (replica.beginProbe(transport.nanoTime(), probeAgain)) {
+          if ((probed.contains(worker) || replica.failure() != null)
+              && replica.beginProbe(transport.nanoTime(), probeAgain)) {
             transport.start(new ReplicaRequest.Probe(worker, committed));
           }
           for (StagedPart each : staged) {

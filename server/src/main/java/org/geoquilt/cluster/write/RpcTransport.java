@@ -19,6 +19,7 @@ import org.geoquilt.cluster.replication.Replicas;
 import org.geoquilt.cluster.replication.SegmentProtocol;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.rpc.OutgoingCall;
 import org.geoquilt.rpc.PeerRoutes;
 import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.rpc.RpcException;
@@ -62,7 +63,7 @@ final class RpcTransport implements Transport {
   @Override
   public void start(ReplicaRequest request) {
     switch (request) {
-      case ReplicaRequest.Ship ship -> shippers.execute(() -> report(ship, () -> ship(ship)));
+      case ReplicaRequest.Ship ship -> shippers.execute(() -> ship(ship));
       case ReplicaRequest.Assemble order -> leaveToWorker(order, () -> assemble(order));
       case ReplicaRequest.Copy order -> leaveToWorker(order, () -> copy(order));
       case ReplicaRequest.Probe probe ->
@@ -83,13 +84,40 @@ final class RpcTransport implements Transport {
     try {
       reports.add(work.get());
     } catch (RuntimeException | Error e) {
-      reports.add(new ReplicaRequest.Failed(request, SegmentProtocol.explain(request.worker(), e)));
+      reportFailure(request, e);
     }
   }
 
-  private ReplicaRequest.Done ship(ReplicaRequest.Ship ship) {
+  private void reportFailure(ReplicaRequest request, Throwable e) {
+    reports.add(new ReplicaRequest.Failed(request, SegmentProtocol.explain(request.worker(), e)));
+  }
+
+  /** The thread goes on to the next worker while this one syncs. */
+  private void ship(ReplicaRequest.Ship ship) {
+    try {
+      var call = client.open(ship.worker(), SegmentProtocol.RECEIVE);
+      try {
+        send(ship, call);
+        waiters.execute(() -> report(ship, () -> awaitSync(ship, call)));
+      } catch (RuntimeException | Error e) {
+        call.close();
+        throw e;
+      }
+    } catch (RuntimeException | Error e) {
+      reportFailure(ship, e);
+    }
+  }
+
+  private static ReplicaRequest.Done awaitSync(
+      ReplicaRequest.Ship ship, OutgoingCall<SegmentProtocol.Chunk, Inventory> call) {
+    try (call) {
+      return done(ship, call.finish());
+    }
+  }
+
+  private void send(ReplicaRequest.Ship ship, OutgoingCall<SegmentProtocol.Chunk, Inventory> call) {
     long part = ship.sorter().part();
-    try (var call = client.open(ship.worker(), SegmentProtocol.RECEIVE)) {
+    try {
       // This waits for the connection, so that no rows are merged for a worker that is down.
       call.send(new SegmentProtocol.Chunk(part, new byte[0]));
       Consumer<SegmentProtocol.Chunk> send =
@@ -100,7 +128,6 @@ final class RpcTransport implements Transport {
           };
       sorting.add(ship);
       ship.sorter().writeSegment(ship.ranges(), SegmentProtocol.sending(part, send));
-      return done(ship, call.finish());
     } finally {
       sorting.remove(ship);
     }

@@ -13,8 +13,12 @@ final class SortSpace {
 
   private static final long MOST_BYTES = 1 << 25;
 
+  /** In a larger part, each worker's rows fill whole blocks. */
+  private static final long MOST_CACHED_BYTES = 1 << 30;
+
   private final Volume directory;
   private final AtomicInteger loads = new AtomicInteger();
+  private long cachedBytes;
 
   SortSpace(Volume directory) {
     this.directory = directory;
@@ -34,6 +38,26 @@ final class SortSpace {
 
   /** What a load that has entered may buffer now. */
   long heapBytes() {
-    return Math.clamp(SHARED_BYTES / loads.get(), LEAST_BYTES, MOST_BYTES);
+    return Math.clamp(share(), LEAST_BYTES, MOST_BYTES);
+  }
+
+  /** Whether it may fill a second buffer while the first is sorted. */
+  boolean hasRoomForTwo() {
+    return share() >= 2 * MOST_BYTES;
+  }
+
+  private synchronized long share() {
+    return (SHARED_BYTES - cachedBytes) / loads.get();
+  }
+
+  /** Grants room for sorted rows, if they fit in one load's share. */
+  synchronized boolean tryCache(long bytes) {
+    boolean fits = bytes <= Math.min(share(), MOST_CACHED_BYTES);
+    cachedBytes += fits ? bytes : 0;
+    return fits;
+  }
+
+  synchronized void uncache(long bytes) {
+    cachedBytes -= bytes;
   }
 }

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -118,7 +119,7 @@ final class Client implements LoadPreparation {
   }
 
   @Override
-  public void prepare(long lease, Sample rows) {
+  public void prepare(long lease, double weight, Supplier<Sample> rows) {
     load = lease;
     referee.attempted(lease, intent);
   }
