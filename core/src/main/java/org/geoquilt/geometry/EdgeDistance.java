@@ -36,6 +36,13 @@ public final class EdgeDistance {
     return surelyNear > 0 && surelyFar < 1e100;
   }
 
+  public Verdict ofPoint(PreparedShape shape, double x, double y) {
+    least = Double.POSITIVE_INFINITY;
+    Box window = new Box(x, y, x, y).widen(surelyFar, surelyFar);
+    shape.any(window, fragment -> fragment.anyEdge(window, edge -> note(fragment.xy, edge, x, y)));
+    return verdict();
+  }
+
   /** For shapes whose edges do not cross. */
   public Verdict ofShapes(PreparedShape one, PreparedShape other) {
     least = Double.POSITIVE_INFINITY;

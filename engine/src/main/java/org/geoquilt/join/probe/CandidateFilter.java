@@ -1,5 +1,6 @@
 package org.geoquilt.join.probe;
 
+import java.util.BitSet;
 import com.google.common.collect.AbstractIterator;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -135,11 +136,34 @@ final class CandidateFilter {
       return;
     } else {
       points.findIn(shapes.reach(row), box -> shapes.mayReach(row, box), found);
+      if (shapes.hasPieces() && sortOutByPiece(points, shapes, row, add)) {
+        return;
+      }
     }
     list.reserve(found.size());
     for (int i = 0; i < found.size(); i++) {
       add.accept(list, found.getInt(i));
     }
+  }
+
+  /** By a planar distance from a piece's edges, so that its giant need not be fetched. */
+  private boolean sortOutByPiece(PointTree points, GeometryIndex pieces, int row, ObjIntConsumer<PairList> add) {
+    EdgeDistance nearness = new EdgeDistance(pieces.distance(row), pieces.reach(row));
+    if (found.isEmpty() || !refinement.isPlanarDistance() || !nearness.isUsable()) {
+      return false;
+    }
+    IntArrayList touching = new IntArrayList();
+    points.findIn(pieces.shape(row), Where.ANYWHERE, touching);
+    BitSet touches = new BitSet();
+    touching.forEach(touches::set);
+    for (int point : found.toIntArray()) {
+      PairList list =
+          touches.get(point) ? trueHits : listFor(nearness.ofPoint(pieces.shape(row), points.x(point), points.y(point)));
+      if (list != null) {
+        add.accept(list, point);
+      }
+    }
+    return true;
   }
 
   /** By a distance, a run of points at a time. False if only the predicate itself can tell. */
