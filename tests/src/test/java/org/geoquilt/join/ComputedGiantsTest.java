@@ -1,12 +1,13 @@
 package org.geoquilt.join;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.sql.SQLException;
 import java.util.List;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** A computed giant leaves its home about once, in pieces, however many workers it crosses. */
 @Tag("slow")
@@ -32,7 +33,9 @@ class ComputedGiantsTest {
           String join = "SELECT count(*) FROM " + table + " a JOIN giants b ON " + condition;
           String computed = join.formatted("ST_FlipCoordinates(a.g)", "ST_FlipCoordinates(b.g)");
           assertThat(analyst.run(computed)).isEqualTo(analyst.run(join.formatted("a.g", "b.g")));
-          List<String> bytes = analyst.run("SELECT exchanged_bytes FROM system.queries WHERE sql = '" + computed + "'");
+          List<String> bytes =
+              analyst.run(
+                  "SELECT exchanged_bytes FROM system.queries WHERE sql = '" + computed + "'");
           assertThat(Long.parseLong(bytes.getFirst())).as(computed).isLessThan(3 * GIANT_BYTES);
         }
       }

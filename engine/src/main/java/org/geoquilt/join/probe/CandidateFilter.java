@@ -1,9 +1,9 @@
 package org.geoquilt.join.probe;
 
-import java.util.BitSet;
 import com.google.common.collect.AbstractIterator;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -147,7 +147,8 @@ final class CandidateFilter {
   }
 
   /** By a planar distance from a piece's edges, so that its giant need not be fetched. */
-  private boolean sortOutByPiece(PointTree points, GeometryIndex pieces, int row, ObjIntConsumer<PairList> add) {
+  private boolean sortOutByPiece(
+      PointTree points, GeometryIndex pieces, int row, ObjIntConsumer<PairList> add) {
     EdgeDistance nearness = new EdgeDistance(pieces.distance(row), pieces.reach(row));
     if (found.isEmpty() || !refinement.isPlanarDistance() || !nearness.isUsable()) {
       return false;
@@ -158,7 +159,9 @@ final class CandidateFilter {
     touching.forEach(touches::set);
     for (int point : found.toIntArray()) {
       PairList list =
-          touches.get(point) ? trueHits : listFor(nearness.ofPoint(pieces.shape(row), points.x(point), points.y(point)));
+          touches.get(point)
+              ? trueHits
+              : listFor(nearness.ofPoint(pieces.shape(row), points.x(point), points.y(point)));
       if (list != null) {
         add.accept(list, point);
       }
