@@ -5,6 +5,7 @@ from .world import PADDING, TABLES
 WINDOW = (-1.5, 0.25, 4.0, 5.5)
 NEARBY = 0.1234567
 METRES = 12345.67
+WIDE_HALO, NEIGHBOURS, STATION = 1.234567, 3, (2.7183, 1.4142)
 FEW = 200  # So many of the stock's nests are the centres of a search.
 COPIES = 30  # Enough to make a grouping or an equi-join too large for the gateway.
 FAT_COPIES, FAT_SHAPES, SKIPPED = 100, 3000, 300_000  # With a padding of 960 bytes a row, more than a heap can hold.
@@ -49,6 +50,14 @@ QUERIES = {
     "nearest_fires": "SELECT n.shape, count(*), sum(floor(f.distance * 1000)::bigint) FROM nests n CROSS JOIN LATERAL"
     " (SELECT ST_Distance(n.geom, geom) AS distance FROM fires ORDER BY geom <-> n.geom LIMIT 1) f"
     f" WHERE n.shape < {FEW} GROUP BY n.shape",
+    # Some parks are giants, so these two pull a halo of fragments, however few the parks are.
+    "nests_near_parks": "SELECT n.shape, count(*), coalesce(sum(r.tag), 0) FROM nests n"
+    f" LEFT JOIN parks r ON ST_DWithin(n.geom, r.geom, {WIDE_HALO}) WHERE n.shape < {FEW} GROUP BY n.shape",
+    "nearest_parks": "SELECT n.shape, count(*), sum(floor(r.distance * 1000)::bigint) FROM nests n CROSS JOIN LATERAL"
+    f" (SELECT ST_Distance(n.geom, geom) AS distance FROM parks ORDER BY geom <-> n.geom LIMIT {NEIGHBOURS}) r"
+    f" WHERE n.shape < {FEW} GROUP BY n.shape",
+    "nearest_nests": "SELECT count(*), coalesce(sum(floor(distance * 1e6)::bigint), 0) FROM"
+    f" (SELECT geom <-> ST_Point{STATION} AS distance FROM nests ORDER BY 1 LIMIT {FEW}) n",
     "large_grouping": "SELECT k, count(*), sum(total * total) FROM (SELECT shape, k, sum(tag) AS total"
     f" FROM nests, generate_series(1, {COPIES}) k GROUP BY shape, k) g GROUP BY k",
     "large_equi_join": "SELECT b.k, count(*), sum(a.tag * b.tag) FROM nests a LEFT JOIN"

@@ -22,10 +22,13 @@ from .queries import (
     HOT_TAGS,
     METRES,
     NEARBY,
+    NEIGHBOURS,
     PLACE_COPIES,
     RANK,
     RESPELLED,
     SKIPPED,
+    STATION,
+    WIDE_HALO,
     WINDOW,
 )
 from .world import MOST_TAG, MOVING_TAG, TABLES, TRACK_TAGS
@@ -63,10 +66,10 @@ class Reference:
         near = pyproj.Geod(ellps="WGS84").inv(*places[a].T, *places[b].T)[2] <= METRES
         return numpy.array([a[near], b[near]])
 
-    @functools.cached_property
-    def distances_to_fires(self):
-        fires = self.shapes["fires"]
-        return numpy.array([[nest.distance(fire) for fire in fires] for nest in self.shapes["nests"][:FEW]])
+    @functools.cache
+    def distances_to(self, table):
+        shapes = self.shapes[table]
+        return numpy.array([[nest.distance(shape) for shape in shapes] for nest in self.shapes["nests"][:FEW]])
 
     def snapshots(self, loads):
         """Yields the empty snapshot, then the one after each load."""
@@ -164,9 +167,23 @@ class Snapshot:
         burning = self._totals("fires")[0] > 0
         if not burning.any():  # Only before the first load, which a wrong answer is compared with too.
             return []
-        nearest = self.reference.distances_to_fires[:, burning].min(axis=1)
+        nearest = self.reference.distances_to("fires")[:, burning].min(axis=1)
         counts = self._totals("nests")[0, :FEW]
         return _groups(numpy.array([counts, counts * numpy.floor(nearest * 1000)]))
+
+    def nests_near_parks(self):
+        parks, tags = self._totals("parks") @ (self.reference.distances_to("parks") <= WIDE_HALO).T
+        return _groups(self._totals("nests")[0, :FEW] * numpy.array([numpy.maximum(parks, 1), tags]))
+
+    def nearest_parks(self):
+        nearest = numpy.sort(self.reference.distances_to("parks")[:, self._columns("parks")[0]])[:, :NEIGHBOURS]
+        counts = self._totals("nests")[0, :FEW]
+        return _groups(numpy.array([counts * nearest.shape[1], counts * numpy.floor(nearest * 1000).sum(axis=1)]))
+
+    def nearest_nests(self):
+        places = self.reference.boxes["nests"][self._columns("nests")[0], :2]
+        nearest = numpy.sort(numpy.hypot(*(places - STATION).T))[:FEW]
+        return [(len(nearest), numpy.floor(nearest * 1e6).sum())]
 
     def large_grouping(self):
         counts, tags = self._totals("nests")

@@ -66,7 +66,7 @@ public final class HaloJoin {
 
   /** The distances may be null, for none. */
   public Found search(Batch batch, Vector geometry, Vector distances) {
-    Probes probes = new Probes(geometry, distances, side, test);
+    Probes probes = new Probes(geometry, distances, side, test, edge.kind());
     if (!cover(probes)) {
       return new Found(Collections.emptyIterator(), RowNumbers.range(0, batch.size()));
     }
@@ -81,8 +81,7 @@ public final class HaloJoin {
     int[] open = probes.uncovered();
     if (open.length > 0 && (probes.places.size() >= MANY_PROBES || pulls++ > 0)) {
       double[] sizes =
-          Arrays.stream(open)
-              .mapToDouble(row -> probes.places.box(row).margin())
+          Arrays.stream(open).mapToDouble(row -> probes.places.isGiant(row) ? 0 : probes.places.box(row).margin())
               .sorted()
               .toArray();
       open = coverRim(sizes[sizes.length / 2]) ? probes.uncovered() : open;

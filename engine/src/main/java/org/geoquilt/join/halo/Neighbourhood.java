@@ -45,7 +45,7 @@ public final class Neighbourhood implements Surroundings, AutoCloseable {
   private static final int RIM_DETAIL = 5;
 
   /** Cells this much finer than a probe's reach hold little else. */
-  private static final int DETAIL = 2;
+  private static final int DETAIL = 3;
 
   private static final int MOST_RANGES = 512;
 

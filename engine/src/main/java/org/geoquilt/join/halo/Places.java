@@ -1,4 +1,9 @@
 package org.geoquilt.join.halo;
+import java.util.List;
+import org.geoquilt.geometry.Presence;
+import org.geoquilt.geometry.PreparedFragment;
+import org.geoquilt.geometry.PreparedShape;
+
 
 import java.util.Arrays;
 import java.util.Set;
@@ -36,14 +41,21 @@ public final class Places {
     final int row;
     final Box box;
     final boolean isGiant;
-    final double bulge;
     IndexedShape indexed;
+ PreparedShape prepared;
+
+ /** NaN until it is needed, which for a giant takes the whole. */
+    private double bulge = Double.NaN;
 
     Shape(int row, Box box, boolean isGiant) {
       this.row = row;
       this.box = box;
       this.isGiant = isGiant;
-      bulge = !metric.isGeodesic() || isGiant ? 0 : measureBulge();
+    }
+
+    double bulge() {
+      bulge = !Double.isNaN(bulge) ? bulge : metric.isGeodesic() ? measureBulge() : 0;
+      return bulge;
     }
 
     /** No edge is longer than the box, which for a small shape is bound enough. */
@@ -79,7 +91,7 @@ public final class Places {
         Box box = SegmentIndex.box(stored.segment, stored.rows[row]);
         add(row, box, form == SpatialForm.POINT, form == SpatialForm.GIANT);
       } else if (stored == null && geometry.get(row) instanceof Geometry shape) {
-        add(row, Box.of(shape), shape instanceof Point, false);
+        add(row, Box.of(shape), shape instanceof Point, shape.getNumPoints() > Presence.ORDINARY_VERTICES);
       }
     }
   }
@@ -137,13 +149,36 @@ public final class Places {
     return shapes != null && shapes[row] != null;
   }
 
-  /** Whether the row has a place, and can be searched for and measured here. */
+  /** Whether the row has a place, and can be searched for by its box and measured here. */
   public boolean suits(int row) {
+    return !isGiant(row) && suitsInPieces(row);
+  }
+
+  /** The same, for a search by its {@link #pieces}. */
+  boolean suitsInPieces(int row) {
     if (!isShape(row)) {
       return metric.suits(x[row], y[row]);
     }
+    return metric.suits(shapes[row].box) && shapes[row].bulge() < Geodesy.UNBOUNDED;
+  }
+
+  boolean isGiant(int row) {
+    return isShape(row) && shapes[row].isGiant;
+  }
+
+  /** Boxes that hold the row's coordinates: for a giant, those of its fragments. */
+  List<Box> pieces(int row) {
+    PreparedShape giant = isGiant(row) ? prepared(row) : null;
+    return giant == null ? List.of(box(row)) : giant.fragments().stream().map(PreparedFragment::box).toList();
+  }
+
+  private PreparedShape prepared(int row) {
     Shape shape = shapes[row];
-    return !shape.isGiant && metric.suits(shape.box) && shape.bulge < Geodesy.UNBOUNDED;
+    if (shape.prepared == null) {
+      shape.prepared =
+          stored == null ? PreparedShape.of(decoded(row)) : stored.table.wholeShape(stored.segment, stored.rows[row]);
+    }
+    return shape.prepared;
   }
 
   /** Of its coordinates. */
@@ -167,16 +202,14 @@ public final class Places {
   }
 
   public double bulge(int row) {
-    return isShape(row) ? shapes[row].bulge : 0;
+    return isShape(row) ? shapes[row].bulge() : 0;
   }
 
   /** Of a row that is a shape; null if only SQL's functions can measure it. */
   public IndexedShape shape(int row) {
     Shape shape = shapes[row];
     if (shape.indexed == null) {
-      shape.indexed =
-          stored == null
-              ? IndexedShape.of(decoded(row), metric)
+      shape.indexed = stored == null || shape.isGiant ? IndexedShape.of(decoded(row), metric)
               : stored.table.indexed(stored.segment, stored.rows[row], metric);
     }
     return shape.indexed;

@@ -1,4 +1,6 @@
 package org.geoquilt.join.halo;
+import org.geoquilt.plan.JoinKind;
+
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -35,7 +37,7 @@ final class Probes {
   private final PackedRTree tree;
 
   /** The distances may be null, for none. */
-  Probes(Vector geometry, Vector given, Neighbourhood side, DistanceTest test) {
+  Probes(Vector geometry, Vector given, Neighbourhood side, DistanceTest test, JoinKind kind) {
     this.side = side;
     places = new Places(geometry, test.metric());
     DoubleVector limits =
@@ -44,12 +46,14 @@ final class Probes {
     boolean[] searched = new boolean[places.size()];
     boolean alike = !places.hasShapes() && DistanceTest.suits(distances[0]);
     // Few shapes have many points near them, so they had better go to those.
-    boolean shapesStay = side.side.geometry().isMostlyShapes();
-    for (int row = 0; row < searched.length; row++) {
+boolean shapesStay = side.side.geometry().isMostlyShapes();
+    // A giant that needs one match mostly finds it close by, and then need not look along its length.
+    boolean giantsStay = kind.outputsRight() && shapesStay;
+for (int row = 0; row < searched.length; row++) {
       boolean matters = (places.isPoint(row) || places.isShape(row)) && !limits.isNull(row);
       searched[row] =
           matters
-              && places.suits(row)
+              && (giantsStay ? places.suitsInPieces(row) : places.suits(row))
               && DistanceTest.suits(distances[row])
               && (shapesStay || !places.isShape(row));
       alike &= !searched[row] || distances[row] == distances[0];
@@ -74,7 +78,10 @@ final class Probes {
   }
 
   List<Box> reachOf(int row) {
-    return side.reach(places.box(row), places.bulge(row), distances[row]);
+    if (!places.isGiant(row)) {
+      return side.reach(places.box(row), places.bulge(row), distances[row]);
+    }
+    return places.pieces(row).stream().flatMap(piece -> side.reach(piece, places.bulge(row), distances[row]).stream()).toList();
   }
 
   /** Whether a row of the side that is present in the box may match some probe. */
@@ -111,7 +118,7 @@ final class Probes {
     rows.removeIf(
         row ->
             (ring == null && reaches[row].isEmpty())
-                || side.covers(places.box(row), places.bulge(row), distances[row]));
+                || reachOf(row).stream().allMatch(side::covers));
     return rows.toIntArray();
   }
 

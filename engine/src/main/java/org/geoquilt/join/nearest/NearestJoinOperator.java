@@ -37,10 +37,13 @@ public final class NearestJoinOperator extends ConcatenatedSource {
   /** The first gap that is fetched, as a share of what would do if the side were spread evenly. */
   private static final double FIRST_SHARE = 1.0 / 4;
 
-  private static final double GROWTH = 3;
+  private static final double GROWTH = 2;
 
   /** By then the gap has grown from the least to the greatest that there is. */
-  private static final int MOST_ROUNDS = 32;
+  private static final int MOST_ROUNDS = 48;
+
+/** If the condition bounds the distance, a join on it fetches less than a long search. */
+ private static final int MOST_ROUNDS_IF_BOUNDED = 3;
 
   /** A row looks at up to so many of its nearest for those that pass the condition. */
   private static final int MOST_WANTED = 4096;
@@ -165,12 +168,13 @@ public final class NearestJoinOperator extends ConcatenatedSource {
       Ranking ranking = new Ranking(order, surroundings, batch, places, wanted, output::add);
       int[] pending = rows;
       double gap = firstGap();
-      for (int round = 1; pending.length > 0; round++, gap *= GROWTH) {
+ int rounds = plan.bounded() ? MOST_ROUNDS_IF_BOUNDED : MOST_ROUNDS;
+ for (int round = 1; pending.length > 0; round++, gap *= GROWTH) {
         RunSearch search = new RunSearch(ranking, pending, gap, task.context::checkpoint);
         search.run();
         left.addAll(search.crowded);
         pending = search.deferred.toIntArray();
-        if (pending.length > 0 && (round == MOST_ROUNDS || !surroundings.cover(search.missing))) {
+        if (pending.length > 0 && (round == rounds || !surroundings.cover(search.missing))) {
           left.addElements(left.size(), pending);
           break;
         }

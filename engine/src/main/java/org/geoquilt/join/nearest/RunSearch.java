@@ -92,8 +92,8 @@ final class RunSearch {
     } else if (list.isTooLong()) {
       crowded.addElements(crowded.size(), probes, run.from, run.to - run.from);
     } else {
-      // Half as far again is likely to serve the next probes too.
-      double gap = Math.min(1.5 * list.reach(), list.horizon.leastGapTo(side.extent()) + step);
+      // A little farther may serve the next probes too.
+      double gap = Math.min(1.1 * list.reach(), list.horizon.leastGapTo(side.extent()) + step);
       missing.addAll(side.reach(run.box, run.bulge, metric.greatestDistance(gap)));
       deferred.addElements(deferred.size(), probes, run.from, run.to - run.from);
     }

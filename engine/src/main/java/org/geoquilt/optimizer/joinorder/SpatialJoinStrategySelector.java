@@ -19,8 +19,8 @@ import org.geoquilt.plan.SpatialPredicate.Reach;
  * by {@code ExchangePlanner}.
  */
 final class SpatialJoinStrategySelector {
-  /** A side with more rows is broadcast only if it cannot be searched where it lies. */
-  private static final double MOST_ROWS_BY_CHOICE = 5_000;
+  /** With more rows than a large cluster has workers, a task finds its matches close by. */
+  private static final double MOST_ROWS_BY_CHOICE = 256;
 
   private SpatialJoinStrategySelector() {}
 
