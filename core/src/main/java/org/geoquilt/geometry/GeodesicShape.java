@@ -94,6 +94,28 @@ public final class GeodesicShape {
     }
   }
 
+  /** The union of shapes on WGS 84, which shares their indexes. */
+  GeodesicShape(List<GeodesicShape> parts) {
+    earth = Geodesic.WGS84;
+    for (GeodesicShape part : parts) {
+      trees.addAll(part.trees);
+      regions.addAll(part.regions);
+      samples.addAll(part.samples);
+      firstVertices.addAll(part.firstVertices);
+    }
+    samples.sort(Comparator.comparingDouble(UnitVector::z));
+  }
+
+  /** The edges of some fragments, as lines. */
+  public static GeodesicShape ofEdges(PreparedShape fragments) {
+    return Geodesy.prepare(PartialGiant.edges(fragments, new double[0]));
+  }
+
+  /** About what it takes of the heap. */
+  public long heapBytes() {
+    return 512 + 64L * trees.stream().mapToInt(ArcTree::size).sum() + 96L * samples.size();
+  }
+
   /** Whether a place is at most so many metres away. */
   public boolean isWithin(double longitude, double latitude, double metres) {
     UnitVector place = UnitVector.of(longitude, latitude);
@@ -163,11 +185,6 @@ public final class GeodesicShape {
 
   boolean isArea() {
     return !regions.isEmpty();
-  }
-
-  /** How many arcs it has. */
-  int size() {
-    return trees.stream().mapToInt(ArcTree::size).sum();
   }
 
   private static Nearest searchWithin(double metres) {

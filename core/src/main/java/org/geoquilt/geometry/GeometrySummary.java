@@ -127,7 +127,7 @@ public record GeometrySummary(
 
   /** Whether some giant may lie on a good share of all workers, however many those are. */
   public boolean hasFarFlungGiants() {
-    return giants > 0 && span > extent.margin() / 16;
+    return giants > 0 && span > extent.margin() / 8;
   }
 
   /** Once it is known that only rows with these SRIDs count. */

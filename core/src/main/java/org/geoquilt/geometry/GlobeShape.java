@@ -80,6 +80,6 @@ record GlobeShape(GeodesicShape arcs, PartialGiant giant) implements IndexedShap
 
   @Override
   public long heapBytes() {
-    return 512 + 64L * arcs.size();
+    return arcs.heapBytes();
   }
 }

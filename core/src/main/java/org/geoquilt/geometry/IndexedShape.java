@@ -1,5 +1,7 @@
 package org.geoquilt.geometry;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.locationtech.jts.geom.Geometry;
 
 /**
@@ -30,10 +32,17 @@ public sealed interface IndexedShape permits PlanarShape, GlobeShape {
     return whole == null ? null : new PlanarShape(whole, null);
   }
 
-  static IndexedShape of(PartialGiant giant, Metric metric) {
-    return metric.isGeodesic()
-        ? new GlobeShape(Geodesy.prepare(giant.edges()), giant)
-        : new PlanarShape(giant.fragments(), giant);
+  static IndexedShape onPlane(PartialGiant giant) {
+    return new PlanarShape(giant.fragments(), giant);
+  }
+
+  /** The arcs are {@link GeodesicShape#ofEdges} of all its fragments, in any shares. */
+  static IndexedShape onGlobe(PartialGiant giant, List<GeodesicShape> arcs) {
+    List<GeodesicShape> all = new ArrayList<>(arcs);
+    all.add(
+        Geodesy.prepare(
+            PartialGiant.edges(new PreparedShape(List.of()), giant.longEdges().ends())));
+    return new GlobeShape(new GeodesicShape(all), giant);
   }
 
   /** The gap from a place to the nearest edge or point that is known, or the limit if less. */

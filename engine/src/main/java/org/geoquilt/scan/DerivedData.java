@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.EdgeChains;
 import org.geoquilt.geometry.Fragment;
+import org.geoquilt.geometry.GeodesicShape;
 import org.geoquilt.geometry.Geodesy;
 import org.geoquilt.geometry.IndexedShape;
 import org.geoquilt.geometry.KeyRanges;
@@ -55,6 +56,15 @@ public record DerivedData(Segment segment, DerivedDataCache cache) {
         ? make.get()
         : cache.value(
             segment, new Indexed(row, metric.isGeodesic()), make, IndexedShape::heapBytes);
+  }
+
+  /** Of a giant's fragments here. */
+  GeodesicShape arcs(int row, Box box) {
+    return cache.value(
+        segment,
+        new Indexed(row, true),
+        () -> GeodesicShape.ofEdges(shape(row, box)),
+        GeodesicShape::heapBytes);
   }
 
   private record Indexed(int row, boolean onGlobe) {}

@@ -18,6 +18,7 @@ import org.geoquilt.data.vector.HeapSize;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.GeodesicShape;
 import org.geoquilt.geometry.IndexedShape;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.Metric;
@@ -98,6 +99,18 @@ public final class StoredTable {
   /** Of a row that is not a giant. Null for a collection on the plane. */
   public IndexedShape indexed(Segment segment, int row, Metric metric) {
     return derived(segment).indexed(row, metric);
+  }
+
+  /** The edges of all the fragments of a giant that are held here, as arcs. */
+  public List<GeodesicShape> arcs(long home, long rowId, Box box) {
+    List<GeodesicShape> arcs = new ArrayList<>();
+    for (Split split : view.rows()) {
+      int row = SegmentIndex.find(split.segment(), home, rowId);
+      if (row >= 0 && !split.segment().onlyPoints()) {
+        arcs.add(derived(split.segment()).arcs(row, box));
+      }
+    }
+    return arcs;
   }
 
   /** Whether one file has all that is here of a part. */

@@ -81,7 +81,8 @@ public final class HaloJoin {
     int[] open = probes.uncovered();
     if (open.length > 0 && (probes.places.size() >= MANY_PROBES || pulls++ > 0)) {
       double[] sizes =
-          Arrays.stream(open).mapToDouble(row -> probes.places.isGiant(row) ? 0 : probes.places.box(row).margin())
+          Arrays.stream(open)
+              .mapToDouble(row -> probes.places.isGiant(row) ? 0 : probes.places.box(row).margin())
               .sorted()
               .toArray();
       open = coverRim(sizes[sizes.length / 2]) ? probes.uncovered() : open;

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.GeodesicShape;
 import org.geoquilt.geometry.Geodesy;
 import org.geoquilt.geometry.IndexedShape;
 import org.geoquilt.geometry.Metric;
@@ -76,10 +77,15 @@ final class PartialGiants {
     final Map<Long, PreparedFragment> fragments = new TreeMap<>();
     private final long id;
     private final long home;
+    private final Box box;
+
+    /** Those of the fragments that are not held here. */
+    private final List<PreparedFragment> pulled = new ArrayList<>();
 
     Giant(long id, long home, GiantPart first) {
       this.id = id;
       this.home = home;
+      box = first.box();
       longEdges = first.longEdges();
       double strays = Math.max(bulge, first.bulge());
       // Fragments say nothing of a shape that wraps around the globe or holds a pole.
@@ -94,19 +100,28 @@ final class PartialGiants {
       for (Split split : table.view.rows()) {
         int row = SegmentIndex.find(split.segment(), home, id);
         if (row >= 0) {
-          table.shape(split.segment(), row, first.box()).fragments().forEach(this::add);
+          table.shape(split.segment(), row, box).fragments().forEach(this::add);
           break;
         }
       }
+      pulled.clear();
     }
 
     void add(PreparedFragment fragment) {
-      fragments.putIfAbsent(fragment.cell().firstKey(), fragment);
+      if (fragments.putIfAbsent(fragment.cell().firstKey(), fragment) == null) {
+        pulled.add(fragment);
+      }
     }
 
     private IndexedShape index() {
       PreparedShape known = new PreparedShape(List.copyOf(fragments.values()));
-      return IndexedShape.of(new PartialGiant(known, longEdges, bulge, covers), metric);
+      PartialGiant giant = new PartialGiant(known, longEdges, bulge, covers);
+      if (!metric.isGeodesic()) {
+        return IndexedShape.onPlane(giant);
+      }
+      List<GeodesicShape> arcs = new ArrayList<>(table.arcs(home, id, box));
+      arcs.add(GeodesicShape.ofEdges(new PreparedShape(List.copyOf(pulled))));
+      return IndexedShape.onGlobe(giant, arcs);
     }
 
     private Geometry whole() {

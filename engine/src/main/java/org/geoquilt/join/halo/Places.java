@@ -1,11 +1,7 @@
 package org.geoquilt.join.halo;
-import java.util.List;
-import org.geoquilt.geometry.Presence;
-import org.geoquilt.geometry.PreparedFragment;
-import org.geoquilt.geometry.PreparedShape;
-
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import org.geoquilt.data.vector.PointColumn;
 import org.geoquilt.data.vector.Vector;
@@ -13,6 +9,9 @@ import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Geodesy;
 import org.geoquilt.geometry.IndexedShape;
 import org.geoquilt.geometry.Metric;
+import org.geoquilt.geometry.PreparedFragment;
+import org.geoquilt.geometry.PreparedShape;
+import org.geoquilt.geometry.Presence;
 import org.geoquilt.geometry.SpatialForm;
 import org.geoquilt.join.probe.SridCheck;
 import org.geoquilt.scan.SegmentIndex;
@@ -42,9 +41,9 @@ public final class Places {
     final Box box;
     final boolean isGiant;
     IndexedShape indexed;
- PreparedShape prepared;
+    PreparedShape prepared;
 
- /** NaN until it is needed, which for a giant takes the whole. */
+    /** NaN until it is needed, which for a giant takes the whole. */
     private double bulge = Double.NaN;
 
     Shape(int row, Box box, boolean isGiant) {
@@ -91,7 +90,11 @@ public final class Places {
         Box box = SegmentIndex.box(stored.segment, stored.rows[row]);
         add(row, box, form == SpatialForm.POINT, form == SpatialForm.GIANT);
       } else if (stored == null && geometry.get(row) instanceof Geometry shape) {
-        add(row, Box.of(shape), shape instanceof Point, shape.getNumPoints() > Presence.ORDINARY_VERTICES);
+        add(
+            row,
+            Box.of(shape),
+            shape instanceof Point,
+            shape.getNumPoints() > Presence.ORDINARY_VERTICES);
       }
     }
   }
@@ -169,14 +172,18 @@ public final class Places {
   /** Boxes that hold the row's coordinates: for a giant, those of its fragments. */
   List<Box> pieces(int row) {
     PreparedShape giant = isGiant(row) ? prepared(row) : null;
-    return giant == null ? List.of(box(row)) : giant.fragments().stream().map(PreparedFragment::box).toList();
+    return giant == null
+        ? List.of(box(row))
+        : giant.fragments().stream().map(PreparedFragment::box).toList();
   }
 
   private PreparedShape prepared(int row) {
     Shape shape = shapes[row];
     if (shape.prepared == null) {
       shape.prepared =
-          stored == null ? PreparedShape.of(decoded(row)) : stored.table.wholeShape(stored.segment, stored.rows[row]);
+          stored == null
+              ? PreparedShape.of(decoded(row))
+              : stored.table.wholeShape(stored.segment, stored.rows[row]);
     }
     return shape.prepared;
   }
@@ -209,7 +216,9 @@ public final class Places {
   public IndexedShape shape(int row) {
     Shape shape = shapes[row];
     if (shape.indexed == null) {
-      shape.indexed = stored == null || shape.isGiant ? IndexedShape.of(decoded(row), metric)
+      shape.indexed =
+          stored == null || shape.isGiant
+              ? IndexedShape.of(decoded(row), metric)
               : stored.table.indexed(stored.segment, stored.rows[row], metric);
     }
     return shape.indexed;

@@ -1,6 +1,4 @@
 package org.geoquilt.join.halo;
-import org.geoquilt.plan.JoinKind;
-
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -13,6 +11,7 @@ import org.geoquilt.geometry.DistanceRing;
 import org.geoquilt.geometry.PackedRTree;
 import org.geoquilt.geometry.PointTree;
 import org.geoquilt.join.probe.DistanceTest;
+import org.geoquilt.plan.JoinKind;
 
 /**
  * A batch of a distance join's probes under a tree. Points that all have the same distance are a
@@ -46,10 +45,11 @@ final class Probes {
     boolean[] searched = new boolean[places.size()];
     boolean alike = !places.hasShapes() && DistanceTest.suits(distances[0]);
     // Few shapes have many points near them, so they had better go to those.
-boolean shapesStay = side.side.geometry().isMostlyShapes();
-    // A giant that needs one match mostly finds it close by, and then need not look along its length.
+    boolean shapesStay = side.side.geometry().isMostlyShapes();
+    // A giant that needs one match mostly finds it close by, and then need not look along its
+    // length.
     boolean giantsStay = kind.outputsRight() && shapesStay;
-for (int row = 0; row < searched.length; row++) {
+    for (int row = 0; row < searched.length; row++) {
       boolean matters = (places.isPoint(row) || places.isShape(row)) && !limits.isNull(row);
       searched[row] =
           matters
@@ -81,7 +81,9 @@ for (int row = 0; row < searched.length; row++) {
     if (!places.isGiant(row)) {
       return side.reach(places.box(row), places.bulge(row), distances[row]);
     }
-    return places.pieces(row).stream().flatMap(piece -> side.reach(piece, places.bulge(row), distances[row]).stream()).toList();
+    return places.pieces(row).stream()
+        .flatMap(piece -> side.reach(piece, places.bulge(row), distances[row]).stream())
+        .toList();
   }
 
   /** Whether a row of the side that is present in the box may match some probe. */

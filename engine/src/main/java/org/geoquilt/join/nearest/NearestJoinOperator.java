@@ -42,8 +42,8 @@ public final class NearestJoinOperator extends ConcatenatedSource {
   /** By then the gap has grown from the least to the greatest that there is. */
   private static final int MOST_ROUNDS = 48;
 
-/** If the condition bounds the distance, a join on it fetches less than a long search. */
- private static final int MOST_ROUNDS_IF_BOUNDED = 3;
+  /** If the condition bounds the distance, a join on it fetches less than a long search. */
+  private static final int MOST_ROUNDS_IF_BOUNDED = 3;
 
   /** A row looks at up to so many of its nearest for those that pass the condition. */
   private static final int MOST_WANTED = 4096;
@@ -168,8 +168,8 @@ public final class NearestJoinOperator extends ConcatenatedSource {
       Ranking ranking = new Ranking(order, surroundings, batch, places, wanted, output::add);
       int[] pending = rows;
       double gap = firstGap();
- int rounds = plan.bounded() ? MOST_ROUNDS_IF_BOUNDED : MOST_ROUNDS;
- for (int round = 1; pending.length > 0; round++, gap *= GROWTH) {
+      int rounds = plan.bounded() ? MOST_ROUNDS_IF_BOUNDED : MOST_ROUNDS;
+      for (int round = 1; pending.length > 0; round++, gap *= GROWTH) {
         RunSearch search = new RunSearch(ranking, pending, gap, task.context::checkpoint);
         search.run();
         left.addAll(search.crowded);
