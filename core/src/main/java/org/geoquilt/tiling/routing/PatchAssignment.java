@@ -78,12 +78,14 @@ final class PatchAssignment {
   /**
    * Starts from the layout's readers, and passes patches on for as long as that evens out the
    * loads.
+   *
+   * @param wholeShare the weight of an even share of all keys
    */
-  int[] evenReaders() {
+  int[] evenReaders(double wholeShare) {
     double share = patches.totalWeight / patches.workers.length;
     double[] loads = new double[backlogs.length];
 
-    Arrays.setAll(loads, worker -> GAIN * share * backlogs[worker]);
+    Arrays.setAll(loads, worker -> GAIN * wholeShare * backlogs[worker]);
     for (int patch = 0; patch < readers.length; patch++) {
       readers[patch] = patches.candidates(patch)[0];
       loads[readers[patch]] += patches.weight(patch);

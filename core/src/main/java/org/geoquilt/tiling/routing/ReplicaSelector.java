@@ -109,7 +109,7 @@ public final class ReplicaSelector {
     int[] readers =
         patches.totalWeight <= terms.compactWeight
             ? assignment.fewestReaders()
-            : assignment.evenReaders();
+            : assignment.evenReaders(weightBefore[replicas.length] / workers.size());
     return new Division(patches.shares(readers, workers), patches.stranded);
   }
 

@@ -127,7 +127,7 @@ final class Balancer {
         "one worker's tiles cost {}% of the mean: weighing all anew, and copying {}% of the rows",
         Math.round(100 * found.get().busiest()),
         Math.round(100 * target.weightCopiedFrom(layout) / Math.max(1, target.rowWeight())));
-    imbalance.forget();
+    imbalance.followed(found.get());
     mover.move(target, unhurried(eligible));
     return true;
   }

@@ -22,14 +22,22 @@ final class Imbalance {
   /** Copying rows splits segments and costs join indexes. */
   private static final int WINDOWS_TO_COPY = 6;
 
+  /** An excess that following did not change by this much is left alone for so many windows. */
+  private static final double NO_CHANGE = 0.06;
+
+  private static final int FUTILE_WINDOWS = 20;
+
   /** The work of the last few windows, and the busiest worker's part of it over the mean. */
   record Finding(Sample work, double busiest, boolean isWorthCopying) {}
 
   private final List<Sample> windows = new ArrayList<>();
   private int grossInARow;
+  private double lastFollowed = 1;
+  private int sinceFollowed;
 
   /** Takes the next window of work. */
   Optional<Finding> judge(Layout layout, Sample window) {
+    sinceFollowed++;
     windows.add(window);
     if (windows.size() > SLIGHT_WINDOWS) {
       windows.removeFirst();
@@ -40,13 +48,17 @@ final class Imbalance {
         Sample.merge(
             windows.subList(gross ? Math.max(0, windows.size() - grossInARow) : 0, windows.size()));
     double busiest = busiest(layout, work);
-    return busiest > SLIGHT && (gross || windows.size() == SLIGHT_WINDOWS)
+    boolean isNoise =
+        sinceFollowed <= FUTILE_WINDOWS && Math.abs(busiest / lastFollowed - 1) < NO_CHANGE;
+    return busiest > SLIGHT && !isNoise && (gross || windows.size() == SLIGHT_WINDOWS)
         ? Optional.of(new Finding(work, busiest, grossInARow >= WINDOWS_TO_COPY))
         : Optional.empty();
   }
 
-  /** Once the layout has followed a finding. */
-  void forget() {
+  /** Starts afresh. */
+  void followed(Finding finding) {
+    lastFollowed = finding.busiest;
+    sinceFollowed = 0;
     windows.clear();
     grossInARow = 0;
   }

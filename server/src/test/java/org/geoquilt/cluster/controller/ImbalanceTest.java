@@ -57,6 +57,14 @@ class ImbalanceTest {
   }
 
   @Test
+  void anExcessThatFollowingDidNotMendIsLeftAloneButANewOneIsNot() {
+    findings(1, work(2, 1, 1, 1));
+    imbalance.followed(imbalance.judge(LAYOUT, work(2, 1, 1, 1)).orElseThrow());
+    assertThat(findings(10, work(1, 2, 1, 1))).isZero();
+    assertThat(findings(4, work(1, 1, 4, 1))).isPositive();
+  }
+
+  @Test
   void aSlowMachineDoesNotMakeItsPlacesDear() {
     Sample work =
         MeasuredWork.atUsualSpeed(
