@@ -32,6 +32,7 @@ class SecondColumnTest {
       """
       DELETE FROM trips WHERE id % 11 = 0;
       INSERT INTO trips
+        SELECT -i, i, ST_Expand(ST_Point(i % 40, i % 37, 4326), 0.5), ST_Point(i % 40, i % 37, 4326) FROM generate_series(601, 700) i UNION ALL
         SELECT -i, i, ST_Point(i % 40, i % 37, 4326), CASE i % 6
           WHEN 0 THEN NULL WHEN 1 THEN 'SRID=4326;POINT EMPTY'::geometry
           WHEN 2 THEN ST_Buffer(ST_Point(i % 31, i % 29, 4326), 1, 2)
