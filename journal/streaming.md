@@ -20,5 +20,5 @@ the query has run, as in ski rental, so a slow reader's patience doubles each ti
 ## What an idle snapshot keeps
 
 A node published one floor, and every version since was kept, with all its parts. So one idle transaction kept each intermediate result of every later merge.
-Now a node lists the versions that it holds, as with hazard pointers, and a part that only other versions have is deleted. The catalog's own entries still stay from the oldest pin on:
-they form a chain, and are small. The layouts in between stay too, since a transaction may have sent its own rows by one of them.
+Now a node lists the versions that it holds, as with hazard pointers, and a part that only other versions have is deleted. So are the catalog's own versions in between,
+with the chunks that neither neighbour has. The first and the last of each layout stay, since a transaction may have sent its own rows by one of them.

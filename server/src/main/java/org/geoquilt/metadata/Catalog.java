@@ -337,16 +337,13 @@ public final class Catalog implements AutoCloseable {
     SnapshotPins.Pinned pinned = pins.anywhere(head);
     long oldest = pinned.oldest();
     List<Snapshot> snapshots = new ArrayList<>();
-    for (long version = head; version >= oldest; version--) {
-      Optional<CatalogProto.Root> root = versions.root(version);
-      if (root.isEmpty() && version == head) {
-        throw VersionReader.forgotten();
-      } else if (root.isEmpty()) {
-        break;
+    for (long version : entries.numbers(CatalogEntries.VERSIONS)) {
+      if (version >= oldest && version < head) {
+        versions.read(version).ifPresent(each -> snapshots.add(each.snapshot()));
       }
-      snapshots.add(versions.load(root.get()).snapshot());
     }
-    return Retention.of(firstOpenId, snapshots.reversed(), pinned::includes);
+    snapshots.add(versions.read(head).orElseThrow(VersionReader::forgotten).snapshot());
+    return Retention.of(firstOpenId, snapshots, pinned::includes);
   }
 
   /** A number that is kept outside the versions, such as a setting. */
@@ -381,7 +378,7 @@ public final class Catalog implements AutoCloseable {
   /** Deletes old versions, load records and counters. It is safe on any node, at any time. */
   public void trim() {
     long head = versions.head().value().getVersion();
-    versions.forgetBefore(Math.min(pins.anywhere(head).oldest(), head - SPARE_VERSIONS));
+    versions.forgetBefore(head - SPARE_VERSIONS, pins.anywhere(head)::includes);
     loads.keepLast(REMEMBERED_LOADS);
     long firstOpenId = leases.firstOpenId();
     sequences().forgetDropped(firstOpenId, latest());

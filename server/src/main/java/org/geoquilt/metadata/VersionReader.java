@@ -1,5 +1,9 @@
 package org.geoquilt.metadata;
 
+import com.google.common.collect.Sets;
+import java.util.function.LongPredicate;
+import java.util.HashSet;
+import java.util.Set;
 import com.google.common.collect.MapMaker;
 import com.google.protobuf.Parser;
 import java.util.ArrayList;
@@ -166,25 +170,67 @@ final class VersionReader {
         SqlState.UNAVAILABLE, "the snapshot was cleaned up while it was read", "Try again.", null);
   }
 
-  /** Deletes the versions before this one, oldest first, and the chunks that only they use. */
-  void forgetBefore(long limit) {
-    for (long version : entries.numbers(CatalogEntries.VERSIONS)) {
-      Optional<CatalogProto.Root> next = version < limit ? root(version + 1) : Optional.empty();
-      if (next.isEmpty()) {
+  /** Nothing if it has been forgotten, be it while it was read. */
+  Optional<CatalogVersion> read(long version) {
+    try {
+      return root(version).map(this::load);
+    } catch (SqlException e) {
+      if (root(version).isPresent()) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+
+  /**
+   * Deletes the versions before a limit that are not pinned, oldest first, and the chunks that only
+   * they use. After a pinned one, the first and the last version of each layout stay: an open
+   * transaction may have sent its rows by any of them.
+   */
+  void forgetBefore(long limit, LongPredicate pinned) {
+    List<Long> numbers = entries.numbers(CatalogEntries.VERSIONS);
+    CatalogProto.Root kept = null;
+    for (int at = 0; at + 1 < numbers.size() && numbers.get(at) < limit; at++) {
+      CatalogProto.Root root = root(numbers.get(at)).orElse(null);
+      CatalogProto.Root next = root(numbers.get(at + 1)).orElse(null);
+      if (root == null || next == null) {
         return;
       }
-      List<StoreOperation> operations = new ArrayList<>();
-      operations.add(
-          new StoreOperation.Delete(
-              CatalogEntries.path(CatalogEntries.VERSIONS, version), StoreOperation.ANY));
-      for (long chunk : next.get().getDroppedList()) {
-        operations.add(
-            new StoreOperation.Delete(
-                CatalogEntries.path(CatalogEntries.CHUNKS, chunk), StoreOperation.ANY));
-      }
-      if (!entries.apply(operations)) {
+      if (pinned.test(root.getVersion())
+          || (kept != null
+              && (kept.getLayout() != root.getLayout() || root.getLayout() != next.getLayout()))) {
+        kept = root;
+      } else if (!forget(kept, root, next)) {
         return;
       }
     }
+  }
+
+  /**
+   * A chunk is used by versions in a row, so by no other if by neither neighbour. Those must still
+   * be there, or two who each deleted one would both leave a chunk to the other.
+   */
+  private boolean forget(CatalogProto.Root before, CatalogProto.Root root, CatalogProto.Root after) {
+    Set<Long> chunks = new HashSet<>(after.getDroppedList());
+    if (after.getVersion() != root.getVersion() + 1) {
+      chunks = new HashSet<>(Sets.difference(load(root).chunkIds(), load(after).chunkIds()));
+    }
+    List<StoreOperation> operations = new ArrayList<>();
+    if (before != null) {
+      chunks.removeAll(load(before).chunkIds());
+      operations.add(new StoreOperation.Check(pathOf(before), StoreOperation.ANY));
+    }
+    operations.add(new StoreOperation.Check(pathOf(after), StoreOperation.ANY));
+    operations.add(new StoreOperation.Delete(pathOf(root), StoreOperation.ANY));
+    for (long chunk : chunks) {
+      operations.add(
+          new StoreOperation.Delete(
+              CatalogEntries.path(CatalogEntries.CHUNKS, chunk), StoreOperation.ANY));
+    }
+    return entries.apply(operations);
+  }
+
+  private static String pathOf(CatalogProto.Root root) {
+    return CatalogEntries.path(CatalogEntries.VERSIONS, root.getVersion());
   }
 }

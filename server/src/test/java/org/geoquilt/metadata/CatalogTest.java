@@ -1,5 +1,9 @@
 package org.geoquilt.metadata;
 
+import org.geoquilt.geometry.Cell;
+import org.geoquilt.tiling.Tile;
+import org.geoquilt.tiling.Layout;
+import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -205,6 +209,59 @@ class CatalogTest {
     assertThat(other.retention().snapshots()).containsExactly(other.latest());
     assertThat(ensemble.size()).isLessThan(4 * Catalog.SPARE_VERSIONS);
     assertThat(new Catalog(ensemble.connect()).latest()).isEqualTo(other.latest());
+  }
+
+  @Test
+  void oldPinsKeepTheirVersionsAndEachLayoutAndLeaveNothingBehind() {
+    for (int seed = 0; seed < 10; seed++) {
+      new CatalogTest().commitBesidePins(new Random(seed));
+    }
+  }
+
+  private void commitBesidePins(Random random) {
+    Lease term = other.tryLead("other").orElseThrow();
+    List<SnapshotPin> pins = new ArrayList<>(List.of(writer.pin()));
+    List<Layout> layouts = new ArrayList<>(List.of(other.latest().layout()));
+    for (long id = 1; id <= 10 * Catalog.SPARE_VERSIONS; id++) {
+      long part = id;
+      boolean anew = random.nextInt(50) == 0;
+      if (random.nextInt(100) == 0) {
+        layouts.add(new Layout(List.of(new Tile(new Cell(0, 0), id, List.of("w")))));
+      }
+      other.update(
+          term,
+          base ->
+              new CatalogChange(
+                  withPart(anew ? base.withoutTable(0) : base, part).withLayout(layouts.getLast())));
+      switch (random.nextInt(100)) {
+        case 0, 1 -> pins.add(writer.pin());
+        case 2 -> {
+          if (pins.size() > 1) {
+            pins.removeLast().close();
+          }
+        }
+        case 3, 4, 5, 6 -> other.trim();
+        default -> writer.maintain();
+      }
+    }
+    writer.maintain();
+    other.trim();
+    Retention read = new Catalog(ensemble.connect()).retention();
+    assertThat(read.snapshots())
+        .containsAll(pins.stream().map(SnapshotPin::snapshot).toList())
+        .hasSizeLessThanOrEqualTo(Catalog.SPARE_VERSIONS + 1 + pins.size() + 2 * layouts.size());
+    assertThat(read.eras().reversed()).extracting(Retention.Era::layout).isEqualTo(layouts);
+
+    pins.forEach(SnapshotPin::close);
+    writer.maintain();
+    other.trim();
+    CatalogEntries entries = new CatalogEntries(ensemble.connect());
+    VersionReader versions = new VersionReader(entries);
+    Set<Long> used = new HashSet<>();
+    for (long version : entries.numbers(CatalogEntries.VERSIONS)) {
+      used.addAll(versions.read(version).orElseThrow().chunkIds());
+    }
+    assertThat(entries.numbers(CatalogEntries.CHUNKS)).hasSameElementsAs(used);
   }
 
   @Test
