@@ -111,7 +111,7 @@ public final class Bystander {
     while (System.nanoTime() - busy < QUIET.toNanos() || spent.isEmpty()) {
       long running =
           watcher.number(
-              "SELECT count(*) FROM system.queries WHERE state = 'running' AND sql NOT LIKE '%system.%'");
+              "SELECT count(*) FROM system.queries WHERE state IN ('queued', 'running') AND sql NOT LIKE '%system.%'");
       String now = watcher.answer("SELECT cpu_ms FROM system.workers ORDER BY name");
       busy = now.equals(spent) && running == 0 ? busy : System.nanoTime();
       spent = now;

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Admission control at a gateway: bounds the queries of one user that have tasks on the workers,
@@ -78,6 +79,11 @@ public final class Admission {
             .filter(each -> each.reserved() > each.limit() / LARGE_PER_BUDGET)
             .count();
     return lane.running.size() < mostRunning && !(tight && large >= MOST_LARGE);
+  }
+
+  synchronized boolean isQueued(GatewayScope query) {
+    return Stream.of(lane(query, false), lane(query, true))
+        .anyMatch(lane -> lane != null && lane.queued.contains(query));
   }
 
   /** It does nothing for a query that has no place. */

@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.gateway;
 
+import com.google.common.collect.Sets;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
@@ -15,6 +16,7 @@ import org.geoquilt.cluster.dispatch.Dispatcher;
 import org.geoquilt.cluster.dispatch.NodeUsage;
 import org.geoquilt.cluster.dispatch.Principal;
 import org.geoquilt.cluster.dispatch.QueryScope;
+import org.geoquilt.tiling.routing.ReplicaSelector;
 import org.geoquilt.cluster.dispatch.ResourceUsage;
 import org.geoquilt.cluster.dispatch.SharedPlans;
 import org.geoquilt.data.codec.RecordCodec;
@@ -23,7 +25,9 @@ import org.geoquilt.operator.ExchangeLimits;
 import org.geoquilt.operator.Stage;
 import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.operator.memory.MemoryReservation;
+import org.geoquilt.plan.Exchange;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.SpatialExchange;
 import org.geoquilt.runtime.Checkpoint;
 import org.geoquilt.storage.TableSegments;
 import org.geoquilt.tiling.Layout;
@@ -50,6 +54,8 @@ public final class GatewayScope extends QueryScope {
 
   private ExchangeLimits limits = ExchangeLimits.USUAL;
   private StageProfile profile;
+  private boolean shuffles;
+  private boolean finished;
 
   /** For the plans that workers may fetch, if there are any large ones. */
   private MemoryReservation broadcasts;
@@ -77,6 +83,16 @@ public final class GatewayScope extends QueryScope {
           admission.enter(this, narrow);
           return null;
         });
+  }
+
+  /** Whether it waits for {@link Admission}. For any thread. */
+  boolean isQueued() {
+    return admission.isQueued(this);
+  }
+
+  /** Says that all its rows have been read. */
+  void finish() {
+    finished = true;
   }
 
   void leaveAdmission() {
@@ -200,6 +216,7 @@ public final class GatewayScope extends QueryScope {
   /** A large plan for many workers, as one with a broadcast is, goes by reference. */
   @Override
   protected byte[] encode(Plan plan, KeyRanges ranges) {
+    shuffles |= plan instanceof Exchange.Write || plan instanceof SpatialExchange.Write;
     byte[] whole = super.encode(plan, ranges);
     return whole.length > limits.sharedBytes()
             && (long) workers() * layout().countTouching(ranges)
@@ -232,13 +249,21 @@ public final class GatewayScope extends QueryScope {
   @Override
   public void close() {
     super.close();
-    Map<String, NodeUsage> workers = new HashMap<>(meter().read().nodes());
-    workers.remove(node());
-    boolean keep =
-        broadcasts != null || workers.values().stream().anyMatch(usage -> usage.spilledBytes() > 0);
-    dispatcher().release(queryId(), keep ? workers.keySet() : Set.of());
+    dispatcher().release(queryId(), keepers());
     if (broadcasts != null) {
       broadcasts.close();
     }
+  }
+
+  /** A task that was stopped may have finished its file, and not said so. */
+  private Set<String> keepers() {
+    ResourceUsage usage = meter().read();
+    Map<String, NodeUsage> workers = new HashMap<>(usage.nodes());
+    workers.remove(node());
+    boolean spilled = workers.values().stream().anyMatch(each -> each.spilledBytes() > 0);
+    if (shuffles && (!finished || (spilled && usage.retries() > 0))) {
+      return Sets.union(workers.keySet(), ReplicaSelector.workersOf(layout()));
+    }
+    return spilled || broadcasts != null ? workers.keySet() : Set.of();
   }
 }

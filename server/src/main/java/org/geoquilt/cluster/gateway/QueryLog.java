@@ -76,11 +76,10 @@ final class QueryLog {
     List<QueryStatus> all = pages.stream().flatMap(page -> page.queries.stream()).toList();
     Stream<QueryStatus> lastEnded =
         all.stream()
-            .filter(query -> query.state() != QueryStatus.State.RUNNING)
+            .filter(query -> query.state().hasEnded())
             .sorted(Comparator.comparingDouble(QueryLog::endTime).reversed())
             .limit(KEPT);
-    return Stream.concat(
-            lastEnded, all.stream().filter(query -> query.state() == QueryStatus.State.RUNNING))
+    return Stream.concat(lastEnded, all.stream().filter(query -> !query.state().hasEnded()))
         .sorted(
             Comparator.comparingLong(QueryStatus::startedEpochMillis)
                 .thenComparingLong(QueryStatus::id))

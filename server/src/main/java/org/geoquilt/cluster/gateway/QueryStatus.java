@@ -39,9 +39,15 @@ public record QueryStatus(
 
   /** How far the query has come; {@code system.queries} shows it in lower case. */
   public enum State {
+    /** It waits for {@link Admission}. */
+    QUEUED,
     RUNNING,
     FINISHED,
     FAILED,
-    CANCELLED
+    CANCELLED;
+
+    public boolean hasEnded() {
+      return this != QUEUED && this != RUNNING;
+    }
   }
 }

@@ -77,6 +77,7 @@ final class RunningQuery implements Query {
     try {
       Batch batch = scope.metered(() -> Checkpoint.during(scope::checkpoint, this::advance));
       if (batch == null) {
+        scope.finish();
         close(State.FINISHED);
       } else {
         resultRows.addAndGet(batch.size());
@@ -181,7 +182,7 @@ final class RunningQuery implements Query {
   @Override
   public QueryStatus status() {
     QueryStatus ended = finalStatus;
-    return ended != null ? ended : statusAs(State.RUNNING);
+    return ended != null ? ended : statusAs(scope.isQueued() ? State.QUEUED : State.RUNNING);
   }
 
   @Override

@@ -63,7 +63,7 @@ public record SystemTables(GatewayServices services, AccessControl access) {
             "id int8, application_name text, percent int4",
             () ->
                 services.driver().queries().stream()
-                    .filter(query -> query.state() == QueryStatus.State.RUNNING)
+                    .filter(query -> !query.state().hasEnded())
                     .map(
                         query ->
                             row(

@@ -64,6 +64,8 @@ class AdmissionTest {
     running("bob");
     query("ann").awaitAdmission(true);
     first.awaitAdmission(false);
+    assertThat(first.isQueued()).isFalse();
+    assertThat(second.isQueued()).isTrue();
 
     first.leaveAdmission();
     secondEntry.get();
