@@ -61,7 +61,7 @@ final class HttpListener implements AutoCloseable {
   void start(HttpHandler handler) {
     server.setExecutor(exchange -> Thread.startVirtualThread(() -> admit(exchange)));
     server.createContext("/", handler);
-    server.start();
+    RevivingThreads.startedBy(server::start);
   }
 
   /** The server does not tell where a request is from until it has read it. */

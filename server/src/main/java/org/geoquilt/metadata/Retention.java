@@ -15,8 +15,8 @@ import org.geoquilt.tiling.Layout;
  * firstOpenId} and no snapshot here has it, or if it is superseded.
  *
  * @param firstOpenId a part with this id or a later one may belong to a write in progress
- * @param snapshots the versions from the oldest that may be pinned to the latest, in order. Of those
- *     that are not pinned, any but the first and the last of a layout may be missing
+ * @param snapshots the versions from the oldest that may be pinned to the latest, in order. Of
+ *     those that are not pinned, any but the first and the last of a layout may be missing
  * @param superseded the parts that came and went between two pins, so that nobody can read them
  */
 public record Retention(long firstOpenId, List<Snapshot> snapshots, Set<Long> superseded) {

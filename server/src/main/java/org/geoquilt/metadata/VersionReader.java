@@ -1,16 +1,16 @@
 package org.geoquilt.metadata;
 
-import com.google.common.collect.Sets;
-import java.util.function.LongPredicate;
-import java.util.HashSet;
-import java.util.Set;
 import com.google.common.collect.MapMaker;
+import com.google.common.collect.Sets;
 import com.google.protobuf.Parser;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Table;
@@ -210,7 +210,8 @@ final class VersionReader {
    * A chunk is used by versions in a row, so by no other if by neither neighbour. Those must still
    * be there, or two who each deleted one would both leave a chunk to the other.
    */
-  private boolean forget(CatalogProto.Root before, CatalogProto.Root root, CatalogProto.Root after) {
+  private boolean forget(
+      CatalogProto.Root before, CatalogProto.Root root, CatalogProto.Root after) {
     Set<Long> chunks = new HashSet<>(after.getDroppedList());
     if (after.getVersion() != root.getVersion() + 1) {
       chunks = new HashSet<>(Sets.difference(load(root).chunkIds(), load(after).chunkIds()));

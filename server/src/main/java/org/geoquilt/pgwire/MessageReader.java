@@ -32,14 +32,18 @@ final class MessageReader extends InputStream {
 
   private void readAhead(InputStream socket, Runnable onDisconnect) {
     try {
-      byte[] buffer = new byte[CHUNK_BYTES];
-      for (int read = readOrEnd(socket, buffer);
-          read >= 0 && !closed;
-          read = readOrEnd(socket, buffer)) {
-        chunks.put(Arrays.copyOf(buffer, read));
+      try {
+        byte[] buffer = new byte[CHUNK_BYTES];
+        for (int read = readOrEnd(socket, buffer);
+            read >= 0 && !closed;
+            read = readOrEnd(socket, buffer)) {
+          chunks.put(Arrays.copyOf(buffer, read));
+        }
+      } finally {
+        // Also after an error of the JVM, or the session would wait for ever.
+        onDisconnect.run();
+        chunks.put(END);
       }
-      onDisconnect.run();
-      chunks.put(END);
     } catch (InterruptedException interrupted) {
       Thread.currentThread().interrupt();
     }

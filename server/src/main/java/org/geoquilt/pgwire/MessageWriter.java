@@ -235,6 +235,10 @@ final class MessageWriter {
     }
   }
 
+  boolean isFlushed() {
+    return complete == 0;
+  }
+
   void flushIfFull() throws IOException {
     if (complete >= FLUSH_BYTES) {
       flush();

@@ -97,6 +97,10 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
         continue;
       }
       int length = FrontendMessage.readLength(input, FrontendMessage.MAX_BYTES);
+      if (type == 'H' && length == 0 && writer.isFlushed()) {
+        // It has no answer, whose failure would tell that the client has gone.
+        continue;
+      }
       if (type == 'S' || !skipping) {
         leaveIdleness();
         answer(type, length);

@@ -1,13 +1,10 @@
 package org.geoquilt.metadata;
 
-import org.geoquilt.geometry.Cell;
-import org.geoquilt.tiling.Tile;
-import org.geoquilt.tiling.Layout;
-import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
@@ -21,10 +18,13 @@ import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.geometry.Cell;
 import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
 import org.geoquilt.metadata.zookeeper.MemoryEnsemble.Fault;
+import org.geoquilt.tiling.Layout;
+import org.geoquilt.tiling.Tile;
 import org.junit.jupiter.api.Test;
 
 class CatalogTest {
@@ -232,7 +232,8 @@ class CatalogTest {
           term,
           base ->
               new CatalogChange(
-                  withPart(anew ? base.withoutTable(0) : base, part).withLayout(layouts.getLast())));
+                  withPart(anew ? base.withoutTable(0) : base, part)
+                      .withLayout(layouts.getLast())));
       switch (random.nextInt(100)) {
         case 0, 1 -> pins.add(writer.pin());
         case 2 -> {

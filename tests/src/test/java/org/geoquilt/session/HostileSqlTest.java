@@ -1,7 +1,11 @@
 package org.geoquilt.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.io.StringReader;
+import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.stream.Stream;
@@ -14,6 +18,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
 
 /** What a user can try with SQL alone. Each gets an error, and the connection goes on. */
 class HostileSqlTest {
@@ -128,6 +134,23 @@ class HostileSqlTest {
           .isEqualTo("57014");
       assertThat(impatient.failure("SELECT repeat('a', 9000000) LIKE repeat('%a', 2000) || 'b'"))
           .isEqualTo("57014");
+    }
+  }
+
+  @Test
+  void theLongLinesOfACopyCountAgainstItsUser() throws SQLException, IOException {
+    analyst.run("CREATE USER packer PASSWORD 'p' IN ROLE loader");
+    try (SessionMemory elsewhere = new SessionMemory("packer");
+        Connection packer =
+            DriverManager.getConnection(CLUSTER.url(1).replaceFirst("\\?.*", ""), "packer", "p")) {
+      new SqlClient(packer).run("CREATE TABLE packed (t text)");
+      elsewhere.keep(this, Runtime.getRuntime().maxMemory() / 4 - 1_100_000);
+      CopyManager copy = packer.unwrap(PGConnection.class).getCopyAPI();
+      String sql = "COPY packed FROM STDIN";
+      assertThatThrownBy(() -> copy.copyIn(sql, new StringReader("a".repeat(2_000_000))))
+          .hasFieldOrPropertyWithValue("SQLState", "53200");
+      assertThat(copy.copyIn(sql, new StringReader(("a".repeat(99) + "\n").repeat(20_000))))
+          .isEqualTo(20_000);
     }
   }
 

@@ -16,7 +16,6 @@ import org.geoquilt.cluster.dispatch.Dispatcher;
 import org.geoquilt.cluster.dispatch.NodeUsage;
 import org.geoquilt.cluster.dispatch.Principal;
 import org.geoquilt.cluster.dispatch.QueryScope;
-import org.geoquilt.tiling.routing.ReplicaSelector;
 import org.geoquilt.cluster.dispatch.ResourceUsage;
 import org.geoquilt.cluster.dispatch.SharedPlans;
 import org.geoquilt.data.codec.RecordCodec;
@@ -31,6 +30,7 @@ import org.geoquilt.plan.SpatialExchange;
 import org.geoquilt.runtime.Checkpoint;
 import org.geoquilt.storage.TableSegments;
 import org.geoquilt.tiling.Layout;
+import org.geoquilt.tiling.routing.ReplicaSelector;
 
 /** A query at its gateway, which holds no rows and so delegates whatever needs them. */
 public final class GatewayScope extends QueryScope {

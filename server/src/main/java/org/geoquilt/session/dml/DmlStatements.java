@@ -139,7 +139,11 @@ public final class DmlStatements {
     return new StatementResult.CopyIn(
         reader.columnCount(),
         data -> {
-          long rows = drain(reader.read(data), checkpoint, append);
+          long rows;
+          try (CountedInput input = new CountedInput(data, context.memory())) {
+            BatchSource batches = reader.read(input);
+            rows = drain(() -> input.endOf(batches.next()), checkpoint, append);
+          }
           context
               .transaction()
               .sign(signed -> signed.plusLines(reader.settings(), reader.sumOfHashes()));

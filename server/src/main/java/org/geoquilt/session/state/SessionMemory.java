@@ -44,17 +44,26 @@ public final class SessionMemory implements AutoCloseable {
       USED.addAndGet(user, -counted);
       throw new SqlException(
           SqlState.OUT_OF_MEMORY,
-          "out of memory: the messages, prepared statements, cursors and unread rows of \"%s\" would take more than %d MiB of this gateway"
+          "out of memory: the messages, prepared statements, cursors and rows in transit of \"%s\" would take more than %d MiB of this gateway"
               .formatted(user, BYTES_OF_A_USER >> 20),
-          "Close some, or send large values by COPY.",
+          "Close some, use fewer connections at once, or send large values by COPY.",
           null);
     }
     kept.merge(thing, counted, Long::sum);
   }
 
   /**
+   * Counts data on its way to or from the client, in place of what the thing had. However large it
+   * is, it fits if the user keeps little else.
+   */
+  public void keepInPassing(Object thing, long bytes) {
+    release(thing);
+    keep(thing, Math.min(BYTES_OF_A_USER / 2, bytes));
+  }
+
+  /**
    * Counts the rows that a result has ready for its client, in place of its last. A client need not
-   * read them. However large they are, they fit if the user keeps little else.
+   * read them.
    *
    * @param rows null after the last
    */
@@ -63,7 +72,7 @@ public final class SessionMemory implements AutoCloseable {
     if (rows != null && rows.size() > 0) {
       long bytes = HeapSize.retainedBy(rows);
       if (bytes > UNCOUNTED_ROWS_BYTES) {
-        keep(result, Math.min(BYTES_OF_A_USER / 2, bytes + PRINTED_COPIES * bytes / rows.size()));
+        keepInPassing(result, bytes + PRINTED_COPIES * bytes / rows.size());
       }
     }
   }

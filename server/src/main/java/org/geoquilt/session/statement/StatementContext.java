@@ -120,6 +120,10 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     return temporaryTables.named(pin.snapshot());
   }
 
+  public SessionMemory memory() {
+    return memory;
+  }
+
   public TemporaryTables temporaryTables() {
     return temporaryTables;
   }

@@ -6,6 +6,7 @@ import java.io.OutputStream;
 import java.util.Arrays;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.runtime.HeapGuard;
 
 /**
  * Cuts COPY's input into rows. A line end inside quotes (CSV) or after a backslash (text) is data.
@@ -172,7 +173,9 @@ final class LineReader {
       filled -= start;
       start = 0;
     } else if (bytes.length < maxLineBytes) {
-      bytes = Arrays.copyOf(bytes, (int) Math.min(2L * bytes.length, maxLineBytes));
+      int capacity = (int) Math.min(2L * bytes.length, maxLineBytes);
+      HeapGuard.require(capacity);
+      bytes = Arrays.copyOf(bytes, capacity);
     } else {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,

@@ -1,0 +1,47 @@
+package org.geoquilt.session.dml;
+
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.session.state.SessionMemory;
+
+/**
+ * Memory accounting for a COPY's data, which the gateway keeps until it has a whole batch, however
+ * slowly that comes. It counts the most that any batch took, since the buffers do not shrink.
+ */
+final class CountedInput extends FilterInputStream {
+  private static final long STEP_BYTES = 1 << 18;
+
+  private final SessionMemory memory;
+  private long ofBatch;
+  private long counted;
+
+  CountedInput(InputStream data, SessionMemory memory) {
+    super(data);
+    this.memory = memory;
+  }
+
+  @Override
+  public int read(byte[] target, int offset, int length) throws IOException {
+    int read = in.read(target, offset, length);
+    ofBatch += Math.max(0, read);
+    if (ofBatch >= counted + STEP_BYTES) {
+      counted = ofBatch;
+      memory.keepInPassing(this, counted);
+    }
+    return read;
+  }
+
+  /** Says that all which has been read is in this batch, and returns it. */
+  Batch endOf(Batch batch) {
+    ofBatch = 0;
+    return batch;
+  }
+
+  /** The client's stream stays open. */
+  @Override
+  public void close() {
+    memory.release(this);
+  }
+}
