@@ -1,8 +1,11 @@
 package org.geoquilt.cluster.controller;
 
+import com.google.common.collect.Sets;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.geoquilt.catalog.Part;
@@ -32,11 +35,32 @@ final class Balancer {
   /** In a move that nobody waits for, one worker in this many fetches at a time. */
   private static final int WORKERS_PER_FETCHER = 4;
 
+  /** Of the rows of one worker. So few are not worth asking every worker for its weights. */
+  private static final double NEGLIGIBLE = 0.001;
+
   private static final Logger LOG = LoggerFactory.getLogger(Balancer.class);
 
   /** All that the wanted layout depends on. */
-  private record Inputs(
-      List<Part> parts, EligibleWorkers eligible, boolean loading, int minTiles) {}
+  private record Inputs(List<Part> parts, EligibleWorkers eligible, boolean loading, int minTiles) {
+    /** Whether the rows that came or went would go unnoticed even if all lay on one worker. */
+    boolean differLittleFrom(Inputs earlier) {
+      if (earlier == null
+          || !equals(new Inputs(parts, earlier.eligible, earlier.loading, earlier.minTiles))) {
+        return false;
+      }
+      return parts.equals(earlier.parts)
+          || isNegligible(Sets.symmetricDifference(Set.copyOf(parts), Set.copyOf(earlier.parts)));
+    }
+
+    private boolean isNegligible(Set<Part> changed) {
+      return changed.stream().noneMatch(part -> part.geometry().giants() > 0)
+          && rows(changed) * eligible.hosts().size() < NEGLIGIBLE * rows(parts);
+    }
+
+    private static double rows(Collection<Part> some) {
+      return some.stream().mapToDouble(Part::rows).sum();
+    }
+  }
 
   private final Catalog catalog;
   private final WorkerFanOut fanOut;
@@ -86,7 +110,9 @@ final class Balancer {
     }
     Inputs inputs =
         new Inputs(snapshot.parts(), eligible, weights.anyAnnounced(), minTiles.getAsInt());
-    if (inputs.equals(settled) || eligible.hosts().isEmpty() || started - nextLookAt < 0) {
+    if (inputs.differLittleFrom(settled)
+        || eligible.hosts().isEmpty()
+        || started - nextLookAt < 0) {
       return;
     }
     if (snapshot.layout().workers().equals(eligible.hosts().keySet())

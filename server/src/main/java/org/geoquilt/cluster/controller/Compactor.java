@@ -81,9 +81,14 @@ final class Compactor {
   private boolean compact(Compaction compaction) {
     try (Lease write = catalog.openWrite()) {
       Part merged = compaction.merged(write.id());
-      ReplicaReports reports = merge(compaction, merged, catalog.latest().layout());
+      Layout layout = catalog.latest().layout();
+      ReplicaReports reports = merge(compaction, merged, layout);
       for (int round = 0; round < ROUNDS; round++) {
         Snapshot before = catalog.latest();
+        if (!before.layout().equals(layout)) {
+          layout = before.layout();
+          reports = fanOut.reports();
+        }
         Map<String, List<Replicas.Copy>> copies =
             RepairPlan.copies(before.layout(), List.of(merged), reports);
         if (!copies.isEmpty()) {
@@ -105,11 +110,11 @@ final class Compactor {
     }
   }
 
-  /** Asks every worker that answers, so that each is in the result even with nothing to merge. */
+  /** Asks those replicas of the parts' tiles that answer. */
   private ReplicaReports merge(Compaction compaction, Part merged, Layout layout) {
     Map<String, KeyRanges> assigned = layout.rangesByWorker();
     Map<String, Replicas.Merge> merges = new TreeMap<>();
-    for (String worker : fanOut.reports().inventories().keySet()) {
+    for (String worker : fanOut.reportsAt(layout, merged.footprint()).inventories().keySet()) {
       KeyRanges ranges =
           assigned.getOrDefault(worker, KeyRanges.NONE).intersection(merged.footprint());
       merges.put(worker, new Replicas.Merge(compaction.sources(), merged.id(), ranges));

@@ -2,12 +2,17 @@ package org.geoquilt.cluster.controller;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.replication.Replicas;
+import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.Member;
+import org.geoquilt.tiling.Layout;
 
 /**
  * Anti-entropy repair: has replicas fetch what they lack, after a missed load, a lost disk or a
@@ -15,14 +20,14 @@ import org.geoquilt.metadata.Member;
  * up no other worker.
  */
 final class Repairer {
-  private record Observation(long version, List<Member> workers) {}
+  private record Observation(Layout layout, List<Part> parts, List<Member> workers) {}
 
   private final Catalog catalog;
   private final WorkerFanOut fanOut;
   private final BackgroundJobs fetching;
   private final PollInterval pollInterval;
 
-  private Observation handled = new Observation(0, List.of());
+  private Observation handled = new Observation(Layout.UNPLACED, List.of(), List.of());
 
   Repairer(Catalog catalog, WorkerFanOut fanOut, Executor background, LongSupplier nanos) {
     this.catalog = catalog;
@@ -33,17 +38,29 @@ final class Repairer {
 
   /**
    * Starts the repairs that are needed, and does not wait for them. Older snapshots are dearer to
-   * read, so a commit alone does not bring them up.
+   * read, so a commit alone does not bring them up; and only the workers that it wrote to are
+   * asked.
    */
   void step() {
     Snapshot snapshot = catalog.latest();
-    Observation observed = new Observation(snapshot.version(), catalog.members().workers());
+    Observation observed =
+        new Observation(snapshot.layout(), snapshot.parts(), catalog.members().workers());
     if (pollInterval.isDue(observed.workers.size()) || !observed.workers.equals(handled.workers)) {
       RepairPlan.copies(catalog.retention(), fanOut.reports()).forEach(this::start);
-    } else if (observed.version != handled.version) {
-      RepairPlan.copies(snapshot.layout(), snapshot.parts(), fanOut.reports()).forEach(this::start);
+    } else if (!observed.layout.equals(handled.layout)) {
+      RepairPlan.copies(observed.layout, observed.parts, fanOut.reports()).forEach(this::start);
+    } else if (!observed.parts.equals(handled.parts)) {
+      repairNew(observed);
     }
     handled = observed;
+  }
+
+  private void repairNew(Observation observed) {
+    Set<Long> known = handled.parts.stream().map(Part::id).collect(Collectors.toSet());
+    List<Part> added = observed.parts.stream().filter(part -> !known.contains(part.id())).toList();
+    KeyRanges keys = added.stream().map(Part::footprint).reduce(KeyRanges.NONE, KeyRanges::union);
+    RepairPlan.copies(observed.layout, added, fanOut.reportsAt(observed.layout, keys))
+        .forEach(this::start);
   }
 
   private void start(String worker, List<Replicas.Copy> copies) {

@@ -2,8 +2,10 @@ package org.geoquilt.cluster.controller;
 
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,11 +16,14 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.geoquilt.cluster.replication.Replicas;
+import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.Member;
 import org.geoquilt.metadata.Members;
 import org.geoquilt.storage.store.Inventory;
+import org.geoquilt.tiling.Layout;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,10 +64,22 @@ class WorkerFanOut {
 
   /** No discard that was decided before this catalog version acts on what is reported. */
   ReplicaReports reports(long version) {
+    return reports(version, _ -> true);
+  }
+
+  /** As {@link #reports()}, of only those that the layout gives some of the keys. */
+  ReplicaReports reportsAt(Layout layout, KeyRanges keys) {
+    Set<String> holders = new HashSet<>();
+    layout.touching(keys).forEach(tile -> holders.addAll(tile.replicas()));
+    return reports(0, holders::contains);
+  }
+
+  private ReplicaReports reports(long version, Predicate<String> asked) {
     Map<Boolean, List<String>> up =
         members.workers().stream()
             .filter(Member::isAlive)
             .map(Member::name)
+            .filter(asked)
             .collect(Collectors.partitioningBy(worker -> silent.getOrDefault(worker, 0) > 0));
     Function<String, Inventory> ask = worker -> replicas.inventory(worker, version);
     Map<String, Inventory> answers = new TreeMap<>(each(up.get(true), DOUBTFUL_LIMIT, ask));

@@ -12,9 +12,11 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -63,6 +65,9 @@ public final class SegmentService implements AutoCloseable {
   /** Blocks of 64 KiB: 16 MiB a second, or about 0.2% of a core. */
   private static final double SCRUBBED_BLOCKS_PER_SECOND = 256;
 
+  /** Waking up costs more than a block does. */
+  private static final int SCRUBBED_BLOCKS_AT_ONCE = 16;
+
   private static final Duration PAUSE_BETWEEN_SCRUBS = Duration.ofSeconds(30);
 
   /** What is done with a merged segment before the controller hears of it. It must not fail. */
@@ -80,7 +85,8 @@ public final class SegmentService implements AutoCloseable {
   private final ExecutorService fetchers = threads("fetch-", FETCHING_THREADS);
   private final ExecutorService assemblers = threads("assemble-", ASSEMBLING_THREADS);
   private final ExecutorService listers = threads("list-", LISTING_THREADS);
-  private final Thread scrubber = Thread.ofPlatform().daemon().name("scrub").unstarted(this::scrub);
+  private final ExecutorService scrubbers = threads("scrub-", 1);
+  private final Thread scrubber = Thread.ofVirtual().name("scrub").unstarted(this::scrub);
 
   /** Starts to serve the store, and to scrub it in the background. */
   public SegmentService(
@@ -125,7 +131,7 @@ public final class SegmentService implements AutoCloseable {
     ThreadFactory factory = Thread.ofPlatform().name(name, 0).daemon().factory();
     ThreadPoolExecutor pool =
         new ThreadPoolExecutor(
-            count, count, 10, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), factory);
+            count, count, 1, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), factory);
     pool.allowCoreThreadTimeOut(true);
     return pool;
   }
@@ -222,12 +228,19 @@ public final class SegmentService implements AutoCloseable {
 
   private void scrub() {
     RateLimiter pace = RateLimiter.create(SCRUBBED_BLOCKS_PER_SECOND);
+    AtomicLong blocks = new AtomicLong();
+    Runnable pause =
+        () -> {
+          if (blocks.incrementAndGet() % SCRUBBED_BLOCKS_AT_ONCE == 0) {
+            pace.acquire(SCRUBBED_BLOCKS_AT_ONCE);
+          }
+        };
     try {
       while (true) {
         Thread.sleep(PAUSE_BETWEEN_SCRUBS);
         try {
-          store.scrub(pace::acquire);
-        } catch (OutOfMemoryError e) {
+          CompletableFuture.runAsync(() -> store.scrub(pause), scrubbers).get();
+        } catch (ExecutionException | RejectedExecutionException | OutOfMemoryError e) {
           LOG.warn("the scrub will start again", e);
         }
       }
@@ -239,7 +252,7 @@ public final class SegmentService implements AutoCloseable {
   @Override
   public void close() {
     scrubber.interrupt();
-    List.of(receivers, exporters, rewriters, fetchers, assemblers, listers)
+    List.of(receivers, exporters, rewriters, fetchers, assemblers, listers, scrubbers)
         .forEach(ExecutorService::shutdownNow);
   }
 }
