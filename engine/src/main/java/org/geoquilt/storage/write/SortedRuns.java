@@ -3,8 +3,6 @@ package org.geoquilt.storage.write;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -98,15 +96,7 @@ public final class SortedRuns implements AutoCloseable {
    * there would otherwise read and check a whole block for each.
    */
   void cache() {
-    List<SegmentFile> files = new ArrayList<>();
-    for (Run run : runs) {
-      try (Arena arena = Arena.ofConfined()) {
-        MemorySegment bytes = MemorySegment.ofArray(new byte[Math.toIntExact(run.bytes.size())]);
-        run.bytes.reader(arena, 1).read(0, bytes);
-        files.add(new SegmentFile(bytes, name()));
-      }
-    }
-    cached = files;
+    cached = runs.stream().map(run -> new SegmentFile(run.bytes.onHeap(), name())).toList();
   }
 
   private String name() {

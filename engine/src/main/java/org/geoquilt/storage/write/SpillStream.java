@@ -91,6 +91,21 @@ final class SpillStream extends OutputStream {
     return size;
   }
 
+  /** All of it, once it is finished. */
+  MemorySegment onHeap() {
+    if (blocks == 0) {
+      return whole;
+    }
+    byte[] all = new byte[Math.toIntExact(size)];
+    for (int block = 0; block < blocks; block++) {
+      int from = block * BLOCK_BYTES;
+      file.read(
+          firstEntry + block,
+          ByteBuffer.wrap(all).slice(from, Math.min(BLOCK_BYTES, all.length - from)));
+    }
+    return MemorySegment.ofArray(all);
+  }
+
   /** For one thread. Its pages lie in the arena, and take at most so many blocks of it. */
   Reader reader(Arena arena, int frames) {
     return new Reader(new FrameRing(arena, frames, (int) Math.min(BLOCK_BYTES, size)));
