@@ -67,7 +67,7 @@ machine, one run each after two or three others. The answers are the same wherev
 | the 2 nearest centroids of parcels | 1,705 | 1,608 | 2,529 | 1,492 |
 | ranges of `ST_X` and `ST_Y` | 298 | 196 | 4 | 2 |
 
-These are from before giants' arcs were cached. SpatialBench's q12 takes 11 s of CPU for 6 million trips, its grouping included, and 13.6 s by the drop-offs.
+Caching the arcs of giants' local fragments then took the first three to 732, 252 and 165. SpatialBench's q12 takes 11 s of CPU for 6 million trips, its grouping included, and 13.6 s by the drop-offs.
 
 ## The law
 
