@@ -20,6 +20,7 @@ final class Computation {
   private static final Pattern COMPUTING =
       Pattern.compile(
           "org\\.geoquilt\\.(expression|operator|scan|join|optimizer|sql)\\."
+              + "|org\\.geoquilt\\.data\\.format\\.copy\\.(CopyReader|ColumnPrinter)"
               + "|org\\.locationtech\\.jts\\.operation\\.");
 
   /** Any other code of ours, but for the values that everybody uses. */

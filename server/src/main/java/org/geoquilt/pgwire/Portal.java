@@ -2,6 +2,7 @@ package org.geoquilt.pgwire;
 
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.Consumer;
 import org.geoquilt.data.type.Column;
@@ -57,8 +58,20 @@ final class Portal implements AutoCloseable {
    *
    * @return the tag that reports its completion, or null if the limit was reached
    */
-  String execute(long maxRows, DataInputStream input, MessageWriter writer) throws IOException {
+  String execute(long maxRows, DataInputStream input, MessageWriter writer) {
     session.authorize(command);
+    return session.interruptibly(
+        () -> {
+          try {
+            return transfer(maxRows, input, writer);
+          } catch (IOException broken) {
+            throw new UncheckedIOException(broken);
+          }
+        });
+  }
+
+  private String transfer(long maxRows, DataInputStream input, MessageWriter writer)
+      throws IOException {
     return switch (start()) {
       case StatementResult.Done done -> done.tag();
       case StatementResult.Rows rows -> sendRows(rows, maxRows, writer);

@@ -4,6 +4,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.geoquilt.cluster.gateway.CpuShares;
 import org.geoquilt.cluster.gateway.QueryRequest;
 import org.geoquilt.cluster.write.Load;
@@ -182,13 +183,18 @@ public final class Session implements Backend.Target, AutoCloseable {
     cancellation.disconnect(new SqlException(SqlState.QUERY_CANCELED, "connection to client lost"));
   }
 
+  /** Does work that gives way, and can be cancelled, wherever it computes. */
+  public <T> T interruptibly(Supplier<T> work) {
+    return Checkpoint.during(this::giveWay, work);
+  }
+
   public List<Command> parse(String sql) {
-    return Checkpoint.during(this::giveWay, () -> Command.parse(sql));
+    return interruptibly(() -> Command.parse(sql));
   }
 
   /** The parameters and rows of a command; declared types that are UNKNOWN are inferred. */
   public StatementDescription describe(Command command, List<Type> declared) {
-    return Checkpoint.during(this::giveWay, () -> description(command, declared));
+    return interruptibly(() -> description(command, declared));
   }
 
   private StatementDescription description(Command command, List<Type> declared) {
@@ -229,7 +235,7 @@ public final class Session implements Backend.Target, AutoCloseable {
     try (StatementContext context = context(command, parameters)) {
       return command.statement() == null
           ? new StatementResult.Done("")
-          : Checkpoint.during(this::giveWay, () -> run(command.statement(), context));
+          : interruptibly(() -> run(command.statement(), context));
     }
   }
 

@@ -138,6 +138,20 @@ class HostileSqlTest {
   }
 
   @Test
+  void aCopyCanBeStoppedWithinABatch() throws SQLException {
+    try (Connection loader = CLUSTER.connect()) {
+      SqlClient client = new SqlClient(loader);
+      client.run("CREATE TABLE digits (n numeric)");
+      client.run("SET statement_timeout = 100");
+      // All one batch, whose last line would give another error.
+      String lines = ("987654321".repeat(14_000) + "\n").repeat(30) + "x\n";
+      CopyManager copy = loader.unwrap(PGConnection.class).getCopyAPI();
+      assertThatThrownBy(() -> copy.copyIn("COPY digits FROM STDIN", new StringReader(lines)))
+          .hasFieldOrPropertyWithValue("SQLState", "57014");
+    }
+  }
+
+  @Test
   void theLongLinesOfACopyCountAgainstItsUser() throws SQLException, IOException {
     analyst.run("CREATE USER packer PASSWORD 'p' IN ROLE loader");
     try (SessionMemory elsewhere = new SessionMemory("packer");

@@ -14,17 +14,21 @@ final class CountedInput extends FilterInputStream {
   private static final long STEP_BYTES = 1 << 18;
 
   private final SessionMemory memory;
+  private final Runnable checkpoint;
   private long ofBatch;
   private long counted;
 
-  CountedInput(InputStream data, SessionMemory memory) {
+  CountedInput(InputStream data, SessionMemory memory, Runnable checkpoint) {
     super(data);
+    this.checkpoint = checkpoint;
     this.memory = memory;
   }
 
   @Override
   public int read(byte[] target, int offset, int length) throws IOException {
     int read = in.read(target, offset, length);
+    // It may have waited, and so lost its turn.
+    checkpoint.run();
     ofBatch += Math.max(0, read);
     if (ofBatch >= counted + STEP_BYTES) {
       counted = ofBatch;

@@ -140,7 +140,7 @@ public final class DmlStatements {
         reader.columnCount(),
         data -> {
           long rows;
-          try (CountedInput input = new CountedInput(data, context.memory())) {
+          try (CountedInput input = new CountedInput(data, context.memory(), checkpoint)) {
             BatchSource batches = reader.read(input);
             rows = drain(() -> input.endOf(batches.next()), checkpoint, append);
           }
