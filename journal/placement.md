@@ -1,5 +1,7 @@
 # Placement: R* splits, then gain against loss
 
+*The figures here are for one region a worker, weighed by rows. [Equal work](equal-work.md) has the later ones.*
+
 **Problem.** Every worker needs equal work, and a shape should lie on one worker. The target: at 400
 and 1,000 workers the busiest is within 1.05 of the mean, and fewer shapes of each table lie on
 several workers than with ranges of the Hilbert curve.

@@ -1,6 +1,6 @@
 /**
  * What the nodes do together. A query runs through {@code gateway}, {@code dispatch} and {@code
- * worker}, steered by {@code health}. A load runs through {@code write} and {@code replication}. In
+ * worker}, guided by {@code health}. A load runs through {@code write} and {@code replication}. In
  * the background, {@code controller} keeps the replicas in order and {@code warmup} prepares a
  * worker.
  */

@@ -15,8 +15,8 @@ import org.geoquilt.tiling.Tile;
 
 /**
  * Replica selection: decides which replica reads which keys. The goals, in order: only a usable
- * replica that has not called the keys missing; few tasks for little work; equal work otherwise;
- * compact patches; and the same worker every time, so that its memory is warm.
+ * replica that has not called the keys missing; few tasks for little work; equal backlogs
+ * otherwise; compact patches; and the same worker every time, so that its memory is warm.
  *
  * <p>An instance holds what depends only on a layout. That takes as long to make as a thousand
  * small divisions, and which workers are usable changes from one call to the next.
