@@ -9,15 +9,20 @@ import java.util.Arrays;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * Read-ahead: a client's bytes, read a little ahead by a thread of their own. Only a read can tell
  * that a client has gone, and the connection's thread does not read while it waits for a query.
+ * Behind more bytes than are read ahead, the end is out of sight; then the client is probed.
  */
 final class MessageReader extends InputStream {
   private static final int CHUNK_BYTES = 1 << 16;
   private static final int CHUNKS_AHEAD = 8;
   private static final byte[] END = {};
+
+  /** A client that has gone answers one probe with a reset, which fails the next. */
+  private static final long PROBE_MILLIS = 400;
 
   private final BlockingQueue<byte[]> chunks = new ArrayBlockingQueue<>(CHUNKS_AHEAD);
   private volatile boolean closed;
@@ -26,18 +31,24 @@ final class MessageReader extends InputStream {
   private boolean ended;
   private Duration patience = Duration.ZERO;
 
-  MessageReader(InputStream socket, Runnable onDisconnect) {
-    Thread.ofVirtual().name("pgwire-reader").start(() -> readAhead(socket, onDisconnect));
+  /** The probe says whether the client may still be there. */
+  MessageReader(InputStream socket, BooleanSupplier probe, Runnable onDisconnect) {
+    Thread.ofVirtual().name("pgwire-reader").start(() -> readAhead(socket, probe, onDisconnect));
   }
 
-  private void readAhead(InputStream socket, Runnable onDisconnect) {
+  private void readAhead(InputStream socket, BooleanSupplier probe, Runnable onDisconnect) {
     try {
       try {
         byte[] buffer = new byte[CHUNK_BYTES];
         for (int read = readOrEnd(socket, buffer);
             read >= 0 && !closed;
             read = readOrEnd(socket, buffer)) {
-          chunks.put(Arrays.copyOf(buffer, read));
+          byte[] next = Arrays.copyOf(buffer, read);
+          while (!chunks.offer(next, PROBE_MILLIS, TimeUnit.MILLISECONDS)) {
+            if (!probe.getAsBoolean()) {
+              return;
+            }
+          }
         }
       } finally {
         // Also after an error of the JVM, or the session would wait for ever.

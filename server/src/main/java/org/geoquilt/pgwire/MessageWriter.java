@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
 import org.geoquilt.data.format.copy.ColumnPrinter;
 import org.geoquilt.data.format.copy.CopyWriter;
 import org.geoquilt.data.format.copy.OutputBuffer;
@@ -47,6 +48,7 @@ final class MessageWriter {
 
   private final OutputStream socket;
   private final Runnable hangUp;
+  private final ReentrantLock writing = new ReentrantLock();
   private Duration patience = Duration.ZERO;
   private final OutputBuffer buffer = new OutputBuffer();
 
@@ -105,14 +107,15 @@ final class MessageWriter {
     end();
   }
 
+  private void parameter(String name, String value) {
+    begin('S');
+    putString(name);
+    putString(value);
+    end();
+  }
+
   void ready(Map<String, String> changedSettings, TransactionStatus status) throws IOException {
-    changedSettings.forEach(
-        (name, value) -> {
-          begin('S');
-          putString(name);
-          putString(value);
-          end();
-        });
+    changedSettings.forEach(this::parameter);
     begin('Z');
     buffer.putByte(
         switch (status) {
@@ -223,15 +226,44 @@ final class MessageWriter {
     buffer.truncate(complete);
     complete = 0;
     if (patience.isZero()) {
-      buffer.drainTo(socket);
+      drain();
       return;
     }
     Future<?> timeout =
         ForkJoinPool.commonPool().schedule(hangUp, patience.toMillis(), TimeUnit.MILLISECONDS);
     try {
-      buffer.drainTo(socket);
+      drain();
     } finally {
       timeout.cancel(false);
+    }
+  }
+
+  private void drain() throws IOException {
+    writing.lock();
+    try {
+      buffer.drainTo(socket);
+    } finally {
+      writing.unlock();
+    }
+  }
+
+  /**
+   * Tells the client what it knows already, as the protocol allows at any time, and returns false
+   * if the connection is broken. For any thread.
+   */
+  boolean probe() {
+    if (!writing.tryLock()) {
+      return true;
+    }
+    try {
+      MessageWriter beside = new MessageWriter(socket, hangUp);
+      beside.parameter("integer_datetimes", "on");
+      beside.flush();
+      return true;
+    } catch (IOException _) {
+      return false;
+    } finally {
+      writing.unlock();
     }
   }
 

@@ -63,7 +63,7 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
     this.hangUpSoon = hangUpSoon;
     this.activity = services.activity();
     this.session = new Session(services, access, parameters, peer, this);
-    this.reader = new MessageReader(socket, session::disconnect);
+    this.reader = new MessageReader(socket, writer::probe, session::disconnect);
     this.input = new DataInputStream(reader);
     this.extended = new ExtendedQueries(session, input, writer);
   }
