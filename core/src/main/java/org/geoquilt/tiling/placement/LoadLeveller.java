@@ -51,7 +51,8 @@ final class LoadLeveller {
   }
 
   private void seed(int worker) {
-    int regions = RegionDealer.regionsPerWorker(graph, placement.workers());
+    // One seed takes too little, and grows too slowly.
+    int regions = Math.max(2, RegionDealer.regionsPerWorker(graph, placement.workers()));
     for (int region = 0; region < regions; region++) {
       int[] tiles =
           IntStream.range(0, placement.workers())

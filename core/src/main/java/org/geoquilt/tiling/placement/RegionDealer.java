@@ -17,10 +17,17 @@ final class RegionDealer {
   /** A smaller region would be all border. */
   private static final int LEAST_TILES = 16;
 
+  /**
+   * So would one whose rows weigh less than so many points: borders would cost more than it saves.
+   */
+  private static final double LEAST_WEIGHT = 1.4e6;
+
   private RegionDealer() {}
 
   static int regionsPerWorker(TileGraph graph, int workers) {
-    return Math.clamp(graph.size() / workers / LEAST_TILES, 1, Placement.REGIONS);
+    double rows = IntStream.range(0, graph.size()).mapToDouble(graph::rowWeight).sum();
+    long room = Math.min(graph.size() / LEAST_TILES, (long) (rows / LEAST_WEIGHT));
+    return Math.clamp(room / workers, 1, Placement.REGIONS);
   }
 
   /** The tiles of each worker, in no order of workers. */

@@ -24,6 +24,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PlacementTest {
   private static final Sample SKEWED = Clouds.skewed();
 
+  /** Enough for 16 workers to get several regions each. */
+  private static final Sample LARGE = SKEWED.times(1.6e8 / SKEWED.weight());
+
   private static double busiest(Layout layout, int replicas) {
     Map<String, Double> loads = new HashMap<>();
     for (Tile tile : layout.tiles()) {
@@ -187,17 +190,17 @@ class PlacementTest {
   @Test
   void measuredWorkIsEvenedOutWithoutCopyingAndThenStaysPut() {
     Sample work = Sample.merge(List.of(Clouds.square(0, 0, 10, 8e9), Clouds.square(1, 6, 2, 1e9)));
-    Layout first = Clouds.placed(SKEWED, 16);
+    Layout first = Clouds.placed(LARGE, 16);
     assertThat(first.busiest(work.weigh(first.cells()))).isGreaterThan(1.25);
     Layout layout = first;
     for (int round = 0; round < 4; round++) {
-      layout = Placement.reassign(TileCosts.measured(layout, work), SKEWED);
+      layout = Placement.reassign(TileCosts.measured(layout, work), LARGE);
     }
     assertThat(layout.busiest(work.weigh(layout.cells()))).isLessThan(1.1);
     assertThat(layout.weightCopiedFrom(first)).isZero();
     assertSound(layout, Clouds.hosts(16, 1));
 
-    Layout again = Placement.reassign(TileCosts.measured(layout, work), SKEWED);
+    Layout again = Placement.reassign(TileCosts.measured(layout, work), LARGE);
     Layout before = layout;
     assertThat(
             again.tiles().stream()
@@ -230,7 +233,7 @@ class PlacementTest {
     Box city = new Box(3, 3, 3.3, 3.3);
     Layout layout =
         Clouds.placed(
-            Sample.merge(List.of(Clouds.square(0, 0, 10, 5e6), Clouds.square(3, 3, 0.3, 5e6))), 16);
+            Sample.merge(List.of(Clouds.square(0, 0, 10, 8e7), Clouds.square(3, 3, 0.3, 8e7))), 16);
     double[] inCity = new double[layout.tiles().size()];
     Arrays.stream(layout.touching(city))
         .forEach(tile -> inCity[tile] = layout.tiles().get(tile).weight());
