@@ -27,6 +27,8 @@ public final class PointTree {
   /** Under a node this low, testing each point against few edges is quicker than any walk. */
   private static final int PLAIN_LEVEL = 1;
 
+
+
   private final double[] x;
   private final double[] y;
   final PackedRTree tree;
@@ -186,7 +188,7 @@ public final class PointTree {
           && to - from <= FEW_EDGES
           && cornerX == Double.NEGATIVE_INFINITY
           && fragment.isArea) {
-        testPlainly(first(level, node), end(level, node), from, to, cornerY, inside);
+        testPlainly(level, node, from, to, cornerY, inside);
       } else if (enclosed || to - from > FEW_EDGES || to == from) {
         narrow(level, node, from, to, cornerX, cornerY, inside);
       } else {
@@ -196,26 +198,47 @@ public final class PointTree {
   }
 
   /** Tests some points against all the edges of an area, with few branches on the data. */
-  private void testPlainly(int first, int end, int from, int to, double cornerY, boolean inside) {
+  private void testPlainly(int level, int node, int from, int to, double cornerY, boolean inside) {
     candidates.clear();
-    addIn(fragment.box, first, end, candidates);
+    addIn(fragment.box, first(level, node), end(level, node), candidates);
+    if (candidates.isEmpty()) {
+      return;
+    }
+    int end = keepAtHeightOf(level, node, from, to);
     int count = found.size();
     found.size(count + candidates.size());
     int[] added = found.elements();
     int wantsInside = where == Where.BOUNDARY ? 0 : 1;
     for (int i = 0; i < candidates.size(); i++) {
       int point = candidates.getInt(i);
-      int crossings =
-          EdgePredicates.roughCrossings(fragment.xy, stack, from, to, x[point], y[point]);
-      added[count] = point;
-      if (crossings >= 0) {
-        count += crossings & wantsInside;
+      
+      int crossings = EdgePredicates.roughCrossings(fragment.xy, stack, to, end, x[point], y[point]);
+added[count] = point;
+if (crossings >= 0) {
+count += crossings & wantsInside;
       } else if (isWanted(
           x[point], y[point], from, to, Double.NEGATIVE_INFINITY, cornerY, inside)) {
         count++;
       }
     }
     found.size(count);
+  }
+
+  /** Stacks those of the edges that a level ray from the node may meet, and returns their end. */
+  @SuppressWarnings("ShortCircuitBoolean") // No branch on the data.
+  private int keepAtHeightOf(int level, int node, int from, int to) {
+    double low = tree.level(level)[4 * node + 1];
+    double high = tree.level(level)[4 * node + 3];
+    double[] xy = fragment.xy;
+    int end = to;
+    for (int i = from; i < to; i++) {
+      int edge = stack[i];
+      double one = xy[edge + 1];
+      double other = xy[edge + 3];
+      stack[end] = edge;
+      end += (one < low & other < low) | (one > high & other > high) ? 0 : 1;
+    }
+    return end;
   }
 
   private void narrow(
