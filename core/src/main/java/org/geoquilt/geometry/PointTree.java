@@ -27,8 +27,6 @@ public final class PointTree {
   /** Under a node this low, testing each point against few edges is quicker than any walk. */
   private static final int PLAIN_LEVEL = 1;
 
-
-
   private final double[] x;
   private final double[] y;
   final PackedRTree tree;
@@ -211,11 +209,12 @@ public final class PointTree {
     int wantsInside = where == Where.BOUNDARY ? 0 : 1;
     for (int i = 0; i < candidates.size(); i++) {
       int point = candidates.getInt(i);
-      
-      int crossings = EdgePredicates.roughCrossings(fragment.xy, stack, to, end, x[point], y[point]);
-added[count] = point;
-if (crossings >= 0) {
-count += crossings & wantsInside;
+
+      int crossings =
+          EdgePredicates.roughCrossings(fragment.xy, stack, to, end, x[point], y[point]);
+      added[count] = point;
+      if (crossings >= 0) {
+        count += crossings & wantsInside;
       } else if (isWanted(
           x[point], y[point], from, to, Double.NEGATIVE_INFINITY, cornerY, inside)) {
         count++;
