@@ -1,5 +1,6 @@
 package org.geoquilt.cli.local;
 
+import org.geoquilt.cluster.worker.ThreadLimit;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNullElse;
@@ -198,6 +199,7 @@ public final class LocalCluster {
     if (!machine.canWarmUp(workers)) {
       options.add("-D" + JitWarmUp.SKIP_PROPERTY + "=true");
     }
+    machine.taskThreads(workers).ifPresent(most -> options.add("-D" + ThreadLimit.PROPERTY + "=" + most));
     return options;
   }
 

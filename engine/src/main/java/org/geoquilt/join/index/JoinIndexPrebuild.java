@@ -63,9 +63,8 @@ public final class JoinIndexPrebuild {
           && (probes.equals(heir) || shapes.equals(heir))
           && (probes.equals(heir) || others.contains(probes))
           && (shapes.equals(heir) || others.contains(shapes))
-          && probes.onlyPoints() == pair.one().onlyPoints()
-          && probes.srids().equals(pair.one().srids())
-          && shapes.srids().equals(pair.other().srids())) {
+          && areAlike(probes, pair.one())
+          && areAlike(shapes, pair.other())) {
         JoinIndex next = JoinIndex.of(probes, shapes, index.where, cache);
         next.asked = true;
         for (int block : blocksAt(index.builtKeys(pair.one()), probes, next.blockShift)) {
@@ -74,6 +73,10 @@ public final class JoinIndexPrebuild {
         }
       }
     }
+  }
+
+  private static boolean areAlike(Segment one, Segment other) {
+    return one.onlyPoints() == other.onlyPoints() && one.srids().equals(other.srids());
   }
 
   private static int[] blocksAt(KeyRanges homes, Segment probes, int shift) {

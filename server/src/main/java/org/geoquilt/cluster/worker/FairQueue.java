@@ -30,7 +30,7 @@ import org.geoquilt.runtime.AllocationMeter;
  * </ul>
  *
  * <p>Admission is only a preference for work that is ready, never a wait for work that is not. So
- * it leaves no core idle, and tasks that wait for each other cannot deadlock.
+ * it leaves no core idle, and tasks that wait for each other cannot deadlock. The one exception is a {@link ThreadLimit} on short queries, which holds back no task that another waits for.
  */
 final class FairQueue<T> {
   /** Of one user's short tasks, so many may be half done and ready for each core. */
@@ -133,12 +133,15 @@ final class FairQueue<T> {
   private final int cores;
   private final MemoryBudget memory;
   private final IntPredicate tooManyHungry;
+  private final ThreadLimit threads;
   private final Map<String, User> users = new HashMap<>();
   private final Map<Long, Query> queries = new HashMap<>();
 
   /** Searched whole, since one task's progress changes the rank of many, and they are few. */
   private final List<Entry<T>> ready = new ArrayList<>();
 
+  private boolean lacksThreads;
+  private boolean canResume;
   private int tasks;
   private long meanCpuNanos = LEAST_LONG;
   private long longCredit;
@@ -146,10 +149,11 @@ final class FairQueue<T> {
 
   /** A queue for so many cores, on a node with this budget. */
   FairQueue(int cores, MemoryBudget memory) {
-    this(cores, memory, hungry -> AllocationMeter.areTooMany(hungry, cores));
+    this(cores, memory, hungry -> AllocationMeter.areTooMany(hungry, cores), ThreadLimit.ofProcess());
   }
 
-  FairQueue(int cores, MemoryBudget memory, IntPredicate tooManyHungry) {
+  FairQueue(int cores, MemoryBudget memory, IntPredicate tooManyHungry, ThreadLimit threads) {
+    this.threads = threads;
     this.tooManyHungry = tooManyHungry;
     this.cores = cores;
     this.memory = memory;
@@ -176,6 +180,7 @@ final class FairQueue<T> {
   /** Forgets a task that has ended. */
   void leave(Entry<T> entry) {
     tasks--;
+    threads.forget(entry);
     if (--entry.user.tasks == 0) {
       users.remove(entry.claim.user());
     }
@@ -216,11 +221,13 @@ final class FairQueue<T> {
     entry.sliceNanos += wallNanos;
     query.cpuNanos += cpuNanos;
     if (query.isLong) {
+      threads.forget(entry);
       longCredit = Math.max(-MOST_DEBT, longCredit - wallNanos);
       user.pass = Math.max(user.pass, userClock) + wallNanos;
       query.pass = Math.max(query.pass, user.queryClock) + (double) wallNanos * query.cpuNanos;
       return;
     }
+    threads.ran(entry, now);
     longCredit = Math.min(SLICE, longCredit + wallNanos / SHORT_PER_LONG);
     query.isLong = query.cpuNanos > longAfter();
     user.turnNanos += cpuNanos;
@@ -237,7 +244,9 @@ final class FairQueue<T> {
 
   /** Takes out the task that should run now, or returns null if none is ready. */
   Entry<T> poll(long now) {
-    Entry<T> next = ready.size() == 1 ? ready.getFirst() : choose(now);
+    lacksThreads = threads.isReached(now);
+    canResume = lacksThreads && ready.stream().anyMatch(each -> each.started && !each.query.isLong);
+    Entry<T> next = ready.size() == 1 && !lacksThreads ? ready.getFirst() : choose(now);
     if (next != null) {
       ready.remove(next);
       next.user.hungry -= next.hungry ? 1 : 0;
@@ -277,9 +286,10 @@ final class FairQueue<T> {
     return firstShort == null ? null : nextShort(firstShort.user, now);
   }
 
-  /** Only behind tasks that are ready, so something can always run. */
+  /** A full user's only behind tasks that are ready, so something can always run. */
   private boolean isHeldBack(Entry<T> entry) {
-    return !entry.started && entry.user.isFull;
+    boolean mayWait = canResume || !(entry.claim.delegated() || entry.claim.narrow());
+    return !entry.started && (entry.user.isFull || (lacksThreads && mayWait));
   }
 
   /** The lowest runs first. Passing is only a head start, so nothing starves. */

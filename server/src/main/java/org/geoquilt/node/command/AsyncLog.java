@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Asynchronous logging: standard error behind a queue, so that a log on a disk that hangs, or in a
  * pipe that nobody reads, stops no thread but the one that writes it. What does not fit in the
- * queue is dropped, and counted.
+ * queue is dropped, and counted. That thread lasts only while there is something to write.
  */
 final class AsyncLog extends OutputStream {
   static final int QUEUE_BYTES = 1 << 20;
@@ -19,15 +19,10 @@ final class AsyncLog extends OutputStream {
   private final PrintStream target;
   private final ByteArrayOutputStream queue = new ByteArrayOutputStream();
   private long droppedBytes;
-  private boolean writing;
+  private boolean hasThread;
 
   AsyncLog(PrintStream target) {
     this.target = target;
-  }
-
-  AsyncLog start() {
-    Thread.ofPlatform().daemon().name("log").start(this::drain);
-    return this;
   }
 
   @Override
@@ -42,29 +37,33 @@ final class AsyncLog extends OutputStream {
     } else {
       queue.write(bytes, offset, length);
     }
-    notifyAll();
+    if (!hasThread) {
+      try {
+        Thread.ofPlatform().daemon().name("log").start(this::drain);
+        hasThread = true;
+      } catch (OutOfMemoryError _) {
+        // The next line tries again.
+      }
+    }
   }
 
   private void drain() {
     while (true) {
       try {
         byte[] bytes = take();
+        if (bytes.length == 0) {
+          return;
+        }
         target.write(bytes, 0, bytes.length);
         target.flush();
       } catch (OutOfMemoryError _) {
         // The queue is as it was, and the heap will have room again.
-      } catch (InterruptedException _) {
-        return;
       }
     }
   }
 
-  private synchronized byte[] take() throws InterruptedException {
-    writing = false;
-    notifyAll();
-    while (isEmpty()) {
-      wait();
-    }
+  /** Nothing, if the thread is to end. */
+  private synchronized byte[] take() {
     if (droppedBytes > 0) {
       queue.writeBytes(
           "%n%d bytes of the log were dropped here%n".formatted(droppedBytes).getBytes(UTF_8));
@@ -72,7 +71,8 @@ final class AsyncLog extends OutputStream {
     }
     byte[] bytes = queue.toByteArray();
     queue.reset();
-    writing = true;
+    hasThread = bytes.length > 0;
+    notifyAll();
     return bytes;
   }
 
@@ -83,7 +83,7 @@ final class AsyncLog extends OutputStream {
   /** Waits, so long at most, until all is written. */
   synchronized void awaitWritten(Duration limit) throws InterruptedException {
     long deadline = System.nanoTime() + limit.toNanos();
-    while ((writing || !isEmpty()) && deadline - System.nanoTime() > 0) {
+    while ((hasThread || !isEmpty()) && deadline - System.nanoTime() > 0) {
       TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
     }
   }

@@ -1,5 +1,6 @@
 package org.geoquilt.node.command;
 
+import java.util.OptionalLong;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -23,6 +24,7 @@ public record Machine(int processors, long memory, long threadLimit) {
 
   private static final long WORKER_THREADS = 25;
   private static final long COORDINATOR_THREADS = 150;
+  private static final long PLENTY_OF_THREADS = 128;
 
   /** Heaps get this share of memory. The rest caches segments. */
   private static final double HEAP_SHARE = 0.5;
@@ -79,6 +81,12 @@ public record Machine(int processors, long memory, long threadLimit) {
     int threads = Math.min(processors, Math.ceilDiv(2 * processors, workers));
     return new JvmSize(
         heap(memory * HEAP_SHARE * 0.7 / workers), threads, new MemorySize(memory / workers));
+  }
+
+  /** How many tasks each may have begun, if threads are scarce. Half are left for other uses. */
+  public OptionalLong taskThreads(int workers) {
+    long spare = threadLimit / workers - WORKER_THREADS;
+    return spare < PLENTY_OF_THREADS ? OptionalLong.of(Math.max(2, spare / 2)) : OptionalLong.empty();
   }
 
   public boolean canWarmUp(int workers) {

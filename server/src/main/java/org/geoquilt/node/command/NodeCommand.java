@@ -107,7 +107,7 @@ public abstract class NodeCommand implements Callable<Integer> {
     }
     tls.defaultTo(directory);
     Node node = new Node(options());
-    AsyncLog log = new AsyncLog(System.err).start();
+    AsyncLog log = new AsyncLog(System.err);
     System.setErr(new PrintStream(log, true, UTF_8));
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, log)));
     reportProtection();

@@ -211,7 +211,7 @@ class FairQueueTest {
 
   @Test
   void aUserWithManyHungryTasksStartsNoMoreUntilOneEnds() {
-    queue = new FairQueue<>(1, memory, hungry -> hungry >= 3);
+    queue = new FairQueue<>(1, memory, hungry -> hungry >= 3, ThreadLimit.ofProcess());
     List<Job> jobs = IntStream.range(0, 20).mapToObj(_ -> submit("a", 500)).toList();
     jobs.forEach(job -> job.allocatedEachMilli = 1);
     run(400);
@@ -225,5 +225,23 @@ class FairQueueTest {
     IntStream.range(0, FairQueue.MAX_TASKS).forEach(_ -> submit("a", 1));
     assertThat(submit("a", 1)).isNull();
     assertThat(submit("b", 1)).isNotNull();
+  }
+
+  @Test
+  void atTheLimitOnThreadsOnlyAwaitedTasksBeginUntilTheOthersHaveLongBeenWaiting() {
+    queue = new FairQueue<>(1, memory, _ -> false, new ThreadLimit(2));
+    for (int waiting = 0; waiting < 2; waiting++) {
+      submit("analyst", 2);
+      queue.charge(queue.poll(now), MILLI, MILLI, now);
+    }
+    Job third = submit("another", 1);
+    assertThat(queue.poll(now)).isNull();
+
+    TaskClaim question = new TaskClaim("analyst", ++queries, 0, 0, false, true, () -> 0);
+    FairQueue.Entry<Job> awaited = queue.enter(new Job(1), question, now);
+    assertThat(queue.poll(now)).isSameAs(awaited);
+    queue.leave(awaited);
+    assertThat(queue.poll(now)).isNull();
+    assertThat(queue.poll(now + ThreadLimit.PATIENCE + 1).task).isSameAs(third);
   }
 }

@@ -22,7 +22,7 @@ class AsyncLogTest {
             disk.release();
           }
         };
-    AsyncLog log = new AsyncLog(new PrintStream(written, false, UTF_8)).start();
+    AsyncLog log = new AsyncLog(new PrintStream(written, false, UTF_8));
     PrintStream err = new PrintStream(log, true, UTF_8);
     err.println("first");
     TestCluster.await(() -> written.size() > 0);

@@ -1,0 +1,50 @@
+package org.geoquilt.cluster.worker;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * A soft limit on the tasks that have begun, each of which holds a thread until it ends. It is for
+ * a worker that shares a machine's threads with hundreds of others. Not thread-safe.
+ *
+ * <p>A task that has not run for a while no longer counts. So whatever it waits for, be it a silent
+ * peer or an idle client, it delays others only so long, and nothing can deadlock.
+ */
+public final class ThreadLimit {
+  /** The system property with the limit. Without it there is none. */
+  public static final String PROPERTY = "geoquilt.taskThreads";
+
+  static final long PATIENCE = Duration.ofSeconds(5).toNanos();
+
+  private static final int NONE = Integer.MAX_VALUE;
+
+  private final int most;
+  private final Map<Object, Long> lastRan = new HashMap<>();
+
+  ThreadLimit(int most) {
+    this.most = most;
+  }
+
+  static ThreadLimit ofProcess() {
+    return new ThreadLimit(Integer.getInteger(PROPERTY, NONE));
+  }
+
+  /** Counts the task, from now on. */
+  void ran(Object task, long now) {
+    if (most != NONE) {
+      lastRan.put(task, now);
+    }
+  }
+
+  void forget(Object task) {
+    lastRan.remove(task);
+  }
+
+  boolean isReached(long now) {
+    if (lastRan.size() >= most) {
+      lastRan.values().removeIf(then -> now - then > PATIENCE);
+    }
+    return lastRan.size() >= most;
+  }
+}
