@@ -58,7 +58,7 @@ final class Membership {
           return true;
         });
     node.repeat("stay in the cluster", UPKEEP_PAUSE, () -> keepAlive(self));
-    node.repeat("follow the catalog", LINEAGE_PAUSE, this::verify);
+    node.repeatRarely("follow the catalog", LINEAGE_PAUSE, this::verify);
     node.directory().report(NodeStatus.SERVING);
   }
 

@@ -1,5 +1,8 @@
 package org.geoquilt.node;
 
+import java.util.concurrent.Executor;
+import java.util.concurrent.CompletionException;
+import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -249,19 +252,32 @@ public final class Node implements AutoCloseable {
   /** Runs a job again and again, with a pause before each run, until the node stops. */
   void repeat(String what, Duration pause, Runnable job) {
     // Not a virtual thread, which would hold on to its carrier while the disk hangs.
-    Thread.ofPlatform()
-        .daemon()
-        .name(what)
-        .start(
-            () -> {
-              while (closed.getCount() > 0) {
-                try {
-                  repeatUntilClosed(what, pause, job);
-                } catch (VirtualMachineError _) {
-                  // With a full heap even the log fails, and nobody would do the job again.
-                }
-              }
-            });
+    Thread.ofPlatform().daemon().name(what).start(() -> keepRepeating(what, pause, job));
+  }
+
+  /** The same, for a job that is too rare to keep a thread of the system between its runs. */
+  void repeatRarely(String what, Duration pause, Runnable job) {
+    Executor runs = Thread.ofPlatform().daemon().name(what)::start;
+    Runnable aside =
+        () -> {
+          try {
+            CompletableFuture.runAsync(job, runs).join();
+          } catch (CompletionException failed) {
+            Throwables.throwIfUnchecked(failed.getCause());
+            throw failed;
+          }
+        };
+    Thread.ofVirtual().name(what).start(() -> keepRepeating(what, pause, aside));
+  }
+
+  private void keepRepeating(String what, Duration pause, Runnable job) {
+    while (closed.getCount() > 0) {
+      try {
+        repeatUntilClosed(what, pause, job);
+      } catch (VirtualMachineError _) {
+        // With a full heap even the log fails, and nobody would do the job again.
+      }
+    }
   }
 
   private void repeatUntilClosed(String what, Duration pause, Runnable job) {

@@ -120,6 +120,7 @@ final class FairQueue<T> {
     private long sliceNanos;
     private boolean started;
     private boolean cancelled;
+    private boolean isPaced;
 
     private Entry(T task, TaskClaim claim, User user, Query query, long now) {
       this.task = task;
@@ -204,6 +205,12 @@ final class FairQueue<T> {
     entry.cancelled = true;
   }
 
+  /** Its caller sets its pace from now on, so no other task may have to wait for its thread. */
+  void pace(Entry<T> entry) {
+    entry.isPaced = true;
+    threads.forget(entry);
+  }
+
   /** The CPU time after which a query is long. */
   long longAfter() {
     return Math.clamp(LONG_OVER_MEAN * meanCpuNanos, LEAST_LONG, MOST_LONG);
@@ -227,7 +234,9 @@ final class FairQueue<T> {
       query.pass = Math.max(query.pass, user.queryClock) + (double) wallNanos * query.cpuNanos;
       return;
     }
-    threads.ran(entry, now);
+    if (!entry.isPaced) {
+      threads.ran(entry, now);
+    }
     longCredit = Math.min(SLICE, longCredit + wallNanos / SHORT_PER_LONG);
     query.isLong = query.cpuNanos > longAfter();
     user.turnNanos += cpuNanos;

@@ -33,7 +33,6 @@ final class TaskScheduler {
 
   private static final Logger LOG = LoggerFactory.getLogger(TaskScheduler.class);
   private static final long CHECK_INTERVAL_NANOS = 1_000_000;
-  private static final int IDLE_THREAD_SECONDS = 10;
   private static final ThreadMXBean CPU_CLOCK = ManagementFactory.getThreadMXBean();
 
   private final int cores;
@@ -58,8 +57,8 @@ final class TaskScheduler {
         new ThreadPoolExecutor(
             0,
             Integer.MAX_VALUE,
-            IDLE_THREAD_SECONDS,
-            TimeUnit.SECONDS,
+            ThreadLimit.ofProcess().idleTime().toMillis(),
+            TimeUnit.MILLISECONDS,
             new SynchronousQueue<>(),
             factory);
   }
@@ -153,6 +152,13 @@ final class TaskScheduler {
     void expedite() {
       synchronized (TaskScheduler.this) {
         ready.cancel(entry);
+      }
+    }
+
+    /** Says that it has begun to send rows as fast as its caller takes them. */
+    void pace() {
+      synchronized (TaskScheduler.this) {
+        ready.pace(entry);
       }
     }
 

@@ -8,14 +8,13 @@ import java.util.Map;
  * A soft limit on the tasks that have begun, each of which holds a thread until it ends. It is for
  * a worker that shares a machine's threads with hundreds of others. Not thread-safe.
  *
- * <p>A task that has not run for a while no longer counts. So whatever it waits for, be it a silent
- * peer or an idle client, it delays others only so long, and nothing can deadlock.
+ * <p>A task that has not run for a while no longer counts. So whatever it waits for, it delays others only so long, and nothing can deadlock.
  */
 public final class ThreadLimit {
   /** The system property with the limit. Without it there is none. */
   public static final String PROPERTY = "geoquilt.taskThreads";
 
-  static final long PATIENCE = Duration.ofSeconds(5).toNanos();
+  static final long PATIENCE = Duration.ofSeconds(30).toNanos();
 
   private static final int NONE = Integer.MAX_VALUE;
 
@@ -28,6 +27,11 @@ public final class ThreadLimit {
 
   static ThreadLimit ofProcess() {
     return new ThreadLimit(Integer.getInteger(PROPERTY, NONE));
+  }
+
+  /** How long a thread without a task is kept for the next. */
+  Duration idleTime() {
+    return most == NONE ? Duration.ofSeconds(10) : Duration.ofMillis(500);
   }
 
   /** Counts the task, from now on. */

@@ -138,6 +138,7 @@ final class WorkerScope extends QueryScope {
     unsent.add(batch);
     unsentBytes += batch.length;
     if (unsentBytes >= MESSAGE_BYTES) {
+      handle.pace();
       flush();
     }
   }

@@ -244,4 +244,16 @@ class FairQueueTest {
     assertThat(queue.poll(now)).isNull();
     assertThat(queue.poll(now + ThreadLimit.PATIENCE + 1).task).isSameAs(third);
   }
+
+  @Test
+  void aTaskThatWaitsForItsReaderKeepsNoOtherFromAThread() {
+    queue = new FairQueue<>(1, memory, _ -> false, new ThreadLimit(1));
+    submit("slow reader", 2);
+    FairQueue.Entry<Job> streaming = queue.poll(now);
+    queue.charge(streaming, MILLI, MILLI, now);
+    queue.pace(streaming);
+    queue.charge(streaming, MILLI, MILLI, now);
+    Job next = submit("analyst", 1);
+    assertThat(queue.poll(now).task).isSameAs(next);
+  }
 }
