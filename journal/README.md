@@ -6,7 +6,7 @@ An entry tells how things stood when it was written; [docs](../docs/architecture
 - **Foundations:** [what to build on](what-to-build-on.md), [keys, not tiles](keys-not-tiles.md), [segment files](segment-files.md),
   [the buffer pool](buffer-pool.md), [scratch files](scratch-files.md), [modules and names](modules-and-names.md).
 - **Where rows lie:** [placement](placement.md), [replicas](replicas.md), [what grows faster than the cluster](fan-out.md),
-  [400 machines](four-hundred.md), [the slowest of many](balance.md), [equal work](equal-work.md), [1,000 workers on one](thousand.md).
+  [400 machines](four-hundred.md), [the slowest of many](balance.md), [equal work](equal-work.md), [1,000 workers on one](thousand.md), [a task's overhead](task-overhead.md).
 - **Joins:** [borders](borders-are-pulled.md), [the join index](join-index.md), [folding](folding.md),
   [distances](distance-joins.md), [halos and neighbours](halos.md), [geography](geography.md), [predicates](predicates.md), [overlays](overlays.md), [hard cases](hard-cases.md),
   [computed shapes](spatial-exchange.md), [a second column](second-column.md), [odd rows](odd-rows.md), [the packages](join-packages.md).
@@ -16,6 +16,6 @@ An entry tells how things stood when it was written; [docs](../docs/architecture
   [regular expressions](regular-expressions.md), [PostgreSQL's tests](outside-suites.md), [what analysts write](analyst-sql.md), [unsupported syntax](unsupported-syntax.md), [changes](changes.md),
   [the order of rows](row-order.md), [decisions in the plan](decisions-in-the-plan.md), [statistics](statistics.md), [guards and chance](guards.md), [random SQL](random-sql.md).
 - **Keeping data:** [the catalog](catalog.md), [commit and simulation](commit-and-simulation.md), [the controller](controller.md), [dead links](dead-links.md),
-  [many writers](bulk-load.md), [writes where the rows lie](parallel-writes.md), [stored formats](stored-formats.md), [load labels](load-labels.md).
+  [many writers](bulk-load.md), [small loads](small-loads.md), [writes where the rows lie](parallel-writes.md), [stored formats](stored-formats.md), [load labels](load-labels.md).
 - **Clients:** [the protocol](postgresql-protocol.md), [files](files.md), [the console](console.md).
 - **Operating:** [backups, stops and monitors](operating.md), [security](security.md), [administration](administration.md), [fuzzing](fuzzing.md), [faults on disks](faults-on-disks.md).

@@ -37,7 +37,7 @@ shapes use the same structure, for probes whose box is wholly held.
 **When to build.** Building a block costs an unfiltered join of it, which a query for one rare species
 should not pay. So each block keeps an account of the rows tested directly, and is built when that
 reaches half its size. A first query that wants most of a block builds it at once, and pays for it.
-A restart or a compaction loses an index. All share a fifth of the heap; what does not fit there goes to
+A restart loses an index, and a compaction [builds it again](small-loads.md#a-merged-segment-inherits-its-indexes). All share a fifth of the heap; what does not fit there goes to
 [a temporary file](buffer-pool.md#the-cause), and only beyond eight heaps of that is the rest tested directly.
 
 **Wrong guesses.**
