@@ -33,7 +33,8 @@ A load into one tile called every worker four times or more.
 
 - *The probe.* A load must be refused while any tile is out of reach, so some replica of each must answer. Trusting an answer
   of a moment ago would call nobody, but would accept a load just after a tile was lost; it was not built.
-  `Witnesses` is a greedy cover instead: COVER. All are asked if those prove too little within 0.3 s.
+  `Witnesses` is a greedy cover instead: 6 of 10 workers, 35 of 50 and 284 of 400, so **it saves little**. Choosing it anew for each load, to prefer
+  the workers that it writes to, took 67 ms at 400, so it is chosen once for a layout. All are asked if one is down, or if they prove too little within 0.3 s.
 - *Repair and compaction* now ask only the replicas of the new parts. The regular poll still asks everybody.
 - *The survey of weights* waits until the parts that came and went have a thousandth of one worker's rows, or a giant.
 

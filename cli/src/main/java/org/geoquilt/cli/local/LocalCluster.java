@@ -1,6 +1,5 @@
 package org.geoquilt.cli.local;
 
-import org.geoquilt.cluster.worker.ThreadLimit;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNullElse;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.warmup.JitWarmUp;
+import org.geoquilt.cluster.worker.ThreadLimit;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.Member;
 import org.geoquilt.metadata.zookeeper.ZooKeeperStore;
@@ -199,7 +199,9 @@ public final class LocalCluster {
     if (!machine.canWarmUp(workers)) {
       options.add("-D" + JitWarmUp.SKIP_PROPERTY + "=true");
     }
-    machine.taskThreads(workers).ifPresent(most -> options.add("-D" + ThreadLimit.PROPERTY + "=" + most));
+    machine
+        .taskThreads(workers)
+        .ifPresent(most -> options.add("-D" + ThreadLimit.PROPERTY + "=" + most));
     return options;
   }
 

@@ -30,7 +30,8 @@ import org.geoquilt.runtime.AllocationMeter;
  * </ul>
  *
  * <p>Admission is only a preference for work that is ready, never a wait for work that is not. So
- * it leaves no core idle, and tasks that wait for each other cannot deadlock. The one exception is a {@link ThreadLimit} on short queries, which holds back no task that another waits for.
+ * it leaves no core idle, and tasks that wait for each other cannot deadlock. The one exception is
+ * a {@link ThreadLimit} on short queries, which holds back no task that another waits for.
  */
 final class FairQueue<T> {
   /** Of one user's short tasks, so many may be half done and ready for each core. */
@@ -150,7 +151,11 @@ final class FairQueue<T> {
 
   /** A queue for so many cores, on a node with this budget. */
   FairQueue(int cores, MemoryBudget memory) {
-    this(cores, memory, hungry -> AllocationMeter.areTooMany(hungry, cores), ThreadLimit.ofProcess());
+    this(
+        cores,
+        memory,
+        hungry -> AllocationMeter.areTooMany(hungry, cores),
+        ThreadLimit.ofProcess());
   }
 
   FairQueue(int cores, MemoryBudget memory, IntPredicate tooManyHungry, ThreadLimit threads) {

@@ -8,7 +8,8 @@ import java.util.Map;
  * A soft limit on the tasks that have begun, each of which holds a thread until it ends. It is for
  * a worker that shares a machine's threads with hundreds of others. Not thread-safe.
  *
- * <p>A task that has not run for a while no longer counts. So whatever it waits for, it delays others only so long, and nothing can deadlock.
+ * <p>A task that has not run for a while no longer counts. So whatever it waits for, it delays
+ * others only so long, and nothing can deadlock.
  */
 public final class ThreadLimit {
   /** The system property with the limit. Without it there is none. */

@@ -93,7 +93,8 @@ final class QuorumWriter {
     ConditionTimer sinceRead = new ConditionTimer();
     Snapshot latest = target.get();
     look(latest.layout());
-    Set<String> probed = witnesses(staged);
+    Set<String> witnesses = Witnesses.of(latest.layout());
+    Set<String> probed = witnesses.stream().allMatch(this::isUp) ? witnesses : assigned.keySet();
     while (true) {
       checkpoint.run();
       look(latest.layout());
@@ -126,13 +127,8 @@ final class QuorumWriter {
     }
   }
 
-  private Set<String> witnesses(List<StagedPart> staged) {
-    return Witnesses.choose(
-        layout,
-        worker -> members.containsKey(worker) && members.get(worker).up(),
-        worker ->
-            staged.stream()
-                .anyMatch(each -> each.part().footprint().intersects(assigned.get(worker))));
+  private boolean isUp(String worker) {
+    return members.containsKey(worker) && members.get(worker).up();
   }
 
   private boolean awaitsAny(Tile tile, Set<String> probed) {

@@ -1,5 +1,7 @@
 package org.geoquilt.cluster.write;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -7,12 +9,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
 
 /** Greedy set cover: few workers whose answers would prove that every tile can be reached. */
 final class Witnesses {
+  private static final Cache<Layout, Set<String>> LATEST =
+      CacheBuilder.newBuilder().weakKeys().maximumSize(8).concurrencyLevel(1).build();
+
   private final Set<String> chosen = new HashSet<>();
 
   /** For each worker, the sets of replicas that it is in and that have no witness yet. */
@@ -28,23 +32,16 @@ final class Witnesses {
                     worker -> open.computeIfAbsent(worker, _ -> new HashSet<>()).add(replicas)));
   }
 
-  /**
-   * A replica of every tile that has one which is up.
-   *
-   * @param touched those that are called anyway, and so come first
-   */
-  static Set<String> choose(Layout layout, Predicate<String> up, Predicate<String> touched) {
-    Witnesses witnesses = new Witnesses(layout);
-    witnesses.chooseAmong(up.and(touched));
-    witnesses.chooseAmong(up);
-    return witnesses.chosen;
+  /** A replica of every tile that has any. It is worked out once for each layout. */
+  static Set<String> of(Layout layout) {
+    return LATEST.asMap().computeIfAbsent(layout, _ -> new Witnesses(layout).choose());
   }
 
-  private void chooseAmong(Predicate<String> eligible) {
-    List<String> candidates = open.keySet().stream().filter(eligible).toList();
-    while (candidates.stream().anyMatch(worker -> !open.get(worker).isEmpty())) {
-      add(Collections.max(candidates, Comparator.comparingInt(each -> open.get(each).size())));
+  private Set<String> choose() {
+    while (open.values().stream().anyMatch(left -> !left.isEmpty())) {
+      add(Collections.max(open.keySet(), Comparator.comparingInt(each -> open.get(each).size())));
     }
+    return Set.copyOf(chosen);
   }
 
   private void add(String witness) {

@@ -1,12 +1,12 @@
 package org.geoquilt.node.command;
 
-import java.util.OptionalLong;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * What a machine has to give, within this process's CPU affinity and container, and how the nodes
@@ -86,7 +86,9 @@ public record Machine(int processors, long memory, long threadLimit) {
   /** How many tasks each may have begun, if threads are scarce. Half are left for other uses. */
   public OptionalLong taskThreads(int workers) {
     long spare = threadLimit / workers - WORKER_THREADS;
-    return spare < PLENTY_OF_THREADS ? OptionalLong.of(Math.max(2, spare / 2)) : OptionalLong.empty();
+    return spare < PLENTY_OF_THREADS
+        ? OptionalLong.of(Math.max(2, spare / 2))
+        : OptionalLong.empty();
   }
 
   public boolean canWarmUp(int workers) {

@@ -14,18 +14,7 @@ class WitnessesTest {
 
   @Test
   void thoseWithTheMostTilesSpeakForThem() {
-    assertThat(Witnesses.choose(layout, _ -> true, _ -> false)).containsOnly("c", "h");
-  }
-
-  @Test
-  void thoseThatAreCalledAnywayComeFirst() {
-    assertThat(Witnesses.choose(layout, _ -> true, "ij"::contains)).containsOnly("c", "i");
-  }
-
-  @Test
-  void noneIsDown() {
-    assertThat(Witnesses.choose(layout, name -> !"chij".contains(name), _ -> true))
-        .containsOnly("a", "d", "f");
+    assertThat(Witnesses.of(layout)).containsOnly("c", "h");
   }
 
   private static Layout layoutOf(String... replicas) {
