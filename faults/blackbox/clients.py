@@ -7,7 +7,7 @@ import itertools
 import threading
 
 from .files import load_files
-from .queries import FORCED, LEDGER, LOW_LIMITS, NAMED, STORED_VIEW, VIEW
+from .queries import FORCED, LEDGER, LOW_LIMITS, NAMED, STORED_VIEW, VIEW, limiting
 from .wire import Connection, Failure
 from .world import COLUMNS, FIRST_LOAD, PLACES, TABLES, Load, padding
 
@@ -24,6 +24,7 @@ class Clients:
         self.gateways = gateways
         self.login = login
         self.atlas = {}  # name -> statement
+        self.questions = {}  # name -> statements
         self.acknowledged = []  # loads
         self.tracks = []  # the numbers of the first batches, if there is such a table
         self.numbers = itertools.count()
@@ -81,6 +82,13 @@ class Clients:
 
         with door(gateway, self.login) as connection:
             return self.record("query", connection, send, names=names, door=door.__name__, paused=bool(pause))
+
+    def question(self, gateway, name, limit):
+        def send(connection):
+            connection.run(limiting(limit))
+            return [connection.run(*self.questions[name])]
+
+        return self.request("query", gateway, send, names=[name], limit=limit)
 
     def _summary(self, name):
         return _digest if name in self.atlas else _audit if name == "exported_tracks" else _numbers

@@ -31,12 +31,18 @@ def counts(verdict):
         "of them through the console": sum(query.get("door") == "Console" for query in verdict.answers),
         "of them spilled": sum(query["names"][0] in SPILLING for query in verdict.answers),
         "of them on the large table": sum(query["names"][0] in LARGE for query in verdict.answers),
+        "of them questions that PostGIS answered": sum("question" in query["names"][0] for query in verdict.answers),
+        "of them streamed, in shards or saved": tally(
+            query["door"] for query in verdict.answers if query.get("door") in ("cursor", "shards", "saved")
+        ),
         "queries": outcomes("query"),
         "loads committed": len(verdict.order),
         "of them from many writers": sum(load.writers + load.machines > 0 for load in committed),
         "of them from files": sum(load.files > 0 for load in committed),
         "of them ALTER TABLE": sum(bool(load.alters) for load in committed),
         "refreshes of a view": outcomes("refresh"),
+        "writes of a query's rows": outcomes("save"),
+        "reads between them": outcomes("saved"),
         "increments": outcomes("increment"),
         "shares": outcomes("share"),
         "reservations": outcomes("reservation"),

@@ -21,6 +21,7 @@ from .world import COLUMNS, FIRST_LOAD, LANDMARK, TABLES
 
 MOST_WORKERS = 8
 OLD_SNAPSHOTS = 12
+CROWD = 300
 SPILLED_BYTES = 64 << 20
 REMEMBERED_SECONDS = 10  # How far behind a node's memory of the catalog's version may be.
 
@@ -53,6 +54,19 @@ class Episodes(Sickness, ForeignDisks, Labels, Upgrade):
             self._insist(["CALL system.rebalance()"])
             self._await(f"three replicas beside {worker}", self._has_three_replicas)
         self.history.add("calm", begin=begin)
+
+    def crowd_is_admitted(self):
+        """More queries than a gateway admits come at once, and a worker stops. Each must be answered."""
+        gateway, names = self._any_address(), self.draw.choices(["window", "fields_in_fires", "two_levels"], k=CROWD)
+        with self._period("calm"), ThreadPoolExecutor(CROWD) as analysts:
+            for name in names:
+                analysts.submit(self.clients.query, gateway, name)
+            time.sleep(2)
+            self._one_fault(self._pick(faults.STOPS), self.draw.choice(self.cluster.workers))
+
+    def gateway_and_coordinator_part(self):
+        kind = self.draw.choice([faults.kill_one_process, faults.pause_one_process])
+        self._one_fault(kind, self.draw.choice(COORDINATORS))
 
     def leader_fails(self):
         self._one_fault(self._pick(faults.STOPS + faults.LOSSES), self._leader())
@@ -273,5 +287,5 @@ LAST = "tile_is_gone"
 _MIXED = """worker_stops storm disk_is_lost tile_is_lost leader_fails storm disk_is_damaged node_fails storm
 all_crash storm spill_is_interrupted controller_is_cut_off storm worker_joins lagging_coordinator storm
 coordinator_was_full log_is_damaged storm coordinator_is_gone log_is_damaged catalog_goes_back
-rolling_restart snapshots_age one_replica_is_left""".split()
+rolling_restart snapshots_age one_replica_is_left crowd_is_admitted gateway_and_coordinator_part""".split()
 ALL = ["upgrade", *_MIXED, "label_is_reused", *FOREIGN, *SICK, *ROTTEN, LAST]

@@ -27,6 +27,20 @@ def pause(cluster, node, draw):
     cluster.signal(node, signal.SIGCONT)
 
 
+def kill_one_process(cluster, node, draw):
+    """A coordinator, or the gateway that it runs, without the other."""
+    with contextlib.suppress(ProcessLookupError):
+        os.kill(draw.choice(cluster.pids(node)), signal.SIGKILL)
+    yield
+
+
+def pause_one_process(cluster, node, draw):
+    with contextlib.suppress(ProcessLookupError):
+        os.kill(draw.choice(cluster.pids(node)), signal.SIGSTOP)
+    yield
+    cluster.signal(node, signal.SIGCONT)
+
+
 def isolate(cluster, node, draw):
     cluster.network("isolate", node)
     yield

@@ -11,6 +11,10 @@ COPIES = 30  # Enough to make a grouping or an equi-join too large for the gatew
 FAT_COPIES, FAT_SHAPES, SKIPPED = 100, 3000, 300_000  # With a padding of 960 bytes a row, more than a heap can hold.
 
 
+def limiting(rows):
+    return f"SET geoquilt.gather_rows = {rows or 'DEFAULT'}"
+
+
 def _meets(one, other):
     return f"ST_Intersects({one}.geom, {other}.geom)"
 

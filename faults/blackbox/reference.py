@@ -13,6 +13,7 @@ from shapely import wkt
 from shapely.geometry import box
 from shapely.prepared import prep
 
+from .fieldwork import Answer
 from .queries import (
     COPIES,
     EXPORTED_TAGS,
@@ -104,6 +105,8 @@ class Snapshot:
     def answer(self, name):
         if name.startswith("atlas"):
             return self.reference.atlas[self.late][name]
+        if name.startswith("question"):
+            return Answer(name, self.reference.atlas[self.late][name])
         name = RESPELLED[name][0] if name in RESPELLED else name
         return sorted([int(value) for value in row] for row in getattr(self, name)())
 

@@ -19,6 +19,7 @@ from .wire import DISK_FULL
 SPILLED_BYTES = 4 << 20
 ROTTING_SECONDS = 20
 QUERY_KINDS = ("places", "spilled_places", "other query")
+PROMPT_DOORS = ("Connection", "Console")  # At the others, the client itself takes time.
 EXTRA_SECONDS = 5  # What a sick worker may cost, beyond a killed one.
 
 
@@ -152,7 +153,7 @@ def delays(events):
     """For each sickness, the seconds of the slowest requests that met it. Analysts who pause are left out."""
     kinds = {kind: [] for kind in QUERY_KINDS} | {"load": [load for load in events["load"] if "machine" not in load]}
     for query in events["query"]:
-        if not query.get("paused") and query["door"] != "stored" and not query.get("restored"):
+        if not query.get("paused") and query.get("door") in PROMPT_DOORS and not query.get("restored"):
             kinds[query["names"][0] if query["names"][0] in QUERY_KINDS else "other query"].append(query)
     for sickness in events["sickness"]:
         slowest = {kind: max(map(_seconds, overlapping(sickness, kinds[kind])), default=0) for kind in kinds}

@@ -15,6 +15,7 @@ from .labels import label_violations
 from .ledger import ledger_violations
 from .reference import Reference
 from .rights import DENIALS, rights_violations
+from .saving import saving_violations
 from .sickness import overlapping, sickness_violations
 from .wire import CONFLICT, DISK_FULL, DUPLICATE, HUNG_UP, IN_DOUBT, INTERNAL, LOST, REFUSED, SHUTDOWN
 from .wire import CORRUPTED, SILENT, UNAVAILABLE, UNDECIDED
@@ -28,6 +29,7 @@ MORE_ERRORS = {
     "claim": [IN_DOUBT, DUPLICATE],
     "increment": [IN_DOUBT, CONFLICT],
     "refresh": [IN_DOUBT, CONFLICT],
+    "save": [IN_DOUBT, CONFLICT],
     "probe": [IN_DOUBT, *DENIALS],
 }
 
@@ -57,6 +59,7 @@ class Verdict:
         self._check_restarts()
         self.violations += [*ledger_violations(self.events), *rights_violations(self.events)]
         self.violations += [*label_violations(self.events), *sickness_violations(self.events, timed)]
+        self.violations += saving_violations(self.events)
 
     def _violated(self, promise, **evidence):
         self.violations.append({"promise": promise, **evidence})
@@ -96,7 +99,7 @@ class Verdict:
             last_planned = max(last_planned, self.planned[number])
 
     def _check_answers(self):
-        atlas = self.events["atlas"][0]["answers"] if self.events["atlas"] else {}
+        atlas = next((event["answers"] for event in self.events["atlas"] + self.events["fieldwork"]), {})
         snapshots = list(Reference(self.world, atlas).snapshots(self.loads[number] for number in self.order))
         sent = list(itertools.accumulate((self.planned[number] for number in self.order), max))
         # (time, place): from then on, every query must see the loads up to that place.
@@ -126,8 +129,8 @@ class Verdict:
             "an answer equals the reference on one snapshot" if stale is None else "a query sees every earlier load",
             query={key: value for key, value in query.items() if key != "result"},
             allowed_last_loads=self.order[max(oldest - 1, 0) : newest],
-            missing=sorted(want - got)[:20],
-            unexpected=sorted(got - want)[:20],
+            missing=sorted(want - got, key=str)[:20],
+            unexpected=sorted(got - want, key=str)[:20],
         )
 
     def _check_errors(self):
@@ -178,12 +181,15 @@ class Verdict:
                 self._violated("a backup can be restored", event=event)
             if not event["saved"] and not event["messages"][0]:
                 self._violated("a backup ends, or says why not", event=event)
-        for calm, query in itertools.product(self.events["calm"], [q for q in self.events["query"] if q["error"]]):
+        failed = [event for kind in ("query", "saved", "reading") for event in self.events[kind] if event["error"]]
+        failed += [event for event in self.events["save"] if event["error"] and not _own_doing(event)]
+        for calm, query in itertools.product(self.events["calm"], failed):
             if calm["begin"] < query["begin"] and query["end"] < calm["end"]:
                 self._violated("a query outlives any one worker", event=query)
 
     def _check_restarts(self):
         kinds = ("query", "ledger", "load", "share", "entry", "claim", "increment", "tally", "refresh")
+        kinds += ("save", "saved", "reading")
         failed = [event for kind in kinds for event in self.events[kind] if event["error"] and not _own_doing(event)]
         for roll, event in itertools.product(self.events["rolled"], failed):
             if roll["begin"] < event["begin"] and event["end"] < roll["end"] and not _was_away(roll, event):
@@ -196,7 +202,8 @@ def _own_doing(event):
 
 
 def _was_away(roll, event):
-    times = [(begin, end) for gateway, begin, end in roll["away"] if gateway == event["gateway"]]
+    used = [event["gateway"], *event.get("readers", [])]
+    times = [(begin, end) for gateway, begin, end in roll["away"] if gateway in used]
     return any(event["begin"] < end and begin < event["end"] for begin, end in times)
 
 

@@ -8,10 +8,11 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from . import atlas
+from . import atlas, fieldwork, streams
 from .console import Console
 from .queries import EXCHANGED, QUERIES
 from .rights import Warden
+from .saving import Saver
 from .wire import Connection
 from .world import COLUMNS
 
@@ -40,6 +41,10 @@ class Workload:
             roles += [self._late_writer] + [self._atlas_analyst] * atlas.ANALYSTS
         if clients.tracks:
             roles += [self._tracker, self._scanner]
+        if clients.world.has_parallel_writes:
+            roles += [self._saver, self._streamer, self._exporter]
+        if clients.questions:
+            roles += [self._late_writer, self._field_saver] + [self._fieldworker] * fieldwork.ANALYSTS
         self.threads = [threading.Thread(target=self._play, args=role, daemon=True) for role in enumerate(roles)]
 
     def __enter__(self):
@@ -83,6 +88,32 @@ class Workload:
         while not self.stopped.is_set():
             if self.clients.query(self._gateway(draw), draw.choice(list(self.clients.atlas)))["error"]:
                 self.stopped.wait(0.5)
+
+    def _fieldworker(self, draw):
+        """Asks the benchmark's own questions as often as the many random ones."""
+        names = [name for name, statements in self.clients.questions.items() if len(statements) == 1]
+        own = [name for name in names if "random" not in name]
+        while not self.stopped.wait(draw.uniform(0, 0.2)):
+            name = draw.choice(draw.choice([own, names]))
+            self.clients.question(self._gateway(draw), name, draw.choice(fieldwork.LIMITS))
+
+    def _field_saver(self, draw):
+        saver = Saver(self.clients, draw, self.stopped, "answered")
+        while not self.stopped.wait(draw.uniform(1, 6)):
+            saver.answer(draw.choice([name for name, steps in self.clients.questions.items() if len(steps) > 1]))
+
+    def _saver(self, draw):
+        saver = Saver(self.clients, draw, self.stopped, "saved")
+        while not self.stopped.wait(draw.uniform(1, 6)):
+            saver.save_a_join()
+
+    def _streamer(self, draw):
+        while not self.stopped.wait(draw.uniform(0, 4)):
+            streams.read_slowly(self.clients, self._gateway(draw), draw)
+
+    def _exporter(self, draw):
+        while not self.stopped.wait(draw.uniform(1, 6)):
+            streams.export(self.clients, draw.choices(self.clients.gateways, k=draw.randint(3, 6)), draw)
 
     def _late_writer(self, draw):
         ways = itertools.cycle(["add", "remove"])
