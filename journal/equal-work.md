@@ -44,6 +44,10 @@ Withdrawal has to pay for whole tasks, of about a millisecond in nine, and acts 
 it changed nothing (47 a second, between 45 and 49, on a cluster that was still warming up). So the model's winner lost, because its claims were free.
 But only withdrawal could help a query that runs alone, and nothing does that now but the layout.
 
+**Small shares are different.** With 1.25 million points on each of 8 workers, one region each, on six shared cores, binding by backlog raised a query's CPU from
+12.0 and 12.5 ms to 14.0 and 14.9; a toll of 0.4 gave 11.9 and 12.8. So the smaller the shares, the wider a dead band of backlogs that moves nothing.
+With it, a like run settled at 12.3 to 12.8 ms, with the busiest at 1.04 to 1.07.
+
 Backlogs count the weight of tasks, not their number: giving patches away makes tasks smaller and no fewer, so a count would answer a whole queue too late (reasoned).
 Steering, the stealing of the tail, and the hedges' separate paths are gone. An attempt is hedged if its worker is silent, or if it is far behind and all that is awaited.
 

@@ -21,6 +21,15 @@ final class PatchAssignment {
   /** A patch goes one stand-in further only if that is less loaded by this part of a share. */
   private static final double TOLL = 0.08;
 
+  /**
+   * New borders cost about so many points, however small the shares. Where that is more than the
+   * toll, backlogs within a dead band around the mean move nothing.
+   */
+  private static final double BORDER_WEIGHT = 1.2e6;
+
+  /** In shares, so that a slow worker is relieved however little data there is. */
+  private static final double WIDEST_BAND = 4;
+
   /** How many times work may be passed on, from neighbour to neighbour. */
   private static final int PASSES = 4;
 
@@ -85,7 +94,13 @@ final class PatchAssignment {
     double share = patches.totalWeight / patches.workers.length;
     double[] loads = new double[backlogs.length];
 
-    Arrays.setAll(loads, worker -> GAIN * wholeShare * backlogs[worker]);
+    double usual =
+        Arrays.stream(patches.workers).mapToDouble(worker -> backlogs[worker]).average().orElse(0);
+    double band = Math.clamp((BORDER_WEIGHT / wholeShare - TOLL) / GAIN / 2, 0, WIDEST_BAND);
+    for (int worker : patches.workers) {
+      double behind = backlogs[worker] - usual;
+      loads[worker] = GAIN * wholeShare * (behind - Math.clamp(behind, -band, band));
+    }
     for (int patch = 0; patch < readers.length; patch++) {
       readers[patch] = patches.candidates(patch)[0];
       loads[readers[patch]] += patches.weight(patch);

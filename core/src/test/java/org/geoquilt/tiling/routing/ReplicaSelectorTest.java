@@ -114,9 +114,23 @@ class ReplicaSelectorTest {
     assertThat(tasks).isLessThan(105);
   }
 
+  /** The same tiles with 20 million points a worker, where borders cost little. */
+  private static final Layout LARGE = LAYOUT.reweighed(Clouds.skewed().times(32));
+
+  @Test
+  void amongSmallSharesOnlyALongBacklogMovesPatches() {
+    for (double backlog : new double[] {3, 20}) {
+      Terms terms = new Terms(worker -> worker.equals("w3") ? backlog : 0, 0);
+      Division division =
+          ReplicaSelector.divide(LAYOUT, KeyRanges.ALL, HELD.keySet(), Map.of(), terms);
+      KeyRanges kept = division.shares().getOrDefault("w3", KeyRanges.NONE);
+      assertThat(ReplicaSelector.sharesIn(LAYOUT, kept) > 0.9).isEqualTo(backlog == 3);
+    }
+  }
+
   private static Division behind(double backlog) {
     Terms terms = new Terms(worker -> worker.equals("w3") ? 10 + backlog : 10, 0);
-    return ReplicaSelector.divide(LAYOUT, KeyRanges.ALL, HELD.keySet(), Map.of(), terms);
+    return ReplicaSelector.divide(LARGE, KeyRanges.ALL, HELD.keySet(), Map.of(), terms);
   }
 
   @Test
@@ -124,13 +138,13 @@ class ReplicaSelectorTest {
     double[] kept =
         DoubleStream.of(0, 3, 6, 20)
             .mapToObj(backlog -> behind(backlog).shares().getOrDefault("w3", KeyRanges.NONE))
-            .mapToDouble(share -> ReplicaSelector.sharesIn(LAYOUT, share))
+            .mapToDouble(share -> ReplicaSelector.sharesIn(LARGE, share))
             .toArray();
     assertThat(kept[0]).isBetween(0.9, 1.1);
     assertThat(kept[1]).isBetween(0.65, 0.9);
     assertThat(kept[2]).isBetween(0.35, 0.65);
     assertThat(kept[3]).isZero();
-    assertThat(busiest(behind(20))).isLessThan(1.2 * LAYOUT.weight() / 16);
+    assertThat(busiest(behind(20))).isLessThan(1.2 * LARGE.weight() / 16);
   }
 
   /** Each query is bound by the backlogs that those before it left, as at a gateway. */
@@ -142,12 +156,12 @@ class ReplicaSelectorTest {
     Terms terms = new Terms(worker -> backlogs.getOrDefault(worker, 0.0), 0);
     for (int query = 0; query < 500; query++) {
       Map<String, KeyRanges> shares =
-          ReplicaSelector.divide(LAYOUT, KeyRanges.ALL, HELD.keySet(), Map.of(), terms).shares();
+          ReplicaSelector.divide(LARGE, KeyRanges.ALL, HELD.keySet(), Map.of(), terms).shares();
       assertThat(shares)
           .allSatisfy((worker, keys) -> assertThat(HELD.get(worker).contains(keys)).isTrue());
       shares.forEach(
           (worker, keys) ->
-              backlogs.merge(worker, ReplicaSelector.sharesIn(LAYOUT, keys), Double::sum));
+              backlogs.merge(worker, ReplicaSelector.sharesIn(LARGE, keys), Double::sum));
       backlogs.replaceAll((worker, backlog) -> Math.max(0, backlog - speeds.get(worker)));
     }
     assertThat(backlogs.values()).allMatch(backlog -> backlog < 10);
