@@ -111,7 +111,30 @@ final class PatchAssignment {
     while (pass < PASSES && passOn(loads, toll)) {
       pass++;
     }
+    if (patches.lackReplicas()) {
+      double limit = Arrays.stream(loads).sum() / patches.workers.length + toll;
+      for (int again = 0; again < PASSES; again++) {
+        relieve(loads, Math.max(limit, TASK_WEIGHT));
+      }
+    }
     return readers;
+  }
+
+  /** Tolls add up from neighbour to neighbour, and would leave a lost worker's too much. */
+  private void relieve(double[] loads, double limit) {
+    for (int patch = 0; patch < readers.length; patch++) {
+      double weight = patches.weight(patch);
+      for (int candidate : patches.candidates(patch)) {
+        int reader = readers[patch];
+        if (loads[reader] > limit
+            && hasTask[candidate]
+            && loads[candidate] + weight < loads[reader]) {
+          loads[reader] -= weight;
+          loads[candidate] += weight;
+          readers[patch] = candidate;
+        }
+      }
+    }
   }
 
   private boolean passOn(double[] loads, double toll) {

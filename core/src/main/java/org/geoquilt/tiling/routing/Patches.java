@@ -77,6 +77,11 @@ final class Patches {
     return weights.length;
   }
 
+  /** Whether some have fewer candidates than others, as when a worker is down. */
+  boolean lackReplicas() {
+    return candidates.stream().anyMatch(each -> each.length != candidates.getFirst().length);
+  }
+
   double weight(int patch) {
     return weights[patch];
   }
