@@ -1,5 +1,6 @@
 package org.geoquilt.runtime;
 
+import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -7,6 +8,8 @@ import java.util.regex.Pattern;
  * Stand-ins for the JDK's searches of text, whose time is the product of two lengths or worse, and
  * which cannot be woven. They give the same answers, and poll. Woven code calls each of them in
  * place of the method of the same name on its first argument.
+ *
+ * <p>Those that build text ask the {@link HeapGuard} first, since a text can double in one step.
  */
 public final class InterruptibleText {
   /** Up to this length, the JDK's own method takes linear time or little. */
@@ -63,6 +66,7 @@ public final class InterruptibleText {
   }
 
   public static String replace(String text, CharSequence old, CharSequence replacement) {
+    HeapGuard.require(2L * text.length());
     if (old.length() <= SHORT) {
       return text.replace(old, replacement);
     }
@@ -74,6 +78,32 @@ public final class InterruptibleText {
       from = at + sought.length();
     }
     return replaced.append(text, from, text.length()).toString();
+  }
+
+  public static StringBuilder append(StringBuilder built, String more) {
+    return withRoom(built, more == null ? 0 : more.length()).append(more);
+  }
+
+  public static StringBuilder append(StringBuilder built, char more) {
+    return withRoom(built, 1).append(more);
+  }
+
+  public static String toString(StringBuilder built) {
+    HeapGuard.require(built.length());
+    return built.toString();
+  }
+
+  public static String toString(StringJoiner joined) {
+    HeapGuard.require(joined.length());
+    return joined.toString();
+  }
+
+  private static StringBuilder withRoom(StringBuilder built, int more) {
+    long needed = (long) built.length() + more;
+    if (needed > built.capacity()) {
+      HeapGuard.require(Math.max(needed, 2L * built.capacity()));
+    }
+    return built;
   }
 
   public static Matcher matcher(Pattern pattern, CharSequence text) {

@@ -1,5 +1,8 @@
 package org.geoquilt.expression;
 
+import org.geoquilt.runtime.HeapGuard;
+import java.util.Collections;
+import java.util.StringJoiner;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -50,6 +53,18 @@ class WovenCheckpointsTest {
     String text = "a".repeat(20_000_000);
     assertStops(() -> InterruptibleText.indexOf(text, "a".repeat(10_000_000) + "b"));
     assertStops(() -> InterruptibleText.matcher(Pattern.compile("a*a*b"), text).find());
+  }
+
+  @Test
+  void aTextThatWouldNotFitIsRefusedBeforeItIsMade() {
+    long heap = Runtime.getRuntime().maxMemory();
+    StringJoiner copies = new StringJoiner("");
+    Collections.nCopies((int) ((heap / 5 * 2) >> 20), "a".repeat(1 << 20)).forEach(copies::add);
+    try (HeapGuard others = new HeapGuard()) {
+      others.expect(heap / 2);
+      assertThatThrownBy(() -> InterruptibleText.toString(copies))
+          .hasFieldOrPropertyWithValue("state", SqlState.OUT_OF_MEMORY);
+    }
   }
 
   @Test

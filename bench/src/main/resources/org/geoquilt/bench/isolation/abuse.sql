@@ -38,6 +38,8 @@ SELECT max(n) FROM (SELECT cardinality(array_agg(md5(id::text))) AS n FROM sight
 SELECT sum(ST_NPoints(ST_Buffer(ST_Points(ST_Buffer(geom, 1, 500)), 1, 100))) FROM sightings
 -- gateway_tangles: 40 repeating
 SELECT sum(ST_NPoints(ST_Buffer(ST_Points(ST_Buffer(ST_MakePoint(i, 0), 1, 500)), 1, 100))) FROM generate_series(1, 1000) i
+-- doubling_texts: 120 repeating
+SELECT length(ROW(ROW(ROW(ROW(ROW(ROW(ROW(ROW(ROW(ROW(ROW(ROW(ROW(ROW(ROW(ROW(ROW(ROW(ROW(ROW(ROW(ROW(ROW(ROW(ROW(ROW(ROW(ROW(ROW(ROW(ROW(ROW('"' || id))))))))))))))))))))))))))))))))::text) FROM sightings
 -- gateway_strpos: 400 repeating
 SELECT strpos(repeat('a', 4000000), repeat('a', 2000000) || 'b')
 -- gateway_json: 100 repeating
