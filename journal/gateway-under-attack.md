@@ -13,6 +13,10 @@ The figures are the join's worst waits in single runs of 10 to 60 s. Four worker
 | 150 send endless lines to `COPY` | the same, on the way in | the same | 9.1 s, and an error | 1.7 s |
 | 200 send those numbers to `COPY` | a thread that had waited for its client computed on without a place | it takes its turn after each read | 2.4 s | 1.1 s |
 
+**Not mended:** huge texts on workers, at 2.4 to 3.9 s. Woven code now asks the heap's guard before it grows a text, which left the wait at 2.4 s: the heap stays nearly full, and a third of the time goes to collections.
+
+**The mix**, with the gateway's changes and without, by turns for 20 s each at scale 0.001: 5.3 and 4.7 ms of the gateway's CPU a query, against 5.4 and 4.0. That is too noisy to show a small cost.
+
 **Wait or fail?** Statements that compute end by themselves, so others wait for them. Rows that a client does not read may stay for ever, and that client may be the very one that waits. So those fail with 53200.
 
 **A client that has left** behind megabytes of data cannot be seen by reading, and its `COPY` went on for minutes. TCP's urgent data would be a silent probe, but a second urgent byte can turn the first into ordinary data.

@@ -1,12 +1,11 @@
 package org.geoquilt.expression;
 
-import org.geoquilt.runtime.HeapGuard;
-import java.util.Collections;
-import java.util.StringJoiner;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Collections;
 import java.util.Random;
+import java.util.StringJoiner;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -15,6 +14,7 @@ import net.sf.geographiclib.Geodesic;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.runtime.Checkpoint;
+import org.geoquilt.runtime.HeapGuard;
 import org.geoquilt.runtime.InterruptibleText;
 import org.junit.jupiter.api.Test;
 import org.locationtech.jts.algorithm.distance.DiscreteHausdorffDistance;
