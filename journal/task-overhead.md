@@ -12,11 +12,11 @@ shared machine ran the mix for 8 analysts until little was being compiled. CPU f
 | | gateway and coordinator | 3.2 | 3.9 | 4.2 |
 | | busiest worker over the mean | 1.46 | 1.43 | 1.12 |
 
-**That has not been won back.** The busiest worker does about as much as it did, but where all share their cores, the sum counts. I expected the new scheduler to be the cost; neither it nor the checkpoints
+**Nothing here won that back.** The busiest worker does about as much as it did, but where all share their cores, the sum counts. I expected the new scheduler to be the cost; neither it nor the checkpoints
 show in the profiles above 2%. What was found:
 
 - Four regions a worker have more border, which is probably the last column. `reburns` and `exposed_parcels` exchange over twice the bytes and cost 1.4 times as much, while the queries
-  that ask no neighbour cost what they did. A larger share has less border for its rows.
+  that ask no neighbour cost what they did. A small share has since been given fewer regions, which this table does not show.
 - At the gateway, optimising went from 10% of the profile to 14%. It is a process of its own now, and its pins, which queries shared already, go through TLS.
 - On the smallest map a burn counts as a far-flung giant, and `near_fires` gets a plan that costs 18 ms, not 2. That is nearly all of the difference in tasks there. At 0.0025 it has its old plan.
 - Scrubbing woke up for every block. It now does so for every sixteenth.
@@ -49,6 +49,14 @@ A task that has begun keeps its thread while it waits for a peer, so 40 analysts
 `up` sets the limit from what the machine allows, which is 3 for a thousand workers; with threads to spare there is none. An idle worker's threads had also crept
 from 19 to 28. The log, the scrub and the check of the catalog's lineage now have one only while they work.
 
-CROWD
+Forty analysts on 64 cold workers that shared three cores of an overloaded machine, with Atlas at 0.0005; one run each, whose three sampled answers were right:
+
+| | no limit | a limit of 3 |
+|---|--:|--:|
+| a worker's threads in the first 35 s, on average: median, most | 38, 49 | 30, 32 |
+| queries a second | 0.37 | 0.35 |
+| the slower of two late loads, while the median query took 80 s and 99 s | 2.5 s | 2.8 s |
+
+An idle worker has 25. **A thousand were not run**, and at 32 each they would only just fit.
 
 **Wrong guess.** A task first stopped counting after 5 s without running, and idle threads stayed for 10 s. On a machine so overloaded that left 9 threads for tasks, not 3.
