@@ -23,6 +23,10 @@ show in the profiles above 2%. What was found:
 
 A task already costs one write each way, and a wide query's patches are cut once for each layout, so I left those alone.
 
+With three coordinators, four workers and 40 analysts, in the second 22 s after a load, the coordinators took 3 ms of a query's 32, and ZooKeeper's TLS
+threads 1.4 at both ends. A pin could check the head's revision within its write, and so save its second request: about half of the 1.4. That is not built, since a
+forced recovery can bring the same revision back with other contents, and the pin would have to notice.
+
 ## Sharing a scan
 
 Concurrent queries have different filters and share their join indexes already, so all that a common scan could add is to fetch each block once.
