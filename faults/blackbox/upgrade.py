@@ -24,6 +24,7 @@ class Upgrade(Director):
         self.history.tell("fault", name="upgrade", node="all")
         self._kill_all(self.cluster.hosts)
         self.cluster.launcher = LAUNCHER
+        self.clients.world.is_upgraded = True
         for kill in range(KILLS):
             self._revive()
             changed = self._await_changes(self.draw.randint(1, 1 + kill))

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from . import atlas, fieldwork, streams
 from .console import Console
-from .queries import EXCHANGED, QUERIES
+from .queries import EXCHANGED, FORCED, QUERIES
 from .rights import Warden
 from .saving import Saver
 from .wire import Connection
@@ -34,15 +34,13 @@ class Workload:
         self.warden = Warden(clients, random.Random(f"{clients.world.seed} warden"))
         roles = [self._analyst] * ANALYSTS + [self._writer] * WRITERS + [self._replacer, self._mover, self._lister]
         roles += [self._slow_analyst, self._bulk_writer, self._clerk, self._auditor, self._rivals, self._warden]
-        roles += [self._alterer, self._refresher, self._file_writer]
+        roles += [self._alterer, self._refresher, self._file_writer, self._saver, self._streamer, self._exporter]
         if archive:
             roles.append(self._archivist)
         if clients.atlas:
             roles += [self._late_writer] + [self._atlas_analyst] * atlas.ANALYSTS
         if clients.tracks:
             roles += [self._tracker, self._scanner]
-        if clients.world.has_parallel_writes:
-            roles += [self._saver, self._streamer, self._exporter]
         if clients.questions:
             roles += [self._late_writer, self._field_saver] + [self._fieldworker] * fieldwork.ANALYSTS
         self.threads = [threading.Thread(target=self._play, args=role, daemon=True) for role in enumerate(roles)]
@@ -68,7 +66,7 @@ class Workload:
 
     def _analyst(self, draw):
         while not self.stopped.wait(draw.uniform(0, 0.2)):
-            choice = [name for name in QUERIES if name not in EXCHANGED or draw.random() < 0.4]
+            choice = [name for name in self._queries() if name not in EXCHANGED or draw.random() < 0.4]
             names = draw.sample(choice, 2 if draw.random() < 0.1 else 1)
             door = Console if len(names) == 1 and draw.random() < 0.2 else Connection
             self.clients.query(self._gateway(draw), *names, door=door)
@@ -76,7 +74,7 @@ class Workload:
     def _slow_analyst(self, draw):
         """Keeps a snapshot while tiles move, and tables are compacted and cleaned up."""
         while not self.stopped.wait(draw.uniform(0, 4)):
-            names = draw.sample(list(QUERIES), draw.randint(1, 2))
+            names = draw.sample(self._queries(), draw.randint(1, 2))
             pause = functools.partial(time.sleep, draw.choice([1, 2, 5, 12]))
             self.clients.query(self._gateway(draw), *names, pause=pause)
 
@@ -103,15 +101,18 @@ class Workload:
             saver.answer(draw.choice([name for name, steps in self.clients.questions.items() if len(steps) > 1]))
 
     def _saver(self, draw):
+        self._await_upgrade()
         saver = Saver(self.clients, draw, self.stopped, "saved")
         while not self.stopped.wait(draw.uniform(1, 6)):
             saver.save_a_join()
 
     def _streamer(self, draw):
+        self._await_upgrade()
         while not self.stopped.wait(draw.uniform(0, 4)):
             streams.read_slowly(self.clients, self._gateway(draw), draw)
 
     def _exporter(self, draw):
+        self._await_upgrade()
         while not self.stopped.wait(draw.uniform(1, 6)):
             streams.export(self.clients, draw.choices(self.clients.gateways, k=draw.randint(3, 6)), draw)
 
@@ -294,6 +295,13 @@ class Workload:
             if self.stopped.wait(0.5):
                 return False
         return True
+
+    def _queries(self):
+        return [name for name in QUERIES if self.clients.world.is_upgraded or name not in FORCED]
+
+    def _await_upgrade(self):
+        while not self.clients.world.is_upgraded and not self.stopped.is_set():
+            time.sleep(1)
 
     def _gateway(self, draw):
         return draw.choice(self.clients.gateways)

@@ -50,9 +50,9 @@ class Load(NamedTuple):
 
 
 class World:
-    def __init__(self, seed, has_parallel_writes=True):
+    def __init__(self, seed, is_upgraded=True):
         self.seed = seed
-        self.has_parallel_writes = has_parallel_writes  # Release 0.1 refuses their setting.
+        self.is_upgraded = is_upgraded  # Release 0.1 refuses the settings that force the ways of large data.
         self.stock = _Stock(random.Random(f"{seed} stock")).tables()
         self.late = {}  # table of Atlas -> CSV
 
@@ -85,7 +85,7 @@ class World:
         if len(steps) > 1 or load.spoiled == "rollback":
             end = "ROLLBACK" if load.spoiled == "rollback" else "COMMIT"
             steps = [("BEGIN", None), *steps, (end, None)]
-        if load.number % 2 and self.has_parallel_writes:  # The workers write its rows, however few.
+        if load.number % 2 and self.is_upgraded:  # The workers write its rows, however few.
             steps.insert(0, ("SET geoquilt.small_write_rows = 0", None))
         return [_labelling(load.label), *steps]
 
