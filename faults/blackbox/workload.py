@@ -14,7 +14,7 @@ from .queries import EXCHANGED, FORCED, QUERIES
 from .rights import Warden
 from .saving import Saver
 from .wire import Connection
-from .world import COLUMNS
+from .world import ALTERED, COLUMNS
 
 ANALYSTS = 4
 WRITERS = 3
@@ -196,7 +196,7 @@ class Workload:
 
     def _alterer(self, draw):
         while not self.stopped.wait(draw.uniform(3, 12)):
-            self._deliver(draw, self.clients.new_load({}, alters="fires"))
+            self._deliver(draw, self.clients.new_load({}, alters=ALTERED))
 
     def _file_writer(self, draw):
         while not self.stopped.wait(draw.uniform(10, 40)):

@@ -15,6 +15,7 @@ COLUMNS = "(load integer, shape integer, tag bigint, geom geometry)"
 FIRST_LOAD = {"nests": 20000, "fields": 1500, "fires": 100, "parks": 20, "zones": 6}
 MOVING_TAG = 4
 MOST_TAG = 30
+ALTERED = "fires"
 
 # `places` has each nest of the stock once, and never changes. A batch of `tracks` has each with every tag.
 PLACES = "places (shape integer, geom geometry)"
@@ -116,8 +117,14 @@ class World:
         return [*emptying, _copying(table, rows)]
 
     def _updating(self, table, old, shape):
-        changes = f"tag = tag + 1, shape = {shape}, geom = ST_GeomFromText('{self.stock[table][shape]}')"
-        return f"UPDATE {table} SET {changes} WHERE load = {old} AND tag <= {MOVING_TAG}", None
+        values = {"tag": "tag + 1", "shape": shape, "geom": f"ST_GeomFromText('{self.stock[table][shape]}')"}
+        moving, rows = f"tag <= {MOVING_TAG}", f"load = {old}"
+        if table == ALTERED:  # An update that finds no row conflicts with nothing, so its commit gives no order.
+            values = {name: f"CASE WHEN {moving} THEN {value} ELSE {name} END" for name, value in values.items()}
+        else:
+            rows += f" AND {moving}"
+        changes = ", ".join(f"{name} = {value}" for name, value in values.items())
+        return f"UPDATE {table} SET {changes} WHERE {rows}", None
 
     def _values(self, load, table):
         return [(load.number, shape, tag, self.stock[table][shape]) for shape, tag in self.rows(load, table)]
