@@ -42,6 +42,8 @@ class Upgrade(Director):
             stamps = self._stamps()
             changed += [path.parent.name for path in stamps.keys() & last if stamps[path] != last[path]][:1]
             last = stamps
+        if len(changed) < count:
+            self.history.tell("stuck", what="a start after the upgrade was killed")
         return changed and ("segments" if changed[-1] in self.cluster.workers else "catalog")
 
     def _stamps(self):
