@@ -6,7 +6,7 @@ An entry tells how things stood when it was written; [docs](../docs/architecture
 - **Foundations:** [what to build on](what-to-build-on.md), [keys, not tiles](keys-not-tiles.md), [segment files](segment-files.md),
   [the buffer pool](buffer-pool.md), [scratch files](scratch-files.md), [modules and names](modules-and-names.md).
 - **Where rows lie:** [placement](placement.md), [replicas](replicas.md), [what grows faster than the cluster](fan-out.md),
-  [400 machines](four-hundred.md), [the slowest of many](balance.md), [equal work](equal-work.md), [1,000 workers on one](thousand.md), [a task's overhead](task-overhead.md).
+  [400 machines](four-hundred.md) and [again](four-hundred-again.md), [the slowest of many](balance.md), [equal work](equal-work.md), [1,000 workers on one](thousand.md), [a task's overhead](task-overhead.md).
 - **Joins:** [borders](borders-are-pulled.md), [the join index](join-index.md), [folding](folding.md),
   [distances](distance-joins.md), [halos and neighbours](halos.md), [geography](geography.md), [predicates](predicates.md), [overlays](overlays.md), [hard cases](hard-cases.md),
   [computed shapes](spatial-exchange.md), [a second column](second-column.md), [odd rows](odd-rows.md), [the packages](join-packages.md).
