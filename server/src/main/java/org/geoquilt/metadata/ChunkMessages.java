@@ -170,7 +170,7 @@ final class ChunkMessages {
         .setTombstones(part.tombstones())
         .setRows(part.rows())
         .addAllFootprint(Longs.asList(part.footprint().bounds()))
-        .setGeometry(message(part.geometry()))
+        .setGeometry(message(part.geometry(), part.rows()))
         .build();
   }
 
@@ -184,7 +184,8 @@ final class ChunkMessages {
         summary(part.getGeometry(), part.getRows()));
   }
 
-  private static CatalogProto.GeometrySummary message(GeometrySummary summary) {
+  /** Leaves out what a reader assumes of a summary that lacks it. */
+  private static CatalogProto.GeometrySummary message(GeometrySummary summary, long rows) {
     CatalogProto.GeometrySummary.Builder message =
         CatalogProto.GeometrySummary.newBuilder()
             .setMinX(summary.extent().minX())
@@ -192,9 +193,10 @@ final class ChunkMessages {
             .setMaxX(summary.extent().maxX())
             .setMaxY(summary.extent().maxY())
             .setHasPoints(summary.points() > 0)
-            .setPoints(summary.points())
-            .addAllPointKeys(Longs.asList(summary.pointKeys().bounds()))
-            .addAllShapeKeys(Longs.asList(summary.shapeKeys().bounds()))
+            .setPoints(
+                summary.points() == assumedPoints(rows, summary.shapes()) ? 0 : summary.points())
+            .addAllPointKeys(bounds(summary.pointKeys(), summary.points() > 0))
+            .addAllShapeKeys(bounds(summary.shapeKeys(), summary.shapes() > 0))
             .setHasEmpties(summary.hasEmpties())
             .setShapes(summary.shapes())
             .setGiants(summary.giants())
@@ -211,6 +213,14 @@ final class ChunkMessages {
       message.addWidestBuilder().setHomeKey(wide.homeKey()).setSpan(wide.span());
     }
     return message.build();
+  }
+
+  private static long assumedPoints(long rows, long shapes) {
+    return Math.max(1, rows - shapes);
+  }
+
+  private static List<Long> bounds(KeyRanges keys, boolean anyRow) {
+    return anyRow && keys.equals(KeyRanges.ALL) ? List.of() : Longs.asList(keys.bounds());
   }
 
   private static KeyRanges keys(List<Long> bounds, boolean anyRow) {
@@ -233,7 +243,7 @@ final class ChunkMessages {
     boolean uncounted = summary.getHasPoints() && summary.getPoints() == 0;
     return new GeometrySummary(
         extent,
-        uncounted ? Math.max(1, rows - summary.getShapes()) : summary.getPoints(),
+        uncounted ? assumedPoints(rows, summary.getShapes()) : summary.getPoints(),
         keys(summary.getPointKeysList(), summary.getHasPoints()),
         summary.getHasEmpties(),
         summary.getShapes(),
