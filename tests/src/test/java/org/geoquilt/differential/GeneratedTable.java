@@ -2,6 +2,7 @@ package org.geoquilt.differential;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.geoquilt.data.format.Ewkb;
@@ -97,7 +98,9 @@ final class GeneratedTable {
       return random.nextBoolean() ? null : domain.empty();
     }
     if (hasOddRows && random.nextInt(16) == 0) {
-      return hasOnlyPoints() ? domain.points() : domain.point();
+      // Geographies are asked whether they touch only if one is off the lattice, beyond rounding.
+      Supplier<Geometry> point = isOffTheLattice() ? domain::stray : domain::point;
+      return hasOnlyPoints() ? domain.twoOf(point) : point.get();
     }
     List<OracleRow> lent = others.get(random.nextInt(others.size())).rows;
     if (!suitsGeography() && !lent.isEmpty() && random.nextInt(8) == 0) {

@@ -1,5 +1,6 @@
 package org.geoquilt.differential;
 
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import net.sf.geographiclib.Geodesic;
 import net.sf.geographiclib.GeodesicData;
@@ -61,7 +62,11 @@ final class ShapeDomain {
 
   /** Points on the globe, and perhaps several in one geometry. */
   Geometry points() {
-    return FACTORY.createMultiPoint(new Point[] {(Point) point(), (Point) point()});
+    return twoOf(this::point);
+  }
+
+  Geometry twoOf(Supplier<Geometry> point) {
+    return FACTORY.createMultiPoint(new Point[] {(Point) point.get(), (Point) point.get()});
   }
 
   /** A point of the globe that is off the lattice, so that no two distances to such points tie. */
