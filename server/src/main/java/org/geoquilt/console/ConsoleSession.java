@@ -74,8 +74,12 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
 
   /** All the rows of one statement that the console itself has written. */
   List<Object[]> read(String sql) {
+    return read(parse(sql).getFirst());
+  }
+
+  private List<Object[]> read(Command command) {
     List<Object[]> all = new ArrayList<>();
-    StatementResult.Rows rows = (StatementResult.Rows) execute(parse(sql).getFirst());
+    StatementResult.Rows rows = (StatementResult.Rows) execute(command);
     try (BatchSource _ = rows.source()) {
       for (Batch batch = next(rows); batch != null; batch = next(rows)) {
         List<Vector> columns = batch.flat().columns();
@@ -91,7 +95,11 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
     if (!isOneQuery(sql)) {
       return List.of();
     }
-    return read("EXPLAIN " + sql).stream().map(row -> (String) row[0]).toList();
+    Command query = parse(sql).getFirst();
+    var explain = new Statement.Explain((Statement.Query) query.statement(), false);
+    return read(new Command(explain, "EXPLAIN " + query.text())).stream()
+        .map(row -> (String) row[0])
+        .toList();
   }
 
   /** The next batch, or null after the last. */

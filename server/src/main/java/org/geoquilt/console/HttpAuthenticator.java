@@ -25,7 +25,8 @@ import org.geoquilt.session.access.AccessControl;
  * token that was given for them. Neither is a cookie, so a browser never adds them to a request
  * that another site has made.
  *
- * <p>A token is signed and not stored. It ends with time, with this gateway, or with the password.
+ * <p>A token is signed and not stored. It ends with time, with this gateway, or with the user's
+ * other logins.
  */
 final class HttpAuthenticator {
   private static final Duration TOKEN_LIFE = Duration.ofHours(12);
@@ -104,7 +105,8 @@ final class HttpAuthenticator {
     return "Bearer "
         + claim
         + "."
-        + encoder.encodeToString(Secrets.sign(key, claim + "." + user.verifier().storedKey()));
+        + encoder.encodeToString(
+            Secrets.sign(key, claim + "." + user.loginStamp() + user.verifier().storedKey()));
   }
 
   private static String decode(Base64.Decoder decoder, String text) {

@@ -69,6 +69,7 @@ final class AccountMessages {
                 .setSalt(verifier.salt())
                 .setStoredKey(verifier.storedKey())
                 .setServerKey(verifier.serverKey()))
+        .setLoginStamp(user.loginStamp())
         .setMayLogIn(user.mayLogIn())
         .addAllRoles(Lists.transform(user.roles(), AccountMessages::message))
         .build();
@@ -85,7 +86,8 @@ final class AccountMessages {
             verifier.getServerKey()),
         user.getMayLogIn(),
         Lists.transform(user.getRolesList(), AccountMessages::role),
-        user.hasConnectionLimit() ? user.getConnectionLimit() : User.NO_LIMIT);
+        user.hasConnectionLimit() ? user.getConnectionLimit() : User.NO_LIMIT,
+        user.getLoginStamp());
   }
 
   private static CatalogProto.User.Role message(Role role) {

@@ -6,9 +6,8 @@ import java.net.ProtocolException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** What a new connection is for. */
 sealed interface StartupMessage {
@@ -17,9 +16,6 @@ sealed interface StartupMessage {
   int CANCEL_CODE = 80877102;
   int SSL_CODE = 80877103;
   int GSS_CODE = 80877104;
-
-  /** {@code -c name=value} or {@code --name=value}, in which a backslash keeps a space. */
-  Pattern OPTION = Pattern.compile("(?:-c\\s*|--)([^\\s=]+)=((?:\\\\.|[^\\s\\\\])*+)");
 
   record Cancel(CancelKey key) implements StartupMessage {}
 
@@ -43,21 +39,21 @@ sealed interface StartupMessage {
   }
 
   private static Open open(int version, FrontendMessage message, MessageWriter writer) {
-    Map<String, String> parameters = new LinkedHashMap<>();
+    Map<String, String> given = new LinkedHashMap<>();
     List<String> extensions = new ArrayList<>();
+    String options = "";
     for (String name = message.string(); !name.isEmpty(); name = message.string()) {
       String value = message.string();
       if (name.startsWith("_pq_.")) {
         extensions.add(name);
       } else if (name.equals("options")) {
-        for (Matcher option = OPTION.matcher(value); option.find(); ) {
-          parameters.putIfAbsent(
-              option.group(1).replace('-', '_'), option.group(2).replaceAll("\\\\(.)", "$1"));
-        }
+        options = value;
       } else {
-        parameters.put(name, value);
+        given.put(name.toLowerCase(Locale.ROOT), value);
       }
     }
+    Map<String, String> parameters = StartupOptions.parse(options);
+    parameters.putAll(given);
     if (version != VERSION || !extensions.isEmpty()) {
       writer.negotiateProtocol(VERSION, extensions);
     }

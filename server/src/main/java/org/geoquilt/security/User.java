@@ -9,9 +9,16 @@ import org.geoquilt.catalog.Role;
  *
  * @param roles those that were granted, without those that they include
  * @param connectionLimit at all gateways together
+ * @param loginStamp what sessions and tokens are bound to. It is drawn anew to end them, so none
+ *     comes back with an earlier password or right
  */
 public record User(
-    String name, ScramVerifier verifier, boolean mayLogIn, List<Role> roles, int connectionLimit) {
+    String name,
+    ScramVerifier verifier,
+    boolean mayLogIn,
+    List<Role> roles,
+    int connectionLimit,
+    String loginStamp) {
   public static final int NO_LIMIT = -1;
 
   public User {
@@ -19,11 +26,11 @@ public record User(
   }
 
   public User(String name, ScramVerifier verifier, boolean mayLogIn, List<Role> roles) {
-    this(name, verifier, mayLogIn, roles, NO_LIMIT);
+    this(name, verifier, mayLogIn, roles, NO_LIMIT, Secrets.random());
   }
 
   public User withConnectionLimit(int limit) {
-    return new User(name, verifier, mayLogIn, roles, limit);
+    return new User(name, verifier, mayLogIn, roles, limit, loginStamp);
   }
 
   public boolean holds(Role role) {
@@ -31,11 +38,14 @@ public record User(
   }
 
   public User withVerifier(ScramVerifier other) {
-    return new User(name, other, mayLogIn, roles, connectionLimit);
+    return other.equals(verifier)
+        ? this
+        : new User(name, other, mayLogIn, roles, connectionLimit, Secrets.random());
   }
 
   public User withLogin(boolean allowed) {
-    return new User(name, verifier, allowed, roles, connectionLimit);
+    return new User(
+        name, verifier, allowed, roles, connectionLimit, allowed ? loginStamp : Secrets.random());
   }
 
   public User granted(List<Role> more) {
@@ -44,7 +54,8 @@ public record User(
         verifier,
         mayLogIn,
         Stream.concat(roles.stream(), more.stream()).toList(),
-        connectionLimit);
+        connectionLimit,
+        loginStamp);
   }
 
   public User revoked(List<Role> lost) {
@@ -53,6 +64,7 @@ public record User(
         verifier,
         mayLogIn,
         roles.stream().filter(role -> !lost.contains(role)).toList(),
-        connectionLimit);
+        connectionLimit,
+        loginStamp);
   }
 }

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.geoquilt.catalog.Role;
 import org.geoquilt.cluster.gateway.CpuShares;
 import org.geoquilt.cluster.gateway.QueryRequest;
 import org.geoquilt.cluster.write.Load;
@@ -63,7 +64,9 @@ public final class Session implements Backend.Target, AutoCloseable {
   private final Backend backend;
   private final SignalFunctions signals;
   private volatile boolean admitted;
-  private volatile boolean terminated;
+
+  /** Why it was ended from outside, or null. */
+  private volatile SqlException termination;
 
   /** The startup parameters are {@code database} and any settings. */
   public Session(
@@ -90,7 +93,8 @@ public final class Session implements Backend.Target, AutoCloseable {
   public void admit() {
     admitted = true;
     services.backends().admit(backend, access.connectionLimit());
-    if (terminated) {
+    reviewAccess();
+    if (termination != null) {
       client.terminated();
     }
   }
@@ -101,30 +105,38 @@ public final class Session implements Backend.Target, AutoCloseable {
 
   @Override
   public void terminate() {
-    terminated = true;
-    cancellation.disconnect(termination());
+    terminate(
+        new SqlException(
+            SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command"));
+  }
+
+  private void terminate(SqlException why) {
+    termination = why;
+    cancellation.disconnect(why);
     if (admitted) {
       client.terminated();
     }
   }
 
   public void throwIfTerminated() {
-    if (terminated) {
-      throw termination();
+    if (termination != null) {
+      throw termination;
     }
   }
 
-  private static SqlException termination() {
-    return new SqlException(
-        SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command");
-  }
-
-  /** Stops a statement that runs while its right is taken away. */
+  /** Ends the session with its login, and stops the work whose right is taken away. */
   private void reviewAccess() {
     try {
+      if (!access.holds(Role.READER)) {
+        cancellation.stopQueries(access.lackOf(Role.READER));
+      }
       access.check();
     } catch (SqlException lost) {
-      cancellation.cancel(lost);
+      if (lost.state() == SqlState.INVALID_AUTHORIZATION) {
+        terminate(lost);
+      } else {
+        cancellation.cancel(lost);
+      }
     }
   }
 

@@ -343,4 +343,14 @@ class ConsoleTest {
     assertThat(text("download?format=csv&" + id(), sql))
         .isEqualTo("'@a,b,c,d\n'=cmd|x,' +1+1,-1.5,-2\n");
   }
+
+  @Test
+  void aTokenDoesNotOutliveALockOut() {
+    run("CREATE USER locked PASSWORD 'x' IN ROLE reader");
+    String old = json(new String(call(basic("locked", "x"), "login", "").body(), UTF_8)).asText();
+    assertThat(call(old, "run?" + id(), "SELECT 1").statusCode()).isEqualTo(200);
+    run("ALTER USER locked NOLOGIN");
+    run("ALTER USER locked LOGIN");
+    assertThat(call(old, "run?" + id(), "SELECT 1").statusCode()).isEqualTo(401);
+  }
 }

@@ -230,4 +230,44 @@ class UsersTest {
     assertThat(administrator.failure("DROP USER IF EXISTS cy, rita, geoquilt")).isEqualTo("55006");
     logIn("rita").close();
   }
+
+  @Test
+  void noLoginEndsIdleSessionsAndLoginBringsNoneBack() throws SQLException {
+    try (SqlClient idle = newUser("di", "loader");
+        SqlClient writing = logIn("di")) {
+      idle.run("DECLARE c CURSOR WITH HOLD FOR TABLE numbers");
+      writing.run("BEGIN; DELETE FROM numbers");
+      administrator.run("ALTER USER di NOLOGIN; ALTER USER di LOGIN");
+      assertThat(writing.failure("COMMIT")).isEqualTo("28000");
+      TestCluster.await(
+          () -> administrator.sees("SELECT pid FROM pg_stat_activity WHERE usename = 'di'"));
+      assertThat(idle.failure("FETCH 1 FROM c")).isEqualTo("28000");
+    }
+    logIn("di").close();
+  }
+
+  @Test
+  void losingTheLastRoleStopsIdleCursors() throws SQLException {
+    try (SqlClient ed = newUser("ed", "reader")) {
+      ed.run("DECLARE c CURSOR WITH HOLD FOR SELECT a.n FROM numbers a, numbers b");
+      ed.run("FETCH 1 FROM c");
+      administrator.run("REVOKE reader FROM ed");
+      assertThat(ed.failure("TABLE numbers")).isEqualTo("42501");
+      administrator.run("GRANT reader TO ed");
+      assertThat(ed.failure("MOVE 10000000 FROM c")).isEqualTo("42501");
+    }
+  }
+
+  @Test
+  void noSuperuserDemotesAnAdministrator() throws SQLException {
+    try (SqlClient fay = newUser("fay", "administrator")) {
+      assertThat(administrator.failure("ALTER USER fay NOCREATEROLE")).isEqualTo("0A000");
+      assertThat(administrator.failure("CREATE USER gil NOSUPERUSER IN ROLE administrator"))
+          .isEqualTo("0A000");
+      administrator.run("GRANT reader TO fay; ALTER USER fay NOSUPERUSER NOCREATEROLE");
+      assertThat(fay.failure("CREATE USER gil")).isEqualTo("42501");
+      assertThat(fay.run("SELECT count(*) FROM numbers")).containsExactly("20000");
+      administrator.run("CREATE USER gil NOSUPERUSER NOCREATEROLE IN ROLE loader");
+    }
+  }
 }

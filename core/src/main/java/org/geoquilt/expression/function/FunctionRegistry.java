@@ -135,6 +135,14 @@ public final class FunctionRegistry {
           (call, arguments) -> BoxedCall.strict(call, arguments, body));
     }
 
+    public void returnsAnewGivenNulls(Type result, BoxedCall.Body body) {
+      volatileNames.add(names);
+      add(
+          result,
+          Overload.Nature.VOLATILE,
+          (call, arguments) -> BoxedCall.total(call, arguments, body));
+    }
+
     private void add(Type result, Overload.Nature nature, Overload.Implementation implementation) {
       for (int count = required; count <= parameters.size(); count++) {
         List<Type> signature = List.copyOf(parameters.subList(0, count));

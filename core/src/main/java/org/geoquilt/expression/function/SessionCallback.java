@@ -10,7 +10,9 @@ import org.geoquilt.error.SqlException;
  * queries. A plan holds only a handle, which means nothing in any other process.
  */
 public final class SessionCallback {
-  /** Its arguments are the handle, the name that the user called, a number and an option. */
+  /**
+   * Its arguments are the handle, the name that the user called, and then those of that function.
+   */
   public static final String NAME = "session_callback";
 
   private static final Map<String, BoxedCall.Body> LENT = new ConcurrentHashMap<>();
@@ -20,15 +22,22 @@ public final class SessionCallback {
   public static void defineIn(FunctionRegistry registry) {
     registry
         .define(NAME, Type.TEXT, Type.TEXT, Type.INTEGER, Type.BIGINT)
-        .returnsAnew(
-            Type.BOOLEAN,
-            row -> {
-              BoxedCall.Body body = LENT.get((String) row.get(0));
-              if (body == null) {
-                throw SqlException.unsupported(row.get(1) + " for the rows of a stored table");
-              }
-              return body.apply(row);
-            });
+        .returnsAnew(Type.BOOLEAN, SessionCallback::call);
+    registry
+        .define(NAME, Type.TEXT, Type.TEXT, Type.TEXT, Type.TEXT, Type.BOOLEAN)
+        .returnsAnewGivenNulls(Type.TEXT, SessionCallback::call);
+  }
+
+  private static Object call(Arguments row) {
+    BoxedCall.Body body = LENT.get((String) row.get(0));
+    if (body == null) {
+      throw awayFromSession(row);
+    }
+    return body.apply(row);
+  }
+
+  public static SqlException awayFromSession(Arguments row) {
+    return SqlException.unsupported(row.get(1) + " for the rows of a stored table");
   }
 
   /** Returns its removal. The handle must be one that nobody can guess. */

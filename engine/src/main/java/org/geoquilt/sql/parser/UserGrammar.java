@@ -12,9 +12,7 @@ import org.geoquilt.sql.statement.Statement;
 /** The grammar of CREATE, ALTER and DROP of users, and GRANT and REVOKE of the three roles. */
 final class UserGrammar {
   /** Options that are true of every user here. PostgreSQL's {@code createuser} spells them out. */
-  private static final String[] GIVEN = {
-    "nosuperuser", "nocreatedb", "nocreaterole", "inherit", "noreplication", "nobypassrls"
-  };
+  private static final String[] GIVEN = {"nocreatedb", "inherit", "noreplication", "nobypassrls"};
 
   private UserGrammar() {}
 
@@ -53,6 +51,8 @@ final class UserGrammar {
     Boolean login = isNew ? isUser : null;
     String password = null;
     List<Role> roles = List.of();
+    boolean noSuperuser = false;
+    boolean noCreateRole = false;
     while (!tokens.atEnd()) {
       if (tokens.accept("password") || tokens.accept("encrypted", "password")) {
         password = tokens.accept("null") ? "" : tokens.expect(Kind.STRING);
@@ -62,12 +62,17 @@ final class UserGrammar {
         connections = connectionLimit(tokens);
       } else if (isNew && tokens.accept("in", "role")) {
         roles = roles(tokens);
+      } else if (tokens.accept("nosuperuser")) {
+        noSuperuser = true;
+      } else if (tokens.accept("nocreaterole")) {
+        noCreateRole = true;
       } else if (!tokens.acceptAny(GIVEN)) {
         throw unsupported(
             "the option " + tokens.expect(Kind.WORD).toUpperCase(Locale.ROOT) + " of a user");
       }
     }
-    return new Statement.DefineUser(name, isNew, password, login, roles, connections);
+    return new Statement.DefineUser(
+        name, isNew, password, login, roles, connections, noSuperuser, noCreateRole);
   }
 
   private static int connectionLimit(Tokens tokens) {

@@ -175,6 +175,8 @@ public sealed interface Statement {
    * @param login null to leave it as it is
    * @param roles granted besides
    * @param connectionLimit null to leave it as it is
+   * @param noSuperuser whether it takes the role administrator away
+   * @param noCreateRole whether it says that the user may not manage others
    */
   record DefineUser(
       String name,
@@ -182,7 +184,9 @@ public sealed interface Statement {
       String password,
       Boolean login,
       List<Role> roles,
-      Integer connectionLimit)
+      Integer connectionLimit,
+      boolean noSuperuser,
+      boolean noCreateRole)
       implements UserManagement {
     @Override
     public String toString() {

@@ -12,23 +12,23 @@ import org.geoquilt.metadata.SnapshotPin;
 import org.geoquilt.operator.memory.Quota;
 import org.geoquilt.security.Accounts;
 import org.geoquilt.security.Ceiling;
-import org.geoquilt.security.ScramVerifier;
 import org.geoquilt.security.User;
 
 /**
  * Role-based access control: one login, and what it may do at this moment. Every check of a right
  * is made here, for SQL and the console alike. Any thread may ask.
  *
- * <p>The login lasts while its user may log in with the same password. The gateway's copy of the
- * users lags by a moment, so whatever pins a snapshot is checked again against the catalog itself.
+ * <p>The login lasts until its user is dropped, locked out or given a new password. The gateway's
+ * copy of the users lags by a moment, so whatever pins a snapshot is checked again against the
+ * catalog itself.
  */
 public final class AccessControl {
   private final Catalog catalog;
   private final String name;
-  private volatile ScramVerifier verifier;
+  private String stamp;
 
-  /** The password that this login is giving itself, with which it goes on. */
-  private volatile ScramVerifier successor;
+  /** The stamp of a password that this login is giving itself, with which it goes on. */
+  private String successor;
 
   /** What the work in progress was allowed to begin with, and must keep. */
   private volatile Optional<Role> needed = Optional.empty();
@@ -37,7 +37,7 @@ public final class AccessControl {
   public AccessControl(Catalog catalog, User user) {
     this.catalog = catalog;
     name = user.name();
-    verifier = user.verifier();
+    stamp = user.loginStamp();
   }
 
   /**
@@ -123,13 +123,16 @@ public final class AccessControl {
   public void check(Accounts accounts, Optional<Role> role) {
     User user = userIn(accounts);
     if (role.isPresent() && !user.holds(role.get())) {
-      String missing = role.get().sqlName();
-      throw new SqlException(
-          SqlState.INSUFFICIENT_PRIVILEGE,
-          "permission denied: \"%s\" does not have the role %s".formatted(name, missing),
-          "An administrator can GRANT %s TO \"%s\".".formatted(missing, name),
-          null);
+      throw lackOf(role.get());
     }
+  }
+
+  public SqlException lackOf(Role role) {
+    return new SqlException(
+        SqlState.INSUFFICIENT_PRIVILEGE,
+        "permission denied: \"%s\" does not have the role %s".formatted(name, role.sqlName()),
+        "An administrator can GRANT %s TO \"%s\".".formatted(role.sqlName(), name),
+        null);
   }
 
   /** A snapshot, if the work in progress is allowed by every change of rights that came before. */
@@ -156,18 +159,18 @@ public final class AccessControl {
     pin().close();
   }
 
-  public void expect(ScramVerifier next) {
-    successor = next;
+  /** Lets this login outlast a change that it is making itself. */
+  public synchronized void expect(Accounts before, Accounts after) {
+    stamp = userIn(before).loginStamp();
+    successor = after.find(name).map(User::loginStamp).orElse(null);
   }
 
-  private User userIn(Accounts accounts) {
-    User user = accounts.find(name).filter(User::mayLogIn).orElseThrow(this::ended);
-    if (user.verifier().equals(successor)) {
-      verifier = user.verifier();
-    } else if (!user.verifier().equals(verifier)) {
-      throw ended();
-    }
-    return user;
+  private synchronized User userIn(Accounts accounts) {
+    return accounts
+        .find(name)
+        .filter(User::mayLogIn)
+        .filter(user -> user.loginStamp().equals(stamp) || user.loginStamp().equals(successor))
+        .orElseThrow(this::ended);
   }
 
   private SqlException ended() {

@@ -52,6 +52,7 @@ public final class RequiredRoles {
   private static boolean setsOnlyOwnPassword(Statement.DefineUser define, String user) {
     return !define.isNew()
         && define.login() == null
+        && !define.noSuperuser()
         && define.connectionLimit() == null
         && (define.name().isEmpty() || define.name().equals(user));
   }

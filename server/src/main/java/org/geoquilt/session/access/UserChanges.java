@@ -74,6 +74,12 @@ public final class UserChanges {
       note(all -> all.create(name));
       change(name, user -> user.granted(define.roles()));
     }
+    if (define.noSuperuser() && !define.isNew()) {
+      change(name, user -> user.revoked(List.of(Role.ADMINISTRATOR)));
+    }
+    if (define.noSuperuser() || define.noCreateRole()) {
+      change(name, UserChanges::requireOrdinary);
+    }
     if (define.login() != null) {
       change(name, user -> user.withLogin(define.login()));
     }
@@ -88,6 +94,15 @@ public final class UserChanges {
       change(name, user -> user.withVerifier(verifier));
     }
     return define.isNew() ? "CREATE ROLE" : "ALTER ROLE";
+  }
+
+  private static User requireOrdinary(User user) {
+    if (user.holds(Role.ADMINISTRATOR)) {
+      throw SqlException.unsupported(
+          "an administrator with NOSUPERUSER or NOCREATEROLE",
+          "Every administrator is a superuser, and manages users.");
+    }
+    return user;
   }
 
   private String set(Statement.SetForRole set) {
@@ -142,7 +157,7 @@ public final class UserChanges {
             throw new SqlException(
                 SqlState.OBJECT_IN_USE, "no administrator would be left who can log in");
           }
-          next.find(access.name()).map(User::verifier).ifPresent(access::expect);
+          access.expect(latest, next);
           return next;
         });
     users.refreshIfPossible();

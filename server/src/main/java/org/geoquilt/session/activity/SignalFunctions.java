@@ -11,18 +11,9 @@ import org.geoquilt.catalog.Role;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.function.SessionCallback;
 import org.geoquilt.expression.ir.Expr;
-import org.geoquilt.optimizer.rule.ColumnPruning;
-import org.geoquilt.plan.Aggregate;
-import org.geoquilt.plan.Determinism;
-import org.geoquilt.plan.Fence;
-import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
-import org.geoquilt.plan.Project;
-import org.geoquilt.plan.Sort;
-import org.geoquilt.security.Secrets;
 import org.geoquilt.session.access.AccessControl;
 
 /**
@@ -39,8 +30,7 @@ public final class SignalFunctions implements AutoCloseable {
   private final AccessControl access;
   private final Runnable checkpoint;
   private final Queue<String> warnings = new ConcurrentLinkedQueue<>();
-  private String handle;
-  private Runnable takeBack = () -> {};
+  private final Callbacks callbacks = new Callbacks();
 
   /** Read once for each statement, however many it signals. */
   private volatile Backends.Census listed;
@@ -55,6 +45,10 @@ public final class SignalFunctions implements AutoCloseable {
 
   public static boolean isOne(String function) {
     return function.equals(CANCEL) || function.equals(TERMINATE);
+  }
+
+  public Callbacks callbacks() {
+    return callbacks;
   }
 
   public int pid() {
@@ -73,25 +67,17 @@ public final class SignalFunctions implements AutoCloseable {
       return Optional.empty();
     }
     requireInteger(function, arguments.getFirst().type());
-    if (handle == null) {
-      handle = Secrets.random();
-      takeBack =
-          SessionCallback.lend(
-              handle,
-              row ->
-                  signal(
-                          row.get(1).equals(TERMINATE),
-                          (int) (long) (Long) row.get(2),
-                          (Long) row.get(3))
-                      ? 1L
-                      : 0L);
-    }
     listed = null;
     return Optional.of(
-        Expressions.call(
-            SessionCallback.NAME,
-            new Expr.Constant(handle, Type.TEXT),
-            new Expr.Constant(function, Type.TEXT),
+        callbacks.call(
+            function,
+            row ->
+                signal(
+                        function.equals(TERMINATE),
+                        (int) (long) (Long) row.get(2),
+                        (Long) row.get(3))
+                    ? 1L
+                    : 0L,
             arguments.getFirst(),
             arguments.size() > 1 ? arguments.getLast() : PlanBuilder.bigint(0)));
   }
@@ -101,43 +87,6 @@ public final class SignalFunctions implements AutoCloseable {
       throw new SqlException(
           SqlState.UNDEFINED_FUNCTION, "function %s(%s) does not exist".formatted(function, type));
     }
-  }
-
-  /**
-   * Throws unless the plan sends exactly the signals that PostgreSQL would. This engine computes
-   * values ahead of a LIMIT or a neighbouring condition, and none that nothing reads.
-   */
-  public void requireExact(Plan plan) {
-    if (handle != null && sites(plan, true) != sites(ColumnPruning.apply(plan), true)) {
-      throw misplaced();
-    }
-  }
-
-  private static long sites(Plan plan, boolean allowed) {
-    long here = Determinism.expressions(plan).stream().filter(SignalFunctions::signals).count();
-    if (here > 0 && !(allowed && plan instanceof Project)) {
-      throw misplaced();
-    }
-    boolean readsAll =
-        plan instanceof Project
-            || plan instanceof Aggregate
-            || plan instanceof Sort
-            || plan instanceof Fence;
-    return Math.min(
-        1,
-        here + plan.inputs().stream().mapToLong(input -> sites(input, allowed && readsAll)).sum());
-  }
-
-  private static boolean signals(Expr expression) {
-    return expression instanceof Expr.Call call
-        && (call.function().equals(SessionCallback.NAME)
-            || call.arguments().stream().anyMatch(SignalFunctions::signals));
-  }
-
-  private static SqlException misplaced() {
-    return SqlException.unsupported(
-        "signalling a session from this part of a query",
-        "Choose the sessions in a subquery, with any LIMIT, and signal them in the outermost select list.");
   }
 
   private boolean signal(boolean terminate, int pid, long waitMillis) {
@@ -219,6 +168,6 @@ public final class SignalFunctions implements AutoCloseable {
 
   @Override
   public void close() {
-    takeBack.run();
+    callbacks.close();
   }
 }

@@ -72,6 +72,11 @@ public final class Cancellation {
     stop(why);
   }
 
+  /** Stops the open queries, those of idle cursors too. */
+  public synchronized void stopQueries(SqlException why) {
+    List.copyOf(listeners).forEach(listener -> listener.accept(why));
+  }
+
   /** Throws if the work should stop. */
   public void check() {
     SqlException stopped = reason;
@@ -132,7 +137,7 @@ public final class Cancellation {
   private void stop(SqlException why) {
     if (reason == null) {
       reason = why;
-      List.copyOf(listeners).forEach(listener -> listener.accept(why));
+      stopQueries(why);
     }
   }
 

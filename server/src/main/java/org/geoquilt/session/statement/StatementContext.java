@@ -35,6 +35,7 @@ import org.geoquilt.session.state.Setting;
 import org.geoquilt.session.state.Settings;
 import org.geoquilt.session.state.TemporaryTables;
 import org.geoquilt.session.state.Transaction;
+import org.geoquilt.session.system.ConfigFunctions;
 import org.geoquilt.session.system.PgSettings;
 import org.geoquilt.session.system.PgStatActivity;
 import org.geoquilt.session.system.SchemaDump;
@@ -68,9 +69,13 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   private final Transaction transaction;
   private final TemporaryTables temporaryTables;
   private final SignalFunctions signals;
+  private final ConfigFunctions config;
   private final SessionMemory memory;
   private final String text;
   private final List<Expr.Constant> parameters;
+
+  /** Whether it only shows a plan, so that planning must run no query. */
+  private final boolean explaining;
 
   /** Whether what is being planned is the text of a view or a rule. */
   private boolean defining;
@@ -99,6 +104,8 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     this.transaction = transaction;
     this.temporaryTables = temporaryTables;
     this.signals = signals;
+    this.config = new ConfigFunctions(settings, signals.callbacks());
+    this.explaining = statement instanceof Statement.Explain explain && !explain.analyze();
     this.memory = memory;
     this.defining = statement instanceof Statement.Definition;
     this.text = text;
@@ -159,8 +166,9 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     if (defining) {
       requireNoEffect(function);
     }
-    return new SessionFunctions(settings, transaction)
+    return config
         .call(function, arguments)
+        .or(() -> new SessionFunctions(settings, transaction).call(function, arguments))
         .or(() -> signals.call(function, arguments))
         .or(() -> database().call(function, arguments));
   }
@@ -258,7 +266,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     if (transaction.hasOwnSnapshot() && scans(plan)) {
       snapshot = transaction.contents();
     }
-    signals.requireExact(plan);
+    signals.callbacks().requireExact(plan);
     return new QueryRequest(
         plan,
         snapshot,
@@ -277,6 +285,9 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   @Override
   public BatchSource run(Plan plan) {
     cancellation.check();
+    if (explaining) {
+      return BatchSource.of(List.of());
+    }
     repeatable &= Determinism.isRepeatable(plan);
     return watched(services.driver().start(request(plan)), null, null);
   }

@@ -28,7 +28,6 @@ public record SessionFunctions(Settings settings, Transaction transaction) {
     return Optional.ofNullable(
         switch (function) {
           case "current_setting" -> currentSetting(arguments);
-          case "set_config" -> arguments.size() == 3 ? setConfig(arguments) : null;
           case "current_schemas" ->
               new Constant(
                   isTrue(arguments.getFirst())
@@ -71,13 +70,6 @@ public record SessionFunctions(Settings settings, Transaction transaction) {
       }
       throw error;
     }
-  }
-
-  /** It takes effect when the statement is planned, however many rows the statement has. */
-  private Expr setConfig(List<Expr> arguments) {
-    String name = text(arguments.getFirst());
-    settings.set(name, text(arguments.get(1)), isTrue(arguments.get(2)));
-    return new Constant(settings.get(name), Type.TEXT);
   }
 
   private static Constant time(Instant instant, Type type) {

@@ -1,0 +1,11 @@
+# NOSUPERUSER left an administrator
+
+**Shown by** `nosuperuser-is-ignored`: after `ALTER USER ann NOSUPERUSER`, ann made another administrator.
+
+**Cause.** The grammar skipped the option as true of every user.
+
+**Fix.** `NOSUPERUSER` revokes `administrator`. A statement that would leave an administrator with `NOSUPERUSER` or `NOCREATEROLE` is refused (0A000).
+
+**Test.** `UsersTest.noSuperuserDemotesAnAdministrator`.
+
+**Cost.** `CREATE USER ... NOSUPERUSER IN ROLE administrator` fails; grant the role afterwards.

@@ -1,0 +1,86 @@
+package org.geoquilt.session.system;
+
+import java.util.List;
+import java.util.Optional;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.Expressions;
+import org.geoquilt.expression.function.Arguments;
+import org.geoquilt.expression.function.BoxedCall;
+import org.geoquilt.expression.function.SessionCallback;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.session.activity.Callbacks;
+import org.geoquilt.session.state.Settings;
+
+/**
+ * One statement's {@code set_config}, which acts each time that it is computed. A {@code
+ * current_setting} that follows it cannot be folded, and is computed likewise.
+ */
+public final class ConfigFunctions {
+  private static final int NAME = 2;
+  private static final int VALUE = 3;
+  private static final int OPTION = 4;
+
+  private final Settings settings;
+  private final Callbacks callbacks;
+  private boolean sets;
+
+  public ConfigFunctions(Settings settings, Callbacks callbacks) {
+    this.settings = settings;
+    this.callbacks = callbacks;
+  }
+
+  public Optional<Expr> call(String function, List<Expr> given) {
+    if (function.equals("set_config") && given.size() == 3) {
+      sets = true;
+      return Optional.of(callback(function, this::set, given.get(0), given.get(1), given.get(2)));
+    } else if (sets && function.equals("current_setting") && List.of(1, 2).contains(given.size())) {
+      Expr mayLack = given.size() == 2 ? given.get(1) : new Expr.Constant(0L, Type.BOOLEAN);
+      Expr noValue = new Expr.Constant(null, Type.TEXT);
+      return Optional.of(callback(function, this::get, given.get(0), noValue, mayLack));
+    }
+    return Optional.empty();
+  }
+
+  /** The settings belong to the session's thread, which is the one that plans. */
+  private Expr callback(String function, BoxedCall.Body body, Expr name, Expr value, Expr option) {
+    Thread session = Thread.currentThread();
+    return callbacks.call(
+        function,
+        row -> {
+          if (!Thread.currentThread().equals(session)) {
+            throw SessionCallback.awayFromSession(row);
+          }
+          return body.apply(row);
+        },
+        Expressions.coerce(name, Type.TEXT),
+        Expressions.coerce(value, Type.TEXT),
+        Expressions.coerce(option, Type.BOOLEAN));
+  }
+
+  private String set(Arguments arguments) {
+    if (!(arguments.get(NAME) instanceof String name)) {
+      throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
+    }
+    settings.set(name, (String) arguments.get(VALUE), isTrue(arguments.get(OPTION)));
+    return settings.get(name);
+  }
+
+  private String get(Arguments arguments) {
+    try {
+      return arguments.get(NAME) instanceof String name && arguments.get(OPTION) != null
+          ? settings.get(name)
+          : null;
+    } catch (SqlException error) {
+      if (error.state() == SqlState.UNDEFINED_OBJECT && isTrue(arguments.get(OPTION))) {
+        return null;
+      }
+      throw error;
+    }
+  }
+
+  private static boolean isTrue(Object value) {
+    return Long.valueOf(1).equals(value);
+  }
+}

@@ -1,0 +1,84 @@
+package org.geoquilt.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import org.geoquilt.node.TestCluster;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A function with an effect acts when it is computed, and at no other time. */
+class EffectsTest {
+  private static final TestCluster CLUSTER = new TestCluster(1, 1);
+  private static final String SET = "set_config('app.tenant', 'new', false)";
+  private SqlClient client;
+
+  @BeforeEach
+  void connect() throws SQLException {
+    client = new SqlClient(CLUSTER.connect(1));
+    client.run("SET app.tenant = 'old'");
+  }
+
+  @AfterEach
+  void disconnect() throws SQLException {
+    client.close();
+  }
+
+  @AfterAll
+  static void stop() {
+    CLUSTER.close();
+  }
+
+  @Test
+  void explainRunsNoStepOfARecursion() throws SQLException {
+    try (SqlClient victim = new SqlClient(CLUSTER.connect(1))) {
+      client.run(
+          """
+          EXPLAIN WITH RECURSIVE r(ended) AS (
+            SELECT pg_terminate_backend(%s, 10000) UNION ALL SELECT ended FROM r WHERE false)
+          TABLE r
+          """
+              .formatted(victim.run("SELECT pg_backend_pid()").getFirst()));
+      assertThat(victim.run("SELECT 1")).containsExactly("1");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "EXPLAIN SELECT " + SET,
+        "SELECT " + SET + " WHERE false",
+        "SELECT " + SET + " FROM pg_settings WHERE name = 'none'",
+        "SELECT CASE WHEN n = 3 THEN " + SET + " END FROM generate_series(1, 2) n",
+        "SELECT coalesce(n::text, " + SET + ") FROM generate_series(1, 2) n",
+        "DECLARE c CURSOR WITH HOLD FOR SELECT " + SET
+      })
+  void aCallThatIsNotMadeSetsNothing(String sql) throws SQLException {
+    client.run(sql);
+    assertThat(client.run("SHOW app.tenant")).containsExactly("old");
+  }
+
+  @Test
+  void describingSetsNothing() throws SQLException {
+    try (PreparedStatement statement = client.connection().prepareStatement("SELECT " + SET)) {
+      assertThat(statement.getMetaData().getColumnCount()).isOne();
+    }
+    assertThat(client.run("SHOW app.tenant")).containsExactly("old");
+  }
+
+  @Test
+  void aCallThatIsMadeSetsItForWhatFollows() throws SQLException {
+    String get = "current_setting('app.tenant')";
+    assertThat(client.run("SELECT %s, %s, %s".formatted(get, SET, get)))
+        .containsExactly("old|new|new");
+    client.run("SELECT set_config('app.tenant', name, false) FROM pg_settings WHERE name = 'role'");
+    assertThat(client.run("SHOW app.tenant")).containsExactly("role");
+    assertThat(client.run("SELECT set_config('app.tenant', NULL, false) = ''"))
+        .containsExactly("t");
+  }
+}
