@@ -1,5 +1,6 @@
 package org.geoquilt.expression;
 
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -75,7 +76,15 @@ public final class ExpressionCompiler {
     };
   }
 
+  /** A plan's zone is its own, whatever that of the thread which runs it. */
   private Evaluator call(Expr.Call call) {
+    if (call.function().equals(InZone.NAME)) {
+      return new InZone(InZone.zoneOf(call), plain(InZone.callOf(call)));
+    }
+    return InZone.dependsOnZone(call) ? new InZone(ZoneOffset.UTC, plain(call)) : plain(call);
+  }
+
+  private Evaluator plain(Expr.Call call) {
     if (call.function().equals(Let.NAME)) {
       return new Let(call, ExpressionCompiler::compile);
     } else if (call.function().equals("in")) {

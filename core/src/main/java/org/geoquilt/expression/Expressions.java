@@ -16,6 +16,7 @@ import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.format.TypeModifierText;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Numerics;
+import org.geoquilt.data.type.SessionZone;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.type.TypeModifiers;
 import org.geoquilt.data.vector.Batch;
@@ -77,7 +78,7 @@ public final class Expressions {
         && coerced.stream().anyMatch(Expressions::isNull)) {
       return new Expr.Constant(null, overload.result());
     }
-    return fold(new Expr.Call(name, coerced, overload.result()));
+    return fold(InZone.of(new Expr.Call(name, coerced, overload.result())));
   }
 
   /** Builds the table of functions now, so that no query waits for it. */
@@ -207,10 +208,14 @@ public final class Expressions {
       return Optional.empty();
     }
     if (expr instanceof Expr.Constant(Object value, Type from) && from == UNKNOWN) {
-      return Optional.of(
-          new Expr.Constant(value == null ? null : Casts.convert(value, from, type), type));
+      Object read =
+          value == null
+              ? null
+              : SessionZone.readLiteral(
+                  (String) value, type, () -> Casts.convert(value, from, type));
+      return Optional.of(new Expr.Constant(read, type));
     }
-    return Optional.of(fold(new Expr.Call("cast", List.of(expr), type)));
+    return Optional.of(fold(InZone.of(new Expr.Call("cast", List.of(expr), type))));
   }
 
   private static Expr fit(Expr expr, List<String> modifiers) {

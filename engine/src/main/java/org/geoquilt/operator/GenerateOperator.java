@@ -1,6 +1,8 @@
 package org.geoquilt.operator;
 
 import java.math.BigDecimal;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
@@ -10,6 +12,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.geoquilt.data.order.ValueOrder;
 import org.geoquilt.data.type.Interval;
+import org.geoquilt.data.type.SessionZone;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
@@ -95,7 +98,10 @@ public final class GenerateOperator implements BatchSource {
     return switch (plan.function()) {
       case ELEMENTS -> ((List<?>) arguments.getFirst()).iterator();
 
-      case SERIES -> series(arguments.get(0), arguments.get(1), arguments.get(2));
+      case SERIES ->
+          SessionZone.during(
+              arguments.size() > 3 ? ZoneId.of((String) arguments.get(3)) : ZoneOffset.UTC,
+              () -> series(arguments.get(0), arguments.get(1), arguments.get(2)));
     };
   }
 

@@ -22,7 +22,10 @@ public record Generate(
     implements Plan {
   /** Where the values come from. */
   public enum Function {
-    /** Start, stop and step: three integers, three numerics, or two timestamps and an interval. */
+    /**
+     * Start, stop and step: three integers, three numerics, or two timestamps and an interval.
+     * Instants may be followed by the id of the zone in which they step, if that is not UTC.
+     */
     SERIES,
     /** The elements of an array. */
     ELEMENTS

@@ -94,10 +94,11 @@ final class PreparedCommand {
     if (bytes == null) {
       return new Expr.Constant(null, type);
     }
+    Type known = type;
     return new Expr.Constant(
         binary
             ? BinaryFormat.read(type, bytes, 0, bytes.length)
-            : TextFormat.parse(type, bytes, 0, bytes.length),
+            : session.inItsZone(() -> TextFormat.parse(known, bytes, 0, bytes.length)),
         type);
   }
 

@@ -10,6 +10,7 @@ import org.geoquilt.cluster.gateway.CpuShares;
 import org.geoquilt.cluster.gateway.QueryRequest;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.SessionZone;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -195,9 +196,15 @@ public final class Session implements Backend.Target, AutoCloseable {
     cancellation.disconnect(new SqlException(SqlState.QUERY_CANCELED, "connection to client lost"));
   }
 
-  /** Does work that gives way, and can be cancelled, wherever it computes. */
+  /**
+   * Does work in the session's time zone. It gives way, and can be cancelled, wherever it computes.
+   */
   public <T> T interruptibly(Supplier<T> work) {
-    return Checkpoint.during(this::giveWay, work);
+    return inItsZone(() -> Checkpoint.during(this::giveWay, work));
+  }
+
+  public <T> T inItsZone(Supplier<T> work) {
+    return SessionZone.during(settings.zone(), work);
   }
 
   public List<Command> parse(String sql) {

@@ -344,7 +344,8 @@ class TransactionsTest {
 
   @Test
   void aSettingThatCouldNotBeHonouredIsRefused() {
-    assertThat(ann.failure("SET TIME ZONE 'Europe/Oslo'")).isEqualTo("0A000");
+    assertThat(ann.failure("SET DateStyle TO German")).isEqualTo("0A000");
+    assertThat(ann.failure("SET TIME ZONE 'Europe/Atlantis'")).isEqualTo("22023");
     assertThat(ann.failure("SET search_path TO staging")).isEqualTo("22023");
     assertThat(ann.failure("SET statement_timeout = 'soon'")).isEqualTo("22023");
     assertThat(ann.failure("SET geoquilt.load_lable = 'x'")).isEqualTo("42704");

@@ -12,6 +12,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
+import org.postgresql.PGConnection;
 
 /**
  * A database to connect to.
@@ -88,7 +89,21 @@ public record BenchServer(
     properties.setProperty("user", user);
     properties.setProperty("password", password);
     properties.setProperty("ApplicationName", application);
-    return DriverManager.getConnection(
-        "jdbc:postgresql://" + String.join(",", order) + "/" + database, properties);
+    return inUtc(
+        DriverManager.getConnection(
+            "jdbc:postgresql://" + String.join(",", order) + "/" + database, properties));
+  }
+
+  /** The driver asks for its machine's time zone, on which no load, export or backup may depend. */
+  private static Connection inUtc(Connection connection) throws SQLException {
+    if (!"UTC".equals(connection.unwrap(PGConnection.class).getParameterStatus("TimeZone"))) {
+      try (var statement = connection.createStatement()) {
+        statement.execute("SET TIME ZONE 'UTC'");
+      } catch (SQLException e) {
+        connection.close();
+        throw e;
+      }
+    }
+    return connection;
   }
 }

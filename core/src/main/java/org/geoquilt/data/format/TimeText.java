@@ -13,12 +13,13 @@ import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.geoquilt.data.type.SessionZone;
 import org.geoquilt.data.type.Times;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 
-/** The text forms of dates and timestamps. Output is ISO, and the time zone is UTC. */
+/** The text forms of dates and timestamps. Output is ISO, in the {@link SessionZone}. */
 final class TimeText {
   private static final Pattern TIMESTAMP =
       Pattern.compile(
@@ -47,7 +48,11 @@ final class TimeText {
       if (length == DATE_LENGTH || length == TIMESTAMP_LENGTH) {
         long plain = parsePlain(text, from, length == TIMESTAMP_LENGTH);
         if (plain != Long.MIN_VALUE) {
-          return type == Type.DATE ? Math.floorDiv(plain, Times.MICROS_PER_DAY) : plain;
+          return switch (type) {
+            case DATE -> Math.floorDiv(plain, Times.MICROS_PER_DAY);
+            case TIMESTAMPTZ -> SessionZone.instant(plain);
+            default -> plain;
+          };
         }
       }
       return parseAny(type, text, from, to);
@@ -184,7 +189,7 @@ final class TimeText {
     if (offset != null) {
       return ZoneOffset.of(offset.replaceFirst("^([+-])(\\d:)", "$10$2"));
     }
-    return fields.group("zone") == null ? ZoneOffset.UTC : Times.zone(fields.group("zone"));
+    return fields.group("zone") == null ? SessionZone.current() : Times.zone(fields.group("zone"));
   }
 
   /** The first of the groups that matched, or "0". */
@@ -194,17 +199,33 @@ final class TimeText {
 
   static String print(Type type, long value) {
     boolean isDate = type == Type.DATE;
-    LocalDate date =
-        LocalDate.ofEpochDay(isDate ? value : Math.floorDiv(value, Times.MICROS_PER_DAY));
+    int offset = type == Type.TIMESTAMPTZ ? SessionZone.offsetSeconds(value) : 0;
+    // Days and time apart, since the wall clock of the last instants is beyond a long.
+    long time = Math.floorMod(value, Times.MICROS_PER_DAY) + offset * Times.MICROS_PER_SECOND;
+    long days =
+        Math.floorDiv(value, Times.MICROS_PER_DAY) + Math.floorDiv(time, Times.MICROS_PER_DAY);
+    LocalDate date = LocalDate.ofEpochDay(isDate ? value : days);
     StringBuilder out = new StringBuilder();
     pad(out, date.getYear() > 0 ? date.getYear() : 1 - date.getYear(), 4);
     pad(out.append('-'), date.getMonthValue(), 2);
     pad(out.append('-'), date.getDayOfMonth(), 2);
     if (!isDate) {
-      appendTime(out.append(' '), Math.floorMod(value, Times.MICROS_PER_DAY));
+      appendTime(out.append(' '), Math.floorMod(time, Times.MICROS_PER_DAY));
     }
-    out.append(type == Type.TIMESTAMPTZ ? "+00" : "");
+    if (type == Type.TIMESTAMPTZ) {
+      appendOffset(out, offset);
+    }
     return out.append(date.getYear() > 0 ? "" : " BC").toString();
+  }
+
+  private static void appendOffset(StringBuilder out, int seconds) {
+    pad(out.append(seconds < 0 ? '-' : '+'), Math.abs(seconds / 3600), 2);
+    if (seconds % 3600 != 0) {
+      pad(out.append(':'), Math.abs(seconds / 60 % 60), 2);
+    }
+    if (seconds % 60 != 0) {
+      pad(out.append(':'), Math.abs(seconds % 60), 2);
+    }
   }
 
   /** Hours, minutes and seconds of the magnitude, with as much of a fraction as there is. */

@@ -43,6 +43,7 @@ import org.geoquilt.data.format.WktWriter;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Interval;
 import org.geoquilt.data.type.Numerics;
+import org.geoquilt.data.type.SessionZone;
 import org.geoquilt.data.type.Times;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.geometry.Box;
@@ -109,7 +110,7 @@ public final class Casts {
     return explicit ? Context.EXPLICIT : null;
   }
 
-  /** Whether every value stays the very same object. */
+  /** Whether every value stays the very same object, in UTC. */
   public static boolean changesNothing(Type from, Type to) {
     return from == to
         || (from.isInteger() && (to == BIGINT || (to == INTEGER && from == SMALLINT)))
@@ -121,6 +122,12 @@ public final class Casts {
 
   /** Converts a value that is not NULL, by a cast that {@link #allows} has. */
   public static Object convert(Object value, Type from, Type to) {
+    if (from == TIMESTAMPTZ && (to == TIMESTAMP || to == DATE || to == TIME)) {
+      return convert(SessionZone.wallClock((Long) value), TIMESTAMP, to);
+    }
+    if (to == TIMESTAMPTZ && (from == TIMESTAMP || from == DATE)) {
+      return SessionZone.instant((Long) convert(value, from, TIMESTAMP));
+    }
     if (changesNothing(from, to)) {
       return value;
     }
@@ -164,7 +171,7 @@ public final class Casts {
       case DOUBLE -> (double) value;
       case BOOLEAN -> value == 0 ? 0L : 1L;
       case DATE -> Math.floorDiv(value, Times.MICROS_PER_DAY);
-      case TIMESTAMP, TIMESTAMPTZ -> Times.timestamp(value, 0);
+      case TIMESTAMP -> Times.timestamp(value, 0);
       case TIME -> Math.floorMod(value, Times.MICROS_PER_DAY);
       case INTERVAL -> new Interval(0, 0, value);
       default -> Numerics.checked(to, value);

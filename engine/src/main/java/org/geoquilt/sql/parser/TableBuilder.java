@@ -39,6 +39,7 @@ public final class TableBuilder implements TableDefinitionEditor {
 
   private final List<String> added = new ArrayList<>();
   private final Set<String> retyped = new HashSet<>();
+  private final List<TableRule> stated = new ArrayList<>();
   private final Table original;
 
   private boolean rewrites;
@@ -95,6 +96,16 @@ public final class TableBuilder implements TableDefinitionEditor {
     }
     checkColumns(columns.stream().map(Column::name).toList());
     return new Table(0, name, columns, List.of()).withRules(rules.all());
+  }
+
+  /** The defaults, formulas and checks that the subcommands have written. */
+  public List<TableRule> stated() {
+    return List.copyOf(stated);
+  }
+
+  private void state(TableRule rule) {
+    rules.add(rule);
+    stated.add(rule);
   }
 
   /** Whether the rows must be written again, to change or to check them. */
@@ -288,7 +299,7 @@ public final class TableBuilder implements TableDefinitionEditor {
     change(column, old -> old.numbered(false));
     rules.dropDefault(column);
     if (value != null) {
-      rules.add(new TableRule.Default(column, value));
+      state(new TableRule.Default(column, value));
     }
   }
 
@@ -299,7 +310,7 @@ public final class TableBuilder implements TableDefinitionEditor {
 
   @Override
   public void generate(String column, String value) {
-    rules.add(new TableRule.Generated(column, value));
+    state(new TableRule.Generated(column, value));
   }
 
   @Override
@@ -329,7 +340,7 @@ public final class TableBuilder implements TableDefinitionEditor {
             .filter(each -> ColumnReferences.reads(condition, each))
             .toList();
     String usual = read.size() == 1 ? read.getFirst() + "_check" : "check";
-    rules.add(new TableRule.Check(rules.freeName(name, constraint, usual), condition));
+    state(new TableRule.Check(rules.freeName(name, constraint, usual), condition));
     rewrites = true;
   }
 

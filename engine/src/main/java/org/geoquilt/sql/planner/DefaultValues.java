@@ -1,13 +1,14 @@
 package org.geoquilt.sql.planner;
 
+import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.error.SqlException;
-import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.statement.Statement;
 
@@ -18,16 +19,20 @@ final class DefaultValues {
   private int rows;
 
   /** The names are those of the columns that the query fills, in its order. */
-  DefaultValues(Statement.Query query, Table table, List<String> names) {
-    Map<String, String> defaults = new HashMap<>();
-    table.rules(TableRule.Default.class).forEach(rule -> defaults.put(rule.column(), rule.value()));
+  DefaultValues(
+      Statement.Query query, Table table, List<String> names, NameEnvironment environment) {
+    Map<String, Supplier<List<Token>>> defaults = new HashMap<>();
+    for (TableRule.Default rule : table.rules(TableRule.Default.class)) {
+      defaults.put(
+          rule.column(), Suppliers.memoize(() -> TimeLiterals.ofDefault(table, rule, environment)));
+    }
     int depth = 0;
     int position = 0;
     for (Token token : query.tokens()) {
       rows += depth == 0 && token.is("(") && followsAny("values", ",") ? 1 : 0;
       depth += token.is("(") || token.is("[") ? 1 : token.is(")") || token.is("]") ? -1 : 0;
       position = depth == 0 ? 0 : position + (depth == 1 && token.is(",") ? 1 : 0);
-      String columnDefault = null;
+      Supplier<List<Token>> columnDefault = null;
       if (token.is("default") && followsAny("(", ",") && position < names.size()) {
         if (depth != 1) {
           throw SqlException.unsupported("DEFAULT in a list of VALUES that is in parentheses");
@@ -35,7 +40,7 @@ final class DefaultValues {
         counts.merge(names.get(position), 1, Integer::sum);
         columnDefault = defaults.get(names.get(position));
       }
-      replaced.addAll(columnDefault == null ? List.of(token) : Lexer.tokens(columnDefault));
+      replaced.addAll(columnDefault == null ? List.of(token) : columnDefault.get());
     }
   }
 

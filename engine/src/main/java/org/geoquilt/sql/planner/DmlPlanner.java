@@ -5,6 +5,7 @@ import java.util.List;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.SessionZone;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -65,7 +66,7 @@ record DmlPlanner(QueryPlanner queries) {
         insert.columns().isEmpty()
             ? table.columns().stream().map(Column::name).toList()
             : insert.columns();
-    DefaultValues defaults = new DefaultValues(insert.query(), table, names);
+    DefaultValues defaults = new DefaultValues(insert.query(), table, names, queries.environment());
     RelationalAlgebra algebra = queries.algebra(defaults.query());
     // A query of no columns has a hidden one, which fills nothing.
     int width =
@@ -112,12 +113,14 @@ record DmlPlanner(QueryPlanner queries) {
         .findAny()
         .map(
             rule ->
-                Expressions.assign(
-                    QueryPlanner.expression(
-                        rule.value(),
-                        List.of(),
-                        new RowRules.RuleEnvironment(queries.environment(), false)),
-                    column))
+                SessionZone.withUtcLiterals(
+                    () ->
+                        Expressions.assign(
+                            QueryPlanner.expression(
+                                rule.value(),
+                                List.of(),
+                                new RowRules.RuleEnvironment(queries.environment(), false)),
+                            column)))
         .orElse(new Expr.Constant(null, column.type()));
   }
 

@@ -9,6 +9,7 @@ import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.SessionZone;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
@@ -42,20 +43,53 @@ public final class RowRules {
             defaults.put(
                 position(column),
                 ExpressionCompiler.compile(
-                    value(column, QueryPlanner.expression(value, List.of(), environment))));
+                    SessionZone.withUtcLiterals(
+                        () ->
+                            value(
+                                column, QueryPlanner.expression(value, List.of(), environment)))));
         case TableRule.Generated(String column, String value) ->
-            generated.put(position(column), value(column, generationExpression(value, session)));
+            generated.put(
+                position(column),
+                SessionZone.inUtc(() -> value(column, generationExpression(value, session))));
         case TableRule.Check(String name, String condition) ->
-            checks.add(
-                new RowConstraints.Check(
-                    name,
-                    Expressions.call(
-                        "not", QueryPlanner.expression(condition, table.columns(), environment))));
+            checks.addAll(checks(name, condition, session));
         case TableRule.Key _, TableRule.Identity _, TableRule.View _ -> {}
       }
     }
     constraints = new RowConstraints(table.name(), table.columns(), generated, checks);
     checker = new ConstraintChecker(constraints);
+  }
+
+  /**
+   * A restore checks every row again, in UTC. So a check that depends on the zone must hold there
+   * too, unless it reads the clock or the session, and so promises nothing for later anyway.
+   */
+  private List<RowConstraints.Check> checks(
+      String name, String condition, NameEnvironment session) {
+    Expr broken =
+        SessionZone.withUtcLiterals(
+            () -> violation(condition, new RuleEnvironment(session, false)));
+    RowConstraints.Check check = new RowConstraints.Check(name, broken);
+    if (SessionZone.isUtc()) {
+      return List.of(check);
+    }
+    try {
+      Expr inUtc =
+          SessionZone.inUtc(() -> violation(condition, new RuleEnvironment(session, true)));
+      return inUtc.equals(broken)
+          ? List.of(check)
+          : List.of(check, new RowConstraints.Check(name + " (in UTC)", inUtc));
+    } catch (SqlException e) {
+      if (e.state() != SqlState.INVALID_OBJECT_DEFINITION) {
+        throw e;
+      }
+      return List.of(check);
+    }
+  }
+
+  private Expr violation(String condition, NameEnvironment environment) {
+    return Expressions.call(
+        "not", QueryPlanner.expression(condition, table.columns(), environment));
   }
 
   /** Generated columns are computed side by side, so one would find no value in another. */
@@ -99,7 +133,7 @@ public final class RowRules {
     }
   }
 
-  private static SqlException notImmutable() {
+  static SqlException notImmutable() {
     return new SqlException(
         SqlState.INVALID_OBJECT_DEFINITION, "generation expression is not immutable");
   }

@@ -12,6 +12,7 @@ import java.util.stream.LongStream;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.SessionZone;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.LongVector;
@@ -102,7 +103,8 @@ final class StatementBindings implements Bindings {
     Statement.Query query = new Statement.Query(Lexer.tokens(view.view().orElseThrow().query()));
     return new ViewQuery(
         view.name(),
-        new QueryPlanner(environment, inner).algebra(query).root(),
+        SessionZone.withUtcLiterals(() -> new QueryPlanner(environment, inner).algebra(query))
+            .root(),
         inner,
         typesOf(view.columns()));
   }

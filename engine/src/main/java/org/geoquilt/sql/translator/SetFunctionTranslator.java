@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.apache.calcite.rex.RexNode;
+import org.geoquilt.data.type.SessionZone;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -143,6 +144,10 @@ record SetFunctionTranslator(ExpressionTranslator expressions, boolean ordered) 
             Expressions.coerce(given.get(0), type),
             Expressions.coerce(given.get(1), type),
             Expressions.coerce(given.get(2), step));
+    if (type == Type.TIMESTAMPTZ && !SessionZone.isUtc()) {
+      Expr zone = new Expr.Constant(SessionZone.current().getId(), Type.TEXT);
+      arguments = PlanBuilder.concat(arguments, List.of(zone));
+    }
     return add(Generate.Function.SERIES, arguments, type);
   }
 

@@ -2,6 +2,7 @@ package org.geoquilt.sql.translator;
 
 import java.util.List;
 import org.apache.calcite.rel.RelNode;
+import org.geoquilt.data.type.SessionZone;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -19,14 +20,15 @@ import org.geoquilt.plan.PlanLimits;
 public record ViewQuery(String name, RelNode root, Bindings bindings, List<Type> types) {
   /** Its rows, in the order that it promises. */
   public Plan result() {
-    return checked(OrderedPlan.unordered(new RelationTranslator(bindings).result(root)), List.of())
-        .plan();
+    Plan rows = SessionZone.withUtcLiterals(() -> new RelationTranslator(bindings).result(root));
+    return checked(OrderedPlan.unordered(rows), List.of()).plan();
   }
 
   /** Its rows as a table's. In place of an id, each has a constant that shows that it is there. */
   OrderedPlan asTable(boolean repeatable, boolean ordered) {
     return checked(
-        new RelationTranslator(bindings, List.of(), repeatable).typed(root, ordered),
+        SessionZone.withUtcLiterals(
+            () -> new RelationTranslator(bindings, List.of(), repeatable).typed(root, ordered)),
         List.of(PlanBuilder.bigint(0)));
   }
 

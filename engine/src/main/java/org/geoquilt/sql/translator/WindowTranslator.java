@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.geoquilt.data.type.Interval;
+import org.geoquilt.data.type.SessionZone;
 import org.geoquilt.data.type.Times;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
@@ -155,6 +156,13 @@ record WindowTranslator(RowScope row) {
     if (List.of(Type.DATE, Type.TIMESTAMP, Type.TIMESTAMPTZ).contains(measured)
         && Expressions.coerce(offset, Type.INTERVAL) instanceof Expr.Constant(Interval span, _)
         && span.months() == 0) {
+      if (measured == Type.TIMESTAMPTZ
+          && span.days() != 0
+          && !SessionZone.current().getRules().isFixedOffset()) {
+        throw SqlException.unsupported(
+            "a frame offset of days, in a time zone whose days differ in length,",
+            "Give the offset in hours, or order by the timestamp without time zone.");
+      }
       if (measured != Type.DATE) {
         return span.days() * Times.MICROS_PER_DAY + span.micros();
       }

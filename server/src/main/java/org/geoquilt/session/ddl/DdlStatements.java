@@ -23,11 +23,11 @@ import org.geoquilt.session.dml.DmlStatements;
 import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.statement.StatementResult;
-import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.parser.TableBuilder;
 import org.geoquilt.sql.planner.PlannedQuery;
 import org.geoquilt.sql.planner.Planner;
 import org.geoquilt.sql.planner.RowRules;
+import org.geoquilt.sql.planner.TimeLiterals;
 import org.geoquilt.sql.statement.Statement;
 
 /**
@@ -60,7 +60,11 @@ public final class DdlStatements {
           create(
               create.table(),
               create.ifNotExists(),
-              () -> new Table(0, "", create.columns(), List.of()).withRules(create.rules()));
+              () ->
+                  TimeLiterals.ofRules(
+                      new Table(0, "", create.columns(), List.of()).withRules(create.rules()),
+                      create.rules(),
+                      context));
       case Statement.CreateTableLike like ->
           create(like.table(), like.ifNotExists(), () -> copyOf(like));
       case Statement.CreateTableAs create -> createAs(create, "CREATE TABLE AS", false);
@@ -143,7 +147,7 @@ public final class DdlStatements {
     if (!temporary && uses.stream().anyMatch(name -> name.startsWith(Table.TEMPORARY))) {
       throw SqlException.unsupported("a lasting view of a temporary table");
     }
-    String query = Token.written(rows.query().tokens());
+    String query = TimeLiterals.ofView(rows.query(), context);
     return List.of(new TableRule.View(query, uses, materialised, rows.withData()));
   }
 
@@ -205,7 +209,7 @@ public final class DdlStatements {
 
   /** Segments never change, so new columns or types mean a copy that takes the table's place. */
   private void redefine(Load load, Table table, TableBuilder builder) {
-    Table altered = builder.table();
+    Table altered = TimeLiterals.ofRules(builder.table(), builder.stated(), context);
     Table holder = table;
 
     if (builder.rewrites()) {

@@ -74,7 +74,7 @@ public record Setting(
               reported("client_encoding", "UTF8", "utf-?8|unicode|sql_ascii"),
               reported("DateStyle", "ISO, MDY", "iso(, *(mdy|ymd))?"),
               reported("IntervalStyle", "postgres", "postgres"),
-              reported("TimeZone", "UTC", "(etc/)?(utc|gmt|uct|zulu)([+-]0+(:00)?)?|0"),
+              new Setting(ZoneSetting.NAME, "UTC", true, _ -> true, false),
               reported("integer_datetimes", "on", ""),
               reported("standard_conforming_strings", "on", ON),
               reported(SUPERUSER, "off", "(?!)"),
@@ -140,6 +140,9 @@ public record Setting(
 
   /** The value to keep when this one is asked for. */
   String accept(String value) {
+    if (name.equals(ZoneSetting.NAME)) {
+      return ZoneSetting.parse(value).shown();
+    }
     if (!follows.test(key(value))) {
       throw fixed
           ? SqlException.unsupported("setting " + name + " to \"" + value + "\"")

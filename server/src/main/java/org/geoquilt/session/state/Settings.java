@@ -1,6 +1,7 @@
 package org.geoquilt.session.state;
 
 import java.time.Duration;
+import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -45,9 +46,7 @@ public final class Settings {
       case "user" -> {} // The login has settled it.
 
       case "database" -> database = value;
-      // Drivers send their machine's zone unasked. They are told that it is UTC, and every
-      // timestamp that they get carries its offset.
-      case "timezone" -> {}
+
       default -> initial.put(Setting.key(name), Setting.named(name).accept(value));
     }
   }
@@ -73,6 +72,10 @@ public final class Settings {
 
   public Duration duration(String name) {
     return Setting.duration(get(name));
+  }
+
+  public ZoneId zone() {
+    return ZoneSetting.parse(get(ZoneSetting.NAME)).zone();
   }
 
   /** A null value resets it. A local one lasts until the transaction ends. */

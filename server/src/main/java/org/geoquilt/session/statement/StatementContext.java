@@ -15,6 +15,7 @@ import org.geoquilt.cluster.gateway.QueryStatus;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.SessionZone;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.error.SqlException;
@@ -234,7 +235,9 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
         new ArrayList<>(List.of(command, table, Token.written(statement.query().tokens())));
     for (Expr.Constant parameter : parameters) {
       words.add(
-          parameter.value() == null ? null : TextFormat.print(parameter.type(), parameter.value()));
+          parameter.value() == null
+              ? null
+              : SessionZone.inUtc(() -> TextFormat.print(parameter.type(), parameter.value())));
     }
     transaction.sign(
         switch (statement) {

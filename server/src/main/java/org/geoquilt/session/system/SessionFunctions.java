@@ -1,8 +1,6 @@
 package org.geoquilt.session.system;
 
 import java.time.Instant;
-import java.time.LocalDate;
-import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
@@ -43,9 +41,8 @@ public record SessionFunctions(Settings settings, Transaction transaction) {
     return switch (function) {
       case "now", "current_timestamp", "transaction_timestamp" -> time(now, Type.TIMESTAMPTZ);
       case "statement_timestamp", "clock_timestamp" -> time(Instant.now(), Type.TIMESTAMPTZ);
-      case "localtimestamp" -> time(now, Type.TIMESTAMP);
-      case "current_date" ->
-          new Constant(LocalDate.ofInstant(now, ZoneOffset.UTC).toEpochDay(), Type.DATE);
+      case "localtimestamp" -> atZone(now, Type.TIMESTAMP);
+      case "current_date" -> atZone(now, Type.DATE);
       case "current_user", "session_user", "current_role", "user" ->
           new Constant(settings.get(Setting.USER), Type.NAME);
       case "current_database", "current_catalog" -> new Constant(settings.database(), Type.NAME);
@@ -70,6 +67,10 @@ public record SessionFunctions(Settings settings, Transaction transaction) {
       }
       throw error;
     }
+  }
+
+  private static Expr atZone(Instant instant, Type type) {
+    return Expressions.cast(time(instant, Type.TIMESTAMPTZ), type);
   }
 
   private static Constant time(Instant instant, Type type) {

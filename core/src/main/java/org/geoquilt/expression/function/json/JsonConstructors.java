@@ -164,7 +164,7 @@ public final class JsonConstructors {
       case BOOLEAN, SMALLINT, INTEGER, BIGINT, NUMERIC, JSON, JSONB, GEOMETRY -> text;
       case REAL, DOUBLE -> Double.isFinite((Double) value) ? text : Json.quote(text);
       case TIMESTAMP, TIMESTAMPTZ ->
-          Json.quote(text.replaceFirst(" ", "T").replace("+00", "+00:00"));
+          Json.quote(text.replaceFirst(" ", "T").replaceFirst("(T.*[+-]\\d\\d)(?!:)", "$1:00"));
       default -> Json.quote(text);
     };
   }

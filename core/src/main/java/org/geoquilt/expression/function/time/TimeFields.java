@@ -14,6 +14,7 @@ import java.util.Locale;
 import java.util.Optional;
 import org.geoquilt.data.type.CalendarUnit;
 import org.geoquilt.data.type.Interval;
+import org.geoquilt.data.type.SessionZone;
 import org.geoquilt.data.type.Times;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
@@ -37,6 +38,9 @@ final class TimeFields {
       }
       return ofInterval(field, new Interval(0, 0, number));
     }
+    if (type == TIMESTAMPTZ) {
+      return ofInstant(field, number);
+    }
     LocalDate date =
         LocalDate.ofEpochDay(type == DATE ? number : Math.floorDiv(number, Times.MICROS_PER_DAY));
     Optional<CalendarUnit> unit = CalendarUnit.named(field);
@@ -54,11 +58,19 @@ final class TimeFields {
     return ofTime(unit.get(), Math.floorMod(number, Times.MICROS_PER_DAY));
   }
 
+  private static BigDecimal ofInstant(String field, long instant) {
+    return switch (field.toLowerCase(Locale.ROOT)) {
+      case "epoch" -> BigDecimal.valueOf(instant, 6);
+      case "timezone" -> BigDecimal.valueOf(SessionZone.offsetSeconds(instant));
+      case "timezone_hour" -> BigDecimal.valueOf(SessionZone.offsetSeconds(instant) / 3600);
+      case "timezone_minute" -> BigDecimal.valueOf(SessionZone.offsetSeconds(instant) / 60 % 60);
+      default -> extract(field, Type.TIMESTAMP, SessionZone.wallClock(instant));
+    };
+  }
+
   private static long ofCalendar(String field, Type type, LocalDate date) {
     String name = field.toLowerCase(Locale.ROOT);
-    if (type == TIMESTAMPTZ && name.matches("timezone(_hour|_minute)?")) {
-      return 0;
-    }
+
     if (type == DATE && name.equals("julian")) {
       return date.toEpochDay() + JULIAN_DAY_OF_EPOCH;
     }
@@ -132,6 +144,15 @@ final class TimeFields {
                   date.getYear() - Math.floorMod(date.getYear() - 1, years(unit)), 1);
         };
     return Times.timestamp(start.toEpochDay(), 0);
+  }
+
+  /** Within a day the offset is kept, so each pass of a repeated hour has a start of its own. */
+  static long truncateInstant(String field, long instant) {
+    long wallClock = SessionZone.wallClock(instant);
+    long start = truncate(field, wallClock);
+    return CalendarUnit.named(field).orElseThrow().compareTo(CalendarUnit.DAY) < 0
+        ? instant - (wallClock - start)
+        : SessionZone.instant(start);
   }
 
   private static int years(CalendarUnit unit) {

@@ -20,6 +20,7 @@ import java.time.ZoneOffset;
 import java.time.temporal.ChronoField;
 import java.util.List;
 import org.geoquilt.data.type.Interval;
+import org.geoquilt.data.type.SessionZone;
 import org.geoquilt.data.type.Times;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
@@ -28,7 +29,10 @@ import org.geoquilt.expression.function.Casts;
 import org.geoquilt.expression.function.FunctionRegistry;
 import org.geoquilt.expression.function.math.NumberTemplate;
 
-/** Operators and functions of dates, timestamps and intervals. The time zone is always UTC. */
+/**
+ * Operators and functions of dates, timestamps and intervals. Instants are in the {@link
+ * SessionZone}.
+ */
 public final class TimeFunctions {
   private TimeFunctions() {}
 
@@ -36,22 +40,27 @@ public final class TimeFunctions {
     for (Type type : List.of(TIMESTAMP, TIMESTAMPTZ)) {
       registry
           .define("+", type, INTERVAL)
-          .returns(type, row -> add(row.integer(0), row.interval(1)));
+          .returns(type, row -> add(type, row.integer(0), row.interval(1)));
       registry
           .define("+", INTERVAL, type)
-          .returns(type, row -> add(row.integer(1), row.interval(0)));
+          .returns(type, row -> add(type, row.integer(1), row.interval(0)));
       registry
           .define("-", type, INTERVAL)
-          .returns(type, row -> add(row.integer(0), row.interval(1).negated()));
+          .returns(type, row -> add(type, row.integer(0), row.interval(1).negated()));
       registry
           .define("-", type, type)
           .returns(INTERVAL, row -> ofMicros(Math.subtractExact(row.integer(0), row.integer(1))));
       registry
           .define("age", type, type)
-          .returns(INTERVAL, row -> age(row.integer(0), row.integer(1)));
+          .returns(INTERVAL, row -> age(type, row.integer(0), row.integer(1)));
       registry
           .define("date_trunc", TEXT, type)
-          .returns(type, row -> TimeFields.truncate(row.text(0), row.integer(1)));
+          .returns(
+              type,
+              row ->
+                  type == TIMESTAMP
+                      ? TimeFields.truncate(row.text(0), row.integer(1))
+                      : TimeFields.truncateInstant(row.text(0), row.integer(1)));
       registry.define("date_bin", INTERVAL, type, type).returns(type, TimeFunctions::bin);
       registry.define("date", type).returns(DATE, row -> Casts.convert(row.get(0), type, DATE));
       registry
@@ -156,7 +165,7 @@ public final class TimeFunctions {
         .returns(TIMESTAMP, TimeFunctions::makeTimestamp);
     registry
         .define("make_timestamptz", INTEGER, INTEGER, INTEGER, INTEGER, INTEGER, DOUBLE)
-        .returns(TIMESTAMPTZ, TimeFunctions::makeTimestamp);
+        .returns(TIMESTAMPTZ, row -> SessionZone.instant(makeTimestamp(row)));
     registry
         .define("make_interval")
         .optional(INTEGER, INTEGER, INTEGER, INTEGER, INTEGER, INTEGER, DOUBLE)
@@ -166,7 +175,9 @@ public final class TimeFunctions {
         .returns(TIMESTAMPTZ, row -> Times.timestamp(0, micros(row.real(0))));
     registry
         .define("to_timestamp", TEXT, TEXT)
-        .returns(TIMESTAMPTZ, row -> TimeTemplateParser.parse(row.text(0), row.text(1)));
+        .returns(
+            TIMESTAMPTZ,
+            row -> SessionZone.instant(TimeTemplateParser.parse(row.text(0), row.text(1))));
     registry
         .define("to_date", TEXT, TEXT)
         .returns(
@@ -179,6 +190,22 @@ public final class TimeFunctions {
           .define("to_char", type, TEXT)
           .returns(TEXT, row -> NumberTemplate.print(type, (Number) row.get(0), row.text(1)));
     }
+  }
+
+  /** An instant moves by months and then by days on the wall clock, and then by elapsed time. */
+  private static long add(Type type, long time, Interval interval) {
+    if (type == TIMESTAMP || SessionZone.isUtc()) {
+      return add(time, interval);
+    }
+    long moved = onWallClock(time, new Interval(interval.months(), 0, 0));
+    moved = onWallClock(moved, new Interval(0, interval.days(), 0));
+    return Times.timestamp(0, Math.addExact(moved, interval.micros()));
+  }
+
+  private static long onWallClock(long instant, Interval step) {
+    return step.months() == 0 && step.days() == 0
+        ? instant
+        : SessionZone.instant(add(SessionZone.wallClock(instant), step));
   }
 
   private static long add(long timestamp, Interval interval) {
@@ -196,10 +223,12 @@ public final class TimeFunctions {
   }
 
   /** Field by field; a borrowed month has as many days as that of the earlier time. */
-  private static Interval age(long to, long from) {
-    if (to < from) {
-      return age(from, to).negated();
+  private static Interval age(Type type, long end, long start) {
+    if (end < start) {
+      return age(type, start, end).negated();
     }
+    long to = (Long) Casts.convert(end, type, TIMESTAMP);
+    long from = (Long) Casts.convert(start, type, TIMESTAMP);
     LocalDate later = Times.calendar(to).toLocalDate();
     LocalDate earlier = Times.calendar(from).toLocalDate();
     long micros =

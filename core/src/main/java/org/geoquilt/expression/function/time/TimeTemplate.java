@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.geoquilt.data.type.SessionZone;
 import org.geoquilt.data.type.Times;
 import org.geoquilt.error.SqlException;
 
@@ -69,13 +70,14 @@ final class TimeTemplate {
   }
 
   static String print(long timestamp, String template, boolean zoned) {
-    LocalDateTime time = Times.calendar(timestamp);
+    LocalDateTime time = Times.calendar(zoned ? SessionZone.wallClock(timestamp) : timestamp);
+    int offset = zoned ? SessionZone.offsetSeconds(timestamp) : 0;
     StringBuilder out = new StringBuilder();
     for (Token token : tokens(template)) {
       switch (token) {
         case Verbatim verbatim -> out.appendCodePoint(verbatim.character());
         case Keyword field -> {
-          String word = word(field.key(), time, field.padded(), zoned);
+          String word = word(field.key(), time, field.padded(), zoned, offset);
           out.append(
               word != null
                   ? inCaseOf(field.written(), word)
@@ -87,17 +89,37 @@ final class TimeTemplate {
   }
 
   /** Null if the keyword stands for a number. */
-  private static String word(String key, LocalDateTime time, boolean padded, boolean zoned) {
+  private static String word(
+      String key, LocalDateTime time, boolean padded, boolean zoned, int offset) {
     String name = key.startsWith("MON") ? time.getMonth().name() : time.getDayOfWeek().name();
     return switch (key) {
       case "MONTH", "DAY" -> padded ? name + " ".repeat(NAME_WIDTH - name.length()) : name;
       case "MON", "DY" -> name.substring(0, 3);
       case "AM", "PM" -> time.getHour() < 12 ? "AM" : "PM";
-      case "TZ" -> zoned ? "UTC" : "";
-      case "OF" -> padded ? "+00" : "+0";
-      case "TZH" -> "+00";
+      case "TZ" -> zoned ? abbreviation() : "";
+      case "OF" -> hours(offset, padded) + (offset % 3600 == 0 ? "" : ":" + minutes(offset));
+      case "TZH" -> hours(offset, true);
+      case "TZM" -> minutes(offset);
       default -> null;
     };
+  }
+
+  /** Java's names of zones are not those of the time zone database. */
+  private static String abbreviation() {
+    if (!SessionZone.isUtc()) {
+      throw SqlException.unsupported("the template pattern TZ outside UTC", "Use OF.");
+    }
+    return "UTC";
+  }
+
+  private static String hours(int offset, boolean padded) {
+    int hours = Math.abs(offset / 3600);
+    return (offset < 0 ? "-" : "+") + (padded && hours < 10 ? "0" : "") + hours;
+  }
+
+  private static String minutes(int offset) {
+    int minutes = Math.abs(offset / 60 % 60);
+    return (minutes < 10 ? "0" : "") + minutes;
   }
 
   private static String inCaseOf(String key, String word) {
