@@ -8,6 +8,8 @@ import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import com.google.common.util.concurrent.Striped;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -15,7 +17,9 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.locks.Lock;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.geoquilt.error.SqlException;
@@ -260,6 +264,29 @@ public final class Blocks {
     }
   }
 
+  /** Where a block lies in its file, and what it must add up to. */
+  public record Identity(long start, int length, int checksum) {
+    public boolean matches(byte[] bytes) {
+      return bytes.length == length && Blocks.checksum(MemorySegment.ofArray(bytes)) == checksum;
+    }
+  }
+
+  /** Writes the whole file. For a block that is bad it takes a spare, and fails without one. */
+  public void copyTo(OutputStream out, Function<Identity, Optional<byte[]>> spares)
+      throws IOException {
+    for (int block = 0; block < checksums.length; block++) {
+      byte[] bytes = new byte[length(block)];
+      try {
+        verifyStored(block, bytes);
+      } catch (SqlException bad) {
+        Identity wanted = new Identity(start(block), bytes.length, checksums[block]);
+        bytes = spares.apply(wanted).filter(wanted::matches).orElseThrow(() -> bad);
+      }
+      out.write(bytes);
+    }
+    out.write(read(bodyBytes, Math.toIntExact(source.size() - bodyBytes)).toArray(JAVA_BYTE));
+  }
+
   /** Whether any check has failed. */
   public boolean isCorrupt() {
     return corrupt;
@@ -292,8 +319,11 @@ public final class Blocks {
     return (int) checksum.getValue();
   }
 
+  /** Its cause tells it from a failed check: the next read may well succeed. */
   private SqlException unreadable(UncheckedIOException e) {
-    return corruption("it cannot be read (" + e.getCause().getMessage() + ")");
+    corrupt = true;
+    String message = "segment " + name + " cannot be read: " + e.getCause().getMessage();
+    return new SqlException(SqlState.DATA_CORRUPTED, message, null, e.getCause());
   }
 
   /** Condemns the file, and returns the error to throw. */

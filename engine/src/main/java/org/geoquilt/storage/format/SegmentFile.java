@@ -178,6 +178,11 @@ public final class SegmentFile implements Segment {
             fields.number(HOME_KEY));
   }
 
+  /** The home key of a run's first row. */
+  public long runKey(int run) {
+    return runKeys.get(run);
+  }
+
   private static int firstFrom(long key, int from, int to, Numbers ascending) {
     while (from < to) {
       int middle = (from + to) >>> 1;

@@ -8,10 +8,17 @@ import org.geoquilt.geometry.KeyRanges;
  *
  * @param incarnation of the disk: a new one is drawn whenever the worker starts on it
  * @param coverage for each part, the union of its segments' coverage
+ * @param damaged the files that it has set aside, by name, each with its part
  */
-public record Inventory(long incarnation, long bytes, Map<Long, KeyRanges> coverage) {
+public record Inventory(
+    long incarnation, long bytes, Map<Long, KeyRanges> coverage, Map<String, Long> damaged) {
   public Inventory {
     coverage = Map.copyOf(coverage);
+    damaged = Map.copyOf(damaged);
+  }
+
+  public Inventory(long incarnation, long bytes, Map<Long, KeyRanges> coverage) {
+    this(incarnation, bytes, coverage, Map.of());
   }
 
   /** The keys of a part's footprint at which this disk cannot answer for it. */

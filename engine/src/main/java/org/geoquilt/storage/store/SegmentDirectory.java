@@ -8,10 +8,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -19,6 +19,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.geoquilt.error.SqlException;
+import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.storage.buffer.BufferPool;
 import org.geoquilt.storage.disk.DiskErrors;
 import org.geoquilt.storage.disk.Volume;
@@ -29,10 +30,10 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The files of a store. A segment is written as {@code *.partial}, synced, renamed to {@code
- * *.segment}, and the directory is synced. One that turns out corrupt becomes {@code PART.corrupt}
- * and stays for an operator to look at until that part is mended or deleted. One of this cluster's
- * that is not of the part with its id becomes {@code *.stray}. That, and a file of another cluster,
- * format version or name, is never touched.
+ * *.segment}, and the directory is synced. One that is corrupt, or cannot be read, becomes {@code
+ * *.corrupt}. It may be the last copy, so it stays until its rows are known to be safe or unwanted.
+ * One of this cluster's that is not of the part with its id becomes {@code *.stray}. That, and a
+ * file of another cluster, format version or name, is never touched.
  */
 final class SegmentDirectory {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentDirectory.class);
@@ -47,7 +48,9 @@ final class SegmentDirectory {
   private final AtomicLong unreadable = new AtomicLong();
 
   private boolean hasForeign;
-  private final Set<Path> quarantined = ConcurrentHashMap.newKeySet();
+
+  /** Each with keys that include all those it covers. */
+  private final Map<Path, KeyRanges> quarantined = new ConcurrentHashMap<>();
 
   SegmentDirectory(Volume volume, UUID cluster, BufferPool pool) {
     this.cluster = cluster;
@@ -91,7 +94,7 @@ final class SegmentDirectory {
         } else if (file.toString().endsWith(Volume.PARTIAL)) {
           disk.delete(file);
         } else if (file.toString().endsWith(CORRUPT)) {
-          quarantined.add(file);
+          quarantined.put(file, KeyRanges.ALL);
         }
       }
     }
@@ -103,7 +106,7 @@ final class SegmentDirectory {
       return ownOnly(new StoredSegment(disk, file, pool));
     } catch (SqlException e) {
       switch (e.state()) {
-        case DATA_CORRUPTED -> quarantine(file);
+        case DATA_CORRUPTED -> quarantine(file, KeyRanges.ALL);
         case FEATURE_NOT_SUPPORTED -> {
           unreadable.incrementAndGet();
           LOG.error("{}. It is left as it is, and its rows are missing here", e.getMessage());
@@ -216,13 +219,19 @@ final class SegmentDirectory {
     return unreadable.get();
   }
 
-  void quarantine(Path file) {
+  void quarantine(Path file, KeyRanges coverage) {
     unreadable.incrementAndGet();
-    Path aside = directory.resolve(partOf(file) + CORRUPT);
+    Path first = directory.resolve(partOf(file) + CORRUPT);
+    Path aside =
+        quarantined.putIfAbsent(first, coverage) == null ? first : withExtension(file, CORRUPT);
     LOG.warn(
         "setting aside {} as {}; its rows are missing here until they are copied", file, aside);
     if (rename(file, aside)) {
-      quarantined.add(aside);
+      quarantined.put(aside, coverage);
+    } else {
+      // On a disk that has turned read-only it keeps its name, and may still be of use.
+      quarantined.remove(aside);
+      quarantined.put(file, coverage);
     }
   }
 
@@ -230,18 +239,42 @@ final class SegmentDirectory {
     return file.getFileName().toString().split("[-.]", 2)[0];
   }
 
-  /** The parts of which a corrupt file is here. */
-  List<Long> quarantinedParts() {
-    return quarantined.stream()
-        .map(file -> Longs.tryParse(partOf(file)))
-        .filter(Objects::nonNull)
-        .toList();
+  /** The corrupt files by their names, each with its part. */
+  Map<String, Long> quarantined() {
+    Map<String, Long> parts = new HashMap<>();
+    for (Path file : quarantined.keySet()) {
+      Long part = Longs.tryParse(partOf(file));
+      if (part != null) {
+        parts.put(file.getFileName().toString(), part);
+      }
+    }
+    return parts;
   }
 
-  void deleteQuarantined(long part) {
-    Path file = directory.resolve(part + CORRUPT);
-    quarantined.remove(file);
-    disk.delete(file);
+  List<Path> quarantined(long part) {
+    String id = Long.toString(part);
+    return quarantined.keySet().stream().filter(file -> partOf(file).equals(id)).toList();
+  }
+
+  /** Deletes those of a part that cover no key but these. */
+  void deleteQuarantined(long part, KeyRanges needless) {
+    for (Path file : quarantined(part)) {
+      if (needless.contains(quarantined.getOrDefault(file, KeyRanges.ALL))) {
+        deleteQuarantined(file.getFileName().toString());
+      }
+    }
+  }
+
+  void deleteQuarantined(String name) {
+    Path file = directory.resolve(name);
+    if (quarantined.containsKey(file)) {
+      disk.delete(file);
+      quarantined.remove(file);
+    }
+  }
+
+  StoredSegment open(Path file) throws IOException {
+    return new StoredSegment(disk, file, pool);
   }
 
   private static void sync(Path directory) throws IOException {

@@ -78,6 +78,10 @@ public final class SegmentMigration {
     try (LegacySegment old = new LegacySegment(volume.disk(), file, BufferPool.COMMON)) {
       directory.write(file, out -> old.writeUpgraded(cluster, out), this::requireExpected);
     } catch (SqlException e) {
+      if (e.getCause() instanceof IOException failedRead) {
+        // It may pass, and no later start would look at this file again.
+        throw DiskErrors.of("upgrade " + file.getFileName(), volume.path(), failedRead);
+      }
       switch (e.state()) {
         case FEATURE_NOT_SUPPORTED -> LOG.debug("{} is not of release 0.1", file);
         case DATA_CORRUPTED -> LOG.error("{} is not adopted: {}", file, e.getMessage());

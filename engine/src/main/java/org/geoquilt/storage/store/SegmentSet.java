@@ -1,5 +1,6 @@
 package org.geoquilt.storage.store;
 
+import com.google.common.collect.Iterables;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -80,12 +81,12 @@ final class SegmentSet {
   }
 
   /** The ids of corrupt files and of spools are listed too, so that clean-up finds them. */
-  Inventory inventory(long incarnation, List<Long> coveringNothing) {
+  Inventory inventory(long incarnation, Map<String, Long> damaged, List<Long> spools) {
     Map<Long, KeyRanges> coverage = new HashMap<>();
-    coveringNothing.forEach(part -> coverage.put(part, KeyRanges.NONE));
+    Iterables.concat(damaged.values(), spools).forEach(part -> coverage.put(part, KeyRanges.NONE));
     byPart.forEach((part, segments) -> coverage.put(part, coverage(segments)));
     return new Inventory(
-        incarnation, all().stream().mapToLong(StoredSegment::bytes).sum(), coverage);
+        incarnation, all().stream().mapToLong(StoredSegment::bytes).sum(), coverage, damaged);
   }
 
   Held view(List<PartRef> parts) {

@@ -42,6 +42,7 @@ public final class SegmentStore implements AutoCloseable {
   private final long incarnation = new SecureRandom().nextLong();
   private final SegmentSet segmentSet = new SegmentSet();
   private final Spools spools;
+  private final Salvage salvage;
   private final AtomicInteger writing = new AtomicInteger();
 
   /** Discards that were decided before this catalog version are ignored. */
@@ -53,6 +54,7 @@ public final class SegmentStore implements AutoCloseable {
   private SegmentStore(SegmentDirectory directory) {
     this.directory = directory;
     spools = new Spools(directory.scratch());
+    salvage = new Salvage(directory, this);
     directory.recover().forEach(segmentSet::add);
   }
 
@@ -82,6 +84,7 @@ public final class SegmentStore implements AutoCloseable {
       parts.forEach(part -> strays.addAll(segmentSet.removeStrays(part.id(), part.nonce())));
     }
     setAside(strays);
+    salvage.expect(parts);
   }
 
   private void setAside(List<StoredSegment> strays) {
@@ -139,11 +142,15 @@ public final class SegmentStore implements AutoCloseable {
     }
     quarantineUnless(StoredSegment::isIntact, all);
     all.forEach(StoredSegment::release);
-    List<Long> coveringNothing = new ArrayList<>(directory.quarantinedParts());
-    coveringNothing.addAll(spools.writes());
+    Map<String, Long> damaged = directory.quarantined();
+    List<Long> writes = List.copyOf(spools.writes());
     synchronized (this) {
-      return segmentSet.inventory(incarnation, coveringNothing);
+      return segmentSet.inventory(incarnation, damaged, writes);
     }
+  }
+
+  public Salvage salvage() {
+    return salvage;
   }
 
   /** The keys at which all these parts are held, as far as is known without reading a file. */
@@ -205,7 +212,7 @@ public final class SegmentStore implements AutoCloseable {
     }
     setAside(strays);
     replaced.forEach(SegmentStore::retire);
-    directory.deleteQuarantined(added.segment().part());
+    directory.deleteQuarantined(added.segment().part(), coverage);
   }
 
   /**
@@ -281,7 +288,9 @@ public final class SegmentStore implements AutoCloseable {
       }
       removed.forEach(SegmentStore::retire);
     }
-    directory.deleteQuarantined(part);
+    if (kept.isEmpty() && !isVoid(version)) {
+      directory.deleteQuarantined(part, KeyRanges.ALL);
+    }
   }
 
   private synchronized boolean isVoid(long version) {
@@ -332,7 +341,7 @@ public final class SegmentStore implements AutoCloseable {
         return;
       }
     }
-    directory.quarantine(stored.path());
+    directory.quarantine(stored.path(), stored.segment().coverage());
     stored.release();
   }
 

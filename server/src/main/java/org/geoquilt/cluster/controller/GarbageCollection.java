@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.controller;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,6 +17,7 @@ import org.geoquilt.geometry.Cell;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.Retention;
 import org.geoquilt.storage.store.Inventory;
+import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
 
 /**
@@ -38,7 +40,7 @@ final class GarbageCollection {
             .map(Part::id)
             .collect(Collectors.toSet());
     Map<String, KeyRanges> assigned = everAssigned(retention);
-    KeyRanges endangered = endangered(latest, reports);
+    KeyRanges endangered = endangered(latest.layout(), latest.parts(), reports);
     Map<String, Discard> discards = new TreeMap<>();
     for (Map.Entry<String, Inventory> worker : reports.inventories().entrySet()) {
       Map<Long, KeyRanges> coverage = worker.getValue().coverage();
@@ -47,11 +49,27 @@ final class GarbageCollection {
       KeyRanges kept = assigned.getOrDefault(worker.getKey(), KeyRanges.NONE).union(endangered);
       deleted.addAll(Sets.intersection(coverage.keySet(), retention.superseded()));
       Set<Long> trimmed = excess(latest.parts(), coverage, kept);
-      if (!deleted.isEmpty() || !trimmed.isEmpty()) {
-        discards.put(worker.getKey(), new Discard(latest.version(), deleted, trimmed, kept));
+      Set<String> mended = mended(worker.getValue(), latest, reports);
+      if (!deleted.isEmpty() || !trimmed.isEmpty() || !mended.isEmpty()) {
+        discards.put(
+            worker.getKey(), new Discard(latest.version(), deleted, trimmed, kept, mended));
       }
     }
     return discards;
+  }
+
+  /** A corrupt file may be the last copy until its part has all its replicas again. */
+  private static Set<String> mended(Inventory worker, Snapshot latest, ReplicaReports reports) {
+    Set<Long> whole =
+        latest.parts().stream()
+            .filter(part -> worker.damaged().containsValue(part.id()))
+            .filter(
+                part ->
+                    !endangered(latest.layout(), List.of(part), reports)
+                        .intersects(part.footprint()))
+            .map(Part::id)
+            .collect(Collectors.toSet());
+    return Set.copyOf(Maps.filterValues(worker.damaged(), whole::contains).keySet());
   }
 
   private static Set<Long> excess(List<Part> parts, Map<Long, KeyRanges> coverage, KeyRanges kept) {
@@ -76,11 +94,11 @@ final class GarbageCollection {
     return assigned;
   }
 
-  private static KeyRanges endangered(Snapshot snapshot, ReplicaReports reports) {
-    int[] healthy = reports.healthyReplicas(snapshot.layout(), snapshot.parts());
+  private static KeyRanges endangered(Layout layout, List<Part> parts, ReplicaReports reports) {
+    int[] healthy = reports.healthyReplicas(layout, parts);
     List<Cell> cells = new ArrayList<>();
     for (int position = 0; position < healthy.length; position++) {
-      Tile tile = snapshot.layout().tiles().get(position);
+      Tile tile = layout.tiles().get(position);
       if (healthy[position] < Math.max(1, tile.replicas().size())) {
         cells.add(tile.cell());
       }

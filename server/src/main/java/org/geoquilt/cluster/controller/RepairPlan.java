@@ -51,8 +51,18 @@ final class RepairPlan {
       for (Part part : parts) {
         KeyRanges wanted =
             inventory.lacking(part.id(), part.footprint()).intersection(assigned.getValue());
-        List<String> peers = wanted.isEmpty() ? List.of() : peers(worker, part, wanted, reports);
-        if (!peers.isEmpty()) {
+        if (wanted.isEmpty()) {
+          continue;
+        }
+        List<String> peers = peers(worker, part, wanted, reports);
+        boolean salvages = inventory.damaged().containsValue(part.id());
+        if (salvages) {
+          peers =
+              Stream.concat(peers.stream(), damagedPeers(worker, part, reports))
+                  .distinct()
+                  .toList();
+        }
+        if (salvages || !peers.isEmpty()) {
           copies
               .computeIfAbsent(worker, _ -> new ArrayList<>())
               .add(new Copy(part.id(), wanted, peers));
@@ -60,6 +70,14 @@ final class RepairPlan {
       }
     }
     return copies;
+  }
+
+  /** They may have spares for the bad blocks of the worker's own corrupt file. */
+  private static Stream<String> damagedPeers(String worker, Part part, ReplicaReports reports) {
+    return reports.inventories().keySet().stream()
+        .filter(peer -> reports.inventories().get(peer).damaged().containsValue(part.id()))
+        .filter(peer -> !peer.equals(worker))
+        .sorted();
   }
 
   /**

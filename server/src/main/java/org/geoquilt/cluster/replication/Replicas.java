@@ -11,7 +11,10 @@ import org.geoquilt.storage.store.Inventory;
  * and fails with a {@code SqlException}. What a call returns has been synced.
  */
 public interface Replicas {
-  /** Fetch whatever the worker lacks of a part in some ranges, from any of these peers. */
+  /**
+   * Fetch whatever the worker lacks of a part in some ranges, from any of these peers. What none of
+   * them gives, it salvages from corrupt files.
+   */
   record Copy(long part, KeyRanges ranges, List<String> peers) {}
 
   /**
@@ -25,8 +28,14 @@ public interface Replicas {
    *
    * @param version of the catalog on which this was decided; the worker ignores the order if it has
    *     since given its inventory for a later one
+   * @param mended corrupt files of parts that have all their replicas again
    */
-  record Discard(long version, Set<Long> deleted, Set<Long> trimmed, KeyRanges kept) {
+  record Discard(
+      long version, Set<Long> deleted, Set<Long> trimmed, KeyRanges kept, Set<String> mended) {
+    public Discard(long version, Set<Long> deleted, Set<Long> trimmed, KeyRanges kept) {
+      this(version, deleted, trimmed, kept, Set.of());
+    }
+
     /** No version of the catalog will have these parts, so the order is never out of date. */
     public static Discard ofAborted(Set<Long> parts) {
       return new Discard(Long.MAX_VALUE, parts, Set.of(), KeyRanges.NONE);

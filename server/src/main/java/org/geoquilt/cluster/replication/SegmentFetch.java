@@ -1,10 +1,12 @@
 package org.geoquilt.cluster.replication;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.RateLimiter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -14,6 +16,7 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.rpc.PeerRoutes;
 import org.geoquilt.rpc.RpcException;
+import org.geoquilt.storage.format.Blocks;
 import org.geoquilt.storage.store.SegmentStore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,13 +46,39 @@ final class SegmentFetch {
   /** Copies parts until none is waiting. Only a full disk is an error. */
   void work() {
     for (Replicas.Copy copy = waiting.poll(); copy != null; copy = waiting.poll()) {
-      for (String peer : copy.peers()) {
-        KeyRanges lacking = store.inventoryOf(copy.part()).lacking(copy.part(), copy.ranges());
-        if (!lacking.isEmpty() && isReachable(peer)) {
-          fetch(peer, new SegmentProtocol.Share(copy.part(), lacking));
-        }
+      copy(copy);
+    }
+  }
+
+  private void copy(Replicas.Copy copy) {
+    for (String peer : copy.peers()) {
+      KeyRanges lacking = lacking(copy);
+      if (!lacking.isEmpty() && isReachable(peer)) {
+        fetch(peer, new SegmentProtocol.Share(copy.part(), lacking));
       }
     }
+    if (!lacking(copy).isEmpty()) {
+      store.salvage().recover(copy.part(), copy.ranges(), block -> spare(copy, block));
+    }
+  }
+
+  private KeyRanges lacking(Replicas.Copy copy) {
+    return store.inventoryOf(copy.part()).lacking(copy.part(), copy.ranges());
+  }
+
+  private Optional<byte[]> spare(Replicas.Copy copy, Blocks.Identity block) {
+    var wanted = new SegmentProtocol.SpareBlock(copy.part(), block);
+    for (String peer : Iterables.filter(copy.peers(), this::isReachable)) {
+      try {
+        byte[] bytes = peers.ask(peer, SegmentProtocol.SPARE, wanted, PROBE_LIMIT).bytes();
+        if (block.matches(bytes)) {
+          return Optional.of(bytes);
+        }
+      } catch (RpcException | SqlException e) {
+        LOG.info("no spare block of part {} from {}: {}", copy.part(), peer, e.getMessage());
+      }
+    }
+    return Optional.empty();
   }
 
   /** The parts that have been begun are finished. */

@@ -13,6 +13,7 @@ import org.geoquilt.rpc.EmptyMessage;
 import org.geoquilt.rpc.RpcException;
 import org.geoquilt.rpc.RpcMethod;
 import org.geoquilt.storage.PartIdentity;
+import org.geoquilt.storage.format.Blocks;
 import org.geoquilt.storage.store.Inventory;
 import org.geoquilt.storage.store.PartRef;
 import org.geoquilt.storage.store.SegmentStore;
@@ -28,6 +29,8 @@ public final class SegmentProtocol {
   public record Held(long incarnation, KeyRanges keys) {}
 
   record Share(long part, KeyRanges ranges) {}
+
+  record SpareBlock(long part, Blocks.Identity block) {}
 
   /** Sync a part's segment for some ranges. No other spool has a row that is present there. */
   public record Assembly(PartIdentity part, KeyRanges ranges, List<Spool> spools) {}
@@ -52,6 +55,10 @@ public final class SegmentProtocol {
   /** No chunk comes if none of the share is there. */
   static final RpcMethod.ServerStreaming<Share, Chunk> EXPORT =
       new RpcMethod.ServerStreaming<>("segment/Export", Share.class, Chunk.class);
+
+  /** The chunk is empty if no corrupt file has that block unharmed. */
+  static final RpcMethod.Unary<SpareBlock, Chunk> SPARE =
+      new RpcMethod.Unary<>("segment/Spare", SpareBlock.class, Chunk.class);
 
   /** It ends without an answer. As a stream, it lets the worker notice that the caller has gone. */
   static final RpcMethod.ServerStreaming<Fetch, EmptyMessage> COPY =

@@ -105,6 +105,7 @@ public final class SegmentService implements AutoCloseable {
     server.serve(
         SegmentProtocol.EXPORT_SPOOL,
         (share, call) -> on(exporters, () -> exportSpool(share, call)));
+    server.serve(SegmentProtocol.SPARE, wanted -> on(listers, () -> spare(wanted)));
     server.serve(SegmentProtocol.PROBE, this::probe);
     server.serve(SegmentProtocol.LIST, asOf -> on(listers, () -> store.inventory(asOf.version())));
     server.serve(SegmentProtocol.COPY, this::copy);
@@ -118,6 +119,7 @@ public final class SegmentService implements AutoCloseable {
     Stream.<RpcMethod<?, ?>>of(
             SegmentProtocol.EXPORT,
             SegmentProtocol.EXPORT_SPOOL,
+            SegmentProtocol.SPARE,
             SegmentProtocol.PROBE,
             SegmentProtocol.LIST,
             SegmentProtocol.COPY,
@@ -193,6 +195,11 @@ public final class SegmentService implements AutoCloseable {
     return new EmptyMessage();
   }
 
+  private SegmentProtocol.Chunk spare(SegmentProtocol.SpareBlock wanted) {
+    return new SegmentProtocol.Chunk(
+        wanted.part(), store.salvage().spare(wanted.part(), wanted.block()).orElse(new byte[0]));
+  }
+
   private SegmentProtocol.Held probe(SegmentProtocol.Parts parts) {
     return new SegmentProtocol.Held(store.incarnation(), store.held(parts.parts()));
   }
@@ -221,6 +228,7 @@ public final class SegmentService implements AutoCloseable {
   /** Deletes before it trims, since trimming needs room. */
   private EmptyMessage discard(Replicas.Discard discard) {
     BackgroundThrottle pause = new BackgroundThrottle(coresAreBusy);
+    discard.mended().forEach(store.salvage()::delete);
     discard.deleted().forEach(part -> store.trim(part, KeyRanges.NONE, discard.version(), pause));
     discard.trimmed().forEach(part -> store.trim(part, discard.kept(), discard.version(), pause));
     return new EmptyMessage();

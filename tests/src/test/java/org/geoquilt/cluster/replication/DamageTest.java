@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.replication;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -113,5 +114,51 @@ class DamageTest {
     try (Stream<Path> files = Files.list(cluster.directory(worker).resolve("segments"))) {
       return files.filter(file -> file.toString().endsWith(".segment")).findAny().orElseThrow();
     }
+  }
+
+  @Test
+  void replicasWithDifferentBadBlocksMendEachOther() throws IOException, SQLException {
+    String[] workers = {"worker-1", "worker-2", "worker-3"};
+    Stream.of(workers).forEach(cluster::kill);
+    for (int block = 0; block < workers.length; block++) {
+      try (FileChannel file = FileChannel.open(segmentOf(workers[block]), WRITE)) {
+        file.write(ByteBuffer.wrap("scribble".getBytes(UTF_8)), (block << 16) + 1000);
+      }
+    }
+    cluster.start(workers);
+    awaitWholeAgain(workers);
+  }
+
+  /** As an earlier release left them after read errors that passed. */
+  @Test
+  void soundFilesThatWereAllSetAsideComeBack() throws IOException, SQLException {
+    String[] workers = {"worker-1", "worker-2", "worker-3"};
+    Stream.of(workers).forEach(cluster::kill);
+    for (String worker : workers) {
+      Path file = segmentOf(worker);
+      Files.move(file, file.resolveSibling(file.toFile().getName().replaceAll("-.*", ".corrupt")));
+    }
+    cluster.start(workers);
+    awaitWholeAgain(workers);
+  }
+
+  private void awaitWholeAgain(String... workers) throws SQLException {
+    TestCluster.await(
+        () -> {
+          try {
+            // Reading is what finds the damage.
+            return analyst.run(QUERY).equals(answer)
+                && analyst.sees(HEALTH, "3")
+                && Stream.of(workers).noneMatch(this::hasCorruptFile);
+          } catch (SQLException _) {
+            return false;
+          }
+        });
+    assertThat(analyst.run(QUERY)).isEqualTo(answer);
+  }
+
+  private boolean hasCorruptFile(String worker) {
+    return Stream.of(cluster.directory(worker).resolve("segments").toFile().list())
+        .anyMatch(name -> name.endsWith(".corrupt"));
   }
 }

@@ -2,6 +2,7 @@ package org.geoquilt.storage.store;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
 import java.io.IOException;
@@ -20,7 +21,9 @@ import org.geoquilt.node.Directories;
 import org.geoquilt.node.StoredRelease;
 import org.geoquilt.storage.PartIdentity;
 import org.geoquilt.storage.SegmentSchema;
+import org.geoquilt.storage.disk.DiskFile;
 import org.geoquilt.storage.disk.Volume;
+import org.geoquilt.storage.disk.WatchedDisk;
 import org.geoquilt.storage.store.SegmentMigration.Expectation;
 import org.geoquilt.storage.write.PartSorter;
 import org.junit.jupiter.api.BeforeEach;
@@ -142,5 +145,22 @@ class SegmentMigrationTest {
                 .keySet())
         .map(name -> name.substring(0, 2))
         .containsExactly("23", "35", "39", "42");
+  }
+
+  @Test
+  void aFailedReadStopsItAndSkipsNoFile() throws IOException {
+    WatchedDisk failing =
+        new WatchedDisk(
+            (path, options) -> {
+              DiskFile closed = Volume.of(old).disk().open(path, options);
+              closed.close();
+              return closed;
+            });
+    assertThatThrownBy(() -> migrate(new Volume(failing, old), Map.of()))
+        .hasMessageContaining("could not upgrade");
+    migrate(Volume.of(old), Map.of());
+    try (SegmentStore store = SegmentStore.open(Volume.of(old), CLUSTER)) {
+      assertThat(store.unreadable()).isZero();
+    }
   }
 }

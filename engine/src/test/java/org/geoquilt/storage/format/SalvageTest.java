@@ -1,0 +1,96 @@
+package org.geoquilt.storage.format;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.storage.TableSegments;
+import org.geoquilt.storage.store.PartRef;
+import org.geoquilt.storage.store.SegmentRefs;
+import org.geoquilt.storage.store.SegmentStore;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a store keeps of its corrupt files, and gets back from them. */
+class SalvageTest {
+  private static final List<PartRef> PART = List.of(new PartRef(1, false, KeyRanges.ALL));
+
+  @TempDir Path directory;
+  private final Random random = new Random(7);
+  private final RandomRows rows = RandomRows.of(random, 20_000, 0, true);
+  private final KeyRanges some = RandomRows.ranges(random);
+  private SegmentStore store;
+
+  @BeforeEach
+  void open() {
+    store = SegmentStore.open(directory);
+  }
+
+  @AfterEach
+  void close() {
+    store.close();
+  }
+
+  @Test
+  void noCorruptFileIsLostToAnotherOrToARepairOfOtherKeys() throws IOException {
+    add(some);
+    add(KeyRanges.ALL.minus(some));
+    for (Path file : files()) {
+      flip(file, 100);
+    }
+    store.scrub(() -> {});
+    assertThat(files()).hasSize(2).allMatch(file -> file.toString().endsWith(".corrupt"));
+
+    store.trim(1, some, 0, () -> {});
+    add(some);
+    Path kept = directory.resolve(store.inventory(0).damaged().keySet().iterator().next());
+    assertThat(files()).hasSize(2).contains(kept);
+
+    flip(kept, 100);
+    store.salvage().recover(1, KeyRanges.ALL, _ -> Optional.empty());
+    assertThat(store.held(PART)).isEqualTo(KeyRanges.ALL);
+    assertThat(store.inventory(0).damaged()).isEmpty();
+  }
+
+  @Test
+  void theKeysThatNeedNoBadBlockAreKeptAndRight() throws IOException {
+    add(KeyRanges.ALL);
+    Path file = files().getFirst();
+    flip(file, (int) Files.size(file) / 2);
+    store.scrub(() -> {});
+
+    store.salvage().recover(1, KeyRanges.ALL, block -> Optional.of(new byte[block.length()]));
+
+    assertThat(store.inventory(0).damaged()).hasSize(1);
+    try (SegmentRefs refs = store.newRefs()) {
+      TableSegments view = refs.view(PART);
+      assertThat(view.held()).isNotEqualTo(KeyRanges.ALL);
+      assertThat(view.rows().getFirst().segment().rows()).isGreaterThan(10_000);
+      rows.check(view.rows().getFirst().segment());
+    }
+  }
+
+  private void add(KeyRanges coverage) {
+    store.add(1, out -> rows.part(1).writeTo(coverage, out));
+  }
+
+  private List<Path> files() throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.toList();
+    }
+  }
+
+  private static void flip(Path file, int position) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[position] ^= 1;
+    Files.write(file, bytes);
+  }
+}

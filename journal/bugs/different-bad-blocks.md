@@ -1,0 +1,11 @@
+# One bad block in each replica lost the part
+
+**Shown by** `different-bad-blocks`: one flipped bit in each of three files, in different blocks, gave 58000 for good.
+
+**Cause.** A bad block condemns its file, and repair copied only from sound files.
+
+**Fix.** `Salvage` asks the peers for the bad blocks by position and checksum, which mends equal files wherever their damage lies. Files that cover different keys have no blocks in common; of those it keeps the key ranges that need no bad block, and repair joins the replicas' ranges. Rows are still lost if they need a bad block in every replica and no two of the files are equal.
+
+**Test.** `DamageTest.replicasWithDifferentBadBlocksMendEachOther`, `SalvageTest.theKeysThatNeedNoBadBlockAreKeptAndRight`.
+
+**Cost.** A new call between workers. Nothing while a sound copy exists; the time of a salvage was not measured.
