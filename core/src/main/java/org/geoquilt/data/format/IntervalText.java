@@ -28,16 +28,19 @@ import org.geoquilt.data.type.Type;
 
 /** The text form of intervals: PostgreSQL's own style, and on input ISO 8601's too. */
 final class IntervalText {
-  private static final String NUMBER = "[+-]?(?:\\d{1,19}\\.?\\d{0,19}|\\.\\d{1,19})";
+  private static final String NUMBER = "[+-]?(?:\\d++(?:\\.\\d*+)?+|\\.\\d++)";
+
+  /** No term begins inside a number or a date: what would go on with one may not follow at once. */
   private static final Pattern TERM =
       Pattern.compile(
           """
-          \\s* (?: (?<sign>[+-]?) (?<clock> \\d{1,10} (?: :[0-5]?\\d )? :(?:[0-5]?\\d|60) (?:\\.\\d{1,19})? ) (?![\\d:.])
-                | (?<years>[+-]?\\d{1,9}) - (?<months>1[01]|0?\\d) (?!\\d)
-                | (?<amount>NUMBER) \\s* (?<unit>[a-z]*) ) [\\s,]*
+          \\s* (?: (?<sign>[+-]?) (?<clock> \\d++ (?: :[0-5]?\\d )? :(?:[0-5]?\\d|60) (?:\\.\\d++)? ) (?![\\d:.])
+                | (?<years>[+-]?\\d{1,9}) - (?<months>1[01]|0?\\d) (?![\\d:.-])
+                | (?<amount>NUMBER) (?: \\s*+ (?<unit>[a-z]++) (?![.-]) | (?![:.a-z-]) ) ) [\\s,]*
           """
               .replace("NUMBER", NUMBER),
           Pattern.COMMENTS);
+
   private static final Pattern ISO =
       Pattern.compile(
           "p(?=.)(?:(#)y)?(?:(#)m)?(?:(#)w)?(?:(#)d)?(?:t(?:(#)h)?(?:(#)m)?(?:(#)s)?)?"
@@ -74,12 +77,17 @@ final class IntervalText {
     Interval sum = Interval.ZERO;
     Set<CalendarUnit> seen = EnumSet.noneOf(CalendarUnit.class);
     int at = text.startsWith("@") ? 1 : 0;
+    boolean afterBareDays = false;
     do {
       Map<CalendarUnit, String> amounts =
           term.region(at, end).lookingAt() ? amounts(term, term.end() == end) : Map.of();
-      if (amounts.isEmpty() || !Collections.disjoint(seen, amounts.keySet())) {
+      if (amounts.isEmpty()
+          || !Collections.disjoint(seen, amounts.keySet())
+          || (afterBareDays && !amounts.containsKey(HOUR))) {
         return null;
       }
+      // A number without a unit counts days only before hours.
+      afterBareDays = term.group("amount") != null && term.group("unit") == null;
       seen.addAll(amounts.keySet());
       for (Map.Entry<CalendarUnit, String> each : amounts.entrySet()) {
         sum = sum.plus(amount(each.getValue(), each.getKey()));
@@ -99,7 +107,7 @@ final class IntervalText {
       return Map.of(YEAR, term.group("years"), MONTH, sign + term.group("months"));
     }
     String unit = term.group("unit");
-    return CalendarUnit.named(unit.isEmpty() ? (last ? "s" : "d") : unit)
+    return CalendarUnit.named(unit == null ? (last ? "s" : "d") : unit)
         .map(named -> Map.of(named, term.group("amount")))
         .orElse(Map.of());
   }

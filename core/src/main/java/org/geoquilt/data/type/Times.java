@@ -1,9 +1,12 @@
 package org.geoquilt.data.type;
 
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.zone.ZoneOffsetTransition;
+import java.time.zone.ZoneRules;
 import java.util.Locale;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -59,12 +62,19 @@ public final class Times {
 
   /** The instant of a wall-clock time. As in PostgreSQL, an ambiguous one is standard time. */
   public static long instant(long timestamp, ZoneId zone) {
-    return timestamp(
-        calendar(timestamp)
-            .atZone(zone)
-            .withLaterOffsetAtOverlap()
-            .withZoneSameInstant(ZoneOffset.UTC)
-            .toLocalDateTime());
+    LocalDateTime time = calendar(timestamp);
+    ZoneRules rules = ZoneHistory.rulesAt(timestamp, zone);
+    ZoneOffsetTransition change = rules.getTransition(time);
+    ZoneOffset offset =
+        change != null && change.isOverlap() ? change.getOffsetAfter() : rules.getOffset(time);
+    return timestamp(time.minusSeconds(offset.getTotalSeconds()));
+  }
+
+  /** How far east of Greenwich a zone's clocks are at an instant. */
+  public static int offsetSeconds(long instant, ZoneId zone) {
+    return ZoneHistory.rulesAt(instant, zone)
+        .getOffset(Instant.ofEpochSecond(Math.floorDiv(instant, MICROS_PER_SECOND)))
+        .getTotalSeconds();
   }
 
   /** A zone by its name in the time zone database, or by a common abbreviation, in any case. */
