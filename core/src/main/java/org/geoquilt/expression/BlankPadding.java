@@ -35,6 +35,9 @@ final class BlankPadding {
     List<Expr> arguments = new ArrayList<>(given);
     if (COMPARING.contains(function)) {
       arguments.replaceAll(BlankPadding::unpadded);
+    } else if (function.equals("concat_ws") && given.getFirst().type() == BPCHAR) {
+      // The separator is text, though the values are printed as they are.
+      arguments.set(0, Expressions.coerce(given.getFirst(), TEXT));
     } else if (SEEING.contains(function) && given.getFirst().type() == BPCHAR) {
       arguments.set(
           0, Expressions.call("concat_ws", new Expr.Constant("", TEXT), given.getFirst()));

@@ -113,7 +113,7 @@ final class SpecialForms {
     return form("case", parts, type);
   }
 
-  /** A time or a char(n) is compared as it is, and so keeps its type. */
+  /** A time, and a char(n) beside anything but text, is compared as it is and keeps its type. */
   private static Expr nullIf(List<Expr> operands) {
     Type compared =
         BuiltinFunctions.REGISTRY
@@ -121,7 +121,8 @@ final class SpecialForms {
             .parameters()
             .getFirst();
     Type given = operands.getFirst().type();
-    Type type = Casts.TIMES.contains(given) || given == Type.BPCHAR ? given : compared;
+    boolean padded = given == Type.BPCHAR && operands.getLast().type() != TEXT;
+    Type type = Casts.TIMES.contains(given) || padded ? given : compared;
     Expr nothing = new Expr.Constant(null, type);
     return conditional(
         List.of(
@@ -142,14 +143,21 @@ final class SpecialForms {
   private static Expr in(List<Expr> operands) {
     Expr value = operands.getFirst();
     List<Expr> choices = operands.subList(1, operands.size());
-    List<Expr> fixed = choices.stream().filter(choice -> choice.inputs().isEmpty()).toList();
+    List<Expr> fixed = choices.stream().filter(choice -> !readsColumn(choice)).toList();
     List<Type> types = Expressions.typesOf(Lists.asList(value, fixed.toArray(Expr[]::new)));
     if (fixed.size() < 2 || !OverloadResolver.haveCommonType(types)) {
       return equalsAny(value, choices);
     }
-    List<Expr> varying = choices.stream().filter(choice -> !choice.inputs().isEmpty()).toList();
+    List<Expr> varying = choices.stream().filter(SpecialForms::readsColumn).toList();
     Expr listed = inList(value, coerceAll(fixed, Expressions.commonType("IN", types)));
     return build("or", List.of(listed, equalsAny(value, varying)));
+  }
+
+  /** Also one of an enclosing query, which {@link Expr#inputs} cannot hold. */
+  private static boolean readsColumn(Expr value) {
+    return value instanceof Expr.Input
+        || (value instanceof Expr.Call call
+            && call.arguments().stream().anyMatch(SpecialForms::readsColumn));
   }
 
   /** Of choices of one type. It stays {@code in} for constants, which one look-up can test. */

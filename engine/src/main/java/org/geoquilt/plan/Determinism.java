@@ -91,7 +91,7 @@ public final class Determinism {
       // Its keys leave no ties.
       case NearestSearch search ->
           isRepeatable(search.edge()) && search.keys().stream().allMatch(Determinism::canMove);
-      // Merged rows are put in order, if it shows.
+      // Merged rows are put in order, if it shows; and Spelling chooses among equal values.
       case FinalAggregate groups -> choosesNoRow(groups.calls());
       case Aggregate groups -> choosesNoRow(groups.calls());
       case Window window ->

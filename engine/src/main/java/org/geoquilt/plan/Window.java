@@ -3,6 +3,7 @@ package org.geoquilt.plan;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.geoquilt.data.order.Spelling;
 import org.geoquilt.data.type.Type;
 
 /**
@@ -27,9 +28,10 @@ public record Window(
     return Stream.of(SortKey.ascending(partition), order, tieBreaks).flatMap(List::stream).toList();
   }
 
-  /** Whether peers are equal in every column, so that it does not show which came first. */
+  /** Whether peers are the very same in every column, so that it does not show which came first. */
   boolean hasEqualPeers() {
-    return sortKeys().stream().map(SortKey::column).distinct().count() == input.types().size();
+    return sortKeys().stream().map(SortKey::column).distinct().count() == input.types().size()
+        && input.types().stream().noneMatch(Spelling::varies);
   }
 
   @Override

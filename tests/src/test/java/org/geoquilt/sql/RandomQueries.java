@@ -208,12 +208,27 @@ final class RandomQueries {
           "CASE WHEN %1$s <> 0 THEN (SELECT min(q / %1$s) FROM (%2$s) u) END"
               .formatted(column(all), query(depth - 1, all));
       case 6 ->
-          "(SELECT %s::int FROM (%s) u)"
-              .formatted(pick("count(*)", "min(q)"), query(depth - 1, all));
+          oneIn(3)
+              ? ofSpelling(query(depth - 1, all))
+              : "(SELECT %s::int FROM (%s) u)"
+                  .formatted(pick("count(*)", "min(q)"), query(depth - 1, all));
       case 7 -> "(SELECT q FROM (%s) u ORDER BY p, q LIMIT 1)".formatted(query(depth - 1, all));
       case 8 -> "(" + condition(depth, all, all) + ")::int";
       default -> column(all);
     };
+  }
+
+  /** A small number that shows which of equal values each group has: it is 1, with p decimals. */
+  private String ofSpelling(String query) {
+    String groups =
+        pick(
+            "SELECT DISTINCT p, n FROM %s",
+            "SELECT n FROM %s GROUP BY n, p",
+            "SELECT p, n FROM %s UNION SELECT 9, 1",
+            "SELECT sum(DISTINCT n) AS n FROM %s GROUP BY p",
+            "SELECT mode() WITHIN GROUP (ORDER BY n) AS n FROM %s GROUP BY p");
+    String rows = "(SELECT p, round(1, p %% 4) AS n FROM (%s) u) v".formatted(query);
+    return "(SELECT (sum(scale(n)) %% 4)::int FROM (%s) w)".formatted(groups.formatted(rows));
   }
 
   private String column(List<String> relations) {

@@ -53,6 +53,13 @@ class TranscriptsTest {
     assertThat(Transcript.answer(connection, sql)).isEqualTo("error 0A000");
   }
 
+  /** PostgreSQL has a code of its own for the number of months, so no transcript can hold this. */
+  @Test
+  void aRangeOfNumbersIsNoInterval() {
+    assertThat(Transcript.answer(connection, "SELECT '5-15 seconds'::interval"))
+        .isEqualTo("error 22007");
+  }
+
   @Test
   void printsARegtypeByName() {
     assertThat(Transcript.answer(connection, "SELECT 'int4'::regtype")).endsWith("[integer]");

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import org.geoquilt.data.order.Spelling;
 import org.geoquilt.data.order.ValueOrder;
 import org.geoquilt.data.type.Interval;
 import org.geoquilt.data.type.Type;
@@ -114,8 +115,9 @@ public final class Accumulators {
       return new MinMaxAccumulator(type, greatest);
     }
     Comparator<Object> order = (a, b) -> ValueOrder.compare(type, a, b);
+    Comparator<Object> bestFirst = greatest ? order.reversed() : order;
     return new ObjectAccumulator(
-        type, greatest ? BinaryOperator.maxBy(order) : BinaryOperator.minBy(order));
+        type, BinaryOperator.minBy(bestFirst.thenComparing(Spelling::compare)));
   }
 
   private static ObjectAccumulator anyValue(Type type) {

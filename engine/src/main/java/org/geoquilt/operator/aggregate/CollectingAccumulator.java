@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.geoquilt.data.order.Spelling;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.DictionaryVector;
@@ -133,11 +134,27 @@ final class CollectingAccumulator implements Accumulator {
     return kept.length == 0 ? null : finish.apply(new Batch(kept.length, ordered));
   }
 
+  /** Of equal rows, the first by {@link Spelling}. */
   private int[] withoutRepeats(Batch own, int[] sorted) {
-    return IntStream.range(0, sorted.length)
-        .filter(i -> i == 0 || order.compare(own, sorted[i - 1], own, sorted[i]) != 0)
-        .map(i -> sorted[i])
-        .toArray();
+    IntArrayList kept = new IntArrayList();
+    for (int row : sorted) {
+      if (kept.isEmpty() || order.compare(own, kept.topInt(), own, row) != 0) {
+        kept.add(row);
+      } else if (spelling(own, row, kept.topInt()) < 0) {
+        kept.set(kept.size() - 1, row);
+      }
+    }
+    return kept.toIntArray();
+  }
+
+  private int spelling(Batch own, int row, int other) {
+    int comparison = 0;
+    for (int i = 0; i < types.size() && comparison == 0; i++) {
+      if (Spelling.varies(types.get(i))) {
+        comparison = Spelling.compare(own.column(i).get(row), own.column(i).get(other));
+      }
+    }
+    return comparison;
   }
 
   /** Each row also has its group, and a place in two orders. */

@@ -2,6 +2,7 @@ package org.geoquilt.operator.aggregate;
 
 import java.util.List;
 import java.util.function.IntFunction;
+import org.geoquilt.data.order.Spelling;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.RowNumbers;
@@ -19,6 +20,12 @@ final class DistinctAccumulator implements Accumulator {
   /** Each is a group and the code of a value. */
   private final PairSet pairs = new PairSet();
 
+  /**
+   * The same pairs under the same numbers; null if any equal value will do in place of a group's
+   * own.
+   */
+  private final GroupValues own;
+
   private int capacity;
 
   /** How many of the pairs the inner aggregate has seen. It sees none until results are wanted. */
@@ -33,6 +40,10 @@ final class DistinctAccumulator implements Accumulator {
     this.type = type;
     this.inner = inner;
     this.values = new ColumnCoder(type);
+    this.own =
+        Spelling.varies(type) && !(inner instanceof CountAccumulator)
+            ? new GroupValues(type)
+            : null;
   }
 
   @Override
@@ -51,6 +62,9 @@ final class DistinctAccumulator implements Accumulator {
   public void add(int[] groups, List<Vector> arguments) {
     int[] added = values.encode(arguments.getFirst());
     pairs.add(groups, capacity, added, values.size());
+    if (own != null) {
+      own.encode(groups, capacity, arguments.getFirst());
+    }
     byGroup = null;
   }
 
@@ -67,8 +81,10 @@ final class DistinctAccumulator implements Accumulator {
       codes = pairs.seconds(0, pairs.size());
     }
     IntFunction<Object> state =
-        group ->
-            PackedValues.pack(type, values.decode(RowNumbers.take(codes, byGroup.rowsOf(group))));
+        group -> {
+          int[] numbers = byGroup.rowsOf(group);
+          return PackedValues.pack(type, valuesOf(numbers, RowNumbers.take(codes, numbers)));
+        };
     return List.of(Accumulator.tabulate(Type.BYTEA, from, to, state));
   }
 
@@ -76,14 +92,20 @@ final class DistinctAccumulator implements Accumulator {
   public Vector results(int from, int to) {
     while (fed < pairs.size()) {
       int end = Math.min(pairs.size(), fed + Batch.TARGET_ROWS);
-      inner.add(pairs.firsts(fed, end), List.of(values.decode(pairs.seconds(fed, end))));
+      inner.add(
+          pairs.firsts(fed, end),
+          List.of(valuesOf(RowNumbers.range(fed, end), pairs.seconds(fed, end))));
       fed = end;
     }
     return inner.results(from, to);
   }
 
+  private Vector valuesOf(int[] numbers, int[] valueCodes) {
+    return own == null ? values.decode(valueCodes) : own.values(numbers);
+  }
+
   @Override
   public long bytes() {
-    return values.bytes() + pairs.bytes() + inner.bytes();
+    return values.bytes() + pairs.bytes() + (own == null ? 0 : own.bytes()) + inner.bytes();
   }
 }

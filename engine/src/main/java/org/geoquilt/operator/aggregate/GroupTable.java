@@ -4,7 +4,9 @@ import com.google.common.primitives.Ints;
 import java.util.List;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
+import org.geoquilt.operator.key.Representatives;
 import org.geoquilt.operator.key.RowCoder;
 
 /**
@@ -14,11 +16,13 @@ import org.geoquilt.operator.key.RowCoder;
 final class GroupTable {
   private final GroupingSpec grouping;
   private final RowCoder keys;
+  private final Representatives shown;
   private final GroupStates values;
 
   GroupTable(GroupingSpec grouping, boolean unordered, Runnable checkpoint) {
     this.grouping = grouping;
     keys = new RowCoder(grouping.keyTypes());
+    shown = new Representatives(grouping.keyTypes());
     values = new GroupStates(grouping, unordered, checkpoint);
     values.makeRoom(size());
   }
@@ -26,7 +30,7 @@ final class GroupTable {
   void addRows(Batch rows, List<Integer> keyColumns) {
     Batch keyValues = rows.select(keyColumns);
     int[] runStarts = GroupRuns.startsIn(keyValues);
-    int[] groups = keys.encode(runStarts == null ? keyValues : keyValues.take(runStarts));
+    int[] groups = groupsOf(runStarts == null ? keyValues : keyValues.take(runStarts));
     values.makeRoom(size());
     if (runStarts == null) {
       values.add(rows, groups);
@@ -38,10 +42,20 @@ final class GroupTable {
   }
 
   void addStates(Batch states) {
-    int[] groups = keys.encode(grouping.keysOfStates(states));
+    int[] groups = groupsOf(grouping.keysOfStates(states));
     values.makeRoom(size());
     List<Vector> columns = states.columns();
     values.merge(groups, columns.subList(grouping.keyTypes().size(), columns.size()));
+  }
+
+  private int[] groupsOf(Batch keyValues) {
+    int[] groups = keys.encode(keyValues);
+    shown.offer(keyValues, groups, size());
+    return groups;
+  }
+
+  private Batch keysOf(int from, int to) {
+    return shown.of(RowNumbers.range(from, to), keys.decode(from, to));
   }
 
   int size() {
@@ -50,7 +64,7 @@ final class GroupTable {
 
   /** What the table holds, and as much again: its arrays double, and its states are copied out. */
   long peakBytes() {
-    return 2 * (keys.bytes() + values.bytes());
+    return 2 * (keys.bytes() + shown.bytes() + values.bytes());
   }
 
   BatchSource states(int batchRows) {
@@ -58,7 +72,7 @@ final class GroupTable {
   }
 
   private Batch states(int from, int to) {
-    return keys.decode(from, to).beside(values.states(from, to));
+    return keysOf(from, to).beside(values.states(from, to));
   }
 
   BatchSource results() {
@@ -66,6 +80,6 @@ final class GroupTable {
   }
 
   private Batch results(int from, int to) {
-    return keys.decode(from, to).beside(values.results(from, to));
+    return keysOf(from, to).beside(values.results(from, to));
   }
 }

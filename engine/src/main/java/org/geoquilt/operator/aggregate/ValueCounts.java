@@ -11,8 +11,6 @@ import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.operator.key.ColumnCoder;
-import org.geoquilt.operator.key.PairCoder;
 import org.geoquilt.operator.key.RowComparator;
 import org.geoquilt.operator.key.RowsByCode;
 import org.geoquilt.plan.AggregateCall;
@@ -26,10 +24,7 @@ final class ValueCounts implements Accumulator {
   private final AggregateCall call;
   private final Type type;
   private final Runnable checkpoint;
-  private final ColumnCoder values;
-
-  /** Each is a group and the code of a value. */
-  private final PairCoder pairs = new PairCoder();
+  private final GroupValues pairs;
 
   private long[] counts = {};
   private Double[] fractions = {};
@@ -41,7 +36,7 @@ final class ValueCounts implements Accumulator {
     this.call = call;
     this.type = type;
     this.checkpoint = checkpoint;
-    this.values = new ColumnCoder(type);
+    this.pairs = new GroupValues(type);
   }
 
   static boolean computes(AggregateCall call) {
@@ -86,8 +81,7 @@ final class ValueCounts implements Accumulator {
   }
 
   private int[] encode(int[] groups, Vector more) {
-    int[] codes = values.encode(more);
-    int[] added = pairs.encode(groups, fractions.length, codes, values.size());
+    int[] added = pairs.encode(groups, fractions.length, more);
     if (pairs.size() > counts.length) {
       counts = Arrays.copyOf(counts, 2 * pairs.size());
     }
@@ -106,11 +100,10 @@ final class ValueCounts implements Accumulator {
   /** A group's distinct values, and their counts. */
   private Batch tableOf(int group) {
     if (byGroup == null) {
-      byGroup = RowsByCode.of(pairs.firsts(RowNumbers.range(0, pairs.size())), fractions.length);
+      byGroup = RowsByCode.of(pairs.groups(RowNumbers.range(0, pairs.size())), fractions.length);
     }
     int[] own = byGroup.rowsOf(group);
-    return new Batch(
-        own.length, List.of(values.decode(pairs.seconds(own)), new LongVector(counts).take(own)));
+    return new Batch(own.length, List.of(pairs.values(own), new LongVector(counts).take(own)));
   }
 
   @Override
@@ -184,6 +177,6 @@ final class ValueCounts implements Accumulator {
 
   @Override
   public long bytes() {
-    return values.bytes() + pairs.bytes() + Long.BYTES * (counts.length + 3L * fractions.length);
+    return pairs.bytes() + Long.BYTES * (counts.length + 3L * fractions.length);
   }
 }

@@ -34,7 +34,9 @@ public final class RowCoder {
     return codes;
   }
 
-  /** The keys that have these consecutive codes. */
+  /**
+   * Keys that equal those with these consecutive codes. Rows to show need {@link Representatives}.
+   */
   public Batch decode(int from, int to) {
     List<Vector> keys = new ArrayList<>();
     int[] codes = RowNumbers.range(from, to);

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.BiFunction;
 import org.apache.calcite.rel.core.SetOp;
 import org.apache.calcite.sql.SqlKind;
+import org.geoquilt.data.order.Spelling;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
@@ -77,9 +78,28 @@ final class SetOperationTranslator {
     }
     // With ALL, the nth copy of a row on one side meets the nth copy on the other.
     return compared(
-        node.all ? PlanBuilder.numbered(left, columns, List.of()) : left,
-        node.all ? PlanBuilder.numbered(right, columns, List.of()) : right,
+        node.all ? numberedCopies(left, columns) : left,
+        node.all ? numberedCopies(right, columns) : right,
         node.kind == SqlKind.INTERSECT);
+  }
+
+  /** Equal rows that can be told apart are numbered by their text, and so alike in every run. */
+  private static Plan numberedCopies(Plan rows, List<Integer> columns) {
+    List<Expr> values = PlanBuilder.columns(rows);
+    List<Expr> texts =
+        values.stream()
+            .filter(value -> Spelling.varies(value.type()))
+            .map(value -> Expressions.call("concat", value))
+            .toList();
+    if (texts.isEmpty()) {
+      return PlanBuilder.numbered(rows, columns, List.of());
+    }
+    List<SortKey> byText =
+        SortKey.ascending(PlanBuilder.positions(values.size(), values.size() + texts.size()));
+    Plan numbered =
+        PlanBuilder.numbered(PlanBuilder.append(rows, texts), columns, List.of(), byText);
+    return PlanBuilder.project(
+        numbered, PlanBuilder.concat(values, List.of(PlanBuilder.lastColumn(numbered))));
   }
 
   private static List<Plan> branches(Plan plan) {
