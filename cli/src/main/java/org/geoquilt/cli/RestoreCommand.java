@@ -7,6 +7,7 @@ import java.sql.SQLException;
 import java.util.concurrent.Callable;
 import org.geoquilt.client.backup.Manifest;
 import org.geoquilt.client.backup.Restore;
+import org.geoquilt.sql.parser.StatementParser;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -22,7 +23,9 @@ final class RestoreCommand implements Callable<Integer> {
   @Parameters(paramLabel = "BACKUP", description = "What `backup` wrote.")
   Path backup;
 
-  @Option(names = "--check", description = "Only verify the checksums. It needs no cluster.")
+  @Option(
+      names = "--check",
+      description = "Only read and verify the whole backup. It needs no cluster.")
   boolean check;
 
   @Mixin ServerOption target;
@@ -30,15 +33,14 @@ final class RestoreCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, SQLException {
     if (check) {
-      System.out.printf("Verified %s.%n", BackupCommand.describe(Manifest.verified(backup)));
+      Manifest manifest = Restore.check(backup);
+      manifest.definitions().forEach(definition -> StatementParser.parse(definition.call()));
+      System.out.printf("Verified %s.%n", BackupCommand.describe(manifest));
       return 0;
     }
     try (Connection connection = target.server().open("geoquilt restore")) {
-      Manifest manifest = new Restore(connection, backup).run();
+      Manifest manifest = new Restore(connection, backup, System.out::println).run();
       System.out.printf("Restored %s.%n", BackupCommand.describe(manifest));
-      manifest.definitions().stream()
-          .filter(Manifest.Definition::broken)
-          .forEach(view -> System.out.println("Left out, as it no longer worked: " + view.sql()));
     }
     return 0;
   }

@@ -1,5 +1,7 @@
 package org.geoquilt.error;
 
+import java.util.Set;
+
 /** An error to show to the client. */
 public final class SqlException extends RuntimeException {
   private static final long serialVersionUID = 1;
@@ -29,6 +31,12 @@ public final class SqlException extends RuntimeException {
 
   public static SqlException noSuchTable(String name) {
     return new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist");
+  }
+
+  /** Whether it blames the statement, and not the moment, so that another try would fail too. */
+  public boolean blamesStatement() {
+    return Set.of("0A", "21", "22", "3F", "42", "54", "55")
+        .contains(state().code().substring(0, 2));
   }
 
   public SqlState state() {

@@ -68,6 +68,11 @@ public record Table(
     return rows() == earlier.rows() && deletions == earlier.deletions;
   }
 
+  /** Its columns, less the hidden one that earlier releases stored for a query of no columns. */
+  public List<Column> namedColumns() {
+    return columns.stream().filter(column -> !column.name().isEmpty()).toList();
+  }
+
   /** The columns that COPY means when it names none: those that are not generated. */
   public List<String> copiedColumns() {
     return columns.stream().map(Column::name).filter(column -> !generates(column)).toList();

@@ -52,6 +52,7 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
    */
   StatementResult execute(Command command) {
     if (command.statement() instanceof Statement.CopyFrom
+        || command.statement() instanceof Statement.RestoreRows
         || command.statement() instanceof Statement.CopyTo) {
       throw SqlException.unsupported("COPY in the console");
     }

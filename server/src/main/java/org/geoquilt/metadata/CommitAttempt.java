@@ -24,6 +24,7 @@ final class CommitAttempt {
   private final CatalogEntries entries;
   private final VersionReader versions;
   private final VersionWriter writer;
+  private final EarlyChunks early;
   private final List<StoreOperation> operations = new ArrayList<>();
 
   CommitAttempt(
@@ -44,7 +45,8 @@ final class CommitAttempt {
           new StoreOperation.Check(
               CatalogEntries.path(CatalogEntries.MEMBERS, member.name()), member.revision()));
     }
-    operations.addAll(writer.operations());
+    early = new EarlyChunks(entries, writer.operations());
+    operations.addAll(early.rest());
   }
 
   long version() {
@@ -54,13 +56,22 @@ final class CommitAttempt {
   /** The new snapshot, or nothing if it was refused; 08007 if there is no telling. */
   Optional<Snapshot> send(List<StoreOperation> alongside) {
     operations.addAll(alongside);
+    MetadataStore.Outcome outcome;
+    try {
+      early.write();
+      outcome = entries.store().apply(operations);
+    } catch (SqlException notSent) {
+      early.discard();
+      throw notSent;
+    }
     boolean applied =
-        switch (entries.store().apply(operations)) {
+        switch (outcome) {
           case APPLIED -> true;
           case REFUSED -> false;
           case UNKNOWN -> resolve();
         };
     if (!applied) {
+      early.discard();
       return Optional.empty();
     }
     versions.remember(writer.version());

@@ -18,7 +18,7 @@ import org.geoquilt.tiling.Tile;
 
 /**
  * Copy-on-write: works out the entries that store a version, sharing every chunk it can with the
- * one before. They are all created in one transaction, so a write that fails leaves nothing behind.
+ * one before. They are created in one transaction, unless some must be {@link EarlyChunks}.
  */
 final class VersionWriter {
   /** About 16 KiB. */

@@ -270,6 +270,9 @@ public final class Session implements Backend.Target, AutoCloseable {
       case Statement.Definition definition ->
           new DdlStatements(context, writes, services.catalog().sequences(), client::notice)
               .run(definition);
+      case Statement.Restoration step ->
+          new DdlStatements(context, writes, services.catalog().sequences(), client::notice)
+              .restore(step, this::checkpoint);
       case Statement.Update update -> writes.update(update);
       case Statement.SetVal set -> {
         writes.setVal(set).ifPresent(client::notice);

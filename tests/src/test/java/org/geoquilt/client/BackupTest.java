@@ -120,8 +120,8 @@ class BackupTest {
     String good = Files.readString(file);
     Files.writeString(file, good.replace("varying(20)", "varying(21)"));
     assertThatThrownBy(() -> restore("damaged")).hasMessageContaining("manifest.json is damaged");
-    Files.writeString(file, good.replace("\"format\" : 1", "\"format\" : 2"));
-    assertThatThrownBy(() -> restore("damaged")).hasMessageContaining("format version 2");
+    Files.writeString(file, good.replace("\"format\" : 2", "\"format\" : 3"));
+    assertThatThrownBy(() -> restore("damaged")).hasMessageContaining("format version 3");
     Files.writeString(file, good);
     Files.writeString(file.resolveSibling(manifest.tables().get(1).file()), "");
     assertThatThrownBy(() -> restore("damaged")).hasMessageContaining("2.copy.zst is damaged");

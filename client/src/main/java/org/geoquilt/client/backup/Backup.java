@@ -56,12 +56,15 @@ public record Backup(SnapshotReaders readers, Path directory, RowCounter progres
   }
 
   private List<Manifest.Definition> definitions() throws SQLException {
+    List<List<String>> rows =
+        TextResults.rows(readers.first(), "SELECT * FROM system.definitions ORDER BY \"position\"");
+    if (rows.stream().anyMatch(row -> row.size() < 5)) {
+      throw new IllegalStateException(
+          "the cluster runs an earlier release; back it up with that release's command");
+    }
     List<Manifest.Definition> definitions =
-        TextResults.rows(
-                readers.first(),
-                "SELECT kind, name, sql FROM system.definitions ORDER BY \"position\"")
-            .stream()
-            .map(row -> new Manifest.Definition(row.get(0), row.get(1), row.get(2)))
+        rows.stream()
+            .map(row -> new Manifest.Definition(row.get(1), row.get(2), row.get(3), row.get(4)))
             .toList();
     // There is always a user, for those who may see them.
     if (definitions.stream().noneMatch(definition -> definition.kind().equals("user"))) {
@@ -90,7 +93,7 @@ public record Backup(SnapshotReaders readers, Path directory, RowCounter progres
     Manifest.Rows[] files =
         new Manifest.Rows[Math.clamp(rows / LEAST_ROWS_A_FILE, 1, readers.count())];
     readers.inShards(
-        "TABLE " + name,
+        "SELECT 1 FROM " + name,
         files.length,
         (number, reader) ->
             files[number] = save(reader, table, (firstFile + number) + ".copy.zst"));
@@ -104,7 +107,7 @@ public record Backup(SnapshotReaders readers, Path directory, RowCounter progres
 
   private Manifest.Rows save(Connection connection, String table, String file)
       throws IOException, SQLException {
-    String sql = "COPY public." + Quoting.name(table) + " TO STDOUT";
+    String sql = "COPY public." + Quoting.name(table) + " TO STDOUT (FORMAT backup)";
     CopyOut copy = connection.unwrap(PGConnection.class).getCopyAPI().copyOut(sql);
     try (AtomicFile unpublished = new AtomicFile(directory.resolve(file))) {
       HashingOutputStream hashed =
@@ -117,7 +120,8 @@ public record Backup(SnapshotReaders readers, Path directory, RowCounter progres
         }
       }
       unpublished.publish();
-      return new Manifest.Rows(table, file, copy.getHandledRowCount(), hashed.hash().toString());
+      return new Manifest.Rows(
+          table, file, copy.getHandledRowCount(), hashed.hash().toString(), true);
     }
   }
 }

@@ -14,19 +14,25 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.geoquilt.client.AtomicFile;
+import org.geoquilt.data.format.Quoting;
 
 /**
  * What a backup holds. Its file is JSON, and its checksum is of Backup without white space.
  *
  * <pre>
- * File       := {"format": 1, "sha256": hex, "backup": Backup}
+ * File       := {"format": 2, "sha256": hex, "backup": Backup}
  * Backup     := {"snapshot": number, "taken": text, "definitions": [Definition*],
  *                "tables": [Rows*], "labels": [text*]}
- * Definition := {"kind": text, "name": text, "sql": text}
- * Rows       := {"table": text, "file": text, "count": number, "sha256": hex}
+ * Definition := {"kind": text, "name": text, "sql": text, "types": text or null}
+ * Rows       := {"table": text, "file": text, "count": number, "sha256": hex, "numbered": boolean}
  * </pre>
+ *
+ * Format 1 has neither types nor numbered files.
  *
  * @param snapshot the catalog's version
  * @param definitions in the order in which they must be run
@@ -39,19 +45,40 @@ public record Manifest(
     List<Rows> tables,
     List<String> labels) {
   static final String FILE = "manifest.json";
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
   private static final ObjectMapper JSON = new ObjectMapper();
 
-  /** A row of {@code system.definitions}. */
-  public record Definition(String kind, String name, String sql) {
-    /** Whether it is a view that could not be read when the backup was made, nor be made now. */
+  /**
+   * A row of {@code system.definitions}.
+   *
+   * @param types those of a view's columns; null for anything else, and if they are not known
+   */
+  public record Definition(String kind, String name, String sql, String types) {
+    public Definition(String kind, String name, String sql) {
+      this(kind, name, sql, null);
+    }
+
+    /** The statement that runs it, if it is what it claims to be. */
+    public String call() {
+      return Stream.of(broken() ? "view" : kind, name, sql, types)
+          .filter(Objects::nonNull)
+          .map(Quoting::literal)
+          .collect(Collectors.joining(", ", "CALL system.define(", ")"));
+    }
+
+    /** Whether it is a view that could not be read when the backup was made. */
     public boolean broken() {
       return kind.equals("broken view");
     }
   }
 
-  /** One of a table's files: the text of COPY, compressed with Zstandard. */
-  public record Rows(String table, String file, long count, String sha256) {}
+  /**
+   * One of a table's files: the text of COPY, compressed with Zstandard.
+   *
+   * @param numbered whether a line has the row's id and all its columns. Otherwise it has those
+   *     that are not generated
+   */
+  public record Rows(String table, String file, long count, String sha256, boolean numbered) {}
 
   public long rows() {
     return tables.stream().mapToLong(Rows::count).sum();
@@ -70,7 +97,12 @@ public record Manifest(
     ObjectNode backup = JSON.createObjectNode().put("snapshot", snapshot).put("taken", taken);
     ArrayNode statements = backup.putArray("definitions");
     for (Definition each : definitions) {
-      statements.addObject().put("kind", each.kind).put("name", each.name).put("sql", each.sql);
+      statements
+          .addObject()
+          .put("kind", each.kind)
+          .put("name", each.name)
+          .put("sql", each.sql)
+          .put("types", each.types);
     }
     ArrayNode files = backup.putArray("tables");
     for (Rows each : tables) {
@@ -79,7 +111,8 @@ public record Manifest(
           .put("table", each.table)
           .put("file", each.file)
           .put("count", each.count)
-          .put("sha256", each.sha256);
+          .put("sha256", each.sha256)
+          .put("numbered", each.numbered);
     }
     labels.forEach(backup.putArray("labels")::add);
     return backup;
@@ -91,7 +124,12 @@ public record Manifest(
         text(backup, "taken"),
         list(
             backup.path("definitions"),
-            each -> new Definition(text(each, "kind"), text(each, "name"), text(each, "sql"))),
+            each ->
+                new Definition(
+                    text(each, "kind"),
+                    text(each, "name"),
+                    text(each, "sql"),
+                    each.path("types").textValue())),
         list(
             backup.path("tables"),
             each ->
@@ -99,7 +137,8 @@ public record Manifest(
                     text(each, "table"),
                     text(each, "file"),
                     each.path("count").asLong(),
-                    text(each, "sha256"))),
+                    text(each, "sha256"),
+                    each.path("numbered").asBoolean())),
         list(backup.path("labels"), JsonNode::asText));
   }
 
@@ -131,9 +170,10 @@ public record Manifest(
     }
     try {
       JsonNode file = JSON.readTree(path.toFile());
-      if (file.path("format").asInt(FORMAT) != FORMAT) {
+      int format = file.path("format").asInt(FORMAT);
+      if (format < 1 || format > FORMAT) {
         throw new IOException(
-            "%s has format version %s, and this release reads only %d"
+            "%s has format version %s, and this release reads only 1 to %d"
                 .formatted(path, file.get("format"), FORMAT));
       } else if (!file.path("sha256").asText().equals(digest(file.path("backup")))) {
         throw damaged(path);

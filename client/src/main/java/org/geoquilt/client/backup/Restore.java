@@ -1,106 +1,206 @@
 package org.geoquilt.client.backup;
 
-import com.github.luben.zstd.ZstdInputStream;
-import com.google.common.hash.Hashing;
-import com.google.common.hash.HashingInputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.geoquilt.client.TextResults;
+import org.geoquilt.client.load.BulkLoad;
 import org.geoquilt.data.format.Quoting;
-import org.postgresql.PGConnection;
 
 /**
  * Makes a backup's tables, in one transaction, in a cluster that has none of their names. Users
- * cannot share that transaction, so those that are missing are made first, in one of their own.
+ * cannot share that transaction, so those that are missing are made first.
  *
  * <p>A manifest is not trusted: the gateway runs nothing from it but the definition that it claims
  * to be.
+ *
+ * @param remarks told of whatever does not come back as it was
  */
-public record Restore(Connection connection, Path directory) {
+public record Restore(Connection connection, Path directory, Consumer<String> remarks) {
+  /** A transaction can change users only so often. */
+  private static final int ROLE_DEFINITIONS_A_COMMIT = 1000;
+
+  private static final Pattern COLUMN = Pattern.compile("\\G(\"(?:[^\"]|\"\")++\")(?:, )?");
+
+  public Restore(Connection connection, Path directory) {
+    this(connection, directory, _ -> {});
+  }
+
   private static boolean isOfRole(Manifest.Definition definition) {
     return definition.kind().equals("user") || definition.kind().equals("setting");
   }
 
+  /** Reads the whole backup as {@link #run} would, and fails where that would find it damaged. */
+  public static Manifest check(Path directory) throws IOException {
+    Manifest manifest = verified(directory);
+    for (RowFiles table : filesOf(manifest, directory)) {
+      table.survey();
+    }
+    return manifest;
+  }
+
   public Manifest run() throws IOException, SQLException {
-    Manifest manifest = Manifest.verified(directory);
-    List<Manifest.Definition> tables =
-        manifest.definitions().stream().filter(each -> !isOfRole(each) && !each.broken()).toList();
-    requireOwnTables(manifest);
+    Manifest manifest = verified(directory);
+    Set<String> staging = stagingTables(manifest);
+    List<Manifest.Definition> relations =
+        manifest.definitions().stream()
+            .filter(each -> !isOfRole(each) && !staging.contains(each.name()))
+            .toList();
     connection.setAutoCommit(false);
     // A trial, so that a name that is taken changes nothing at all.
-    define(tables);
+    defineRelations(relations);
     connection.rollback();
 
-    Set<String> present =
-        Set.copyOf(
-            TextResults.values(
-                connection,
-                "SELECT name FROM system.definitions WHERE kind IN ('user', 'setting')"));
-    define(
-        manifest.definitions().stream()
-            .filter(each -> isOfRole(each) && !present.contains(each.name()))
-            .toList());
-    connection.commit();
+    defineRoles(manifest.definitions().stream().filter(Restore::isOfRole).toList());
 
-    define(tables);
-    for (Manifest.Rows rows : manifest.tables()) {
-      load(rows);
+    List<String> said = new ArrayList<>(defineRelations(relations));
+    for (RowFiles table : filesOf(manifest, directory)) {
+      if (staging.contains(table.table())) {
+        said.add("Left out, as it held the rows of an unfinished load: " + table.table());
+      } else {
+        table.load(connection);
+      }
     }
+    said.addAll(messages(connection.getWarnings()));
     connection.commit();
+    said.forEach(remarks);
     return manifest;
   }
 
   /** Rows and counters must not go to a table that the cluster has already. */
-  private void requireOwnTables(Manifest manifest) throws IOException {
-    Set<String> own = new HashSet<>();
-    List<String> changed =
-        new ArrayList<>(manifest.tables().stream().map(Manifest.Rows::table).toList());
-    for (Manifest.Definition each : manifest.definitions()) {
-      if (each.kind().equals("table")) {
-        own.add(each.name());
-      } else if (each.kind().equals("counter")) {
-        changed.add(each.name());
-      }
-    }
-    if (!own.containsAll(changed)) {
+  private static Manifest verified(Path directory) throws IOException {
+    Manifest manifest = Manifest.verified(directory);
+    List<String> changed = new ArrayList<>(namesOf(manifest, "counter"));
+    manifest.tables().forEach(rows -> changed.add(rows.table()));
+    if (!Set.copyOf(namesOf(manifest, "table")).containsAll(changed)) {
       throw Manifest.damaged(directory.resolve(Manifest.FILE));
     }
+    return manifest;
   }
 
-  private void define(List<Manifest.Definition> definitions) throws SQLException {
+  private static List<String> namesOf(Manifest manifest, String kind) {
+    return manifest.definitions().stream()
+        .filter(each -> each.kind().equals(kind))
+        .map(Manifest.Definition::name)
+        .toList();
+  }
+
+  private static Set<String> stagingTables(Manifest manifest) {
+    return BulkLoad.stagingTablesAmong(namesOf(manifest, "table"), manifest.labels());
+  }
+
+  private static List<RowFiles> filesOf(Manifest manifest, Path directory) {
+    return grouped(manifest.tables(), Manifest.Rows::table).stream()
+        .map(files -> new RowFiles(directory, files.getFirst().table(), files))
+        .toList();
+  }
+
+  private static <T> Collection<List<T>> grouped(List<T> all, Function<T, String> key) {
+    return all.stream()
+        .collect(Collectors.groupingBy(key, LinkedHashMap::new, Collectors.toList()))
+        .values();
+  }
+
+  /** A user and its parameters share a commit, since a second run passes over both. */
+  private void defineRoles(List<Manifest.Definition> definitions) throws SQLException {
+    Set<String> present = present("kind IN ('user', 'setting')");
+    int uncommitted = 0;
+    for (List<Manifest.Definition> role : grouped(definitions, Manifest.Definition::name)) {
+      if (!present.contains(role.getFirst().name())) {
+        define(role);
+        uncommitted += role.size();
+      }
+      if (uncommitted >= ROLE_DEFINITIONS_A_COMMIT) {
+        connection.commit();
+        uncommitted = 0;
+      }
+    }
+    connection.commit();
+  }
+
+  /**
+   * Returns remarks. A view whose types the backup lacks is made only if its query works, which may
+   * need any other, so those are tried until no more succeed.
+   */
+  private List<String> defineRelations(List<Manifest.Definition> definitions) throws SQLException {
+    List<Manifest.Definition> waiting =
+        new ArrayList<>(definitions.stream().filter(Restore::isUntypedView).toList());
+    List<String> said = define(definitions.stream().filter(each -> !isUntypedView(each)).toList());
+    while (!waiting.isEmpty()) {
+      List<String> reasons = define(waiting);
+      Set<String> made = present("kind NOT IN ('user', 'setting')");
+      if (waiting.removeIf(view -> made.contains(view.name()))) {
+        continue;
+      }
+      Optional<Manifest.Definition> stored =
+          waiting.stream().filter(view -> view.kind().equals("table")).findFirst();
+      if (stored.isEmpty()) {
+        said.addAll(reasons);
+        waiting.forEach(view -> said.add("Left out, as it no longer works: " + view.sql()));
+        break;
+      }
+      define(List.of(asTableOfTexts(stored.get())));
+      waiting.remove(stored.get());
+      said.add("Made a table of texts, as it no longer works: " + stored.get().sql());
+    }
+    return said;
+  }
+
+  private static boolean isUntypedView(Manifest.Definition definition) {
+    return definition.types() == null
+        && !definition.kind().equals("counter")
+        && !definition.sql().startsWith("CREATE TABLE");
+  }
+
+  /** For the rows of a materialised view, of whose columns only the names are known. */
+  private static Manifest.Definition asTableOfTexts(Manifest.Definition view) {
+    String name = Quoting.name(view.name());
+    String columns = view.sql().substring(view.sql().indexOf(name + " (") + name.length() + 2);
+    return new Manifest.Definition(
+        view.kind(),
+        view.name(),
+        COLUMN
+            .matcher(columns)
+            .results()
+            .map(column -> column.group(1) + " text")
+            .collect(Collectors.joining(", ", "CREATE TABLE " + name + " (", ")")));
+  }
+
+  private Set<String> present(String condition) throws SQLException {
+    return Set.copyOf(
+        TextResults.values(connection, "SELECT name FROM system.definitions WHERE " + condition));
+  }
+
+  /** Returns the gateway's warnings. */
+  private List<String> define(List<Manifest.Definition> definitions) throws SQLException {
+    List<String> warnings = new ArrayList<>();
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
       for (Manifest.Definition definition : definitions) {
-        statement.execute(
-            "CALL system.define(%s, %s, %s)"
-                .formatted(
-                    Quoting.literal(definition.kind()),
-                    Quoting.literal(definition.name()),
-                    Quoting.literal(definition.sql())));
+        statement.execute(definition.call());
+        warnings.addAll(messages(statement.getWarnings()));
       }
     }
+    return warnings;
   }
 
-  /** The file is checked again as it is sent: it may have been hours since it was verified. */
-  private void load(Manifest.Rows rows) throws IOException, SQLException {
-    Path file = directory.resolve(rows.file());
-    String sql = "COPY public." + Quoting.name(rows.table()) + " FROM STDIN";
-    try (HashingInputStream hashed =
-            new HashingInputStream(Hashing.sha256(), Files.newInputStream(file));
-        InputStream text = new ZstdInputStream(hashed)) {
-      long count = connection.unwrap(PGConnection.class).getCopyAPI().copyIn(sql, text);
-      if (count != rows.count() || !hashed.hash().toString().equals(rows.sha256())) {
-        throw Manifest.damaged(file);
-      }
-    }
+  private static List<String> messages(SQLWarning first) {
+    return Stream.iterate(first, each -> each != null, SQLWarning::getNextWarning)
+        .map(each -> "Warning: " + each.getMessage())
+        .toList();
   }
 }

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
@@ -86,6 +88,19 @@ public final class BulkLoad {
           "the label %s belongs to a load of other files, or with another number of writers or machines"
               .formatted(group.label));
     }
+  }
+
+  /**
+   * Those of the tables in which rows of a load wait, given the labels of committed loads. A name
+   * must be the very digest of such a load's label and another table, so no user's is mistaken.
+   */
+  public static Set<String> stagingTablesAmong(List<String> tables, List<String> labels) {
+    Set<String> staging = new HashSet<>();
+    for (String label : LoadLabels.ofLoadsWithShares(labels)) {
+      tables.stream().map(new StagingTables(label, tables)::of).forEach(staging::add);
+    }
+    staging.retainAll(Set.copyOf(tables));
+    return staging;
   }
 
   /** The statement that throws away what a load that failed has stored. */

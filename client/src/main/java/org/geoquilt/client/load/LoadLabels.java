@@ -70,6 +70,15 @@ record LoadLabels(String label, int machines, Map<String, Long> committed, Set<S
     return labels;
   }
 
+  /** The labels of the loads that have shares among these. */
+  static Set<String> ofLoadsWithShares(List<String> labels) {
+    Set<String> loads = new HashSet<>();
+    for (String label : labels) {
+      SHARE.matcher(label).results().forEach(share -> loads.add(label.substring(0, share.start())));
+    }
+    return loads;
+  }
+
   private static String prefix(String label, int machine, int machines) {
     return label + " [" + machine + "/" + machines + "] ";
   }

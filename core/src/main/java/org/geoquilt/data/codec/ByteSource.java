@@ -102,7 +102,7 @@ final class ByteSource {
     if (earlier > 0) {
       return geometries.get(earlier - 1);
     }
-    geometries.add(Ewkb.read(readBytes()));
+    geometries.add(Ewkb.readStored(readBytes()));
     return geometries.getLast();
   }
 }

@@ -1,5 +1,7 @@
 package org.geoquilt.data.format;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
@@ -18,10 +20,11 @@ final class ArrayText {
     this.delimiter = delimiter;
   }
 
-  static List<Object> parse(Type element, String literal) {
+  static List<Object> parse(Type element, String literal, ValueReader elements) {
     List<Object> values = new ArrayList<>();
     for (String item : new ArrayText(literal, delimiter(element)).items()) {
-      values.add(item == null ? null : TextFormat.parse(element, item));
+      byte[] text = item == null ? null : item.getBytes(UTF_8);
+      values.add(text == null ? null : elements.read(element, text, 0, text.length));
     }
     return values;
   }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Function;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Interval;
 import org.geoquilt.data.type.Numerics;
@@ -18,6 +19,7 @@ import org.geoquilt.data.type.Times;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.geometry.Box;
 import org.locationtech.jts.geom.Geometry;
 
 /** Values in the binary format of PostgreSQL's protocol and COPY. No value here is NULL. */
@@ -33,9 +35,14 @@ public final class BinaryFormat {
 
   /** Reads the bytes from {@code from} up to, and without, {@code to}: all of them. */
   public static Object read(Type type, byte[] bytes, int from, int to) {
+    return whole(type, bytes, from, to, in -> read(type, in));
+  }
+
+  static Object whole(
+      Type type, byte[] bytes, int from, int to, Function<ByteBuffer, Object> reading) {
     ByteBuffer in = ByteBuffer.wrap(bytes, from, to - from);
     try {
-      Object value = read(type, in);
+      Object value = reading.apply(in);
       if (in.hasRemaining()) {
         throw malformed(type);
       }
@@ -69,7 +76,7 @@ public final class BinaryFormat {
         byte[] text = take(in, in.remaining());
         yield TextFormat.parse(type, text, 0, text.length);
       }
-      default -> readArray(type, in);
+      default -> readArray(type, in, BinaryFormat::read);
     };
   }
 
@@ -91,7 +98,8 @@ public final class BinaryFormat {
       case INTERVAL -> writeInterval((Interval) value);
       case BYTEA -> (byte[]) value;
       case GEOMETRY, GEOGRAPHY -> Ewkb.write((Geometry) value);
-      case TEXT, VARCHAR, BPCHAR, NAME, CHAR, JSON, UNKNOWN, BOX2D ->
+      case BOX2D -> TextFormat.printExactly((Box) value).getBytes(UTF_8);
+      case TEXT, VARCHAR, BPCHAR, NAME, CHAR, JSON, UNKNOWN ->
           TextFormat.print(type, value).getBytes(UTF_8);
       default -> writeArray(type.element(), (List<?>) value);
     };
@@ -163,7 +171,7 @@ public final class BinaryFormat {
   /**
    * Dimensions, whether there are NULLs, the element type, length and lower bound, the elements.
    */
-  private static List<Object> readArray(Type type, ByteBuffer in) {
+  static List<Object> readArray(Type type, ByteBuffer in, ValueReader elements) {
     int dimensions = in.getInt();
     take(in, 2 * Integer.BYTES);
     List<Object> values = new ArrayList<>();
@@ -177,7 +185,7 @@ public final class BinaryFormat {
     }
     for (int i = 0; i < length; i++) {
       int size = in.getInt();
-      values.add(size == -1 ? null : read(type.element(), take(in, size), 0, size));
+      values.add(size == -1 ? null : elements.read(type.element(), take(in, size), 0, size));
     }
     return values;
   }

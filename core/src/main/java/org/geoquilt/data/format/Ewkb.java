@@ -43,6 +43,11 @@ public final class Ewkb {
     return EwkbReader.read(in);
   }
 
+  /** For what Geoquilt itself wrote, which functions may have nested deeper than a client can. */
+  public static Geometry readStored(byte[] bytes) {
+    return EwkbReader.readStored(ByteBuffer.wrap(bytes));
+  }
+
   public static byte[] write(Geometry geometry) {
     return write(geometry, ByteOrder.LITTLE_ENDIAN);
   }

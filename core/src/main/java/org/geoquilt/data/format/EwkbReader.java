@@ -23,18 +23,31 @@ final class EwkbReader {
   private static final int SMALLEST_PART = 1 + 2 * Integer.BYTES;
   private static final int LAST_CURVED_CODE = 17;
 
+  /** Far more than can be stored now. It guards only the stack. */
+  private static final int MAX_STORED_NESTING = 2048;
+
   private final ByteBuffer in;
+  private final int maxNesting;
   private GeometryFactory factory;
   private Dimensions dimensions;
 
-  private EwkbReader(ByteBuffer in) {
+  private EwkbReader(ByteBuffer in, int maxNesting) {
     this.in = in;
+    this.maxNesting = maxNesting;
   }
 
   static Geometry read(ByteBuffer in) {
+    return read(in, Geometries.MAX_NESTING);
+  }
+
+  static Geometry readStored(ByteBuffer in) {
+    return read(in, MAX_STORED_NESTING);
+  }
+
+  private static Geometry read(ByteBuffer in, int maxNesting) {
     ByteOrder order = in.order();
     try {
-      return new EwkbReader(in).geometry(null, 0);
+      return new EwkbReader(in, maxNesting).geometry(null, 0);
     } catch (BufferUnderflowException e) {
       throw truncated();
     } finally {
@@ -99,8 +112,8 @@ final class EwkbReader {
   }
 
   private Geometry collection(GeometryType kind, int depth) {
-    if (depth >= Geometries.MAX_NESTING) {
-      throw malformed("geometry has more than " + Geometries.MAX_NESTING + " nested collections");
+    if (depth >= maxNesting) {
+      throw malformed("geometry has more than " + maxNesting + " nested collections");
     }
     List<Geometry> parts = new ArrayList<>();
     for (int remaining = count(SMALLEST_PART); remaining > 0; remaining--) {

@@ -33,6 +33,17 @@ public final class Json {
           .streamReadConstraints(StreamReadConstraints.builder().maxNestingDepth(MAX_DEPTH).build())
           .build();
 
+  /** For a value that exists already, which a function may have built beyond those limits. */
+  private static final JsonFactory LENIENT_PARSERS =
+      JsonFactory.builder()
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxNameLength(Integer.MAX_VALUE)
+                  .maxNumberLength(Integer.MAX_VALUE)
+                  .maxStringLength(Integer.MAX_VALUE)
+                  .build())
+          .build();
+
   /** The order of the keys in a {@code jsonb}. */
   private static final Comparator<String> SHORTER_FIRST =
       Comparator.<String>comparingInt(key -> key.getBytes(UTF_8).length)
@@ -48,13 +59,13 @@ public final class Json {
   private Json() {}
 
   public static String checked(String text) {
-    read(text, JsonParser::skipChildren);
+    read(PARSERS, text, JsonParser::skipChildren);
     return text;
   }
 
   /** As {@code jsonb} prints it: keys in order and once each, numbers without exponents. */
   public static String normalised(String text) {
-    return read(text, Json::normalised);
+    return read(PARSERS, text, Json::normalised);
   }
 
   private static String normalised(JsonParser parser) throws IOException {
@@ -107,13 +118,21 @@ public final class Json {
 
   /** None for a scalar. */
   public static List<Member> members(String value) {
+    List<Member> members = uncheckedMembers(value);
+    members.stream().filter(each -> each.key != null).forEach(each -> representable(each.key));
+    return members;
+  }
+
+  /** For comparing values: a key may hold what no text can, since release 0.1 stored that. */
+  public static List<Member> uncheckedMembers(String value) {
     return read(
+        LENIENT_PARSERS,
         value,
         parser -> {
           List<Member> members = new ArrayList<>();
           boolean nested = parser.currentToken().isStructStart();
           while (nested && !parser.nextValue().isStructEnd()) {
-            String key = parser.currentName() == null ? null : representable(parser.currentName());
+            String key = parser.currentName();
             int start = (int) parser.currentTokenLocation().getCharOffset();
             parser.skipChildren().finishToken();
             members.add(
@@ -127,10 +146,15 @@ public final class Json {
   /** A string without its quotes, null for {@code null}, and anything else as it is. */
   public static String asText(String value) {
     return switch (kind(value)) {
-      case "string" -> representable(read(value, JsonParser::getText));
+      case "string" -> representable(uncheckedText(value));
       case "null" -> null;
       default -> value;
     };
+  }
+
+  /** A string without its quotes, for comparing it. */
+  public static String uncheckedText(String string) {
+    return read(LENIENT_PARSERS, string, JsonParser::getText);
   }
 
   /** An escape can name what no text holds: NUL, or half of a surrogate pair. */
@@ -161,8 +185,8 @@ public final class Json {
   }
 
   /** The reading starts at the first token of the text's only value, and stops at its last. */
-  private static <T> T read(String text, Reading<T> reading) {
-    try (JsonParser parser = PARSERS.createParser(text.toCharArray())) {
+  private static <T> T read(JsonFactory parsers, String text, Reading<T> reading) {
+    try (JsonParser parser = parsers.createParser(text.toCharArray())) {
       T result = parser.nextToken() == null ? null : reading.from(parser);
       if (result == null || parser.nextToken() != null) {
         throw new IOException("there must be exactly one value");

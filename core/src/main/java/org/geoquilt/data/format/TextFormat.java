@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -57,7 +58,7 @@ public final class TextFormat {
       case GEOMETRY -> WktReader.read(text, from, to);
       case GEOGRAPHY -> Geometries.toGeography(WktReader.read(text, from, to));
       case BOX2D -> parseBox(text, from, to);
-      default -> ArrayText.parse(type.element(), decode(text, from, to));
+      default -> ArrayText.parse(type.element(), decode(text, from, to), TextFormat::parse);
     };
   }
 
@@ -101,7 +102,8 @@ public final class TextFormat {
       case INTERVAL -> IntervalText.print((Interval) value);
       case BYTEA -> "\\x" + HexFormat.of().formatHex((byte[]) value);
       case GEOMETRY, GEOGRAPHY -> UPPER_HEX.formatHex(Ewkb.write((Geometry) value));
-      case BOX2D -> printBox((Box) value);
+      case BOX2D ->
+          printBox((Box) value, each -> WktWriter.ordinate(each, WktWriter.DEFAULT_DECIMALS));
       default -> ArrayText.print(type.element(), (List<?>) value);
     };
   }
@@ -179,6 +181,12 @@ public final class TextFormat {
   }
 
   private static Box parseBox(byte[] text, int from, int to) {
+    Box given = parseCorners(text, from, to);
+    return given.union(new Box(given.maxX(), given.maxY(), given.minX(), given.minY()));
+  }
+
+  /** In the order in which they are written. */
+  static Box parseCorners(byte[] text, int from, int to) {
     Matcher corners = BOX.matcher(decode(text, from, to));
     if (!corners.matches()) {
       throw BOX_WITH_Z.matcher(decode(text, from, to)).lookingAt()
@@ -187,14 +195,17 @@ public final class TextFormat {
     }
     double[] at = new double[4];
     Arrays.setAll(at, i -> (Double) parse(Type.DOUBLE, corners.group(i + 1)));
-    return new Box(at[0], at[1], at[0], at[1]).union(new Box(at[2], at[3], at[2], at[3]));
+    return new Box(at[0], at[1], at[2], at[3]);
   }
 
-  private static String printBox(Box box) {
+  /** With all the digits that tell one box from another. */
+  static String printExactly(Box box) {
+    return printBox(box, value -> NumberText.printFloating(Type.DOUBLE, value));
+  }
+
+  private static String printBox(Box box, Function<Double, String> ordinate) {
     return "BOX(%s %s,%s %s)"
         .formatted(
-            Stream.of(box.minX(), box.minY(), box.maxX(), box.maxY())
-                .map(value -> WktWriter.ordinate(value, WktWriter.DEFAULT_DECIMALS))
-                .toArray());
+            Stream.of(box.minX(), box.minY(), box.maxX(), box.maxY()).map(ordinate).toArray());
   }
 }

@@ -25,9 +25,10 @@ final class JsonOrder {
       return byKind;
     }
     return switch (kind) {
-      case "string" -> Collation.compare(Json.asText(left), Json.asText(right));
+      case "string" -> Collation.compare(Json.uncheckedText(left), Json.uncheckedText(right));
       case "number" -> new BigDecimal(left).compareTo(new BigDecimal(right));
-      case "array", "object" -> compareMembers(Json.members(left), Json.members(right));
+      case "array", "object" ->
+          compareMembers(Json.uncheckedMembers(left), Json.uncheckedMembers(right));
       default -> left.compareTo(right);
     };
   }
@@ -52,7 +53,7 @@ final class JsonOrder {
         ? new BigDecimal(value).stripTrailingZeros().toPlainString()
         : Json.join(
             kind.equals("object"),
-            Json.members(value).stream()
+            Json.uncheckedMembers(value).stream()
                 .map(each -> new Json.Member(each.key(), key(each.value()))));
   }
 }

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.geoquilt.data.codec.ValueCodec;
 import org.geoquilt.data.format.BinaryFormat;
+import org.geoquilt.data.format.StoredValues;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.DoubleVector;
@@ -145,6 +146,6 @@ final class PackedValues {
   private static Object read(Type type, byte[] bytes, int from, int to) {
     return type == Type.RECORD
         ? ValueCodec.unpack(Arrays.copyOfRange(bytes, from, to))
-        : BinaryFormat.read(type, bytes, from, to);
+        : StoredValues.decode(type, bytes, from, to);
   }
 }

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.geoquilt.data.format.copy.StoredValueCheck;
 import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.PointColumn;
 import org.geoquilt.data.vector.Vector;
@@ -32,6 +33,11 @@ public final class ConstraintChecker {
             .toList();
   }
 
+  /** Those of the table's columns. */
+  public List<Type> types() {
+    return constraints.columns().stream().map(Column::type).toList();
+  }
+
   /** The rows with their generated columns, unless one fails a check. */
   public Batch finish(Batch rows) {
     List<Vector> columns = new ArrayList<>(rows.columns());
@@ -51,13 +57,16 @@ public final class ConstraintChecker {
   /** Fails unless each value of the column passes {@link StoredValueCheck}. */
   public void requireStorable(Batch rows, int position) {
     Column column = constraints.columns().get(position);
-    boolean spatial = column.type().isSpatial();
+    Type element = column.type().element();
+    boolean spatial = (element == null ? column.type() : element).isSpatial();
     // Stored points have passed before.
     if (spatial ? PointColumn.of(rows.column(position)) == null : column.notNull()) {
       Vector values = rows.column(position).flat();
       for (int row = 0; row < rows.size(); row++) {
         if (spatial || values.isNull(row)) {
-          StoredValueCheck.check(column, values.get(row));
+          Object value = values.get(row);
+          StoredValueCheck.checkNesting(value);
+          StoredValueCheck.check(column, value);
         }
       }
     }

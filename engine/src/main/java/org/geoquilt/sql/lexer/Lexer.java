@@ -27,19 +27,30 @@ public final class Lexer {
   private static final long MAX_TOKENS = Runtime.getRuntime().maxMemory() / 1024;
 
   private final String text;
+  private final boolean truncates;
   private int at;
 
-  private Lexer(String text) {
+  private Lexer(String text, boolean truncates) {
     this.text = text;
+    this.truncates = truncates;
   }
 
   /** The tokens, without white space and comments. */
   public static List<Token> tokens(String text) {
+    return tokens(text, true);
+  }
+
+  /** The same, but a quoted name is kept whole however long it is. */
+  public static List<Token> tokensWithWholeNames(String text) {
+    return tokens(text, false);
+  }
+
+  private static List<Token> tokens(String text, boolean truncates) {
     if (text.indexOf('\0') >= 0) {
       throw new SqlException(
           SqlState.INVALID_ENCODING, "invalid byte sequence for encoding \"UTF8\": 0x00");
     }
-    Lexer lexer = new Lexer(text);
+    Lexer lexer = new Lexer(text, truncates);
     List<Token> tokens = new ArrayList<>();
     HeapGuard guard = new HeapGuard();
     while (lexer.skipBlanks()) {
@@ -143,7 +154,7 @@ public final class Lexer {
     if (name.isEmpty()) {
       throw error("zero-length delimited identifier");
     }
-    return new Token(Kind.QUOTED_NAME, truncated(name));
+    return new Token(Kind.QUOTED_NAME, truncates ? truncated(name) : name);
   }
 
   private static String truncated(String name) {

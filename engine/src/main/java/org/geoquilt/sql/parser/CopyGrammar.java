@@ -6,6 +6,7 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.format.copy.CopyOptions;
@@ -37,8 +38,18 @@ final class CopyGrammar {
     }
     TableName table = TableName.parse(tokens);
     List<String> columns = tokens.optionalNames();
+    if (columns.isEmpty() && tokens.accept("to", "stdout", "(", "format", "backup", ")")) {
+      return new Statement.CopyTo(
+          selection(table, columns), DmlGrammar.stored(table), backupOptions());
+    }
     if (!tokens.accept("from")) {
       return copyTo(selection(table, columns), columns.isEmpty() ? table.name() : null, tokens);
+    }
+    if (columns.isEmpty() && tokens.accept("stdin", "(", "format", "backup")) {
+      OptionalLong positions =
+          tokens.accept(",", "positions") ? OptionalLong.of(tokens.count()) : OptionalLong.empty();
+      tokens.expect(")");
+      return new Statement.RestoreRows(DmlGrammar.stored(table), positions, backupOptions());
     }
     CopyOptions options = clientOptions(tokens);
     tokens.refuse("where");
@@ -62,6 +73,10 @@ final class CopyGrammar {
         Lexer.tokens("SELECT " + items + " FROM " + schema + Quoting.name(table.name())));
   }
 
+  private static CopyOptions backupOptions() {
+    return checked(new OptionList(), Format.BACKUP);
+  }
+
   private static CopyOptions clientOptions(Tokens tokens) {
     if (tokens.at("program") || tokens.peek().kind() == Kind.STRING) {
       throw new SqlException(
@@ -74,7 +89,8 @@ final class CopyGrammar {
       throw tokens.unexpected();
     }
     tokens.accept("with");
-    return checked(tokens.at("(") ? OptionList.parse(tokens) : oldOptions(tokens));
+    OptionList options = tokens.at("(") ? OptionList.parse(tokens) : oldOptions(tokens);
+    return checked(options, format(options.text("format", "text")));
   }
 
   private static OptionList oldOptions(Tokens tokens) {
@@ -97,8 +113,7 @@ final class CopyGrammar {
     return options;
   }
 
-  private static CopyOptions checked(OptionList options) {
-    Format format = format(options.text("format", "text"));
+  private static CopyOptions checked(OptionList options, Format format) {
     boolean csv = format == Format.CSV;
     for (String name : options.names()) {
       if (!CSV_OPTIONS.contains(name) && !OTHER_OPTIONS.contains(name)) {

@@ -1,36 +1,72 @@
 package org.geoquilt.sql.parser;
 
 import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.sql.statement.Statement;
 
 /**
- * An allow list for SQL from a backup. {@code CALL system.define(kind, name, sql)} stands for the
- * statement in its last argument, if that is one such as {@code system.definitions} gives: it
- * defines that one thing, runs no query and replaces nothing.
+ * An allow list for SQL from a backup. {@code CALL system.define(kind, name, sql [, types])} stands
+ * for the statement in its third argument, if that is one such as {@code system.definitions} gives:
+ * it defines that one thing, runs no query and replaces nothing.
  */
 record RestoredDefinition(String kind, String name) {
   static final String PROCEDURE = "system.define";
 
-  Statement parse(String sql) {
+  private static final String QUOTED = "\"(?:[^\"]|\"\")*+\"";
+
+  /** A parameter is written as quoted parts between dots, of which some may be empty. */
+  private static final Pattern SETTING =
+      Pattern.compile(
+          "(?s)(ALTER ROLE (?:ALL|%1$s) SET )(%1$s(?:\\.%1$s)*+)( TO .*)".formatted(QUOTED));
+
+  /** The types are those of a view's columns, or null. */
+  Statement parse(String sql, String types) {
+    Optional<? extends Statement> statement =
+        switch (kind) {
+          case "table", "view" -> RestoredRelationGrammar.parse(sql, types);
+          case "setting" -> setting(sql);
+          default -> single(sql);
+        };
+    return statement
+        .filter(this::isAllowed)
+        .orElseThrow(
+            () ->
+                new SqlException(
+                    SqlState.INVALID_OBJECT_DEFINITION,
+                    "this is not just the definition of the %s \"%s\"".formatted(kind, name)));
+  }
+
+  private static Optional<Statement> single(String sql) {
     List<Statement> statements = StatementParser.parse(sql);
-    if (statements.size() != 1 || !isAllowed(statements.getFirst())) {
-      throw new SqlException(
-          SqlState.INVALID_OBJECT_DEFINITION,
-          "this is not just the definition of the %s \"%s\"".formatted(kind, name));
+    return statements.size() == 1 ? Optional.of(statements.getFirst()) : Optional.empty();
+  }
+
+  private static Optional<Statement> setting(String sql) {
+    Matcher parts = SETTING.matcher(sql);
+    if (!parts.matches()) {
+      return single(sql);
     }
-    return statements.getFirst();
+    String quoted = parts.group(2).replace("\".\"", ".");
+    String parameter = quoted.substring(1, quoted.length() - 1).replace("\"\"", "\"");
+    return single(parts.group(1) + "parameter" + parts.group(3))
+        .map(
+            statement ->
+                statement instanceof Statement.SetForRole(String role, Statement.Set change)
+                    ? new Statement.SetForRole(
+                        role, new Statement.Set(parameter, change.value(), false))
+                    : statement);
   }
 
   private boolean isAllowed(Statement statement) {
     return switch (statement) {
-      case Statement.CreateTable table -> is("table", table.table()) && !table.ifNotExists();
-      case Statement.CreateView(Statement.CreateTableAs rows, boolean replaces, boolean stored) ->
-          (is("view", rows.table()) || (stored && is("table", rows.table())))
-              && !replaces
-              && !rows.ifNotExists()
-              && !(stored && rows.withData());
+      case Statement.RestoreTable table -> is("table", table.definition().name());
+      case Statement.RestoreView view ->
+          is("view", view.rows().table())
+              || (view.materialised() && is("table", view.rows().table()));
       case Statement.Call(String procedure, List<String> arguments) ->
           procedure.equals("system.advance")
               && arguments.size() == 2

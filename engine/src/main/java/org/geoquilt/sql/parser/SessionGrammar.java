@@ -126,8 +126,10 @@ final class SessionGrammar {
         tokens.accept("(", ")")
             ? List.of()
             : tokens.bracketed(() -> tokens.list(() -> argument(tokens)));
-    return procedure.equals(RestoredDefinition.PROCEDURE) && arguments.size() == 3
-        ? new RestoredDefinition(arguments.get(0), arguments.get(1)).parse(arguments.get(2))
+    return procedure.equals(RestoredDefinition.PROCEDURE)
+            && (arguments.size() == 3 || arguments.size() == 4)
+        ? new RestoredDefinition(arguments.get(0), arguments.get(1))
+            .parse(arguments.get(2), arguments.size() == 4 ? arguments.get(3) : null)
         : new Statement.Call(procedure, arguments);
   }
 

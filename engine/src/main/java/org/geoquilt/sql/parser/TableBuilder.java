@@ -337,7 +337,7 @@ public final class TableBuilder implements TableDefinitionEditor {
     List<String> read =
         columns.stream()
             .map(Column::name)
-            .filter(each -> ColumnReferences.reads(condition, each))
+            .filter(each -> constraint == null && ColumnReferences.reads(condition, each))
             .toList();
     String usual = read.size() == 1 ? read.getFirst() + "_check" : "check";
     state(new TableRule.Check(rules.freeName(name, constraint, usual), condition));

@@ -67,6 +67,10 @@ record DmlPlanner(QueryPlanner queries) {
             ? table.columns().stream().map(Column::name).toList()
             : insert.columns();
     DefaultValues defaults = new DefaultValues(insert.query(), table, names, queries.environment());
+    // Their text becomes part of the query, so each must be valid as a default first.
+    table.columns().stream()
+        .filter(column -> defaults.inAnyRow(column.name()))
+        .forEach(column -> defaultOf(table, column));
     RelationalAlgebra algebra = queries.algebra(defaults.query());
     // A query of no columns has a hidden one, which fills nothing.
     int width =

@@ -3,10 +3,14 @@ package org.geoquilt.sql.planner;
 import java.util.List;
 import java.util.function.Function;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.Scan;
 import org.geoquilt.runtime.HeapGuard;
 import org.geoquilt.sql.decorrelation.ExpressionExtractor;
 import org.geoquilt.sql.lexer.Token;
@@ -64,6 +68,23 @@ public final class Planner {
     return new PlannedQuery(bindings.queryOf(view).result(), view.columns());
   }
 
+  /** A table's rows as they are stored: the id, and then every column. */
+  public static PlannedQuery planStoredRows(Table table) {
+    List<Column> columns =
+        PlanBuilder.concat(table.columns(), List.of(new Column(OID_COLUMN, Type.BIGINT)));
+    int width = table.columns().size();
+    Plan scan =
+        new Scan(
+            table.id(),
+            table.name(),
+            PlanBuilder.concat(PlanBuilder.positions(0, width), List.of(Scan.ROW_ID)),
+            columns.stream().map(Column::type).toList(),
+            Expr.TRUE);
+    return QueryPlanner.keep(
+        new PlannedQuery(scan, columns),
+        PlanBuilder.concat(List.of(width), PlanBuilder.positions(0, table.namedColumns().size())));
+  }
+
   /** The names of the tables and views that a query reads. */
   public static List<String> tablesOf(Statement.Query query, NameEnvironment environment) {
     NodeFactory nodes = new NodeFactory();
@@ -103,7 +124,7 @@ public final class Planner {
       case Statement.Delete delete -> new DmlPlanner(queries).delete(delete);
       case Statement.Update update -> new DmlPlanner(queries).update(update);
       case Statement.CreateTableAs create ->
-          QueryPlanner.renamed(queries.select(create.query()), create.columns());
+          QueryPlanner.renamed(queries.shown(create), create.columns());
       case Statement.Query _, Statement.CopyTo _, Statement.Declare _, Statement.SetVal _ ->
           queries.shown(statement);
     };

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.apache.calcite.rel.RelNode;
 import org.geoquilt.data.order.ValueOrder;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
@@ -21,6 +22,7 @@ import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.parser.QueryGrammar;
 import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.sql.translator.ColumnModifiers;
 import org.geoquilt.sql.tree.NodeFactory;
 import org.geoquilt.sql.tree.TableName;
 
@@ -124,7 +126,23 @@ final class RecursiveQuery {
                   (value, column) -> Expressions.coerce(value, column.type())),
               seen);
     }
-    queries.bindings().bind(name, columns, all);
+    queries.bindings().bind(name, described(columns, inScope(step.rest())), all);
+  }
+
+  /** The first term's modifiers hold for all rows only if the step keeps each of them. */
+  private List<Column> described(List<Column> first, Statement.Query step) {
+    if (first.stream().allMatch(column -> column.modifiers().isEmpty())) {
+      return first;
+    }
+    RelNode root = queries.algebra(step).root();
+    ColumnModifiers modifiers = new ColumnModifiers(queries.bindings());
+    boolean kept =
+        IntStream.range(0, first.size())
+            .allMatch(
+                i ->
+                    first.get(i).modifiers().isEmpty()
+                        || first.get(i).modifiers().equals(modifiers.of(root, i)));
+    return kept ? first : first.stream().map(each -> new Column(each.name(), each.type())).toList();
   }
 
   /** With no set of the rows seen before, all of them. No batch is empty. */

@@ -19,6 +19,7 @@ import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.operator.write.ConstraintChecker;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.RowConstraints;
 
 /** A table's defaults, generated columns and checks, ready to be applied to its new rows. */
@@ -28,8 +29,13 @@ public final class RowRules {
   private final RowConstraints constraints;
   private final ConstraintChecker checker;
 
-  /** Fails if one of the table's expressions is not valid. */
+  /** Fails if a generated column or a check is not valid. No default is looked at. */
   public RowRules(Table table, NameEnvironment session) {
+    this(table, session, List.of());
+  }
+
+  /** For rows that omit these columns, whose defaults must be valid too. */
+  public RowRules(Table table, NameEnvironment session, List<Integer> omitted) {
     NameEnvironment environment = new RuleEnvironment(session, false);
     this.table = table;
     if (table.copiedColumns().isEmpty() && !table.columns().isEmpty()) {
@@ -39,7 +45,8 @@ public final class RowRules {
     List<RowConstraints.Check> checks = new ArrayList<>();
     for (TableRule rule : table.rules()) {
       switch (rule) {
-        case TableRule.Default(String column, String value) ->
+        case TableRule.Default(String column, String value)
+            when omitted.contains(position(column)) ->
             defaults.put(
                 position(column),
                 ExpressionCompiler.compile(
@@ -53,7 +60,7 @@ public final class RowRules {
                 SessionZone.inUtc(() -> value(column, generationExpression(value, session))));
         case TableRule.Check(String name, String condition) ->
             checks.addAll(checks(name, condition, session));
-        case TableRule.Key _, TableRule.Identity _, TableRule.View _ -> {}
+        case TableRule.Default _, TableRule.Key _, TableRule.Identity _, TableRule.View _ -> {}
       }
     }
     constraints = new RowConstraints(table.name(), table.columns(), generated, checks);
@@ -92,6 +99,15 @@ public final class RowRules {
         "not", QueryPlanner.expression(condition, table.columns(), environment));
   }
 
+  /** Fails if one of the table's expressions would be valid in no session. */
+  public static void requireValid(Table table, NameEnvironment session) {
+    RowRules _ =
+        new RowRules(
+            table,
+            new DescribingEnvironment(session),
+            PlanBuilder.positions(0, table.columns().size()));
+  }
+
   /** Generated columns are computed side by side, so one would find no value in another. */
   private Expr generationExpression(String sql, NameEnvironment environment) {
     Expr formula =
@@ -109,7 +125,7 @@ public final class RowRules {
   /**
    * A rule has no effect on the session of whoever writes a row.
    *
-   * @param immutable for a generated column, which an alteration and a restore compute again
+   * @param immutable for a generated column, which an alteration computes again
    */
   record RuleEnvironment(NameEnvironment session, boolean immutable) implements NameEnvironment {
     @Override
@@ -147,11 +163,9 @@ public final class RowRules {
   }
 
   /** The rows with the defaults of the columns that they omit. */
-  public Batch complete(Batch rows, List<Integer> omitted) {
+  public Batch complete(Batch rows) {
     List<Vector> columns = new ArrayList<>(rows.columns());
-    omitted.stream()
-        .filter(defaults::containsKey)
-        .forEach(i -> columns.set(i, defaults.get(i).evaluate(rows)));
+    defaults.forEach((i, value) -> columns.set(i, value.evaluate(rows)));
     return new Batch(rows.size(), columns);
   }
 

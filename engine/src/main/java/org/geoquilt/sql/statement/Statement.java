@@ -1,8 +1,10 @@
 package org.geoquilt.sql.statement;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.geoquilt.catalog.Role;
+import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.data.format.copy.CopyOptions;
 import org.geoquilt.data.type.Column;
@@ -81,6 +83,28 @@ public sealed interface Statement {
 
   /** COPY FROM STDIN. No columns means all. */
   record CopyFrom(String table, List<String> columns, CopyOptions options) implements Statement {}
+
+  /** A step of a restore. It puts back what was stored, and does not judge it by today's rules. */
+  sealed interface Restoration extends Statement {}
+
+  record RestoreTable(Table definition) implements Restoration {}
+
+  /**
+   * A materialised one has yet to be filled.
+   *
+   * @param columns null if the backup has only their names, so that the query must tell
+   */
+  record RestoreView(CreateTableAs rows, boolean materialised, List<Column> columns)
+      implements Restoration {}
+
+  /**
+   * COPY FROM STDIN in the format of backups.
+   *
+   * @param positions if present, a line has the row's place in the table's order, which is less
+   *     than this, and then all its columns. Otherwise it has those that are not generated
+   */
+  record RestoreRows(String table, OptionalLong positions, CopyOptions options)
+      implements Restoration {}
 
   record Explain(Plannable statement, boolean analyze) implements Statement {}
 

@@ -3,7 +3,7 @@ package org.geoquilt.storage.format;
 import com.google.common.base.Suppliers;
 import java.util.Arrays;
 import java.util.function.Supplier;
-import org.geoquilt.data.format.BinaryFormat;
+import org.geoquilt.data.format.StoredValues;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.DictionaryVector;
 import org.geoquilt.data.vector.DoubleVector;
@@ -91,6 +91,6 @@ final class ColumnReader {
 
   private Object decode(byte[] bytes, HeapGuard guard) {
     guard.took(bytes.length);
-    return BinaryFormat.read(type, bytes, 0, bytes.length);
+    return StoredValues.decode(type, bytes, 0, bytes.length);
   }
 }

@@ -252,7 +252,7 @@ public final class SegmentFile implements Segment {
 
   private Geometry geometry(int row) {
     if (!blobs[SHAPE].isBlank() && shapeBytes(row) > 0) {
-      return Ewkb.read(blobs[SHAPE].copy(row));
+      return Ewkb.readStored(blobs[SHAPE].copy(row));
     }
     return form(row) != SpatialForm.POINT
         ? null

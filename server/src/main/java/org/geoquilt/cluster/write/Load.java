@@ -164,7 +164,7 @@ public final class Load implements AutoCloseable {
     writes.statistics().add(writes.edit(table).table(), rows);
   }
 
-  /** The same, with ids that a {@link ParallelWrite} has reserved. */
+  /** The same, with ids that were reserved. */
   public void append(long table, Batch rows, long[] rowIds) {
     sorters.add(
         new PartSorters.Target(table, false),
@@ -172,6 +172,12 @@ public final class Load implements AutoCloseable {
         rows,
         (sorter, batch) -> sorter.append(batch, rowIds));
     writes.statistics().add(writes.edit(table).table(), rows);
+  }
+
+  /** The first of so many ids, which come after those of all rows so far. */
+  public long reserveRowIds(long count) {
+    long perId = 1L << PartSorter.ORDINAL_BITS;
+    return Math.multiplyExact(sorters.takeIds(Math.max(1, Math.ceilDiv(count, perId))), perId);
   }
 
   private SegmentSchema schemaOf(long table) {

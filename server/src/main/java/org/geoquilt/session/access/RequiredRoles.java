@@ -33,7 +33,7 @@ public final class RequiredRoles {
               PROCEDURES_OF_LOADS.contains(call.procedure()) ? Role.LOADER : Role.ADMINISTRATOR;
           case Statement.DefineUser define when setsOnlyOwnPassword(define, user) -> null;
           case Statement.SetForRole set when setsOwnDefault(set, user) -> null;
-          case Statement.UserManagement _ -> Role.ADMINISTRATOR;
+          case Statement.UserManagement _, Statement.Restoration _ -> Role.ADMINISTRATOR;
           case Statement.Begin _,
               Statement.Commit _,
               Statement.Rollback _,

@@ -20,10 +20,12 @@ import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.Sort;
 import org.geoquilt.session.dml.DmlStatements;
+import org.geoquilt.session.dml.RestoredRows;
 import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.statement.StatementResult;
 import org.geoquilt.sql.parser.TableBuilder;
+import org.geoquilt.sql.planner.DescribingEnvironment;
 import org.geoquilt.sql.planner.PlannedQuery;
 import org.geoquilt.sql.planner.Planner;
 import org.geoquilt.sql.planner.RowRules;
@@ -83,6 +85,51 @@ public final class DdlStatements {
     };
   }
 
+  public StatementResult restore(Statement.Restoration step, Runnable checkpoint) {
+    return switch (step) {
+      case Statement.RestoreTable(Table table) -> {
+        Load load = context.transaction().load("CREATE TABLE");
+        isFree(table.name(), false);
+        create(load, table.name(), table.columns(), table.rules());
+        yield new StatementResult.Done("CREATE TABLE");
+      }
+      case Statement.RestoreView view -> restoreView(view);
+      case Statement.RestoreRows rows ->
+          new RestoredRows(context, sequences, checkpoint, this::warn).copy(rows);
+    };
+  }
+
+  /**
+   * A query that cannot be parsed, or whose columns cannot be told, does not fail the transaction.
+   * Its view is left out, or becomes a table if it is materialised and its columns are known.
+   */
+  private StatementResult restoreView(Statement.RestoreView view) {
+    Load load = context.transaction().load("CREATE VIEW");
+    Statement.CreateTableAs rows = view.rows();
+    isFree(rows.table(), false);
+    List<Column> columns = view.columns();
+    List<TableRule> rules = List.of();
+    try {
+      rules = viewOf(rows, view.materialised());
+      if (columns == null) {
+        columns = Planner.describe(rows, new DescribingEnvironment(context), List.of()).columns();
+      }
+    } catch (SqlException e) {
+      if (!e.blamesStatement()) {
+        throw e;
+      }
+      warn("the query of view \"%s\" does not work: %s".formatted(rows.table(), e.getMessage()));
+    }
+    if (columns != null && (view.materialised() || !rules.isEmpty())) {
+      create(load, rows.table(), columns, rules);
+    }
+    return new StatementResult.Done("CALL");
+  }
+
+  private void warn(String message) {
+    notices.accept(new Notice(Notice.Severity.WARNING, SqlState.WARNING, message));
+  }
+
   private StatementResult create(String name, boolean ifNotExists, Supplier<Table> definition) {
     Load load = context.transaction().load("CREATE TABLE");
     if (isFree(name, ifNotExists)) {
@@ -107,7 +154,7 @@ public final class DdlStatements {
   }
 
   private void requireValid(Table table) {
-    RowRules _ = new RowRules(table, context);
+    RowRules.requireValid(table, context);
   }
 
   private Table copyOf(Statement.CreateTableLike like) {

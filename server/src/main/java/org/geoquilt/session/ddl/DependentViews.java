@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.data.format.TypeModifierText;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -30,13 +31,21 @@ record DependentViews(StatementContext context) {
   /** As in PostgreSQL, a view that is replaced keeps its columns, and may gain more. */
   void requireReplaceable(Table view, List<Column> columns) {
     int kept = view.columns().size();
-    if (columns.size() < kept || !columns.subList(0, kept).equals(view.columns())) {
+    if (columns.size() < kept
+        || !described(columns.subList(0, kept)).equals(described(view.columns()))) {
       throw new SqlException(
           SqlState.INVALID_TABLE_DEFINITION,
           "cannot drop, rename or retype the columns of view \"" + view.name() + "\"");
     }
     List<String> added = columns.stream().skip(kept).map(Column::name).toList();
     requireUnaffected(view, query -> ColumnReferences.mayNotice(query, added));
+  }
+
+  /** One modifier has several spellings, and a restore keeps the meaning alone. */
+  private static List<List<Object>> described(List<Column> columns) {
+    return columns.stream()
+        .map(each -> List.<Object>of(each.name(), each.type(), TypeModifierText.parse(each)))
+        .toList();
   }
 
   /** The ids of these tables, and with CASCADE of all that read them. */

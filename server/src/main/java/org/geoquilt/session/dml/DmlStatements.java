@@ -120,7 +120,7 @@ public final class DmlStatements {
 
   public StatementResult copy(Statement.CopyFrom copy) {
     Load load = context.transaction().loadOfRows("COPY FROM", copy.table());
-    // A restore fills materialised views in this way.
+    // The restore of an earlier release fills materialised views in this way.
     Table table =
         context.table(copy.table()).awaitsRows()
             ? fill(load, context.table(copy.table()))
@@ -131,11 +131,16 @@ public final class DmlStatements {
     }
     List<String> columns = copy.columns().isEmpty() ? table.copiedColumns() : copy.columns();
     CopyReader reader = new CopyReader(copy.table(), table.columns(), columns, copy.options());
-    RowRules rules = new RowRules(table, context);
+    RowRules rules = new RowRules(table, context, reader.omitted());
     List<Integer> unchecked =
         table.rules(TableRule.Generated.class).isEmpty() ? reader.omitted() : positions(table);
     RowSink sink = new RowSink(load, table, rules.checker(), sequences);
-    Consumer<Batch> append = rows -> sink.append(rules.complete(rows, reader.omitted()), unchecked);
+    return copyIn(
+        reader, context, checkpoint, rows -> sink.append(rules.complete(rows), unchecked));
+  }
+
+  static StatementResult copyIn(
+      CopyReader reader, StatementContext context, Runnable checkpoint, Consumer<Batch> append) {
     return new StatementResult.CopyIn(
         reader.columnCount(),
         data -> {

@@ -1,8 +1,10 @@
 package org.geoquilt.session.query;
 
 import java.util.List;
+import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.gateway.Query;
 import org.geoquilt.cluster.gateway.QueryDriver;
+import org.geoquilt.data.format.copy.CopyOptions;
 import org.geoquilt.data.format.copy.CopyWriter;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
@@ -10,6 +12,7 @@ import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.session.state.Setting;
 import org.geoquilt.session.state.Settings;
@@ -18,6 +21,7 @@ import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.statement.StatementResult;
 import org.geoquilt.session.system.PgSettings;
 import org.geoquilt.sql.planner.PlannedQuery;
+import org.geoquilt.sql.planner.Planner;
 import org.geoquilt.sql.statement.Statement;
 
 /** Runs the statements that give rows and change nothing: queries, COPY TO, EXPLAIN and SHOW. */
@@ -33,9 +37,19 @@ public final class QueryStatements {
   }
 
   public static StatementResult copy(Statement.CopyTo copy, StatementContext context) {
-    PlannedQuery query = context.plan(copy);
+    PlannedQuery query =
+        copy.options().format() == CopyOptions.Format.BACKUP
+            ? storedRows(context.table(copy.wholeTable()))
+            : context.plan(copy);
     CopyWriter writer = new CopyWriter(copy.options(), query.columns());
     return new StatementResult.CopyOut(writer, context.start(query.plan()));
+  }
+
+  private static PlannedQuery storedRows(Table table) {
+    if (!table.storesRows()) {
+      throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + table.name() + "\" stores no rows");
+    }
+    return Planner.planStoredRows(table);
   }
 
   public static StatementResult explain(

@@ -66,7 +66,8 @@ public final class CatalogType {
   static String format(Column column) {
     String name = column.type().sqlName();
     return switch (TypeModifierText.parse(column)) {
-      case TypeModifiers.None _ -> name;
+      // In SQL, "character" alone has a length of 1.
+      case TypeModifiers.None _ -> name.replaceFirst("^character(?! )", "bpchar");
       case TypeModifiers.Length length -> name + "(" + length.characters() + ")";
       case TypeModifiers.Padded padded -> name + "(" + padded.length().characters() + ")";
       case TypeModifiers.Precision number ->

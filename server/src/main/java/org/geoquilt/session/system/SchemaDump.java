@@ -21,10 +21,12 @@ import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.Sequences;
 import org.geoquilt.security.Accounts;
 import org.geoquilt.security.RoleSettings;
 import org.geoquilt.security.User;
+import org.geoquilt.sql.translator.ViewQuery;
 
 /**
  * A schema-only dump: the statements that make a snapshot's tables again, empty, which is all that
@@ -39,13 +41,13 @@ public record SchemaDump(
     Sequences sequences,
     Supplier<Optional<Accounts>> accounts,
     Function<String, List<Column>> planning) {
-  /** The classes of SQLSTATEs that blame the statement, and not the moment. */
-  private static final Set<String> OWN_FAULTS = Set.of("0A", "21", "22", "3F", "42", "54", "55");
-
   public List<SystemView> views() {
     return List.of(
         new SystemView(
-            "system", "definitions", "position int4, kind text, name text, sql text", this::rows),
+            "system",
+            "definitions",
+            "position int4, kind text, name text, sql text, types text",
+            this::rows),
         new SystemView(
             "system",
             "snapshot",
@@ -61,9 +63,10 @@ public record SchemaDump(
       String kind = table.storesRows() ? "table" : broken ? "broken view" : "view";
       // The rows of a materialised view are kept even if its query cannot be.
       Table kept = broken && table.storesRows() ? table.withRules(List.of()) : table;
-      rows.add(row(rows.size(), kind, table.name(), create(kept)));
+      String types = kept.view().isEmpty() || broken ? null : typesOf(kept);
+      rows.add(row(rows.size(), kind, table.name(), create(kept), types));
       if (table.serial().isPresent()) {
-        rows.add(row(rows.size(), "counter", table.name(), advance(table)));
+        rows.add(row(rows.size(), "counter", table.name(), advance(table), null));
       }
     }
     accounts.get().ifPresent(all -> addRoles(all, rows));
@@ -71,7 +74,9 @@ public record SchemaDump(
   }
 
   private static void addRoles(Accounts accounts, List<Object[]> rows) {
-    accounts.users().forEach(user -> rows.add(row(rows.size(), "user", user.name(), create(user))));
+    accounts
+        .users()
+        .forEach(user -> rows.add(row(rows.size(), "user", user.name(), create(user), null)));
     for (String role : accounts.settings().byRole().keySet()) {
       String alter = "ALTER ROLE " + (role.equals(RoleSettings.ALL) ? "ALL" : name(role));
       accounts
@@ -86,7 +91,8 @@ public record SchemaDump(
                         rows.size(),
                         "setting",
                         role,
-                        alter + " SET " + parameter + " TO " + literal(value)));
+                        alter + " SET " + parameter + " TO " + literal(value),
+                        null));
               });
     }
   }
@@ -94,13 +100,19 @@ public record SchemaDump(
   /** A view may name what is gone in ways that nothing guards, such as a cast to regclass. */
   private boolean gives(TableRule.View view, Table table) {
     try {
-      return types(planning.apply(view.query())).equals(types(table.columns()));
+      return ViewQuery.fits(types(planning.apply(view.query())), types(table.namedColumns()));
     } catch (SqlException e) {
-      if (!OWN_FAULTS.contains(e.state().code().substring(0, 2))) {
+      if (!e.blamesStatement()) {
         throw e;
       }
-      return false;
+      // Another session may have the parameter that this one lacks.
+      return e.state() == SqlState.UNDEFINED_OBJECT;
     }
+  }
+
+  /** A view keeps its types, whatever a later release makes of its query. */
+  private static String typesOf(Table view) {
+    return view.namedColumns().stream().map(CatalogType::format).collect(joining(", "));
   }
 
   private static List<Type> types(List<Column> columns) {
@@ -131,15 +143,14 @@ public record SchemaDump(
       TableRule.View view = table.view().get();
       String form =
           view.materialised()
-              ? "CREATE MATERIALIZED VIEW %s (%s) AS %s WITH NO DATA"
-              : "CREATE VIEW %s (%s) AS %s";
+              ? "CREATE MATERIALIZED VIEW %s%s AS %s WITH NO DATA"
+              : "CREATE VIEW %s%s AS %s";
+      List<String> columns = table.namedColumns().stream().map(Column::name).toList();
       return form.formatted(
-          name(table.name()),
-          names(table.columns().stream().map(Column::name).toList()),
-          view.query());
+          name(table.name()), columns.isEmpty() ? "" : " (" + names(columns) + ")", view.query());
     }
     return Stream.concat(
-            table.columns().stream().map(column -> column(column, table)),
+            table.namedColumns().stream().map(column -> column(column, table)),
             table.rules().stream().flatMap(rule -> clause(rule, null).stream()))
         .collect(joining(", ", "CREATE TABLE " + name(table.name()) + " (", ")" + tiling(table)));
   }

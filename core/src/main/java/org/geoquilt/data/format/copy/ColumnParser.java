@@ -1,6 +1,7 @@
 package org.geoquilt.data.format.copy;
 
 import java.util.Arrays;
+import org.geoquilt.data.format.StoredValues;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.format.TypeModifierText;
 import org.geoquilt.data.type.Column;
@@ -17,13 +18,15 @@ final class ColumnParser {
   private final Column column;
   private final Type type;
   private final TypeModifiers modifiers;
+  private final boolean stored;
   private final boolean unboxed;
   private final long[] longs;
   private final double[] doubles;
   private final Object[] objects;
   private boolean[] nulls;
 
-  ColumnParser(Column column) {
+  ColumnParser(Column column, boolean stored) {
+    this.stored = stored;
     this.column = column;
     this.type = column.type();
     this.modifiers = TypeModifierText.parse(column);
@@ -44,7 +47,10 @@ final class ColumnParser {
     } else if (doubles != null) {
       doubles[row] = TextFormat.parseDouble(type, bytes, from, to);
     } else {
-      objects[row] = modifiers.coerce(TextFormat.parse(type, bytes, from, to));
+      objects[row] =
+          stored
+              ? StoredValues.parse(type, bytes, from, to)
+              : modifiers.coerce(TextFormat.parse(type, bytes, from, to));
       StoredValueCheck.check(column, objects[row]);
     }
   }

@@ -22,10 +22,12 @@ public record CopyOptions(
     List<String> forceNotNull,
     List<String> forceNull,
     Charset encoding) {
-  /** The three formats of PostgreSQL. */
+  /** The three formats of PostgreSQL, and our own. */
   public enum Format {
     TEXT,
     CSV,
-    BINARY
+    BINARY,
+    /** As TEXT, but each value is written exactly, and read as it was stored. */
+    BACKUP
   }
 }

@@ -58,7 +58,11 @@ public final class CopyReader {
       throw new SqlException(SqlState.DUPLICATE_COLUMN, "a column is specified more than once");
     }
     List<Column> columns = positions.stream().map(tableColumns::get).toList();
-    this.parsers = columns.stream().map(ColumnParser::new).toArray(ColumnParser[]::new);
+    boolean stored = options.format() == CopyOptions.Format.BACKUP;
+    this.parsers =
+        columns.stream()
+            .map(column -> new ColumnParser(column, stored))
+            .toArray(ColumnParser[]::new);
     this.forceNull = CopyFormat.mark(columns, options.forceNull());
     this.forceNotNull = CopyFormat.mark(columns, options.forceNotNull());
     this.fields = new CopyFields(format);
@@ -173,7 +177,8 @@ public final class CopyReader {
         throw error.within(where(line) + ", column " + parser.column().name() + quoteField(line));
       }
     }
-    if (fields.hasNext()) {
+    // A row without columns is an empty line.
+    if (fields.hasNext() && (parsers.length > 0 || line.end() > line.start())) {
       throw new SqlException(SqlState.BAD_COPY_FORMAT, "extra data after last expected column");
     }
   }

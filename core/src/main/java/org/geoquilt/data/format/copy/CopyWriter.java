@@ -14,6 +14,7 @@ public final class CopyWriter {
 
   private final CopyFormat format;
   private final boolean header;
+  private final boolean exact;
   private final List<Column> columns;
   private final byte[] nullBytes;
   private final boolean[] forceQuote;
@@ -24,6 +25,7 @@ public final class CopyWriter {
   public CopyWriter(CopyOptions options, List<Column> columns) {
     this.format = CopyFormat.of(options);
     this.header = options.header();
+    this.exact = options.format() == CopyOptions.Format.BACKUP;
     this.columns = List.copyOf(columns);
     this.nullBytes = format.nullBytes();
     this.forceQuote = CopyFormat.mark(columns, options.forceQuote());
@@ -53,7 +55,9 @@ public final class CopyWriter {
   public ColumnPrinter[] printers(Batch batch) {
     ColumnPrinter[] printers = new ColumnPrinter[columns.size()];
     for (int column = 0; column < printers.length; column++) {
-      printers[column] = new ColumnPrinter(columns.get(column).type(), false, batch.column(column));
+      Type type = columns.get(column).type();
+      // Only the text of a box is rounded. Its binary form is that text with all digits.
+      printers[column] = new ColumnPrinter(type, exact && type == Type.BOX2D, batch.column(column));
     }
     return printers;
   }

@@ -1,5 +1,6 @@
 package org.geoquilt.data.format.copy;
 
+import java.util.List;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
@@ -18,7 +19,32 @@ import org.locationtech.jts.operation.valid.TopologyValidationError;
  * has no exact answer for an invalid polygon, and a coordinate that is not finite has no tile.
  */
 public final class StoredValueCheck {
+  private static final int MAX_BUILT_NESTING = 256;
+
   private StoredValueCheck() {}
+
+  /**
+   * For a shape, or an array of shapes, that a query has built. Each UPDATE could nest one deeper,
+   * until no stack were large enough to read it.
+   */
+  public static void checkNesting(Object value) {
+    requireShallow(value, 0);
+  }
+
+  private static void requireShallow(Object value, int depth) {
+    if (value instanceof List<?> shapes) {
+      shapes.forEach(shape -> requireShallow(shape, depth));
+    } else if (value instanceof GeometryCollection collection) {
+      if (depth >= MAX_BUILT_NESTING) {
+        throw new SqlException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "a stored shape can have at most " + MAX_BUILT_NESTING + " nested collections");
+      }
+      for (int part = 0; part < collection.getNumGeometries(); part++) {
+        requireShallow(collection.getGeometryN(part), depth + 1);
+      }
+    }
+  }
 
   public static void check(Column column, Object value) {
     if (value == null && column.notNull()) {

@@ -1,0 +1,49 @@
+package org.geoquilt.data.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import org.geoquilt.data.type.Geometries;
+import org.geoquilt.data.type.Type;
+import org.locationtech.jts.geom.Geometry;
+
+/**
+ * Reads back what Geoquilt itself wrote: in a segment, a spill or a backup. Such a value is neither
+ * judged nor normalised. The rules for clients' input may be stricter than what functions can
+ * build, or than they were when it was stored. No value here is NULL.
+ */
+public final class StoredValues {
+  private StoredValues() {}
+
+  /** The inverse of {@link BinaryFormat#write}. */
+  public static Object decode(Type type, byte[] bytes, int from, int to) {
+    if (type.element() != null) {
+      return BinaryFormat.whole(
+          type, bytes, from, to, in -> BinaryFormat.readArray(type, in, StoredValues::decode));
+    }
+    return switch (type) {
+      case TEXT, VARCHAR, BPCHAR, NAME, CHAR, JSON, BOX2D -> parse(type, bytes, from, to);
+      case JSONB -> parse(type, bytes, Math.min(from + 1, to), to);
+      case GEOMETRY -> BinaryFormat.whole(type, bytes, from, to, EwkbReader::readStored);
+      case GEOGRAPHY -> {
+        Geometry shape = (Geometry) decode(Type.GEOMETRY, bytes, from, to);
+        yield Geometries.canBeGeography(shape.getSRID()) ? Geometries.toGeography(shape) : shape;
+      }
+      default -> BinaryFormat.read(type, bytes, from, to);
+    };
+  }
+
+  /** The inverse of {@link TextFormat#print}. */
+  public static Object parse(Type type, byte[] text, int from, int to) {
+    if (type.element() != null) {
+      return ArrayText.parse(
+          type.element(), new String(text, from, to - from, UTF_8), StoredValues::parse);
+    }
+    return switch (type) {
+      case TEXT, VARCHAR, BPCHAR, NAME, CHAR, JSON, JSONB ->
+          new String(text, from, to - from, UTF_8);
+      case GEOMETRY, GEOGRAPHY -> Ewkb.readStored(Hex.decode(text, from, to));
+      case BOX2D -> TextFormat.parseCorners(text, from, to);
+      default -> TextFormat.parse(type, text, from, to);
+    };
+  }
+}

@@ -1,0 +1,162 @@
+package org.geoquilt.sql.parser;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.sql.lexer.Lexer;
+import org.geoquilt.sql.lexer.Token;
+import org.geoquilt.sql.lexer.Tokens;
+import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.sql.tree.TypeName;
+
+/**
+ * The grammar of tables and views as {@code system.definitions} writes them, in any release. The
+ * text of a rule or a query is taken as it stands: it is judged when it is used, as it would be had
+ * the cluster been upgraded in place.
+ */
+final class RestoredRelationGrammar {
+  private final Tokens tokens;
+
+  /**
+   * The same tokens. A constraint that was named after its table may have a longer name than SQL
+   * allows.
+   */
+  private final List<Token> whole;
+
+  private RestoredRelationGrammar(String sql) {
+    tokens = new Tokens(Lexer.tokens(sql));
+    whole = Lexer.tokensWithWholeNames(sql);
+  }
+
+  /** Nothing if the text is anything else. The types are those of a view's columns, or null. */
+  static Optional<Statement> parse(String sql, String types) {
+    RestoredRelationGrammar grammar = new RestoredRelationGrammar(sql);
+    if (grammar.whole.stream()
+        .anyMatch(token -> token.is(";") || token.kind() == Token.Kind.PARAMETER)) {
+      return Optional.empty();
+    }
+    Tokens tokens = grammar.tokens;
+    if (tokens.accept("create", "table")) {
+      return grammar.table();
+    }
+    boolean materialised = tokens.accept("create", "materialized", "view");
+    return materialised || tokens.accept("create", "view")
+        ? grammar.view(materialised, types)
+        : Optional.empty();
+  }
+
+  private Optional<Statement> table() {
+    TableBuilder builder = new TableBuilder(new Table(0, tokens.name(), List.of(), List.of()));
+    if (!tokens.accept("(")) {
+      return Optional.empty();
+    }
+    for (boolean more = !tokens.at(")"); more; more = tokens.accept(",")) {
+      if (tokens.accept("constraint")) {
+        constraint(builder);
+      } else {
+        column(builder);
+      }
+    }
+    tokens.expect(")");
+    if (tokens.accept("with")) {
+      DdlGrammar.storageParameters(tokens).accept(builder);
+    }
+    return tokens.atEnd()
+        ? Optional.of(new Statement.RestoreTable(builder.table()))
+        : Optional.empty();
+  }
+
+  private void column(TableBuilder builder) {
+    String name = tokens.name();
+    builder.add(typed(name, tokens));
+    if (tokens.accept("generated", "by", "default", "as", "identity")) {
+      builder.makeIdentity(name, false);
+    } else if (tokens.accept("generated", "always", "as", "identity")) {
+      builder.makeIdentity(name, true);
+    }
+    if (tokens.accept("not", "null")) {
+      builder.setNotNull(name, true);
+    }
+    if (tokens.accept("default")) {
+      builder.setDefault(name, expression("generated"));
+    }
+    if (tokens.accept("generated", "always", "as")) {
+      builder.generate(name, tokens.bracketed(this::expression));
+      tokens.expect("stored");
+    }
+  }
+
+  /**
+   * Earlier releases wrote {@code character} for one of any length, and always gave a length of 1.
+   */
+  private static Column typed(String name, Tokens tokens) {
+    boolean anyLength = tokens.at("character") && !tokens.peek(1).is("(");
+    TypeName type = TypeName.parse(tokens);
+    return new Column(
+        name,
+        type.resolve(),
+        anyLength && type.name().equals("bpchar") ? List.of() : type.modifiers(),
+        false);
+  }
+
+  private void constraint(TableBuilder builder) {
+    tokens.name();
+    String name = whole.get(tokens.position() - 1).text();
+    if (tokens.accept("check")) {
+      builder.addCheck(name, tokens.bracketed(this::expression));
+      return;
+    }
+    boolean primary = tokens.accept("primary", "key");
+    if (!primary) {
+      tokens.expect("unique");
+    }
+    builder.addKey(name, tokens.bracketed(() -> tokens.list(tokens::name)), primary);
+  }
+
+  /** All up to a comma, a closing bracket or one of these words, outside any brackets. */
+  private String expression(String... ends) {
+    List<Token> text = new ArrayList<>();
+    int depth = 0;
+    do {
+      depth += tokens.atAny("(", "[") ? 1 : tokens.atAny(")", "]") ? -1 : 0;
+      text.add(tokens.next());
+    } while (depth > 0 || !(tokens.atAny(",", ")") || tokens.atAny(ends)));
+    return Token.written(text);
+  }
+
+  private Optional<Statement> view(boolean materialised, String types) {
+    String name = tokens.name();
+    List<String> names = tokens.accept("(", ")") ? List.of() : tokens.optionalNames();
+    if (!tokens.accept("as")) {
+      return Optional.empty();
+    }
+    List<Token> query = tokens.rest();
+    if (materialised) {
+      int end = Math.max(0, query.size() - 3);
+      if (!new Tokens(query.subList(end, query.size())).at("with", "no", "data")) {
+        return Optional.empty();
+      }
+      query = query.subList(0, end);
+    }
+    Statement.CreateTableAs rows =
+        new Statement.CreateTableAs(name, false, names, new Statement.Query(query), !materialised);
+    return Optional.of(
+        new Statement.RestoreView(
+            rows, materialised, types == null ? null : columns(names, types)));
+  }
+
+  private static List<Column> columns(List<String> names, String types) {
+    TableBuilder builder = new TableBuilder(new Table(0, "", List.of(), List.of()));
+    Tokens list = new Tokens(Lexer.tokens(types));
+    for (String name : names) {
+      builder.add(typed(name, list));
+      list.accept(",");
+    }
+    if (!list.atEnd()) {
+      throw list.unexpected();
+    }
+    return builder.table().columns();
+  }
+}

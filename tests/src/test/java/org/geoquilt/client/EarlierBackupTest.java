@@ -1,0 +1,164 @@
+package org.geoquilt.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.github.luben.zstd.Zstd;
+import com.google.common.hash.Hashing;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import org.geoquilt.node.TestCluster;
+import org.geoquilt.session.SqlClient;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Backups of format 1, with what earlier releases accepted and this one would not. */
+class EarlierBackupTest {
+  private static TestCluster cluster;
+  private static SqlClient sql;
+  private static RoundTrip trip;
+  @TempDir Path backup;
+
+  @BeforeAll
+  static void start() throws SQLException {
+    cluster = new TestCluster(3);
+    sql = new SqlClient(cluster.connect());
+    trip = new RoundTrip(cluster, sql);
+  }
+
+  @AfterEach
+  void empty() throws SQLException {
+    trip.empty();
+  }
+
+  @AfterAll
+  static void stop() throws SQLException {
+    sql.close();
+    cluster.close();
+  }
+
+  private final ObjectNode content = new ObjectMapper().createObjectNode();
+  private final ArrayNode definitions = content.putArray("definitions");
+  private final ArrayNode files = content.putArray("tables");
+
+  @Test
+  void aMaterialisedViewMayHaveSeveralFiles() throws Exception {
+    table("m", "CREATE MATERIALIZED VIEW \"m\" (\"n\") AS select 1 WITH NO DATA", "1\n", "2\n");
+    restore();
+    assertThat(sql.run("TABLE m ORDER BY n")).containsExactly("1", "2");
+  }
+
+  @Test
+  void valuesComeBackAsTheyWereStored() throws Exception {
+    String name = "\u00e9".repeat(40);
+    String json = "{\"a\\\\u0000\": 1.50, \"b\": \"\\\\u0000\"}";
+    String row = String.join("\t", "oak", "{oak}", "toolong", "\u00e9", name, json) + "\n";
+    table(
+        "t",
+        "CREATE TABLE \"t\" (\"a\" character, \"b\" character[], \"c\" character varying(2), \"d\" \"char\", \"e\" name, \"f\" jsonb)",
+        row + row);
+    table("none", "CREATE TABLE \"none\" ()", "\n\n");
+    restore();
+    String expected = row.strip().replace('\t', '|').replace("\\\\", "\\");
+    assertThat(sql.run("SELECT DISTINCT * FROM t ORDER BY f")).containsExactly(expected);
+    sql.run("ALTER TABLE t ADD g int, ALTER c TYPE text; UPDATE t SET g = 1");
+    trip.run(backup.resolve("again"));
+    assertThat(sql.run("SELECT a, b, c, d, e, f FROM t ORDER BY f"))
+        .containsExactly(expected, expected);
+    assertThat(sql.run("SELECT count(*) FROM \"none\"")).containsExactly("2");
+  }
+
+  @Test
+  void rulesThatNowFailKeepTheirRowsAndCanBeDropped() throws Exception {
+    table(
+        "t",
+        """
+        CREATE TABLE "t" ("a" text, "b" integer NOT NULL GENERATED ALWAYS AS (a :: int) STORED,
+         "c" text GENERATED ALWAYS AS (no_longer_there ( a )) STORED,
+         CONSTRAINT "refused" CHECK (a collate "C" ~ '.'), CONSTRAINT "false" CHECK (a = ''))""",
+        "1\nx\n");
+    restore();
+    assertThat(sql.run("TABLE t ORDER BY a")).containsExactly("1|1|", "x||");
+    trip.run(backup.resolve("again"));
+    assertThat(sql.run("TABLE t ORDER BY a")).containsExactly("1|1|", "x||");
+    sql.run("DELETE FROM t WHERE a = 'x'");
+    sql.run(
+        "ALTER TABLE t DROP CONSTRAINT refused, DROP CONSTRAINT \"false\", DROP c; INSERT INTO t VALUES ('2')");
+    assertThat(sql.run("TABLE t ORDER BY a")).containsExactly("1|1", "2|2");
+  }
+
+  @Test
+  void viewsAreMadeInAnOrderThatWorksOrAreLeftOut() throws Exception {
+    define("view", "early", "CREATE VIEW \"early\" (\"n\") AS select 'late' :: regclass :: text");
+    define(
+        "view",
+        "refused",
+        "CREATE VIEW \"refused\" (\"n\") AS select 1 where 'a' collate \"C\" ilike 'A'");
+    table(
+        "kept",
+        "CREATE MATERIALIZED VIEW \"kept\" (\"n\", \"a \"\"b\") AS select n , n from refused WITH NO DATA",
+        "1\t2\n");
+    define("view", "late", "CREATE VIEW \"late\" (\"n\") AS select n from kept");
+    define(
+        "broken view",
+        "own",
+        "CREATE VIEW \"own\" (\"n\") AS select current_setting ( 'app.own' )");
+    restore();
+    assertThat(sql.run("SELECT * FROM early, late, kept")).containsExactly("late|1|1|2");
+    assertThat(sql.failure("TABLE refused")).isEqualTo("42P01");
+    sql.run("SET app.own = 'mine'");
+    assertThat(sql.run("TABLE own")).containsExactly("mine");
+  }
+
+  @Test
+  void theRowsOfAnUnfinishedLoadAreLeftOut() throws Exception {
+    String staging =
+        "incoming_" + Hashing.sha256().hashString("may\0t", UTF_8).toString().substring(0, 12);
+    for (String name : List.of("t", staging, "incoming_202405010000")) {
+      table(name, "CREATE TABLE \"" + name + "\" (\"n\" integer)", "1\n");
+    }
+    content
+        .putArray("labels")
+        .add("may [1/1] ready")
+        .add("may [1/1] share 1/2 0123456789ab for 17");
+    restore();
+    assertThat(sql.run("SELECT name FROM system.definitions WHERE kind = 'table'"))
+        .containsExactlyInAnyOrder("t", "incoming_202405010000");
+  }
+
+  private void define(String kind, String name, String text) {
+    definitions.addObject().put("kind", kind).put("name", name).put("sql", text);
+  }
+
+  private void table(String name, String text, String... lines) throws IOException {
+    define("table", name, text);
+    for (String each : lines) {
+      String file = files.size() + ".copy.zst";
+      byte[] bytes = Zstd.compress(each.getBytes(UTF_8));
+      Files.write(backup.resolve(file), bytes);
+      files
+          .addObject()
+          .put("table", name)
+          .put("file", file)
+          .put("count", each.lines().count())
+          .put("sha256", Hashing.sha256().hashBytes(bytes).toString());
+    }
+  }
+
+  private void restore() throws Exception {
+    Files.writeString(
+        backup.resolve("manifest.json"),
+        "{\"format\": 1, \"sha256\": \"%s\", \"backup\": %s}"
+            .formatted(Hashing.sha256().hashString(content.toString(), UTF_8), content));
+    trip.restore(backup);
+  }
+}
