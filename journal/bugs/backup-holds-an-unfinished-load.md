@@ -1,0 +1,11 @@
+# A backup held part of a load from many writers
+
+**Shown by** a backup taken during `load --writers`. After its restore, that load failed until its staging table was dropped.
+
+**Cause** The staging table was restored, but not the labels that say which shares are in it.
+
+**Fix** A restore leaves out, and names, a table whose name is the digest of another table and of a load that has shares among the manifest's labels.
+
+**Test** `EarlierBackupTest.theRowsOfAnUnfinishedLoadAreLeftOut`.
+
+**Cost** None.

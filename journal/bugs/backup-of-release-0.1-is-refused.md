@@ -1,0 +1,11 @@
+# Good backups of release 0.1 were refused whole
+
+**Shown by** `backup-of-release-0.1-is-refused`, in all its scenes. Beside it: generated columns came back with other values.
+
+**Cause** Its definitions and rows were judged by today's rules, in one transaction. Generated columns were not in the backup.
+
+**Fix** A bare `character` in a manifest is `bpchar`. Rules come back as text, with a warning if they do not work, and rows are not checked against them. A view whose query fails is tried again after the others, and then named and left out; a materialised one keeps its rows as texts. New backups hold generated columns.
+
+**Test** `EarlierBackupTest`, `FaithfulRestoreTest.generatedColumnsAreNotComputedAgain`.
+
+**Cost** Backups have format 2. Format 1 lacks generated columns, so they are still computed, and are NULL where that fails.

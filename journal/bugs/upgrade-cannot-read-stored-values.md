@@ -1,0 +1,11 @@
+# Values of release 0.1 could not be read after the upgrade
+
+**Shown by** `upgrade-cannot-read-stored-values`: 22P05 for one `jsonb`, 0A000 for a `"char"`, and a `name` cut short.
+
+**Cause** That of [stored-value-cannot-be-read](stored-value-cannot-be-read.md).
+
+**Fix** The same, in scans and in a restore.
+
+**Test** `EarlierBackupTest.valuesComeBackAsTheyWereStored`.
+
+**Cost** None.
