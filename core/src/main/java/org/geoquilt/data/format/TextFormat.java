@@ -182,7 +182,11 @@ public final class TextFormat {
 
   private static Box parseBox(byte[] text, int from, int to) {
     Box given = parseCorners(text, from, to);
-    return given.union(new Box(given.maxX(), given.maxY(), given.minX(), given.minY()));
+    return new Box(
+        Math.min(given.minX(), given.maxX()),
+        Math.min(given.minY(), given.maxY()),
+        Math.max(given.minX(), given.maxX()),
+        Math.max(given.minY(), given.maxY()));
   }
 
   /** In the order in which they are written. */
