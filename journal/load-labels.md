@@ -14,6 +14,9 @@ A label is an idempotency key, and such keys are kept with a fingerprint of thei
 That last error is on the safe side: it says that the label is committed, and nothing loads twice. `TRUNCATE` and `CREATE TABLE` are not hashed, because
 `./geoquilt load --replace` creates the table at its first attempt and truncates it at the second.
 
+Since [label-hides-other-statements](bugs/label-hides-other-statements.md) they are, and since [label-refill-is-dropped](bugs/label-refill-is-dropped.md) tables are told by their ancestry.
+What follows is how it was before.
+
 The first signature hashed only a statement's query and COPY's lines. A review found loads that it took for retries: `SET a = 7` and `SET b = 7`, the same lines for
 other columns or the other of two tables, and a `DELETE` before an `INSERT` or after it. Columns now count, each line's hash is multiplied by that of its `COPY`, and an
 `UPDATE` or `DELETE` hashes the sum so far.

@@ -14,7 +14,7 @@ _PLACED = "EXISTS (SELECT 1 FROM places p WHERE ST_Intersects(p.geom, s.geom) AN
 # Each step, and the copies of the join's rows that the table then has. Flipping moves a row to another tile.
 STEPS = [
     (
-        "CREATE TABLE IF NOT EXISTS {0} AS SELECT 1 AS copy, b.shape AS park, a.shape AS nest,"
+        "CREATE TABLE {0} AS SELECT 1 AS copy, b.shape AS park, a.shape AS nest,"
         " a.tag * b.tag AS product, a.geom FROM nests a JOIN parks b ON ST_Intersects(a.geom, b.geom){1}",
         [1],
     ),
@@ -51,7 +51,6 @@ class Saver:
         *writes, reading, dropping = self.clients.questions[name]
         own, table = dropping.split()[-1], next(self.tables)
         writes, begin = [sql.replace(own, table) for sql in writes], self.clients.history.now()
-        writes[0] = writes[0].replace("CREATE TABLE", "CREATE TABLE IF NOT EXISTS")
         block = ["BEGIN ISOLATION LEVEL REPEATABLE READ", *writes, "COMMIT"] if len(writes) > 1 else writes
         if [True] in list(self._write(table, block, False, True)):
             end, sql = self.clients.history.now(), reading.replace(own, table)

@@ -14,6 +14,8 @@ import org.geoquilt.bench.mix.BenchServer;
 import org.geoquilt.client.load.BulkLoad;
 import org.geoquilt.client.load.FileLoad;
 import org.geoquilt.client.load.FileRowSource;
+import org.geoquilt.client.load.GatewayFailover;
+import org.geoquilt.client.load.LoadProgress;
 import org.geoquilt.client.load.RowSource;
 import org.geoquilt.client.read.InputFile;
 import org.geoquilt.client.read.InputOptions;
@@ -138,20 +140,27 @@ final class LoadCommand implements Callable<Integer> {
     } else if (label == null && share.machines > 1) {
       throw new IllegalArgumentException("give all the machines the same --label");
     }
-    FileRowSource source;
-    try (Connection connection = target.server().open(APPLICATION);
-        RowBar progress = new RowBar()) {
-      if (share.machines == 1) {
-        report.created(load.createTable(connection, progress));
-      }
-      source = load.source(connection, writers, share.machines);
-    }
-    FileLoad.Outcome outcome = runInBulk(group, source, target.server());
+    BenchServer server = target.server();
+    FileRowSource source =
+        new GatewayFailover(
+                number -> server.open(number, APPLICATION), new LoadProgress(System.err::println))
+            .attempt(0, connection -> source(load, report, connection));
+    FileLoad.Outcome outcome = runInBulk(group, source, server);
     int code = report.of(outcome);
     if (outcome instanceof FileLoad.Loaded) {
       report.setAside(source.rejected(), rejects == null ? null : rejects + ".*");
     }
     return code;
+  }
+
+  private FileRowSource source(FileLoad load, LoadReport report, Connection connection)
+      throws SQLException {
+    try (RowBar progress = new RowBar()) {
+      if (share.machines == 1) {
+        report.created(load.createTable(connection, progress));
+      }
+      return load.source(connection, writers, share.machines);
+    }
   }
 
   static FileLoad.Outcome runInBulk(

@@ -22,7 +22,8 @@ public record Table(
     List<Part> parts,
     long deletions,
     long keyWrites,
-    TableStatistics statistics) {
+    TableStatistics statistics,
+    Ancestry ancestry) {
   /** How the name of a session's temporary table starts. */
   public static final String TEMPORARY = "pg_temp_";
 
@@ -34,29 +35,43 @@ public record Table(
 
   /** A table without rules that nothing was ever deleted from. */
   public Table(long id, String name, List<Column> columns, List<Part> parts) {
-    this(id, name, columns, List.of(), parts, 0, 0, TableStatistics.NONE);
+    this(id, name, columns, List.of(), parts, 0, 0, TableStatistics.NONE, new Ancestry(id, true));
   }
 
   public Table withParts(List<Part> others) {
-    return new Table(id, name, columns, rules, others, deletions, keyWrites, statistics);
+    return new Table(id, name, columns, rules, others, deletions, keyWrites, statistics, ancestry);
   }
 
   public Table withStatistics(TableStatistics others) {
-    return new Table(id, name, columns, rules, parts, deletions, keyWrites, others);
+    return new Table(id, name, columns, rules, parts, deletions, keyWrites, others, ancestry);
   }
 
   public Table withRules(List<TableRule> others) {
-    return new Table(id, name, columns, others, parts, deletions, keyWrites, statistics);
+    return new Table(id, name, columns, others, parts, deletions, keyWrites, statistics, ancestry);
   }
 
   /** These rows, under another's name, columns and rules. */
   public Table definedAs(Table other) {
     return new Table(
-        id, other.name, other.columns, other.rules, parts, deletions, keyWrites, statistics);
+        id,
+        other.name,
+        other.columns,
+        other.rules,
+        parts,
+        deletions,
+        keyWrites,
+        statistics,
+        ancestry);
   }
 
   public Table named(String other) {
-    return new Table(id, other, columns, rules, parts, deletions, keyWrites, statistics);
+    return new Table(id, other, columns, rules, parts, deletions, keyWrites, statistics, ancestry);
+  }
+
+  /** This table, as the successor of one whose place it takes. */
+  public Table succeeding(Table other) {
+    return new Table(
+        id, name, columns, rules, parts, deletions, keyWrites, statistics, other.ancestry);
   }
 
   public boolean isDefinedAs(Table other) {
@@ -111,7 +126,8 @@ public record Table(
         parts,
         deletions + moreDeletions,
         keyWrites + moreKeyWrites,
-        statistics);
+        statistics,
+        ancestry);
   }
 
   public <R extends TableRule> List<R> rules(Class<R> kind) {

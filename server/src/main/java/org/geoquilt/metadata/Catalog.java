@@ -23,7 +23,10 @@ public final class Catalog implements AutoCloseable {
   /** Versions that are kept unpinned, for readers without a pin and commits without an answer. */
   static final int SPARE_VERSIONS = 64;
 
-  /** How far back a label is known, and so how late a load may be safely sent again. */
+  /**
+   * How many labelled loads back a label is known, at the least, and so how late a load may be
+   * safely sent again. Loads without a label do not count.
+   */
   static final int REMEMBERED_LOADS = 20_000;
 
   private static final String MIN_TILES = "min-tiles";

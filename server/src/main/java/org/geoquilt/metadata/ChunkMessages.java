@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.geoquilt.catalog.Ancestry;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
@@ -39,6 +40,8 @@ final class ChunkMessages {
         .addAllRules(Lists.transform(table.rules(), ChunkMessages::message))
         .setDeletions(table.deletions())
         .setKeyWrites(table.keyWrites())
+        .setFirstId(table.ancestry().first())
+        .setAncestryIsComplete(table.ancestry().complete())
         .addAllPartRuns(partRuns)
         .build();
   }
@@ -52,7 +55,10 @@ final class ChunkMessages {
         parts,
         index.getDeletions(),
         index.getKeyWrites(),
-        statistics(index.getStatistics()));
+        statistics(index.getStatistics()),
+        new Ancestry(
+            index.hasFirstId() ? index.getFirstId() : index.getId(),
+            index.getAncestryIsComplete()));
   }
 
   private static CatalogProto.Statistics message(TableStatistics statistics) {

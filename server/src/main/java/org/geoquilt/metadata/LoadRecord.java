@@ -12,7 +12,8 @@ import org.geoquilt.error.SqlState;
  * @param label null if it was given none
  * @param version the first that shows it; 0 while it runs
  * @param signature absent while it runs, without a label, and if release 0.1 committed it
- * @param tableIds as in {@link LoadRequest}; none without a signature
+ * @param tableIds as in {@link LoadRequest}; none without a signature. If that has no script, the
+ *     ids of the tables that it added rows to, or took them from
  */
 public record LoadRecord(
     long id,
@@ -37,6 +38,11 @@ public record LoadRecord(
         request.rows(),
         Optional.of(request.signature()).filter(_ -> labelled),
         labelled ? request.tableIds() : Set.of());
+  }
+
+  /** Whether it says what all its statements were, and which tables they wrote to. */
+  public boolean isTraced() {
+    return signature.flatMap(LoadSignature::script).isPresent();
   }
 
   /** The error for another load under this one's label; {@code how} says how this one differs. */

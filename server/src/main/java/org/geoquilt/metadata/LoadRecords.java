@@ -20,6 +20,9 @@ final class LoadRecords {
   /** Those that the last listing found, by version. They never change. */
   private volatile Map<Long, LoadRecord> known = Map.of();
 
+  /** The versions that the last trimming spared for their labels, so that each is read once. */
+  private volatile Set<Long> spared = Set.of();
+
   LoadRecords(CatalogEntries entries) {
     this.entries = entries;
   }
@@ -57,14 +60,7 @@ final class LoadRecords {
   private static CatalogProto.Load message(LoadRecord load) {
     CatalogProto.Load.Builder message = CatalogProto.Load.newBuilder().setId(load.id());
     Optional.ofNullable(load.label()).ifPresent(message::setLabel);
-    load.signature()
-        .ifPresent(
-            signature ->
-                message
-                    .getSignatureBuilder()
-                    .setUser(signature.user())
-                    .addAllTables(signature.tables())
-                    .setDigest(signature.digest()));
+    load.signature().map(LoadRecords::message).ifPresent(message::setSignature);
     return message
         .setVersion(load.version())
         .setRows(load.rows())
@@ -72,15 +68,44 @@ final class LoadRecords {
         .build();
   }
 
+  private static CatalogProto.Load.Signature message(LoadSignature signature) {
+    CatalogProto.Load.Signature.Builder message = CatalogProto.Load.Signature.newBuilder();
+    signature
+        .script()
+        .ifPresent(
+            script ->
+                message
+                    .getScriptBuilder()
+                    .setCreations(script.creations())
+                    .setStatements(script.statements())
+                    .addAllTables(script.tables()));
+    return message
+        .setUser(signature.user())
+        .addAllTables(signature.tables())
+        .setDigest(signature.digest())
+        .build();
+  }
+
+  private static LoadSignature signature(CatalogProto.Load.Signature stored) {
+    Optional<LoadScript> script =
+        Optional.of(stored.getScript())
+            .filter(_ -> stored.hasScript())
+            .map(
+                each ->
+                    new LoadScript(
+                        each.getCreations(),
+                        each.getStatements(),
+                        Set.copyOf(each.getTablesList())));
+    return new LoadSignature(
+        stored.getUser(), Set.copyOf(stored.getTablesList()), stored.getDigest(), script);
+  }
+
   private static LoadRecord committed(CatalogProto.Load load) {
     String label = load.hasLabel() ? load.getLabel() : null;
     Optional<LoadSignature> signature =
         Optional.of(load.getSignature())
             .filter(_ -> load.hasSignature())
-            .map(
-                stored ->
-                    new LoadSignature(
-                        stored.getUser(), Set.copyOf(stored.getTablesList()), stored.getDigest()));
+            .map(LoadRecords::signature);
     return new LoadRecord(
         load.getId(),
         label,
@@ -126,18 +151,28 @@ final class LoadRecords {
 
   void forget() {
     known = Map.of();
+    spared = Set.of();
   }
 
+  /** Keeps the last so many records, and as many of the earlier ones that have labels. */
   void keepLast(int count) {
     List<Long> versions = entries.numbers(CatalogEntries.LOADS);
-    for (long version : versions.subList(0, Math.max(0, versions.size() - count))) {
-      at(version)
-          .map(
-              load ->
-                  pathsOf(load).stream()
-                      .<StoreOperation>map(
-                          path -> new StoreOperation.Delete(path, StoreOperation.ANY)))
-          .ifPresent(operations -> entries.apply(operations.toList()));
+    Set<Long> labelled = new HashSet<>();
+    for (long version : versions.subList(0, Math.max(0, versions.size() - count)).reversed()) {
+      boolean hasRoom = labelled.size() < count;
+      if (hasRoom && (spared.contains(version) || at(version).map(LoadRecord::label).isPresent())) {
+        labelled.add(version);
+      } else {
+        at(version).ifPresent(this::delete);
+      }
     }
+    spared = labelled;
+  }
+
+  private void delete(LoadRecord load) {
+    entries.apply(
+        pathsOf(load).stream()
+            .<StoreOperation>map(path -> new StoreOperation.Delete(path, StoreOperation.ANY))
+            .toList());
   }
 }

@@ -7,7 +7,8 @@ import java.util.Set;
  * What a load asks the catalog to remember it by.
  *
  * @param label null if it was given none
- * @param tableIds of the tables that it adds rows to, or that {@code system.append} takes them from
+ * @param tableIds the first ids of the tables that it writes to and leaves, and the ids of those
+ *     that {@code system.append} takes rows from
  */
 public record LoadRequest(String label, LoadSignature signature, Set<Long> tableIds, long rows) {
   /**

@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /**
  * The fingerprint of a request, kept with its idempotency key: it tells a retry from another load
@@ -19,29 +20,37 @@ import java.util.Set;
  * @param digest the sum of the hashes of COPY's lines and of the statements that add rows, so their
  *     order does not count. One that changes rows hashes the sum so far. It is stored, and its
  *     hashes must never change
+ * @param script absent only from the loads of earlier releases. Where both loads have one, it
+ *     decides in place of the digest, which leaves definitions and TRUNCATE out
  */
-public record LoadSignature(String user, Set<String> tables, long digest) {
+public record LoadSignature(
+    String user, Set<String> tables, long digest, Optional<LoadScript> script) {
   public LoadSignature {
     tables = ImmutableSortedSet.copyOf(tables);
   }
 
   /** Of a load that has done nothing yet. */
   public static LoadSignature of(String user) {
-    return new LoadSignature(user, Set.of(), 0);
+    return new LoadSignature(user, Set.of(), 0, Optional.of(LoadScript.EMPTY));
   }
 
   public LoadSignature plusTables(Collection<String> more) {
-    return new LoadSignature(user, Sets.union(tables, Set.copyOf(more)), digest);
+    return new LoadSignature(
+        user, Sets.union(tables, Set.copyOf(more)), digest, script.map(own -> own.naming(more)));
+  }
+
+  public LoadSignature scripted(UnaryOperator<LoadScript> addition) {
+    return new LoadSignature(user, tables, digest, script.map(addition));
   }
 
   /** With a statement, given as its words and the text of its parameters, which may be null. */
   public LoadSignature plusStatement(List<String> words) {
-    return new LoadSignature(user, tables, digest + hashOf(words));
+    return new LoadSignature(user, tables, digest + hashOf(words), script);
   }
 
   /** The same for a statement whose effect depends on those before it. */
   public LoadSignature thenStatement(List<String> words) {
-    return new LoadSignature(user, tables, hashOf(List.of(Long.toString(digest))))
+    return new LoadSignature(user, tables, hashOf(List.of(Long.toString(digest))), script)
         .plusStatement(words);
   }
 
@@ -50,10 +59,10 @@ public record LoadSignature(String user, Set<String> tables, long digest) {
    * read.
    */
   public LoadSignature plusLines(List<String> words, long sum) {
-    return new LoadSignature(user, tables, digest + (hashOf(words) | 1) * sum);
+    return new LoadSignature(user, tables, digest + (hashOf(words) | 1) * sum, script);
   }
 
-  private static long hashOf(List<String> words) {
+  static long hashOf(List<String> words) {
     Hasher hasher = Hashing.murmur3_128().newHasher();
     for (String word : words) {
       hasher.putInt(word == null ? -1 : word.length()).putUnencodedChars(Strings.nullToEmpty(word));
@@ -61,14 +70,21 @@ public record LoadSignature(String user, Set<String> tables, long digest) {
     return hasher.hash().asLong();
   }
 
+  /** Whether its statements are known to be all those of an earlier load. */
+  public boolean hasScriptOf(LoadSignature earlier) {
+    return script.flatMap(own -> earlier.script.filter(own::repeats)).isPresent();
+  }
+
   /** How an earlier load differs, in words that follow "it was committed". */
   Optional<String> differenceOf(LoadSignature earlier) {
     if (!user.equals(earlier.user)) {
       return Optional.of("by the user \"" + earlier.user + "\"");
+    } else if (hasScriptOf(earlier)) {
+      return Optional.empty();
     } else if (!tables.equals(earlier.tables)) {
       return Optional.of("for other tables (" + String.join(", ", earlier.tables) + ")");
     }
-    return digest == earlier.digest
+    return earlier.script.isEmpty() && digest == earlier.digest
         ? Optional.empty()
         : Optional.of("with other rows or statements");
   }

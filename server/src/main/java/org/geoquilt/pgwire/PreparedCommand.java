@@ -61,6 +61,7 @@ final class PreparedCommand {
 
   /** Reads the values and formats that make up the rest of a Bind message. */
   Portal bind(FrontendMessage message) {
+    session.pendingLabel().note(command);
     FormatCodes formats = FormatCodes.read(message);
     int count = message.unsignedShort();
     formats.requireFor(count);

@@ -132,11 +132,13 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
 
   private void answer(int type, int length) throws IOException {
     boolean endsCycle = type == 'Q' || type == 'S' || type == 'F';
+    boolean unread = type == 'Q' || type == 'P' || type == 'B';
     skipping = false;
     try (HeapGuard guard = new HeapGuard()) {
       FrontendMessage message = receive(length);
       beginWork();
       guard.expect(COPIES * message.size());
+      unread = false;
       dispatch(type, message);
     } catch (UncheckedIOException broken) {
       throw broken.getCause();
@@ -145,6 +147,9 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
       SqlException error = ClientErrors.explain(failure, activity);
       if (error.state() == SqlState.INVALID_AUTHORIZATION) {
         throw error;
+      }
+      if (unread) {
+        session.pendingLabel().noteUnread();
       }
       session.fail();
       writer.error(error);

@@ -41,7 +41,9 @@ record Procedures(GatewayServices services, Settings settings, Runnable checkpoi
         transaction.requireUnused("system.append", inBlock);
         control.awaitMerged(
             Lists.partition(arguments, 2).stream().map(List::getFirst).toList(), checkpoint);
-        services.loader().append(arguments, settings.takeLoadLabel(), transaction.access().name());
+        services
+            .loader()
+            .append(arguments, settings.takeLoadLabel(), transaction.access().name(), checkpoint);
       }
       case "system.advance/2" -> {
         transaction.load("CALL");

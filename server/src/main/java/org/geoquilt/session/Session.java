@@ -56,6 +56,7 @@ public final class Session implements Backend.Target, AutoCloseable {
   private final SessionListener client;
   private final Settings settings;
   private final Procedures procedures;
+  private final PendingLabel pendingLabel;
   private final Cancellation cancellation = new Cancellation();
   private final SessionMemory memory;
   private final Cursors cursors;
@@ -82,6 +83,7 @@ public final class Session implements Backend.Target, AutoCloseable {
     this.memory = new SessionMemory(access.name());
     this.cursors = new Cursors(memory);
     this.settings = new Settings(startup, access);
+    this.pendingLabel = new PendingLabel(settings);
     this.procedures = new Procedures(services, settings, cancellation::check);
     String application = settings.get(Setting.APPLICATION_NAME);
     this.backend =
@@ -143,6 +145,10 @@ public final class Session implements Backend.Target, AutoCloseable {
 
   public SessionMemory memory() {
     return memory;
+  }
+
+  public PendingLabel pendingLabel() {
+    return pendingLabel;
   }
 
   public TransactionStatus status() {
@@ -208,35 +214,38 @@ public final class Session implements Backend.Target, AutoCloseable {
   }
 
   public List<Command> parse(String sql) {
-    return interruptibly(() -> Command.parse(sql));
+    return pendingLabel.parse(sql, () -> interruptibly(() -> Command.parse(sql)));
   }
 
   /** The parameters and rows of a command; declared types that are UNKNOWN are inferred. */
   public StatementDescription describe(Command command, List<Type> declared) {
-    return interruptibly(() -> description(command, declared));
+    try (StatementContext context = context(command, List.of())) {
+      RetriedStatements retried = new RetriedStatements(transaction, command);
+      return interruptibly(
+          () -> retried.describe(() -> description(command, declared, context), declared));
+    }
   }
 
-  private StatementDescription description(Command command, List<Type> declared) {
-    try (StatementContext context = context(command, List.of())) {
-      return switch (command.statement()) {
-        case Statement.Insert insert ->
-            new StatementDescription(
-                Planner.describe(insert, context, declared).parameters(),
-                new Returning(insert, context.table(insert.table())).columns());
-        case Statement.Plannable query -> Planner.describe(query, context, declared);
-        case Statement.Explain explain ->
-            new StatementDescription(
-                Planner.describe(explain.statement(), context, declared).parameters(),
-                QueryStatements.EXPLAIN_COLUMNS);
-        case Statement.AlterTable alter when alter.answer() != null ->
-            new StatementDescription(declared, alter.answer().columns());
-        case Statement.Show show ->
-            new StatementDescription(declared, QueryStatements.show(show, settings).columns());
-        case Statement.Fetch fetch ->
-            new StatementDescription(declared, cursorColumns(fetch.cursor()));
-        case null, default -> new StatementDescription(declared, List.of());
-      };
-    }
+  private StatementDescription description(
+      Command command, List<Type> declared, StatementContext context) {
+    return switch (command.statement()) {
+      case Statement.Insert insert ->
+          new StatementDescription(
+              Planner.describe(insert, context, declared).parameters(),
+              new Returning(insert, context.table(insert.table())).columns());
+      case Statement.Plannable query -> Planner.describe(query, context, declared);
+      case Statement.Explain explain ->
+          new StatementDescription(
+              Planner.describe(explain.statement(), context, declared).parameters(),
+              QueryStatements.EXPLAIN_COLUMNS);
+      case Statement.AlterTable alter when alter.answer() != null ->
+          new StatementDescription(declared, alter.answer().columns());
+      case Statement.Show show ->
+          new StatementDescription(declared, QueryStatements.show(show, settings).columns());
+      case Statement.Fetch fetch ->
+          new StatementDescription(declared, cursorColumns(fetch.cursor()));
+      case null, default -> new StatementDescription(declared, List.of());
+    };
   }
 
   public List<Column> cursorColumns(String cursor) {
@@ -245,6 +254,7 @@ public final class Session implements Backend.Target, AutoCloseable {
 
   /** Throws unless the user may run the command, or go on with it. */
   public void authorize(Command command) {
+    pendingLabel.note(command);
     backend.running(command.text());
     access.require(RequiredRoles.neededFor(command.statement(), access.name()));
   }
@@ -254,13 +264,18 @@ public final class Session implements Backend.Target, AutoCloseable {
     try (StatementContext context = context(command, parameters)) {
       return command.statement() == null
           ? new StatementResult.Done("")
-          : interruptibly(() -> run(command.statement(), context));
+          : interruptibly(() -> run(command, context));
     }
   }
 
-  private StatementResult run(Statement statement, StatementContext context) {
+  private StatementResult run(Command command, StatementContext context) {
     DmlStatements writes =
         new DmlStatements(context, services.catalog().sequences(), this::checkpoint);
+    return new RetriedStatements(transaction, command)
+        .run(() -> run(command.statement(), context, writes), writes);
+  }
+
+  private StatementResult run(Statement statement, StatementContext context, DmlStatements writes) {
     return switch (statement) {
       case Statement.Query query -> QueryStatements.query(query, context);
       case Statement.CopyTo copy -> QueryStatements.copy(copy, context);
@@ -378,6 +393,7 @@ public final class Session implements Backend.Target, AutoCloseable {
   /** Aborts the transaction after an error. A block stays open, and failed, until it is ended. */
   public void fail() {
     status = status == TransactionStatus.IDLE ? status : TransactionStatus.FAILED;
+    pendingLabel.end(true);
     abort();
   }
 
@@ -386,7 +402,7 @@ public final class Session implements Backend.Target, AutoCloseable {
     try (Transaction ending = transaction) {
       transaction = null;
       if (ending != null) {
-        String label = ending.changesRows() ? settings.takeLoadLabel() : null;
+        String label = ending.takeLabel();
         if (ending.changesRows()) {
           cancellation.check();
         }
@@ -397,6 +413,7 @@ public final class Session implements Backend.Target, AutoCloseable {
       }
       cursors.endTransaction(true);
       settings.commit();
+      pendingLabel.end(false);
     }
   }
 
@@ -406,6 +423,7 @@ public final class Session implements Backend.Target, AutoCloseable {
       client.transactionEnded();
       cursors.endTransaction(false);
       settings.rollback();
+      pendingLabel.end(false);
       if (ending != null && ending.changesRows()) {
         settings.takeLoadLabel();
       }

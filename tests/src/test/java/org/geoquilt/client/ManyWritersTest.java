@@ -142,6 +142,62 @@ class ManyWritersTest {
         .isEmpty();
   }
 
+  @Test
+  void filesOfTheSameNamesAndSizesAreNoRetry() throws Exception {
+    load(1, 1, source(1, null, List.of(write("part.csv", "5,5,5\n")))).run();
+    assertThatThrownBy(load(1, 1, source(1, null, List.of(write("part.csv", "6,6,6\n"))))::run)
+        .hasMessageContaining("other files");
+  }
+
+  @Test
+  void sharesThatAnEarlierReleaseKnewByNamesAndSizesAreKnownStill() throws Exception {
+    Path file = file(0);
+    RowSource files = source(1, null, List.of(file));
+    String former = "0.csv\0" + Files.size(file);
+    RowSource.Share share = new RowSource.Share(table, former, files.shares().getFirst().rows());
+    load(1, 1, new Unsampled(List.of(share))).run();
+    assertThat(load(1, 1, files).run()).isEqualTo(new FileLoad.Repeated());
+  }
+
+  @Test
+  void aTableThatWasMadeAnewIsNotTakenForLoaded() throws Exception {
+    BulkLoad load = load(1, 1, source(1, null, List.of(file(0))));
+    load.run();
+    analyst.run(
+        "DROP TABLE %s; CREATE TABLE %<s (id bigint NOT NULL, geom geometry(Point, 4326))"
+            .formatted(table));
+    assertThatThrownBy(load::run).hasMessageContaining("dropped since");
+  }
+
+  @Test
+  void aFailureAfterPublishingLeavesTheOutcomeOpen() throws Exception {
+    Connections limited =
+        _ -> {
+          if (!totals().equals(List.of("0|0"))) {
+            throw new SQLException("too many connections", "53300");
+          }
+          return cluster.connect();
+        };
+    assertThat(load(1, 1, source(1, null, List.of(file(0))), limited).run())
+        .isInstanceOf(FileLoad.InDoubt.class);
+  }
+
+  @Test
+  void aGatewayThatIsCutOffIsPassedOverOnce() throws Exception {
+    AtomicInteger asked = new AtomicInteger();
+    Connections firstIsCutOff =
+        number -> {
+          if (number == 0) {
+            asked.incrementAndGet();
+            throw new SQLException("the catalog cannot be reached", "58000");
+          }
+          return cluster.connect();
+        };
+    assertThat(load(1, 1, source(1, null, List.of(file(0))), firstIsCutOff).run())
+        .isInstanceOf(FileLoad.Loaded.class);
+    assertThat(asked).hasValue(1);
+  }
+
   private record Unsampled(List<RowSource.Share> shares) implements RowSource {
     @Override
     public Forecast forecast(List<Share> some, int workers, LongConsumer read) {
@@ -175,10 +231,14 @@ class ManyWritersTest {
   }
 
   private BulkLoad load(int machine, int machines, RowSource source) {
+    return load(machine, machines, source, _ -> cluster.connect());
+  }
+
+  private BulkLoad load(int machine, int machines, RowSource source, Connections connections) {
     return new BulkLoad(
         new BulkLoad.WriterGroup(table, machine, machines),
         source,
-        _ -> cluster.connect(),
+        connections,
         new LoadProgress(_ -> {}));
   }
 }

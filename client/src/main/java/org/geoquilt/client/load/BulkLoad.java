@@ -6,6 +6,8 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
@@ -37,12 +39,21 @@ public final class BulkLoad {
     }
   }
 
+  /** A user who may not connect or write just now. It says nothing of earlier requests. */
+  private static final String TURNED_AWAY = "53300|28...|42501";
+
   private final WriterGroup group;
   private final RowSource source;
   private final List<RowSource.Share> shares;
   private final StagingTables staging;
   private final GatewayFailover gateways;
   private final LoadProgress progress;
+
+  /** Whether all of this machine's shares may be stored, where another machine may find them. */
+  private boolean mayBeStored;
+
+  /** Whether the rows may become visible, or be so, whatever this machine does from now on. */
+  private boolean mayBePublished;
 
   /** The source's tables must exist. */
   public BulkLoad(
@@ -63,6 +74,8 @@ public final class BulkLoad {
   public FileLoad.Outcome run() throws IOException, SQLException, InterruptedException {
     try {
       LoadLabels before = ledger();
+      mayBeStored = group.machines > 1 && before.isReady(group.machine);
+      mayBePublished = before.published().isPresent();
       FileLoad.Outcome outcome =
           before.published().isPresent()
               ? new FileLoad.Repeated()
@@ -70,9 +83,19 @@ public final class BulkLoad {
       requireOwnPublication();
       return outcome;
     } catch (SQLException e) {
-      return new FileLoad.InDoubt(
-          GatewayFailover.passingCause(e).orElseThrow(() -> e).getMessage());
+      Optional<SQLException> doubt = GatewayFailover.passingCause(e);
+      if (doubt.isEmpty() && !leavesOpen(Objects.toString(e.getSQLState(), ""))) {
+        throw e;
+      }
+      return new FileLoad.InDoubt(doubt.orElse(e).getMessage());
     }
+  }
+
+  /** Whether the rows may be loaded in spite of a failure that no other attempt would mend. */
+  private boolean leavesOpen(String state) {
+    return mayBePublished
+        ? !state.equals(SqlState.DUPLICATE_OBJECT.code())
+        : mayBeStored && state.matches(TURNED_AWAY);
   }
 
   /** Another load may have the label. Publishing again changes nothing, and fails if one has. */
@@ -83,7 +106,8 @@ public final class BulkLoad {
           staging.publish(connection);
           return null;
         });
-    if (!ledger().hasStored(this::slots)) {
+    LoadLabels labels = ledger();
+    if (!labels.hasStored(id -> slots(id, labels))) {
       throw new IllegalArgumentException(
           "the label %s belongs to a load of other files, or with another number of writers or machines"
               .formatted(group.label));
@@ -114,7 +138,9 @@ public final class BulkLoad {
       long rows = reserve(reservation, before);
       await("to be ready", LoadLabels::isReady);
       long id = gateways.attempt(0, this::createStaging);
+      mayBeStored = group.machines > 1;
       write(id, rows);
+      mayBePublished = group.machines > 1;
       LoadLabels written = await("to write", (now, machine) -> now.hasAllShares(machine, id));
       if (group.machine == 1) {
         // Its label still shows, but the parts may now merge.
@@ -171,21 +197,26 @@ public final class BulkLoad {
 
   private List<LoadLabels.Slot> unsent(long id)
       throws IOException, SQLException, InterruptedException {
-    List<LoadLabels.Slot> slots = slots(id);
     LoadLabels labels = ledger();
+    List<LoadLabels.Slot> slots = slots(id, labels);
     labels.requireAgreement(id, slots);
     return slots.stream()
         .filter(slot -> labels.published().isEmpty() && !labels.has(slot))
         .toList();
   }
 
-  private List<LoadLabels.Slot> slots(long id) {
-    return IntStream.range(0, shares.size()).mapToObj(number -> slot(number, id)).toList();
+  private List<LoadLabels.Slot> slots(long id, LoadLabels labels) {
+    return IntStream.range(0, shares.size())
+        .mapToObj(
+            number -> {
+              LoadLabels.Slot former = slot(number, id, shares.get(number).formerContent());
+              return labels.has(former) ? former : slot(number, id, shares.get(number).content());
+            })
+        .toList();
   }
 
-  private LoadLabels.Slot slot(int number, long id) {
-    RowSource.Share share = shares.get(number);
-    String digest = StagingTables.digest(share.table() + "\0" + share.content());
+  private LoadLabels.Slot slot(int number, long id, String content) {
+    String digest = StagingTables.digest(shares.get(number).table() + "\0" + content);
     return new LoadLabels.Slot(
         group.machine, group.machines, number + 1, shares.size(), digest, id);
   }
@@ -238,12 +269,25 @@ public final class BulkLoad {
     gateways.attempt(
         0,
         connection -> {
-          if (LoadLabels.read(connection, group.label, group.machines).published().isEmpty()) {
-            requireRows(labels.storedRows(id), staging.rows(connection));
-            staging.publish(connection);
+          try {
+            if (!isPublished(connection)) {
+              requireRows(labels.storedRows(id), staging.rows(connection));
+              mayBePublished = true;
+              staging.publish(connection);
+            }
+          } catch (SQLException e) {
+            // An earlier request has arrived late, and taken the staging tables.
+            if (!SqlState.UNDEFINED_TABLE.code().equals(e.getSQLState())
+                || !isPublished(connection)) {
+              throw e;
+            }
           }
           return null;
         });
+  }
+
+  private boolean isPublished(Connection connection) throws SQLException {
+    return LoadLabels.read(connection, group.label, group.machines).published().isPresent();
   }
 
   private static void requireRows(long sent, long staged) {

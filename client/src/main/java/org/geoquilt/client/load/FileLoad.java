@@ -58,7 +58,9 @@ public record FileLoad(
     begin(connection);
     if (creates) {
       target.create(columns);
-    } else if (replace) {
+    }
+    // Also a new table, so that a retry, which finds it there, sends the same.
+    if (replace) {
       target.truncate();
     }
     progress.begin("Loading", total);

@@ -2,6 +2,8 @@ package org.geoquilt.client.load;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -9,11 +11,15 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.StringJoiner;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.geoquilt.client.ParallelClients;
 import org.geoquilt.client.read.InputFile;
+import org.geoquilt.client.read.InputOptions;
 import org.geoquilt.data.type.Column;
 
 /** One machine's files, dealt in turn to its writers. */
@@ -36,11 +42,16 @@ public final class FileRowSource implements RowSource {
     this.columns = columns;
     this.machines = machines;
     rejected = new AtomicLongArray(Math.min(writers, load.files().size()));
+    List<String> contents =
+        IntStream.range(0, rejected.length())
+            .parallel()
+            .mapToObj(writer -> content(files(writer)))
+            .toList();
     for (int writer = 0; writer < rejected.length(); writer++) {
       int number = writer;
       Rows rows =
           (connection, table, sent) -> copy(number, new TargetTable(connection, table), sent);
-      shares.add(new Share(load.table(), describe(files(writer)), rows));
+      shares.add(new Share(load.table(), contents.get(writer), namesAndSizes(files(writer)), rows));
     }
   }
 
@@ -60,7 +71,23 @@ public final class FileRowSource implements RowSource {
         .toList();
   }
 
-  private static String describe(List<InputFile> files) {
+  /** The files' bytes, and how they are read. It goes into labels, so it must never change. */
+  private String content(List<InputFile> files) {
+    StringJoiner content = new StringJoiner("\0").add(Integer.toString(load.srid()));
+    for (InputFile file : files) {
+      InputOptions hints = file.hints();
+      Stream.of(hints.srid(), hints.wkt(), hints.longitude(), hints.latitude())
+          .forEach(hint -> content.add(Objects.toString(hint, "")));
+      try {
+        content.add(MoreFiles.asByteSource(file.path()).hash(Hashing.sha256()).toString());
+      } catch (IOException e) {
+        throw new IllegalArgumentException(file.path() + ": " + e.getMessage(), e);
+      }
+    }
+    return content.toString();
+  }
+
+  private static String namesAndSizes(List<InputFile> files) {
     return files.stream()
         .map(file -> file.path().getFileName() + "\0" + file.path().toFile().length())
         .collect(joining("\0"));

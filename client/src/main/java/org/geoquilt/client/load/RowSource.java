@@ -18,9 +18,14 @@ public interface RowSource {
   /**
    * What one writer sends.
    *
-   * @param content differs if the rows do, as far as can be told without reading them
+   * @param content differs if the rows do
+   * @param formerContent what earlier releases had in its place, by which their shares are known
    */
-  record Share(String table, String content, Rows rows) {}
+  record Share(String table, String content, String formerContent, Rows rows) {
+    public Share(String table, String content, Rows rows) {
+      this(table, content, content, rows);
+    }
+  }
 
   /** Rows that each stand for {@code factor} like them. */
   record SampleRows(String table, double factor, Rows rows) {}

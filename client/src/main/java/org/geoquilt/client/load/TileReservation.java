@@ -46,7 +46,7 @@ final class TileReservation implements AutoCloseable {
 
   private Statements reopen() throws SQLException {
     close();
-    connection = gateways.connections().open(0);
+    connection = gateways.open(0);
     Statements statements = new Statements(connection);
     statements.execute("SET idle_in_transaction_session_timeout = 0");
     statements.label(label);

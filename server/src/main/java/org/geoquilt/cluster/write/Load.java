@@ -79,7 +79,7 @@ public final class Load implements AutoCloseable {
   public Snapshot snapshot() {
     boolean onlyAtNewReplicas = committer.replicateForReading();
     Snapshot own = writes.applyToBase();
-    return onlyAtNewReplicas ? own.withLayout(catalog.layout()) : own;
+    return onlyAtNewReplicas ? own.withLayout(committer.layout()) : own;
   }
 
   /** Fails with 42P07 if the name is taken, now or at the commit. */
@@ -105,8 +105,12 @@ public final class Load implements AutoCloseable {
     remove(table, TableEdit.Kind.DROP);
   }
 
-  /** As {@link #drop}, but the commit fails with 40001 if another load has written to it. */
-  public void dropCopied(long table) {
+  /**
+   * As {@link #drop}, but the commit fails with 40001 if another load has written to it. The copy,
+   * which this load has created, is its successor.
+   */
+  public void dropCopied(long table, long copy) {
+    writes.put(writes.edit(copy).succeeding(writes.edit(table).table()));
     remove(table, TableEdit.Kind.REPLACE);
   }
 

@@ -18,6 +18,7 @@ import org.geoquilt.metadata.LoadRecord;
 import org.geoquilt.metadata.LoadRequest;
 import org.geoquilt.metadata.LoadSignature;
 import org.geoquilt.metadata.SnapshotPin;
+import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.sampling.Sample;
 import org.geoquilt.tiling.sampling.Sampler;
 import org.slf4j.Logger;
@@ -91,7 +92,10 @@ final class LoadCommitter {
   /** See {@link Load#commit(String, LoadSignature, KeySearch)}. */
   Outcome commit(String label, LoadSignature signature, KeySearch search) {
     sorters.sealAll();
-    LoadRequest request = TableEdit.request(writes.edits(), label, signature);
+    if (label != null) {
+      writes.succeedNamesakes();
+    }
+    LoadRequest request = RetryCheck.request(writes, label, signature);
     Optional<LoadRecord> earlier = catalog.load(label);
     if (earlier.isPresent()) {
       return outcome(earlier.get(), request);
@@ -124,13 +128,17 @@ final class LoadCommitter {
     return replicate(staged) && !replicateToOldReplicas(staged);
   }
 
+  /** The layout by which the rows were last replicated. */
+  Layout layout() {
+    return writer.layout();
+  }
+
   /** Returns the load that has committed this label meanwhile: its rows are no duplicates. */
   private Optional<LoadRecord> searchKeys(List<StagedPart> staged, String label, KeySearch search) {
     if (writes.edits().stream().noneMatch(UniqueKeyCheck::concerns)) {
       return Optional.empty();
     }
-    replicate(staged);
-    try (SnapshotPin pin = catalog.pin()) {
+    try (SnapshotPin pin = replicateAndPin(staged)) {
       Optional<LoadRecord> earlier = catalog.load(label);
       for (TableEdit edit : writes.edits()) {
         if (earlier.isEmpty() && keys.needsSearch(edit, pin.snapshot())) {
@@ -143,9 +151,23 @@ final class LoadCommitter {
     }
   }
 
+  /** The latest snapshot, by whose layout the parts can be read: tiles may move at any moment. */
+  private SnapshotPin replicateAndPin(List<StagedPart> staged) {
+    for (int round = 0; round < MAX_COMMIT_ROUNDS; round++) {
+      replicate(staged);
+      SnapshotPin pin = catalog.pin();
+      if (writer.holders(staged, pin.snapshot().layout()).isPresent()) {
+        return pin;
+      }
+      pin.close();
+    }
+    throw overtaken();
+  }
+
   private Outcome replicateAndPublish(List<StagedPart> staged, LoadRequest request) {
     for (int round = 0; round < MAX_COMMIT_ROUNDS; round++) {
       replicate(staged);
+      writer.confirm(staged, writes::keptParts);
       preparation.yieldToCutover();
       try {
         Outcome outcome = outcome(publish(staged, request), request);
@@ -156,7 +178,11 @@ final class LoadCommitter {
         LOG.debug("load {} was overtaken by a move or a restart", lease.id());
       }
     }
-    throw new SqlException(
+    throw overtaken();
+  }
+
+  private static SqlException overtaken() {
+    return new SqlException(
         SqlState.SERIALIZATION_FAILURE,
         "tiles moved or workers restarted " + MAX_COMMIT_ROUNDS + " times under this load",
         "Nothing was changed. Try again.",
@@ -167,7 +193,7 @@ final class LoadCommitter {
     boolean repeated = load.id() != lease.id();
     mayBeVisible = !repeated;
     if (repeated) {
-      TableEdit.requireRetry(writes.edits(), request, load, writes.base());
+      new RetryCheck(load, catalog.latest()).requireLoad(request, writes.edits());
     }
     return new Outcome(load.version(), load.rows(), repeated);
   }

@@ -3,6 +3,7 @@ package org.geoquilt.cluster.write;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.metadata.Catalog;
@@ -45,39 +46,53 @@ public final class LoadFactory {
    * one atomic load.
    *
    * @param tables each source, followed by its target
+   * @param checkpoint called while the workers are asked; it throws to stop waiting
    */
-  public void append(List<String> tables, String label, String user) {
+  public void append(List<String> tables, String label, String user, Runnable checkpoint) {
     List<TableAppend> appends = TableAppend.pairs(tables);
-    LoadSignature signature = LoadSignature.of(user).plusTables(tables).plusStatement(tables);
+    LoadSignature signature =
+        LoadSignature.of(user)
+            .plusTables(tables)
+            .plusStatement(tables)
+            .scripted(script -> script.then(tables));
     try (SnapshotPin pin = catalog.pin();
         Lease lease = catalog.openLoad(label)) {
       Snapshot seen = pin.snapshot();
       List<Table> sources =
           appends.stream().flatMap(append -> seen.table(append.source()).stream()).toList();
+      List<String> targets = appends.stream().map(TableAppend::target).toList();
+      Stream<Long> filled =
+          targets.stream().flatMap(name -> seen.table(name).stream()).map(RetryCheck::first);
       LoadRequest request =
           new LoadRequest(
               label,
               signature,
-              sources.stream().map(Table::id).collect(toSet()),
+              Stream.concat(sources.stream().map(Table::id), filled).collect(toSet()),
               sources.stream().mapToLong(Table::rows).sum());
+      if (catalog.load(label).isEmpty()) {
+        requireStored(sources, checkpoint);
+      }
       LoadRecord load =
           catalog.commit(
               lease, request, head -> new CatalogChange(TableAppend.applyAll(appends, seen, head)));
       if (load.id() != lease.id()) {
-        requireRetry(load, request, sources);
+        new RetryCheck(load, catalog.latest()).requireAppend(request, sources, targets);
       }
     }
   }
 
-  /** The earlier one has dropped its sources, so rows in tables of their names are other rows. */
-  private static void requireRetry(LoadRecord earlier, LoadRequest request, List<Table> sources) {
-    if (earlier.signature().isPresent()) {
-      request.requireRetryOf(earlier);
+  private void requireStored(List<Table> sources, Runnable checkpoint) {
+    try (Transport transport = new RpcTransport(client)) {
+      new QuorumWriter(catalog, transport)
+          .requireStored(sources.stream().map(Table::id).collect(toSet()), checkpoint);
     }
-    for (Table source : sources) {
-      if (source.rows() > 0 && !earlier.tableIds().contains(source.id())) {
-        throw earlier.labelIsTaken("without the rows that are now in \"" + source.name() + "\"");
-      }
-    }
+  }
+
+  /**
+   * Fails with 42710 unless statements that could not all be run are a retry of this load, which
+   * has a signature.
+   */
+  public void requireRetry(LoadRecord earlier, LoadSignature signature) {
+    new RetryCheck(earlier, catalog.latest()).requireStatements(signature);
   }
 }

@@ -31,7 +31,8 @@ import org.geoquilt.tiling.Tile;
  * workers have synced with the layout as it now is, and sends the difference, so a restart, a lost
  * message and a moved tile all need the same remedy. A load is refused while any tile, touched or
  * not, has no reachable replica that is up to date. So {@link Witnesses} are probed as well, and
- * the other workers only if those prove too little.
+ * the other workers only if those prove too little. A receipt from an earlier call counts only if
+ * its worker answers again, since a transaction may stay open while disks are lost.
  */
 final class QuorumWriter {
   private static final Duration ROUND = Duration.ofMillis(100);
@@ -47,6 +48,14 @@ final class QuorumWriter {
 
   /** The third replica gets this much, and half the time that the other two took. */
   private static final Duration GRACE = Duration.ofMillis(500);
+
+  /** For how long after a request its answer shows that the worker is still there. */
+  private static final Duration FRESH = Duration.ofSeconds(1);
+
+  /** So many replicas of each tile at these keys must say that they hold the committed parts. */
+  private record Proof(KeyRanges keys, int replicas) {
+    static final Proof EVERY_TILE = new Proof(KeyRanges.ALL, 1);
+  }
 
   /** A part cannot be saved, because the workers that made its rows no longer have them all. */
   static final class SpoolLostException extends RuntimeException {
@@ -66,6 +75,8 @@ final class QuorumWriter {
   private Map<String, Member> members = Map.of();
   private Layout layout;
   private Map<String, KeyRanges> assigned;
+  private Proof proof = Proof.EVERY_TILE;
+  private long started;
 
   QuorumWriter(Catalog catalog, Transport transport) {
     this.catalog = catalog;
@@ -85,8 +96,54 @@ final class QuorumWriter {
       Supplier<Snapshot> target,
       Function<Snapshot, List<PartRef>> kept,
       Runnable checkpoint) {
+    await(staged, Proof.EVERY_TILE, true, target, kept, checkpoint);
+  }
+
+  /** Asks the workers again if {@link #replicate} began so long ago that some may have gone. */
+  void confirm(List<StagedPart> staged, Function<Snapshot, List<PartRef>> kept) {
+    if (!staged.isEmpty() && transport.nanoTime() - started > FRESH.toNanos()) {
+      await(staged, Proof.EVERY_TILE, false, catalog::latest, kept, () -> {});
+    }
+  }
+
+  /**
+   * For a load that hands over committed parts, and sends nothing. It fails as {@link #replicate}
+   * does, unless every tile can be reached and a quorum still holds these tables.
+   */
+  void requireStored(Set<Long> tables, Runnable checkpoint) {
+    Function<Snapshot, List<PartRef>> handed =
+        snapshot ->
+            tables.stream()
+                .flatMap(id -> snapshot.table(id).stream())
+                .flatMap(table -> table.parts().stream().map(Part::ref))
+                .toList();
+    Function<Snapshot, List<PartRef>> all =
+        snapshot -> snapshot.parts().stream().map(Part::ref).toList();
+    KeyRanges keys =
+        handed.apply(catalog.latest()).stream()
+            .map(PartRef::footprint)
+            .reduce(KeyRanges.NONE, KeyRanges::union);
+    if (!keys.isEmpty()) {
+      await(List.of(), Proof.EVERY_TILE, false, catalog::latest, all, checkpoint);
+      await(List.of(), new Proof(keys, quorum()), false, catalog::latest, handed, checkpoint);
+    }
+  }
+
+  /** The layout that the parts were last sent by. */
+  Layout layout() {
+    return layout;
+  }
+
+  private void await(
+      List<StagedPart> staged,
+      Proof wanted,
+      boolean awaitsThird,
+      Supplier<Snapshot> target,
+      Function<Snapshot, List<PartRef>> kept,
+      Runnable checkpoint) {
     replicas.values().forEach(ReplicaState::forgetProbe);
-    long started = transport.nanoTime();
+    proof = wanted;
+    started = transport.nanoTime();
     ConditionTimer hopeless = new ConditionTimer();
     ConditionTimer stalled = new ConditionTimer();
     ConditionTimer saved = new ConditionTimer();
@@ -113,7 +170,7 @@ final class QuorumWriter {
       dispatch(staged, kept.apply(latest), probed, lost.isPresent());
       Duration waited = saved.lasted(awaited.isEmpty());
       Duration grace = GRACE.plusNanos((transport.nanoTime() - started - waited.toNanos()) / 2);
-      if (awaited.isEmpty() && (!anyShipping() || waited.compareTo(grace) > 0)) {
+      if (awaited.isEmpty() && (!awaitsThird || !anyShipping() || waited.compareTo(grace) > 0)) {
         return;
       }
       boolean moved = absorbReports();
@@ -189,8 +246,12 @@ final class QuorumWriter {
     return member == null ? KeyRanges.NONE : stateOf(worker).synced(member, staged.part().id());
   }
 
+  private KeyRanges confirmed(String worker, StagedPart staged) {
+    return stateOf(worker).answers() ? synced(worker, staged) : KeyRanges.NONE;
+  }
+
   private Optional<Tile> unsaved(List<StagedPart> staged) {
-    return shortfall(staged, this::synced);
+    return shortfall(staged, this::confirmed);
   }
 
   /** A tile that would lack a quorum even if every worker that has not failed came through. */
@@ -200,13 +261,17 @@ final class QuorumWriter {
         (worker, each) ->
             stateOf(worker).failure() == null && stateOf(worker).lostSpool(each).isEmpty()
                 ? KeyRanges.ALL
-                : synced(worker, each));
+                : confirmed(worker, each));
+  }
+
+  private int quorum() {
+    // The list of members may be older than the layout.
+    return WriteQuorum.needed(Math.max(members.size(), assigned.size()));
   }
 
   private Optional<Tile> shortfall(
       List<StagedPart> staged, BiFunction<String, StagedPart, KeyRanges> has) {
-    // The list of members may be older than the layout.
-    int needed = WriteQuorum.needed(Math.max(members.size(), assigned.size()));
+    int needed = quorum();
     return staged.stream()
         .flatMap(
             each ->
@@ -216,12 +281,14 @@ final class QuorumWriter {
         .findFirst();
   }
 
-  /** A tile for which no replica has answered as up to date, or, if hopeful, is likely to. */
+  /**
+   * A tile for which too few replicas have answered as up to date, or, if hopeful, are likely to.
+   */
   private Optional<Tile> unreached(boolean hopeful) {
     return WriteQuorum.shortfall(
         layout,
-        KeyRanges.ALL,
-        1,
+        proof.keys(),
+        proof.replicas(),
         worker ->
             hopeful && stateOf(worker).isUnheard() ? KeyRanges.ALL : stateOf(worker).current());
   }
@@ -230,12 +297,15 @@ final class QuorumWriter {
       List<StagedPart> staged, List<PartRef> committed, Set<String> probed, boolean probeAgain) {
     // Loads that began with the same workers would all wait for those few.
     List<String> workers = new ArrayList<>(assigned.keySet());
-    Collections.shuffle(workers, new SplittableRandom(staged.getFirst().part().id()));
+    long seed = staged.isEmpty() ? 0 : staged.getFirst().part().id();
+    Collections.shuffle(workers, new SplittableRandom(seed));
     workers.forEach(
         worker -> {
           KeyRanges keys = assigned.get(worker);
           ReplicaState replica = stateOf(worker);
-          if ((probed.contains(worker) || replica.failure() != null)
+          if ((probed.contains(worker)
+                  || replica.failure() != null
+                  || replica.hasUnconfirmedReceipts())
               && replica.beginProbe(transport.nanoTime(), probeAgain)) {
             transport.start(new ReplicaRequest.Probe(worker, committed));
           }

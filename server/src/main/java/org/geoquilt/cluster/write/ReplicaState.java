@@ -27,6 +27,12 @@ final class ReplicaState {
   private final Map<Long, KeyRanges> offered = new HashMap<>();
   private final Map<Long, Spool.Loss> lostSpools = new HashMap<>();
   private long incarnation;
+
+  /** The parts whose shipments began before {@link #forgetProbe}. Their reports may be old. */
+  private final Set<Long> shippingEarlier = new HashSet<>();
+
+  private boolean probingEarlier;
+  private boolean answers;
   private boolean probing;
   private boolean probed;
   private long probedAt;
@@ -39,6 +45,16 @@ final class ReplicaState {
     return member.incarnation() == incarnation
         ? synced.getOrDefault(part, KeyRanges.NONE)
         : KeyRanges.NONE;
+  }
+
+  /** Whether it has answered a request that was made since {@link #forgetProbe}. */
+  boolean answers() {
+    return answers;
+  }
+
+  /** Whether it has synced something, which counts only once it {@link #answers} again. */
+  boolean hasUnconfirmedReceipts() {
+    return !answers && !synced.isEmpty();
   }
 
   /** The keys at which it last said that it held every committed part. */
@@ -97,13 +113,25 @@ final class ReplicaState {
   /** Makes it prove again that it can be reached. */
   void forgetProbe() {
     probed = false;
+    answers = false;
     current = KeyRanges.NONE;
+    probingEarlier = probing;
+    shippingEarlier.addAll(shipping);
   }
 
   /** Takes in a report. The member is the worker as the catalog now has it. */
   void absorb(ReplicaRequest.Report report, Member member, long now) {
+    boolean recent = true;
     switch (report.request()) {
-      case ReplicaRequest.Shipment shipment -> shipping.remove(shipment.part());
+      case ReplicaRequest.Shipment shipment -> {
+        shipping.remove(shipment.part());
+        recent = !shippingEarlier.remove(shipment.part());
+      }
+      case ReplicaRequest.Probe _ when probingEarlier -> {
+        probing = false;
+        probingEarlier = false;
+        return;
+      }
       case ReplicaRequest.Probe _ -> {
         probing = false;
         probed = true;
@@ -118,7 +146,7 @@ final class ReplicaState {
               done.request(),
               new SqlException(SqlState.UNAVAILABLE, member.name() + " has just restarted"),
               now);
-      case ReplicaRequest.Done done -> succeed(done);
+      case ReplicaRequest.Done done -> succeed(done, recent);
     }
   }
 
@@ -128,11 +156,13 @@ final class ReplicaState {
     if (request instanceof ReplicaRequest.Shipment) {
       failedShipments++;
     } else {
+      answers = false;
       current = KeyRanges.NONE;
     }
   }
 
-  private void succeed(ReplicaRequest.Done done) {
+  private void succeed(ReplicaRequest.Done done, boolean recent) {
+    answers |= recent;
     if (done.incarnation() != incarnation) {
       incarnation = done.incarnation();
       synced.clear();

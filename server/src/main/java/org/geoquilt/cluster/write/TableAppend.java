@@ -25,9 +25,23 @@ record TableAppend(String source, String target) {
   static Snapshot applyAll(List<TableAppend> appends, Snapshot seen, Snapshot latest) {
     Snapshot next = latest;
     for (TableAppend append : appends) {
+      append.requireSameTables(seen, latest);
       next = append.applyTo(next, append.rows(seen));
     }
     return next;
+  }
+
+  /** What was checked and is recorded with the label holds only for the tables that were seen. */
+  private void requireSameTables(Snapshot seen, Snapshot latest) {
+    for (String name : List.of(source, target)) {
+      if (seen.requireTable(name).id() != latest.requireTable(name).id()) {
+        throw new SqlException(
+            SqlState.SERIALIZATION_FAILURE,
+            "could not serialize access: another transaction replaced \"" + name + "\"",
+            "Nothing was changed. Append it again.",
+            null);
+      }
+    }
   }
 
   /** Fails with 40001 unless the source still has so many rows. */

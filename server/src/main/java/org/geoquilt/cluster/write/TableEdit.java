@@ -1,7 +1,5 @@
 package org.geoquilt.cluster.write;
 
-import static java.util.stream.Collectors.toSet;
-
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -14,9 +12,6 @@ import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.metadata.LoadRecord;
-import org.geoquilt.metadata.LoadRequest;
-import org.geoquilt.metadata.LoadSignature;
 
 /**
  * What a load does to one table, apart from when it is done.
@@ -47,40 +42,13 @@ record TableEdit(Table table, Table defined, Kind kind, List<Part> added) {
     return kind == Kind.DROP || kind == Kind.REPLACE;
   }
 
-  /** How a load of these edits asks to be remembered. */
-  static LoadRequest request(Collection<TableEdit> edits, String label, LoadSignature signature) {
-    List<TableEdit> adding = edits.stream().filter(edit -> edit.addedRows() > 0).toList();
-    return new LoadRequest(
-        label,
-        signature,
-        adding.stream().map(edit -> edit.table.id()).collect(toSet()),
-        adding.stream().mapToLong(TableEdit::addedRows).sum());
-  }
-
-  /** Fails with 42710 unless these edits of a snapshot can be a retry of the earlier load. */
-  static void requireRetry(
-      Collection<TableEdit> edits, LoadRequest request, LoadRecord earlier, Snapshot base) {
-    request.requireRetryOf(earlier);
-    if (edits.stream().anyMatch(edit -> edit.refills(earlier, base))) {
-      throw earlier.labelIsTaken("for a table that has been dropped since");
-    }
-  }
-
-  private long addedRows() {
+  long addedRows() {
     return added.stream().filter(part -> !part.tombstones()).mapToLong(Part::rows).sum();
   }
 
-  /**
-   * Whether this fills a table anew after the earlier load's was dropped, so that it is no retry.
-   * If the table in its place has rows, they may be that load's: ALTER TABLE copies them.
-   */
-  private boolean refills(LoadRecord earlier, Snapshot base) {
-    return addedRows() > 0
-        && base.version() >= earlier.version()
-        && !defined.name().startsWith(Table.TEMPORARY)
-        && base.table(defined.name())
-            .filter(found -> found.rows() > 0 || earlier.tableIds().contains(found.id()))
-            .isEmpty();
+  /** This creation, of a table that takes another's place. */
+  TableEdit succeeding(Table other) {
+    return new TableEdit(table.succeeding(other), defined.succeeding(other), kind, added);
   }
 
   TableEdit redefined(Table other) {

@@ -246,6 +246,10 @@ public final class DdlStatements {
           table,
           builder);
     }
+    return answer(alter);
+  }
+
+  public static StatementResult answer(Statement.AlterTable alter) {
     if (alter.answer() == null) {
       return new StatementResult.Done(alter.tag());
     }
@@ -271,7 +275,7 @@ public final class DdlStatements {
             "a subquery, an aggregate or a set-returning function in ALTER TABLE");
       }
       writes.copyAll(load, holder.definedAs(altered), copy);
-      load.dropCopied(table.id());
+      load.dropCopied(table.id(), holder.id());
     } else if (!table.rules().containsAll(altered.rules(TableRule.Key.class))) {
       load.noteChosenKeys(table.id());
     }

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.cluster.write.Load;
+import org.geoquilt.data.format.copy.CopyLines;
 import org.geoquilt.data.format.copy.CopyReader;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.vector.Batch;
@@ -136,24 +137,69 @@ public final class DmlStatements {
         table.rules(TableRule.Generated.class).isEmpty() ? reader.omitted() : positions(table);
     RowSink sink = new RowSink(load, table, rules.checker(), sequences);
     return copyIn(
-        reader, context, checkpoint, rows -> sink.append(rules.complete(rows), unchecked));
+        reader,
+        written(copy),
+        context,
+        checkpoint,
+        rows -> sink.append(rules.complete(rows), unchecked));
   }
 
   static StatementResult copyIn(
       CopyReader reader, StatementContext context, Runnable checkpoint, Consumer<Batch> append) {
+    return copyIn(reader, reader.settings(), context, checkpoint, append);
+  }
+
+  private static StatementResult copyIn(
+      CopyReader reader,
+      List<String> written,
+      StatementContext context,
+      Runnable checkpoint,
+      Consumer<Batch> append) {
     return new StatementResult.CopyIn(
         reader.columnCount(),
         data -> {
-          long rows;
           try (CountedInput input = new CountedInput(data, context.memory(), checkpoint)) {
-            BatchSource batches = reader.read(input);
-            rows = drain(() -> input.endOf(batches.next()), checkpoint, append);
+            CopyLines lines = reader.lines(input);
+            try {
+              BatchSource batches = reader.read(lines);
+              drain(() -> input.endOf(batches.next()), checkpoint, append);
+            } catch (SqlException failure) {
+              context.transaction().excuse(failure);
+              input.skip(lines);
+            }
+            return sign(context, reader.settings(), written, lines);
           }
-          context
-              .transaction()
-              .sign(signed -> signed.plusLines(reader.settings(), reader.sumOfHashes()));
-          return rows;
         });
+  }
+
+  /** Takes the lines of a retry that cannot be run, only to compare them. */
+  public StatementResult skip(Statement.CopyFrom copy) {
+    return new StatementResult.CopyIn(
+        copy.columns().size(),
+        data -> {
+          try (CountedInput input = new CountedInput(data, context.memory(), checkpoint)) {
+            CopyLines lines = new CopyLines(input, copy.options());
+            input.skip(lines);
+            return sign(context, written(copy), written(copy), lines);
+          }
+        });
+  }
+
+  /** Its settings, with only the columns that it names itself. */
+  private static List<String> written(Statement.CopyFrom copy) {
+    return CopyLines.settings(copy.table(), copy.columns(), copy.options());
+  }
+
+  /** Returns the number of lines. */
+  private static long sign(
+      StatementContext context, List<String> meant, List<String> written, CopyLines lines) {
+    long sum = lines.sumOfHashes();
+    context
+        .transaction()
+        .sign(
+            signed ->
+                signed.plusLines(meant, sum).scripted(script -> script.plusLines(written, sum)));
+    return lines.count();
   }
 
   /** Lets a materialised view be read from now on. */

@@ -35,6 +35,7 @@ public final class Transaction implements AutoCloseable {
   private final GatewayServices services;
   private final Settings settings;
   private final AccessControl access;
+  private final TransactionLabel ownLabel;
   private Instant started = Instant.now();
 
   private SnapshotPin pin;
@@ -48,6 +49,7 @@ public final class Transaction implements AutoCloseable {
     this.access = access;
     this.services = services;
     this.settings = settings;
+    ownLabel = new TransactionLabel(services, settings);
     signature = LoadSignature.of(access.name());
   }
 
@@ -156,6 +158,7 @@ public final class Transaction implements AutoCloseable {
   public Load loadOfRows(String command, String... tables) {
     Load begun = load(command);
     changesRows = true;
+    ownLabel.bind();
     signature = signature.plusTables(List.of(tables));
     return begun;
   }
@@ -166,7 +169,7 @@ public final class Transaction implements AutoCloseable {
    */
   public void promiseStoredRows() {
     returnsStoredRows = true;
-    String label = settings.loadLabel();
+    String label = ownLabel.bind();
     if (label != null && services.catalog().load(label).isPresent()) {
       throw alreadyCommitted(label);
     }
@@ -179,6 +182,34 @@ public final class Transaction implements AutoCloseable {
         "Nothing was changed. Read the rows from the table. To be sure that the load was this one,"
             + " send it again under the label without RETURNING.",
         null);
+  }
+
+  /**
+   * Throws a write's failure, unless the label has been committed, so that this may be a retry that
+   * fails on its first attempt's effects. Then it goes on without its changes, and stores nothing.
+   */
+  public void excuse(SqlException failure) {
+    ownLabel.excuse(failure);
+    try (Load _ = load) {
+      load = null;
+    }
+  }
+
+  /** Whether {@link #excuse} would pass over the failure. */
+  public boolean mayBeRetry(SqlException failure) {
+    return ownLabel.possibleCause(failure).isPresent();
+  }
+
+  /** The failure, or one that says that the label's load may have caused it. */
+  public SqlException explain(SqlException failure) {
+    return ownLabel
+        .possibleCause(failure)
+        .map(earlier -> TransactionLabel.explain(failure, earlier))
+        .orElse(failure);
+  }
+
+  public boolean hasWritten() {
+    return load != null || ownLabel.hasExcused();
   }
 
   /** Adds something that the client sent to what a retry must send too. */
@@ -212,11 +243,19 @@ public final class Transaction implements AutoCloseable {
 
   /** Whether it is a load in the sense of {@code geoquilt.load_label}. */
   public boolean changesRows() {
-    return changesRows;
+    return changesRows || ownLabel.isRepeatedBy(signature);
+  }
+
+  /** Uses the label up, if this is a load. Null if it is not, or has none. */
+  public String takeLabel() {
+    return changesRows() ? ownLabel.take() : null;
   }
 
   /** Empty if there was nothing to commit. The label may be null. */
   public Optional<Load.Outcome> commit(String label, Load.KeySearch keys) {
+    if (ownLabel.hasExcused()) {
+      return Optional.of(repeat(label));
+    }
     if (userChanges != null) {
       userChanges.commit();
     }
@@ -226,6 +265,15 @@ public final class Transaction implements AutoCloseable {
     access.require(Optional.of(Role.LOADER));
     access.confirm();
     return Optional.of(commitLoad(label, keys));
+  }
+
+  private Load.Outcome repeat(String label) {
+    requireOneKind(userChanges);
+    Load.Outcome outcome = ownLabel.repeat(signature, changesRows());
+    if (returnsStoredRows) {
+      throw alreadyCommitted(label);
+    }
+    return outcome;
   }
 
   private Load.Outcome commitLoad(String label, Load.KeySearch keys) {

@@ -255,6 +255,12 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
           }
           default -> signature -> signature.thenStatement(words);
         });
+    boolean commutes =
+        statement instanceof Statement.Insert
+            && statement.query().tokens().stream()
+                .noneMatch(each -> each.is("from") || each.is("table"));
+    transaction.sign(
+        signed -> signed.scripted(script -> commutes ? script.plus(words) : script.then(words)));
     return transaction.loadOfRows(command, table);
   }
 

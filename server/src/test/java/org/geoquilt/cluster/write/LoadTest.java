@@ -6,17 +6,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.TableRule;
 import org.geoquilt.cluster.controller.ControlClient;
 import org.geoquilt.cluster.replication.RemoteReplicas;
 import org.geoquilt.cluster.replication.Replicas;
@@ -33,6 +36,7 @@ import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.CatalogChange;
 import org.geoquilt.metadata.Lease;
+import org.geoquilt.metadata.LoadSignature;
 import org.geoquilt.metadata.Member;
 import org.geoquilt.metadata.Registration;
 import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
@@ -159,6 +163,115 @@ class LoadTest {
       while (worker.store.inventory(0).bytes() > 0) {
         Thread.sleep(5);
       }
+    }
+  }
+
+  @Test
+  void receiptsCountOnlyWhileTheirWorkersAnswer() {
+    place("w0", "w1", "w2");
+    try (Load saved = begin();
+        Load refused = begin()) {
+      for (Load load : List.of(saved, refused)) {
+        load.append(table, points(0, 100));
+        load.snapshot();
+      }
+      workers.remove("w0").stop();
+      saved.commit(null);
+      workers.remove("w1").stop();
+      assertThatThrownBy(() -> refused.commit(null)).hasMessageContaining("two replicas");
+    }
+    assertThat(parts()).hasSize(1);
+  }
+
+  @Test
+  void anAppendNeedsTwoReplicasOfItsRows() {
+    place("w0", "w1", "w2");
+    for (String source : List.of("first", "second")) {
+      commit(load -> load.append(load.create(source, COLUMNS).id(), points(0, 100)));
+    }
+    workers.remove("w0").stop();
+    append("first");
+    workers.remove("w1").stop();
+    assertThatThrownBy(() -> append("second")).hasMessageContaining("two replicas");
+    workers.remove("w2").stop();
+    assertThatThrownBy(() -> append("second")).hasMessageContaining("no reachable replica");
+    append("first");
+    assertThat(parts()).hasSize(1);
+  }
+
+  private void append(String source) {
+    new LoadFactory(catalog, client, new ControlClient(catalog, client), Volume.of(directory))
+        .append(List.of(source, "places"), source, "ann", () -> {});
+  }
+
+  @Test
+  void keysAreSearchedWhereTheRowsAreThoughTilesMove() {
+    place("w0", "w1");
+    List<String> searched = new ArrayList<>();
+    try (Load load =
+        new Load(
+            catalog,
+            catalog.latest(),
+            null,
+            new ControlClient(catalog, client),
+            new Overtaken(new RpcTransport(client), () -> place("w2", "w3")),
+            new SortSpace(Volume.of(directory)))) {
+      long keyed =
+          load.create("keyed", COLUMNS, List.of(new TableRule.Key("id", List.of("id"), true))).id();
+      load.noteChosenKeys(keyed);
+      load.append(keyed, points(0, 100));
+      load.commit(
+          null,
+          LoadSignature.of("ann"),
+          (found, snapshot) -> {
+            for (String name : snapshot.layout().workers()) {
+              List<PartRef> parts = found.parts().stream().map(Part::ref).toList();
+              assertThat(workers.get(name).store.held(parts)).isEqualTo(KeyRanges.ALL);
+              searched.add(name);
+            }
+          });
+    }
+    assertThat(searched).containsExactlyInAnyOrder("w2", "w3");
+  }
+
+  /** Its clock stands still, so a load learns of what happens meanwhile as late as it can. */
+  private record Overtaken(Transport real, Runnable meanwhile) implements Transport {
+    @Override
+    public void start(ReplicaRequest request) {
+      meanwhile.run();
+      real.start(request);
+    }
+
+    @Override
+    public List<ReplicaRequest.Report> await(Duration limit) {
+      return real.await(limit);
+    }
+
+    @Override
+    public boolean hasProgressed() {
+      return real.hasProgressed();
+    }
+
+    @Override
+    public long nanoTime() {
+      return 0;
+    }
+
+    @Override
+    public void retract(String worker, Set<Long> parts) {
+      real.retract(worker, parts);
+    }
+
+    @Override
+    public void close() {
+      real.close();
+    }
+  }
+
+  private void place(String... replicas) {
+    Layout layout = new Layout(List.of(new Tile(Cell.ROOT, 1, List.of(replicas))));
+    try (Lease lease = catalog.openWrite()) {
+      catalog.update(lease, head -> new CatalogChange(head.withLayout(layout)));
     }
   }
 

@@ -3,14 +3,8 @@ package org.geoquilt.data.format.copy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
-import com.google.common.io.CharSource;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InputStreamReader;
-import java.io.Reader;
-import java.io.UncheckedIOException;
-import java.nio.charset.CharacterCodingException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -27,23 +21,17 @@ public final class CopyReader {
   /** A batch ends early once its text is this long, so that large shapes cannot fill the heap. */
   private static final int BATCH_BYTES = 1 << 22;
 
-  /** Parsed, a line of geometry takes a few times its length. */
-  private static final int MAX_LINE_BYTES =
-      (int) Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 4);
-
   private static final int QUOTED_BYTES = 100;
 
   private final String table;
   private final List<String> named;
   private final CopyOptions options;
-  private final CopyFormat format;
   private final List<Column> tableColumns;
   private final List<Integer> positions;
   private final ColumnParser[] parsers;
   private final boolean[] forceNull;
   private final boolean[] forceNotNull;
   private final CopyFields fields;
-  private long sumOfHashes;
 
   /** Checks the statement against the table, before the client is asked for any data. */
   public CopyReader(
@@ -51,7 +39,7 @@ public final class CopyReader {
     this.table = table;
     this.named = List.copyOf(named);
     this.options = options;
-    this.format = CopyFormat.of(options);
+    CopyFormat format = CopyFormat.of(options);
     this.tableColumns = List.copyOf(tableColumns);
     this.positions = Column.positions(tableColumns, named.isEmpty() ? List.of("*") : named);
     if (Set.copyOf(positions).size() < positions.size()) {
@@ -75,24 +63,30 @@ public final class CopyReader {
 
   /** Batches with all the table's columns. Those that the statement leaves out are NULL. */
   public BatchSource read(InputStream input) {
-    LineReader lines = new LineReader(inUtf8(input), format, MAX_LINE_BYTES);
+    return read(lines(input));
+  }
+
+  public CopyLines lines(InputStream input) {
+    return new CopyLines(input, options);
+  }
+
+  /** See {@link CopyLines#settings}. */
+  public List<String> settings() {
+    return CopyLines.settings(table, named, options);
+  }
+
+  /** The same, from its {@link #lines}. */
+  public BatchSource read(CopyLines input) {
+    LineReader lines = input.reader();
     return () -> {
       try {
-        return readBatch(lines);
-      } catch (CharacterCodingException _) {
-        throw new SqlException(
-            SqlState.INVALID_ENCODING, "the data has a byte that its encoding lacks");
+        return readBatch(input);
       } catch (IOException failure) {
-        throw new UncheckedIOException(failure);
+        throw CopyLines.explain(failure);
       } catch (SqlException error) {
         throw error.context() == null ? error.within(where(lines)) : error;
       }
     };
-  }
-
-  /** The sum of the hashes of the lines that have been read. */
-  public long sumOfHashes() {
-    return sumOfHashes;
   }
 
   /** It goes into what is stored with a load's label, so it must never change. */
@@ -100,47 +94,14 @@ public final class CopyReader {
     return Hashing.farmHashFingerprint64().hashBytes(bytes, from, to - from).asLong();
   }
 
-  /** All that decides, besides the lines, which values come of them. */
-  public List<String> settings() {
-    List<String> words =
-        new ArrayList<>(
-            List.of(
-                table,
-                options.format().name(),
-                options.nullText(),
-                "" + options.delimiter() + options.quote() + options.escape(),
-                String.join(",", options.forceNull()),
-                String.join(",", options.forceNotNull())));
-    words.addAll(named);
-    return words;
-  }
-
-  private InputStream inUtf8(InputStream input) {
-    if (options.encoding().equals(UTF_8)) {
-      return input;
-    }
-    CharSource text =
-        new CharSource() {
-          @Override
-          public Reader openStream() {
-            return new InputStreamReader(input, options.encoding().newDecoder());
-          }
-        };
-    try {
-      return text.asByteSource(UTF_8).openStream();
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
-  }
-
-  private Batch readBatch(LineReader lines) throws IOException {
+  private Batch readBatch(CopyLines input) throws IOException {
+    LineReader lines = input.reader();
     if (lines.number() == 0 && options.header() && !skipHeader(lines)) {
       return null;
     }
     int rows = 0;
-    for (long bytes = 0; rows < Batch.TARGET_ROWS && bytes < BATCH_BYTES && lines.advance(); ) {
+    for (long bytes = 0; rows < Batch.TARGET_ROWS && bytes < BATCH_BYTES && input.advance(); ) {
       bytes += lines.end() - lines.start();
-      sumOfHashes += hashOfLine(lines.bytes(), lines.start(), lines.end());
       readRow(lines, rows++);
     }
     return rows == 0 ? null : assemble(rows);

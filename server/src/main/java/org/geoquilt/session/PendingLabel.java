@@ -1,0 +1,59 @@
+package org.geoquilt.session;
+
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import org.geoquilt.session.state.Settings;
+
+/**
+ * Uses a session's label up when its load fails before it has written anything. Otherwise the next
+ * write would commit the label, and a load that is absent would show as committed. A failure of
+ * what is known to be no load leaves the label, for the load that is still to come.
+ */
+public final class PendingLabel {
+  private static final Pattern START_OF_NO_LOAD =
+      Pattern.compile(
+          "(?i)[\\s(]*(select|with|values|table|explain|show|set|reset|begin|start|declare|fetch|close"
+              + "|create|alter|drop|comment|grant|revoke|analy[sz]e|vacuum)\\b");
+  private static final Pattern WORD_OF_LOADS =
+      Pattern.compile(
+          "(?i)\\b(into|update|delete|truncate|copy|refresh|append|type|materialized"
+              + "|table\\s[^(;]{1,200}(\\([^;]{0,2000}\\)\\s*)?\\bas)\\b");
+
+  private final Settings settings;
+  private boolean mayBeLoad;
+
+  PendingLabel(Settings settings) {
+    this.settings = settings;
+  }
+
+  /** Notes what the parser makes of a text; if it fails, only the words can tell. */
+  List<Command> parse(String sql, Supplier<List<Command>> parser) {
+    try {
+      List<Command> commands = parser.get();
+      commands.forEach(this::note);
+      return commands;
+    } catch (RuntimeException | Error failure) {
+      mayBeLoad |= !START_OF_NO_LOAD.matcher(sql).lookingAt() || WORD_OF_LOADS.matcher(sql).find();
+      throw failure;
+    }
+  }
+
+  /** The client has sent this command, or asks for a step of it. */
+  public void note(Command command) {
+    mayBeLoad |= command.isLoad();
+  }
+
+  /** The client has sent a statement, or its parameters, that could not even be looked at. */
+  public void noteUnread() {
+    mayBeLoad = true;
+  }
+
+  /** The transaction has ended, or has failed. */
+  void end(boolean failed) {
+    if (failed && mayBeLoad) {
+      settings.takeLoadLabel();
+    }
+    mayBeLoad = false;
+  }
+}

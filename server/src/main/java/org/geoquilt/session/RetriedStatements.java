@@ -1,0 +1,97 @@
+package org.geoquilt.session;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.metadata.LoadScript;
+import org.geoquilt.session.ddl.DdlStatements;
+import org.geoquilt.session.dml.DmlStatements;
+import org.geoquilt.session.state.Transaction;
+import org.geoquilt.session.statement.StatementResult;
+import org.geoquilt.sql.planner.StatementDescription;
+import org.geoquilt.sql.statement.Statement;
+
+/**
+ * Runs a command as part of what may be a retry. A retry meets its first attempt's effects: the
+ * table that it creates is there, the one that it drops is gone. So under a committed label a write
+ * that fails is answered as if it had changed no rows, and the commit decides by the signature.
+ */
+record RetriedStatements(Transaction transaction, Command command) {
+  StatementResult run(Supplier<StatementResult> work, DmlStatements writes) {
+    Statement statement = command.statement();
+    if (command.wording() != null) {
+      transaction.sign(signed -> signed.scripted(script -> withDefinition(script, statement)));
+    }
+    try {
+      return work.get();
+    } catch (SqlException failure) {
+      Optional<StatementResult> idle =
+          statement instanceof Statement.CopyFrom copy
+              ? Optional.of(writes.skip(copy))
+              : withoutEffect(statement);
+      if (idle.isEmpty()) {
+        throw explained(failure);
+      }
+      transaction.excuse(failure);
+      return idle.get();
+    }
+  }
+
+  /** A write needs no tables to be described, if the client has given its parameters' types. */
+  StatementDescription describe(Supplier<StatementDescription> work, List<Type> declared) {
+    try {
+      return work.get();
+    } catch (SqlException failure) {
+      if (command.statement() instanceof Statement.Plannable write
+          && withoutEffect(write).isPresent()
+          && write.query().parameterCount() <= declared.size()
+          && !declared.contains(Type.UNKNOWN)
+          && transaction.mayBeRetry(failure)) {
+        return new StatementDescription(declared, List.of());
+      }
+      throw explained(failure);
+    }
+  }
+
+  /** For a step of a load that has to give an answer, and so cannot be passed over. */
+  private SqlException explained(SqlException failure) {
+    return command.isLoad() || transaction.hasWritten() ? transaction.explain(failure) : failure;
+  }
+
+  private LoadScript withDefinition(LoadScript script, Statement statement) {
+    List<String> words = List.of(command.wording().digest());
+    return switch (statement) {
+      case Statement.Temporary temporary -> withDefinition(script, temporary.creation());
+      case Statement.CreateTable create -> script.creating(words).naming(List.of(create.table()));
+      case Statement.CreateTableLike like -> script.creating(words).naming(List.of(like.table()));
+      case Statement.AlterTable alter -> script.then(words).naming(List.of(alter.table()));
+      case Statement.DropTable drop -> script.then(words).naming(drop.tables());
+      default -> script.then(words);
+    };
+  }
+
+  private static Optional<StatementResult> withoutEffect(Statement statement) {
+    return switch (statement) {
+      case Statement.Insert insert when insert.returning().isEmpty() -> done("INSERT 0 0");
+      case Statement.Update _ -> done("UPDATE 0");
+      case Statement.Delete _ -> done("DELETE 0");
+      case Statement.Truncate _ -> done("TRUNCATE TABLE");
+      case Statement.CreateTable _, Statement.CreateTableLike _ -> done("CREATE TABLE");
+      case Statement.CreateTableAs _ -> done("SELECT 0");
+      case Statement.CreateView view -> done(view.materialised() ? "SELECT 0" : "CREATE VIEW");
+      case Statement.Refresh _ -> done("REFRESH MATERIALIZED VIEW");
+      case Statement.AlterTable alter -> Optional.of(DdlStatements.answer(alter));
+      case Statement.DropTable drop -> done("DROP " + drop.kind());
+      case Statement.DropIndex _ -> done("DROP INDEX");
+      case Statement.Temporary temporary -> withoutEffect(temporary.creation());
+      case Statement.NoOp idle -> done(idle.tag());
+      default -> Optional.empty();
+    };
+  }
+
+  private static Optional<StatementResult> done(String tag) {
+    return Optional.of(new StatementResult.Done(tag));
+  }
+}

@@ -1,0 +1,34 @@
+package org.geoquilt.session;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.geoquilt.sql.lexer.Token;
+import org.geoquilt.sql.statement.Statement;
+
+/**
+ * What a load's label needs of a statement's words, where its parsed form does not keep them.
+ *
+ * @param digest the same whatever the spaces, comments and case. It is stored with the label
+ * @param retypes whether it gives a column another type
+ */
+public record Wording(String digest, boolean retypes) {
+  private static final Pattern RETYPING =
+      Pattern.compile(" alter (column )?(\"[^\"]*\"|\\S+) (set data )?type | updategeometrysrid ");
+
+  /** Null unless the statement is a definition, a step of a restore or a TRUNCATE. */
+  static Wording of(Statement statement, List<Token> tokens) {
+    if (!(statement instanceof Statement.Definition
+        || statement instanceof Statement.Restoration
+        || statement instanceof Statement.Truncate)) {
+      return null;
+    }
+    // Earlier releases could retry a CREATE TABLE AS only with these words added.
+    String words =
+        Token.written(tokens).replaceFirst("^create table if not exists ", "create table ");
+    return new Wording(
+        Hashing.sha256().hashString(words, UTF_8).toString(), RETYPING.matcher(words).find());
+  }
+}

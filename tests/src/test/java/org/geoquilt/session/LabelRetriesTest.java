@@ -1,0 +1,221 @@
+package org.geoquilt.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.UUID;
+import org.geoquilt.node.TestCluster;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A retry succeeds whatever its first attempt did, and nothing else passes for one. */
+class LabelRetriesTest {
+  private static final TestCluster CLUSTER = new TestCluster(1);
+  private static final String TAKEN = "42710";
+  private static final String ONE = "INSERT INTO t VALUES (1)";
+
+  private final String name = UUID.randomUUID().toString();
+  private final String label = "SET geoquilt.load_label = '" + name + "'";
+  private SqlClient ann;
+
+  @BeforeEach
+  void connect() throws SQLException {
+    ann =
+        new SqlClient(
+            DriverManager.getConnection(CLUSTER.url(1) + "&preferQueryMode=extendedForPrepared"));
+    ann.run("DROP TABLE IF EXISTS t, u, made, staged CASCADE");
+    ann.run(
+        "CREATE TABLE t (n int CHECK (n >= 0)); INSERT INTO t VALUES (5); CREATE TABLE u (n int)");
+  }
+
+  @AfterEach
+  void disconnect() throws SQLException {
+    ann.close();
+  }
+
+  @AfterAll
+  static void stop() {
+    CLUSTER.close();
+  }
+
+  private String labelled(String sql) {
+    return label + "; " + sql;
+  }
+
+  private List<String> version() throws SQLException {
+    return ann.run("SELECT max(version) FROM system.loads");
+  }
+
+  private List<String> fate() throws SQLException {
+    return ann.run("SELECT state FROM system.loads WHERE label = '" + name + "'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE t SET n = n - 5",
+        "CREATE TABLE made AS SELECT n FROM t",
+        "CREATE MATERIALIZED VIEW seen AS SELECT n FROM t",
+        "CREATE TEMP TABLE own AS TABLE t; INSERT INTO u TABLE own",
+        "BEGIN; CREATE TABLE made (n int); INSERT INTO made VALUES (1); COMMIT",
+        "BEGIN; INSERT INTO u TABLE t; CREATE INDEX ON t (n); DROP TABLE t; COMMIT",
+        "ALTER TABLE u ALTER n TYPE date USING date '2026-01-01' + n * 2",
+        "ALTER TABLE u ALTER n TYPE bigint; ALTER TABLE u RENAME TO made",
+        "INSERT INTO u VALUES (1); ALTER TABLE u RENAME TO made; CREATE TABLE u (n int)"
+      })
+  void aRetrySucceedsThoughItMeetsItsOwnEffects(String sql) throws SQLException {
+    ann.run(labelled(sql));
+    List<String> once = version();
+    ann.run(labelled(sql));
+    assertThat(version()).isEqualTo(once);
+    assertThat(ann.run("SHOW geoquilt.load_label")).containsExactly("");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ALTER TABLE u ADD m int", "INSERT INTO t TABLE u; DROP TABLE u"})
+  void soDoesOneWhoseLinesNoLongerFit(String after) throws SQLException {
+    copyThen("1\n2\n", after);
+    copyThen("2\n1\n", after);
+    assertThatThrownBy(() -> copyThen("1\n3\n", after)).hasMessageContaining("other rows");
+  }
+
+  private void copyThen(String lines, String sql) throws SQLException {
+    ann.run(labelled("BEGIN"));
+    assertThat(ann.copy("u", lines)).isEqualTo(2);
+    ann.run(sql + "; COMMIT");
+  }
+
+  @Test
+  void soDoesOneThatIsDescribedFirst() throws SQLException {
+    for (int attempt = 0; attempt < 2; attempt++) {
+      ann.run(labelled("BEGIN"));
+      try (PreparedStatement insert =
+          ann.connection().prepareStatement("INSERT INTO u SELECT n + ? FROM t")) {
+        insert.setInt(1, 2);
+        insert.getParameterMetaData();
+        insert.execute();
+      }
+      ann.run("DROP TABLE t; COMMIT");
+    }
+    assertThat(ann.run("TABLE u")).containsExactly("7");
+  }
+
+  @Test
+  void aReadThatARetryCannotAnswerSaysThatTheLoadIsCommitted() throws SQLException {
+    String sql = labelled("INSERT INTO u TABLE t; SELECT count(*) FROM t; DROP TABLE t");
+    ann.run(sql);
+    assertThatThrownBy(() -> ann.run(sql)).hasMessageContaining("already committed");
+  }
+
+  @Test
+  void aDefinitionThatIsNoLoadFailsAsEverAndLeavesTheLabel() throws SQLException {
+    for (int attempt = 0; attempt < 2; attempt++) {
+      ann.run(label);
+      assertThat(ann.failure("CREATE TABLE u (n int)")).isEqualTo("42P07");
+      assertThat(ann.failure("SELECT 1 +")).isEqualTo("42601");
+      assertThat(ann.failure("SELECT 1 / 0")).isEqualTo("22012");
+      ann.run("INSERT INTO u VALUES (1)");
+    }
+    assertThat(ann.run("TABLE u")).containsExactly("1");
+  }
+
+  @Test
+  void aRetryNeedNotCreateTheTableThatItFinds() throws SQLException {
+    ann.run(labelled("CREATE TABLE made (n int); INSERT INTO made VALUES (1)"));
+    ann.run(labelled("INSERT INTO made VALUES (1)"));
+    assertThat(ann.run("TABLE made")).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "ALTER TABLE u ALTER n TYPE bigint | ALTER TABLE u ALTER n TYPE numeric",
+        ONE + " | TRUNCATE t; " + ONE,
+        ONE + " | CREATE TABLE made (n int); " + ONE,
+        ONE + " | " + ONE + "; CREATE VIEW seen AS TABLE t",
+        ONE + " | " + ONE + "; ALTER TABLE t RENAME TO made",
+        ONE + " | " + ONE + "; DROP TABLE u",
+        ONE + " | " + ONE + "; CREATE TABLE u (n int)",
+        "TRUNCATE t; " + ONE + " | " + ONE + "; TRUNCATE t",
+        "INSERT INTO u TABLE t; " + ONE + " | " + ONE + "; INSERT INTO u TABLE t",
+        "CREATE TABLE made AS SELECT 1 | CREATE TABLE made AS SELECT 2"
+      })
+  void everyStatementCounts(String first, String second) throws SQLException {
+    ann.run(labelled(first));
+    assertThat(ann.failure(labelled(second))).isEqualTo(TAKEN);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        ONE + " | DROP TABLE t; CREATE TABLE t AS SELECT 9 AS n",
+        ONE + " | ALTER TABLE t RENAME TO made; CREATE TABLE t AS SELECT 9 AS n",
+        ONE + " | DROP TABLE t",
+        "DELETE FROM t | DROP TABLE t; CREATE TABLE t AS SELECT 9 AS n",
+        "INSERT INTO u TABLE t; DROP TABLE t | CREATE TABLE t AS SELECT 9 AS n",
+        "CALL system.append('t', 'u') | DROP TABLE u; CREATE TABLE u AS SELECT 9 AS n"
+      })
+  void aTableThatWasMadeAnewIsAnother(String load, String between) throws SQLException {
+    ann.run(labelled(load));
+    ann.run(between);
+    assertThat(ann.failure(labelled(load))).isEqualTo(TAKEN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM u",
+        "ALTER TABLE u ALTER n TYPE int USING n + 0; TRUNCATE u",
+        "SET geoquilt.load_label = 'next'; DROP TABLE u; CREATE TABLE u AS SELECT 9 AS n"
+      })
+  void oneThatWasEmptiedOrReplacedUnderALabelIsTheSame(String between) throws SQLException {
+    List<String> loads =
+        List.of(
+            labelled("INSERT INTO u VALUES (1)"),
+            label.replace("= '", "= 'a") + "; CALL system.append('t', 'u')");
+    for (String sql : List.of(loads.get(0), loads.get(1), between, loads.get(0), loads.get(1))) {
+      ann.run(sql);
+    }
+    assertThat(ann.run("SELECT n FROM u WHERE n < 9")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO t VALUES (1,",
+        "COPY t FROM STDIN (FORMAT csv, NO_SUCH_OPTION)",
+        "BEGIN READ ONLY; " + ONE,
+        "BEGIN; CALL system.append('t', 'u')",
+        "CREATE TABLE t (n int); " + ONE,
+        "CREATE TABLE made AS SELECT 1 +",
+        "ALTER TABLE absent ALTER n TYPE bigint"
+      })
+  void aLoadThatFailsBeforeItWritesUsesItsLabelUp(String sql) throws SQLException {
+    ann.run(label);
+    ann.failure(sql);
+    ann.run("ROLLBACK");
+    ann.run("INSERT INTO u VALUES (1)");
+    assertThat(fate()).isEmpty();
+  }
+
+  @Test
+  void aTransactionHasOneLabel() throws SQLException {
+    String two = labelled(ONE + "; SET geoquilt.load_label = 'second'; " + ONE);
+    assertThat(ann.failure(two)).isEqualTo("25001");
+    assertThat(ann.run("TABLE t")).containsExactly("5");
+
+    ann.run(labelled(ONE + "; RESET geoquilt.load_label"));
+    assertThat(fate()).containsExactly("committed");
+  }
+}
