@@ -3,9 +3,12 @@ package org.geoquilt.client;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.UUID;
 
 /**
@@ -15,6 +18,7 @@ import java.util.UUID;
 public final class AtomicFile implements AutoCloseable {
   private final Path target;
   private final Path path;
+  private boolean replaces;
 
   public AtomicFile(Path target) throws IOException {
     if (Files.exists(target) && !Files.isRegularFile(target)) {
@@ -35,11 +39,80 @@ public final class AtomicFile implements AutoCloseable {
   }
 
   public void publish() throws IOException {
-    try (FileChannel file = FileChannel.open(path, StandardOpenOption.WRITE)) {
-      file.force(true);
+    publishAll(List.of(this));
+  }
+
+  /**
+   * Publishes all, or throws and leaves what was there before. Until the last has its name, each
+   * predecessor is kept under a second one.
+   */
+  public static void publishAll(List<AtomicFile> files) throws IOException {
+    for (AtomicFile file : files) {
+      try (FileChannel channel = FileChannel.open(file.path, StandardOpenOption.WRITE)) {
+        channel.force(true);
+      }
     }
-    Files.move(path, target, StandardCopyOption.ATOMIC_MOVE);
-    syncName(target);
+    List<AtomicFile> renamed = new ArrayList<>();
+    try {
+      for (AtomicFile file : files) {
+        file.keepPredecessor();
+      }
+      for (AtomicFile file : files) {
+        Files.move(file.path, file.target, StandardCopyOption.ATOMIC_MOVE);
+        renamed.add(file);
+      }
+      for (AtomicFile file : files) {
+        syncName(file.target);
+      }
+    } catch (IOException failure) {
+      List<Path> stuck =
+          renamed.stream().filter(file -> !file.putBack(failure)).map(file -> file.target).toList();
+      files.stream()
+          .filter(file -> !stuck.contains(file.target))
+          .forEach(AtomicFile::dropPredecessor);
+      throw stuck.isEmpty()
+          ? failure
+          : new IOException(
+              failure.getMessage() + "; these files are new, and could not be put back: " + stuck,
+              failure);
+    }
+    files.forEach(AtomicFile::dropPredecessor);
+  }
+
+  private Path predecessor() {
+    return path.resolveSibling(path.getFileName() + ".old");
+  }
+
+  private void keepPredecessor() throws IOException {
+    if (Files.exists(target, LinkOption.NOFOLLOW_LINKS)) {
+      try {
+        Files.createLink(predecessor(), target);
+      } catch (IOException | UnsupportedOperationException _) {
+        // Not every file system has hard links.
+        Files.copy(
+            target, predecessor(), StandardCopyOption.COPY_ATTRIBUTES, LinkOption.NOFOLLOW_LINKS);
+      }
+      replaces = true;
+    }
+  }
+
+  private boolean putBack(IOException cause) {
+    try {
+      if (replaces) {
+        Files.move(predecessor(), target, StandardCopyOption.ATOMIC_MOVE);
+      } else {
+        Files.delete(target);
+      }
+      return true;
+    } catch (IOException e) {
+      cause.addSuppressed(e);
+      return false;
+    }
+  }
+
+  /** The outcome is settled, and a hidden file that stays does not change it. */
+  private void dropPredecessor() {
+    boolean _ = predecessor().toFile().delete();
   }
 
   /** Makes a new name in a directory survive a loss of power. */

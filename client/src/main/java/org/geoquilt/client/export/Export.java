@@ -29,6 +29,10 @@ import org.postgresql.jdbc.PgResultSet;
 public record Export(String sql, ExportFormat format) {
   private static final int FETCHED_ROWS = 4096;
 
+  public Export {
+    sql = SingleQuery.of(sql);
+  }
+
   /** Writes a file, which is untouched if anything fails, and says how many rows it has. */
   public long toFile(Connection connection, Path file, RowCounter progress)
       throws IOException, SQLException {
@@ -58,9 +62,7 @@ public record Export(String sql, ExportFormat format) {
           sql,
           files.size(),
           (number, reader) -> rows.add(fill(files.get(number), reader, progress)));
-      for (AtomicFile file : files) {
-        file.publish();
-      }
+      AtomicFile.publishAll(files);
       return rows.sum();
     }
   }

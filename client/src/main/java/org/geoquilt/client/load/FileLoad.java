@@ -65,7 +65,9 @@ public record FileLoad(
     }
     progress.begin("Loading", total);
     try (BadRows bad = new BadRows(rejects)) {
-      long rows = new RowSender(target, columns, bad, progress::row).send(this, files);
+      long rows =
+          new RowSender(target, columns, bad, progress::row)
+              .send(this, files, ColumnNaming.of(columns));
       Loaded loaded = new Loaded(rows, bad.publish(), creates ? described(columns) : List.of());
       return commit(connection, repeats ? new Repeated() : loaded);
     }

@@ -32,6 +32,7 @@ public final class FileRowSource implements RowSource {
 
   private final FileLoad load;
   private final List<Column> columns;
+  private final ColumnNaming naming;
   private final int machines;
   private final List<Share> shares = new ArrayList<>();
   private final AtomicLongArray rejected;
@@ -41,6 +42,8 @@ public final class FileRowSource implements RowSource {
     this.load = load;
     this.columns = columns;
     this.machines = machines;
+    naming = ColumnNaming.of(columns);
+    load.files().forEach(this::nameFields);
     rejected = new AtomicLongArray(Math.min(writers, load.files().size()));
     List<String> contents =
         IntStream.range(0, rejected.length())
@@ -52,6 +55,15 @@ public final class FileRowSource implements RowSource {
       Rows rows =
           (connection, table, sent) -> copy(number, new TargetTable(connection, table), sent);
       shares.add(new Share(load.table(), contents.get(writer), namesAndSizes(files(writer)), rows));
+    }
+  }
+
+  /** In the order of the files, and not in that in which the writers come to them. */
+  private void nameFields(InputFile file) {
+    try {
+      naming.nextFile().of(file.firstHeading());
+    } catch (IllegalArgumentException _) {
+      // Its writer reports it, and the other shares are stored.
     }
   }
 
@@ -100,7 +112,7 @@ public final class FileRowSource implements RowSource {
     connection.setAutoCommit(false);
     Path rejects = load.rejects() == null ? null : Path.of(load.rejects() + "." + (writer + 1));
     try (BadRows bad = new BadRows(rejects)) {
-      new RowSender(target, columns, bad, () -> sent.accept(1)).send(load, files(writer));
+      new RowSender(target, columns, bad, () -> sent.accept(1)).send(load, files(writer), naming);
       rejected.set(writer, bad.publish());
     }
     connection.commit();
@@ -117,7 +129,8 @@ public final class FileRowSource implements RowSource {
           int wanted = Math.ceilDiv(workers * SAMPLED_FOR_EACH_WORKER, machines * some.size());
           samples[number] = new RowSample(wanted, SAMPLED_BYTES / some.size(), read);
           for (InputFile file : files(shares.indexOf(some.get(number)))) {
-            samples[number].read(file, new RowFitter(columns, load.srid(), load.makeValid()));
+            samples[number].read(
+                file, new RowFitter(columns, naming, load.srid(), load.makeValid()));
           }
         });
     return new Forecast(

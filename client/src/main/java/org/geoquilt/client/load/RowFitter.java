@@ -1,5 +1,6 @@
 package org.geoquilt.client.load;
 
+import com.google.common.base.Utf8;
 import com.google.common.primitives.Ints;
 import java.util.HashMap;
 import java.util.List;
@@ -29,23 +30,26 @@ final class RowFitter {
   private final List<TypeModifiers> modifiers;
   private final Map<String, Integer> positions = new HashMap<>();
   private final ColumnNaming naming;
+  private final ColumnNaming.OfFile names;
   private final int tiled;
   private final int srid;
   private final boolean makeValid;
 
-  /** The column of each field of the latest heading. */
+  private List<Column> geometryFields = List.of();
+
+  /** The column of each of a row's values, or -1 for one that only makes the geometry. */
   private int[] targets;
 
   private List<Integer> filled;
 
   /** Shapes go to {@code srid} if their column does not demand another. */
-  RowFitter(List<Column> columns, int srid, boolean makeValid) {
+  RowFitter(List<Column> columns, ColumnNaming naming, int srid, boolean makeValid) {
     this.columns = columns;
     this.makeValid = makeValid;
     modifiers = columns.stream().map(TypeModifierText::parse).toList();
     tiled = Column.tiledAmong(columns);
     this.srid =
-        tiled >= 0 && modifiers.get(tiled) instanceof TypeModifiers.Shape shape
+        tiled >= 0 && modifiers.get(tiled) instanceof TypeModifiers.Shape shape && shape.srid() != 0
             ? shape.srid()
             : srid;
     for (int at = 0; at < columns.size(); at++) {
@@ -53,7 +57,13 @@ final class RowFitter {
         positions.put(columns.get(at).name(), at);
       }
     }
-    naming = new ColumnNaming(positions.keySet());
+    this.naming = naming;
+    names = naming.nextFile();
+  }
+
+  /** They also fill the table's columns of their names, if it has such. */
+  void geometryFields(List<Column> fields) {
+    geometryFields = fields;
   }
 
   void heading(List<Column> fields, boolean located) {
@@ -63,7 +73,12 @@ final class RowFitter {
               ? "it has a geometry, and the table has no column for one"
               : "no geometry found; name its columns with --wkt, or --longitude and --latitude");
     }
-    targets = naming.of(fields).stream().mapToInt(this::position).toArray();
+    int[] own = names.of(fields).stream().mapToInt(this::position).toArray();
+    IntStream also =
+        geometryFields.stream()
+            .mapToInt(field -> positions.getOrDefault(naming.usual(field.name()), -1))
+            .map(at -> Ints.contains(own, at) ? -1 : at);
+    targets = IntStream.concat(IntStream.of(own), also).toArray();
     filled =
         IntStream.range(0, columns.size())
             .filter(at -> !columns.get(at).serial() || Ints.contains(targets, at))
@@ -88,7 +103,9 @@ final class RowFitter {
     Geometry shape = row.shape().get();
     String[] texts = new String[columns.size()];
     for (int field = 0; field < targets.length; field++) {
-      texts[targets[field]] = row.values().get(field);
+      if (targets[field] >= 0) {
+        texts[targets[field]] = row.values().get(field);
+      }
     }
     for (int at : filled) {
       Column column = columns.get(at);
@@ -96,7 +113,7 @@ final class RowFitter {
         Object value =
             at == tiled
                 ? placed(shape)
-                : texts[at] == null ? null : TextFormat.parse(column.type(), texts[at]);
+                : texts[at] == null ? null : TextFormat.parse(column.type(), encodable(texts[at]));
         StoredValueCheck.check(column, modifiers.get(at).coerce(value));
         if (at == tiled && value != null) {
           texts[at] = TextFormat.print(column.type(), value);
@@ -107,6 +124,17 @@ final class RowFitter {
       }
     }
     return filled.stream().map(at -> texts[at]).toArray(String[]::new);
+  }
+
+  /** Half of a surrogate pair would be sent as a question mark. */
+  private static String encodable(String text) {
+    try {
+      Utf8.encodedLength(text);
+      return text;
+    } catch (IllegalArgumentException e) {
+      throw new SqlException(
+          SqlState.INVALID_ENCODING, "invalid byte sequence for encoding \"UTF8\"", null, e);
+    }
   }
 
   private Geometry placed(Geometry shape) {

@@ -44,6 +44,11 @@ final class RowSample {
           }
 
           @Override
+          public void geometryFields(List<Column> fields) {
+            fitter.geometryFields(fields);
+          }
+
+          @Override
           public void row(InputRow row) {
             seen++;
             read.accept(1);

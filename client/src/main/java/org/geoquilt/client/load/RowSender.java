@@ -12,10 +12,11 @@ import org.geoquilt.error.SqlException;
 /** Sends the good rows of some files. */
 record RowSender(TargetTable target, List<Column> columns, BadRows bad, Runnable onRow) {
   /** How many rows the gateway took. */
-  long send(FileLoad load, List<InputFile> files) throws IOException, SQLException {
+  long send(FileLoad load, List<InputFile> files, ColumnNaming naming)
+      throws IOException, SQLException {
     CsvCopy copy = new CsvCopy(target, columns);
     for (InputFile file : files) {
-      file.read(visitor(file, new RowFitter(columns, load.srid(), load.makeValid()), copy));
+      file.read(visitor(file, new RowFitter(columns, naming, load.srid(), load.makeValid()), copy));
     }
     return copy.end();
   }
@@ -34,6 +35,11 @@ record RowSender(TargetTable target, List<Column> columns, BadRows bad, Runnable
       public void heading(List<Column> fields, boolean located) {
         fitter.heading(fields, located);
         copy.fill(fitter.filled());
+      }
+
+      @Override
+      public void geometryFields(List<Column> fields) {
+        fitter.geometryFields(fields);
       }
 
       @Override

@@ -2,6 +2,7 @@ package org.geoquilt.client.load;
 
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,19 +27,24 @@ final class SchemaInference implements RowVisitor {
   private final RowCounter progress;
   private final Map<String, Type> types = new LinkedHashMap<>();
   private final Set<Dimensions> dimensions = EnumSet.noneOf(Dimensions.class);
+
+  /** The columns with an integer that a double would round. */
+  private final Set<String> wide = new HashSet<>();
+
   private boolean located;
   private boolean points;
   private boolean otherShapes;
   private long rows;
 
-  private ColumnNaming naming;
+  private ColumnNaming.OfFile naming;
   private List<Column> fields;
   private List<String> names;
 
   SchemaInference(List<InputFile> files, RowCounter progress) {
     this.progress = progress;
+    ColumnNaming ofAll = new ColumnNaming(Set.of());
     for (InputFile file : files) {
-      naming = new ColumnNaming(Set.of());
+      naming = ofAll.nextFile();
       file.read(this);
     }
   }
@@ -49,12 +55,18 @@ final class SchemaInference implements RowVisitor {
 
   List<Column> columns(int srid) {
     List<Column> columns = new ArrayList<>();
-    types.forEach(
-        (name, type) -> columns.add(new Column(name, type == Type.UNKNOWN ? Type.TEXT : type)));
+    types.forEach((name, type) -> columns.add(new Column(name, settled(name, type))));
     if (located) {
       columns.add(new Column(ColumnNaming.GEOMETRY, Type.GEOMETRY, modifiers(srid), false));
     }
     return columns;
+  }
+
+  private Type settled(String name, Type type) {
+    if (type == Type.DOUBLE && wide.contains(name)) {
+      return Type.NUMERIC;
+    }
+    return type == Type.UNKNOWN ? Type.TEXT : type;
   }
 
   /** Only points get their own kind: a later file may have a multi-part line or polygon. */
@@ -87,8 +99,14 @@ final class SchemaInference implements RowVisitor {
       return;
     }
     for (int at = 0; at < fields.size(); at++) {
-      if (fields.get(at).type() == Type.UNKNOWN && types.get(names.get(at)) != Type.TEXT) {
-        types.merge(names.get(at), TypeInference.of(row.values().get(at)), TypeInference::common);
+      String value = row.values().get(at);
+      Type type = fields.get(at).type();
+      if (type == Type.UNKNOWN && types.get(names.get(at)) != Type.TEXT) {
+        type = TypeInference.of(value);
+        types.merge(names.get(at), type, TypeInference::common);
+      }
+      if (type == Type.BIGINT && value != null && !TypeInference.survivesDouble(value)) {
+        wide.add(names.get(at));
       }
     }
   }

@@ -5,13 +5,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import com.google.common.base.Throwables;
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
+import com.google.common.collect.PeekingIterator;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.CsvRecordHandler;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import java.io.BufferedReader;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -19,12 +22,12 @@ import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CodingErrorAction;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
 import org.locationtech.jts.geom.Geometry;
 
 /** UTF-8 text under a header, separated by commas, tabs or semicolons. An empty field is NULL. */
@@ -42,8 +45,12 @@ final class CsvInput {
   private CsvInput() {}
 
   static void read(InputStream in, InputOptions hints, RowVisitor visitor) throws IOException {
-    try (CsvReader<CsvRecord> reader = open(in)) {
-      Iterator<CsvRecord> records = reader.iterator();
+    LastByte source = new LastByte(in);
+    try (CsvReader<CsvRecord> reader = open(source)) {
+      PeekingIterator<CsvRecord> records = Iterators.peekingIterator(reader.iterator());
+      while (records.hasNext() && isBlank(records.peek())) {
+        records.next();
+      }
       if (!records.hasNext()) {
         throw new IllegalArgumentException("it is empty");
       }
@@ -51,10 +58,58 @@ final class CsvInput {
       ShapeColumns shape = ShapeColumns.find(names, hints);
       shape.announce(names.stream().map(name -> new Column(name, Type.UNKNOWN)).toList(), visitor);
       while (records.hasNext()) {
-        visitor.row(row(records.next(), names.size(), shape));
+        CsvRecord record = records.next();
+        // Under a header of one name, a blank line is a NULL.
+        if (names.size() == 1 || !isBlank(record)) {
+          InputRow row = row(record, names.size(), shape);
+          if (!records.hasNext() && !source.endsLine()) {
+            requireWhole(row, record.getFieldCount(), names.size(), shape);
+          }
+          visitor.row(row);
+        }
       }
     } catch (CsvParseException e) {
       throw new IOException(Throwables.getRootCause(e).getMessage(), e);
+    }
+  }
+
+  private static boolean isBlank(CsvRecord record) {
+    return record.getFieldCount() == 1 && record.getField(0).isEmpty();
+  }
+
+  /**
+   * A last row without a line end that looks cut is no bad row to set aside: others are missing.
+   */
+  private static void requireWhole(InputRow row, int fields, int width, ShapeColumns shape) {
+    try {
+      if (fields < width || (fields == width && shape.positions().contains(width - 1))) {
+        row.shape().get();
+      }
+    } catch (SqlException e) {
+      throw new IllegalArgumentException(
+          "it seems to be cut short in %s, which has no line end: %s"
+              .formatted(row.place(), e.getMessage()),
+          e);
+    }
+  }
+
+  /** Remembers how the bytes that were read so far end. */
+  private static final class LastByte extends FilterInputStream {
+    private byte last;
+
+    LastByte(InputStream in) {
+      super(in);
+    }
+
+    @Override
+    public int read(byte[] into, int offset, int length) throws IOException {
+      int count = in.read(into, offset, length);
+      last = count > 0 ? into[offset + count - 1] : last;
+      return count;
+    }
+
+    boolean endsLine() {
+      return last == '\n' || last == '\r';
     }
   }
 
@@ -77,6 +132,7 @@ final class CsvInput {
         .fieldSeparator(separator)
         .quoteCharacter(UNQUOTED_HEADERS.stream().anyMatch(header::contains) ? NO_QUOTE : '"')
         .allowUnclosedQuote(false)
+        .skipEmptyLines(false)
         .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
         .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
         .maxBufferSize(MAX_ROW_CHARACTERS)

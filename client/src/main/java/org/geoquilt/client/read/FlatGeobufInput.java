@@ -1,7 +1,5 @@
 package org.geoquilt.client.read;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.base.Preconditions;
 import com.google.common.base.Strings;
 import java.io.EOFException;
@@ -17,6 +15,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Dimensions;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
 import org.locationtech.jts.geom.Geometry;
@@ -117,7 +116,7 @@ final class FlatGeobufInput {
       ByteBuffer in = feature.propertiesAsByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
       while (in.hasRemaining()) {
         int column = Objects.checkIndex(Short.toUnsignedInt(in.getShort()), values.length);
-        values[column] = value(in, header.columns(column).type()).toString();
+        values[column] = FieldText.of(value(in, header.columns(column).type()));
       }
     }
     return Arrays.asList(values);
@@ -137,7 +136,7 @@ final class FlatGeobufInput {
       case ColumnType.Float -> in.getFloat();
       case ColumnType.Double -> in.getDouble();
       case ColumnType.Binary -> TextFormat.print(Type.BYTEA, bytes(in));
-      default -> new String(bytes(in), UTF_8);
+      default -> FieldText.decode(bytes(in));
     };
   }
 
@@ -178,6 +177,12 @@ final class FlatGeobufInput {
     Preconditions.checkArgument(
         left >= 0 && stored.xyLength() % 2 == 0 && depth <= Geometries.MAX_NESTING,
         "it is damaged");
+    for (int vertex = 0; vertex < stored.zLength(); vertex++) {
+      Dimensions.requireNumber(stored.z(vertex));
+    }
+    for (int vertex = 0; vertex < stored.mLength(); vertex++) {
+      Dimensions.requireNumber(stored.m(vertex));
+    }
     long start = 0;
     for (int ring = 0; ring < stored.endsLength(); start = stored.ends(ring++)) {
       Objects.checkFromToIndex(start, stored.ends(ring), stored.xyLength() / 2);

@@ -5,13 +5,18 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.POJONode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
@@ -52,10 +57,10 @@ final class GeoJsonInput {
       if (parser.nextToken() == JsonToken.START_ARRAY && name.equals("features")) {
         assumed = srid(members);
         while (parser.nextToken() != JsonToken.END_ARRAY) {
-          feature(parser.currentTokenLocation().getLineNr(), JSON.readTree(parser), assumed);
+          feature(parser.currentTokenLocation().getLineNr(), tree(parser), assumed);
         }
       } else {
-        members.set(name, JSON.readTree(parser));
+        members.set(name, tree(parser));
       }
     }
     if (assumed == null) {
@@ -66,10 +71,54 @@ final class GeoJsonInput {
     }
   }
 
+  /** The value at the parser's token. Numbers stay as they are written, which no double could. */
+  private static JsonNode tree(JsonParser parser) throws IOException {
+    JsonToken token = parser.currentToken();
+    if (token == JsonToken.START_OBJECT) {
+      ObjectNode object = JSON.createObjectNode();
+      for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+        parser.nextToken();
+        object.set(name, tree(parser));
+      }
+      return object;
+    } else if (token == JsonToken.START_ARRAY) {
+      ArrayNode array = JSON.createArrayNode();
+      while (parser.nextToken() != JsonToken.END_ARRAY) {
+        array.add(tree(parser));
+      }
+      return array;
+    }
+    return token.isNumeric()
+        ? JSON.getNodeFactory().rawValueNode(new RawValue(parser.getText()))
+        : JSON.readTree(parser);
+  }
+
+  private static String text(JsonNode value) {
+    return value instanceof POJONode number
+        ? (String) ((RawValue) number.getPojo()).rawValue()
+        : value.isContainerNode() ? value.toString() : value.asText(null);
+  }
+
   private int srid(JsonNode members) {
-    return members.hasNonNull("crs")
-        ? hints.sridOf(members.at("/crs/properties/name").asText())
-        : hints.sridOrLonLat();
+    return srid(members, hints.sridOrLonLat());
+  }
+
+  /** That of the object's own {@code crs}, or else that of what it lies in. */
+  private int srid(JsonNode object, int around) {
+    return object.hasNonNull("crs")
+        ? hints.sridOf(object.at("/crs/properties/name").asText())
+        : around;
+  }
+
+  /** Of a geometry, whose parts may name their system too. */
+  private int commonSrid(JsonNode geometry, int around) {
+    int own = srid(geometry, around);
+    Set<Integer> ofParts = new HashSet<>();
+    geometry.path("geometries").forEach(part -> ofParts.add(commonSrid(part, own)));
+    if (ofParts.size() > 1) {
+      throw InputRow.bad("the parts of its geometry are in different systems");
+    }
+    return ofParts.stream().findAny().orElse(own);
   }
 
   private void feature(int line, JsonNode feature, int srid) {
@@ -86,7 +135,7 @@ final class GeoJsonInput {
     properties.forEach(
         (name, value) -> {
           fields.add(new Column(name, typeOf(value)));
-          values.add(value.isContainerNode() ? value.toString() : value.asText(null));
+          values.add(text(value));
         });
     visitor.heading(fields, true);
     String place = "line " + line + " (feature " + ++features + ")";
@@ -105,8 +154,10 @@ final class GeoJsonInput {
     if (!feature.path("type").asText().equals("Feature")) {
       throw InputRow.bad("it is not a GeoJSON Feature");
     }
+    JsonNode geometry = feature.path("geometry");
     return feature.hasNonNull("geometry")
-        ? Geometries.withSrid(functions.fromGeoJson(feature.get("geometry").toString()), srid)
+        ? Geometries.withSrid(
+            functions.fromGeoJson(geometry.toString()), commonSrid(geometry, srid(feature, srid)))
         : null;
   }
 }

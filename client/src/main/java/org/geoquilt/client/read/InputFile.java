@@ -8,8 +8,11 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
-import java.util.zip.GZIPInputStream;
+import java.util.concurrent.CancellationException;
+import org.geoquilt.data.type.Column;
 
 /** A file of any supported format, which its content tells; text may be compressed with gzip. */
 public record InputFile(Path path, InputOptions hints) {
@@ -49,9 +52,32 @@ public record InputFile(Path path, InputOptions hints) {
     }
   }
 
+  /** The fields of the first row, but for the geometry. It reads no further. */
+  public List<Column> firstHeading() {
+    List<Column> heading = new ArrayList<>();
+    try {
+      read(
+          new RowVisitor() {
+            @Override
+            public void heading(List<Column> fields, boolean located) {
+              heading.clear();
+              heading.addAll(fields);
+            }
+
+            @Override
+            public void row(InputRow row) {
+              throw new CancellationException();
+            }
+          });
+    } catch (CancellationException _) {
+      // That was the first row.
+    }
+    return heading;
+  }
+
   private InputStream open() throws IOException {
     InputStream in = Files.newInputStream(path);
     return new BufferedInputStream(
-        path.toString().endsWith(".gz") ? new GZIPInputStream(in, BUFFER_BYTES) : in, BUFFER_BYTES);
+        path.toString().endsWith(".gz") ? new GzipMembers(in) : in, BUFFER_BYTES);
   }
 }

@@ -10,7 +10,7 @@ import org.locationtech.jts.geom.Geometry;
  * One row of a file.
  *
  * @param place where a person finds it, such as "line 7"
- * @param values one for each field of the latest heading; null is NULL
+ * @param values one for each field of the latest heading, and then of the geometry; null is NULL
  * @param shape gives the geometry with its SRID, or null; throws SqlException if the row is bad,
  *     and then the values mean nothing
  * @param original the row as nearly as text can show it

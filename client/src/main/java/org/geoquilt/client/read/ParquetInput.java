@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import org.apache.parquet.example.data.Group;
@@ -33,20 +32,17 @@ final class ParquetInput {
               .toList(),
           visitor);
       for (long count = 1; file.hasNext(); count++) {
-        List<String> values = file.next(record -> values(record, names, shape));
+        List<String> values = file.next(record -> values(record, names));
         visitor.row(shape.row("row " + count, values, values::toString));
       }
     }
   }
 
-  private static List<String> values(Group record, List<String> names, ShapeColumns shape) {
+  private static List<String> values(Group record, List<String> names) {
     List<String> values = new ArrayList<>(names.size());
     for (String name : names) {
       Object value = ParquetValues.value(record, record.getType().getFieldIndex(name));
-      values.add(
-          value instanceof ParquetValues.Bytes wkb && shape.positions().contains(values.size())
-              ? HexFormat.of().formatHex(wkb.bytes())
-              : ParquetValues.text(value));
+      values.add(ParquetValues.text(value));
     }
     return values;
   }

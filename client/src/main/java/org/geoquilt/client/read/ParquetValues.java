@@ -97,7 +97,7 @@ final class ParquetValues {
     return switch (value) {
       case null -> null;
       case List<?> _, Map<?, ?> _ -> JSON.valueToTree(value).toString();
-      default -> value.toString();
+      default -> FieldText.of(value);
     };
   }
 
@@ -189,7 +189,7 @@ final class ParquetValues {
       case StringLogicalTypeAnnotation _,
           EnumLogicalTypeAnnotation _,
           JsonLogicalTypeAnnotation _ ->
-          bytes.toStringUsingUTF8();
+          FieldText.decode(bytes.getBytes());
       case DecimalLogicalTypeAnnotation decimal ->
           new BigDecimal(new BigInteger(bytes.getBytes()), decimal.getScale());
       case Float16LogicalTypeAnnotation _ -> Float.float16ToFloat(littleEndian(bytes).getShort());

@@ -13,5 +13,11 @@ public interface RowVisitor {
    */
   void heading(List<Column> fields, boolean located);
 
+  /**
+   * Names the fields that the geometry is made of, before a heading that leaves them out. Their
+   * values come last in each row.
+   */
+  default void geometryFields(List<Column> fields) {}
+
   void row(InputRow row);
 }

@@ -58,11 +58,14 @@ record ShapeColumns(List<Integer> positions, int srid) {
   }
 
   void announce(List<Column> columns, RowVisitor visitor) {
+    visitor.geometryFields(positions.stream().map(columns::get).toList());
     visitor.heading(others(columns), !positions.isEmpty());
   }
 
   InputRow row(String place, List<String> values, Supplier<String> original) {
-    return new InputRow(place, others(values), () -> shape(values), original);
+    List<String> ordered = others(values);
+    positions.forEach(at -> ordered.add(values.get(at)));
+    return new InputRow(place, ordered, () -> shape(values), original);
   }
 
   private <T> List<T> others(List<T> all) {
@@ -87,7 +90,8 @@ record ShapeColumns(List<Integer> positions, int srid) {
     if (positions.size() == 2) {
       return Geometries.point(number(first), number(last), srid);
     }
-    Geometry shape = (Geometry) TextFormat.parse(Type.GEOMETRY, first);
+    String withoutByteaPrefix = first.startsWith("\\x") ? first.substring(2) : first;
+    Geometry shape = (Geometry) TextFormat.parse(Type.GEOMETRY, withoutByteaPrefix);
     return shape.getSRID() == 0 ? Geometries.withSrid(shape, srid) : shape;
   }
 

@@ -1,5 +1,8 @@
 package org.geoquilt.client.read;
 
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -19,6 +22,11 @@ public final class TypeInference {
       Pattern.compile(
           "\\d{4}-\\d\\d-\\d\\d(?<time>[T ]\\d\\d:\\d\\d(:\\d\\d(\\.\\d+)?)?(?<zone>Z|[-+]\\d\\d(:?\\d\\d)?)?)?");
 
+  /** So many decimal digits always come back from a double. */
+  private static final int EXACT_DIGITS = 15;
+
+  private static final MathContext ALL_DIGITS = new MathContext(17, RoundingMode.HALF_EVEN);
+
   private TypeInference() {}
 
   /** UNKNOWN for NULL. */
@@ -32,7 +40,26 @@ public final class TypeInference {
     if (INTEGER.matcher(text).matches()) {
       return ifItParses(Type.BIGINT, text);
     }
-    return DECIMAL.matcher(text).matches() ? ifItParses(Type.DOUBLE, text) : ofTime(text);
+    if (!DECIMAL.matcher(text).matches()) {
+      return ofTime(text);
+    }
+    Type type = ifItParses(Type.DOUBLE, text);
+    return type == Type.DOUBLE && !survivesDouble(text) ? ifItParses(Type.NUMERIC, text) : type;
+  }
+
+  /**
+   * Whether a finite number is how its nearest double is written: in the fewest digits, or with a
+   * fraction in the 17 that many programs use.
+   */
+  public static boolean survivesDouble(String text) {
+    double nearest = Double.parseDouble(text);
+    if (nearest == 0 || (text.length() <= EXACT_DIGITS && Math.abs(nearest) >= Double.MIN_NORMAL)) {
+      return true;
+    }
+    BigDecimal number = new BigDecimal(text);
+    return BigDecimal.valueOf(nearest).compareTo(number) == 0
+        || (!INTEGER.matcher(text).matches()
+            && new BigDecimal(nearest, ALL_DIGITS).compareTo(number) == 0);
   }
 
   /** A date or a timestamp, or else text. */

@@ -1,6 +1,7 @@
 package org.geoquilt.data.type;
 
 import java.util.Arrays;
+import org.geoquilt.error.SqlException;
 import org.locationtech.jts.geom.CoordinateSequence;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryCollection;
@@ -75,9 +76,27 @@ public enum Dimensions {
     return suffix;
   }
 
-  /** Vertices made of these interleaved ordinates, which are not copied. */
+  /** Vertices made of these interleaved ordinates, which are not copied. No Z or M may be NaN. */
   public CoordinateSequence vertices(double... ordinates) {
+    for (int position = 2; position < count(); position++) {
+      for (int at = position; at < ordinates.length; at += count()) {
+        requireNumber(ordinates[at]);
+      }
+    }
+    return verticesWithGaps(ordinates);
+  }
+
+  /** For what JTS has computed, in which NaN stands for a Z or M that a vertex lacks. */
+  public CoordinateSequence verticesWithGaps(double... ordinates) {
     return new PackedVertices(ordinates, count(), hasM() ? 1 : 0);
+  }
+
+  /** Of a Z or an M. To JTS a NaN is none at all, so it could not be kept. */
+  public static void requireNumber(double ordinate) {
+    if (Double.isNaN(ordinate)) {
+      throw SqlException.unsupported(
+          "a Z or M of NaN", "Give it a number, or leave that dimension out.");
+    }
   }
 
   /** A vertex's ordinate at a position below {@link #count}; 0 if it has no such Z or M. */

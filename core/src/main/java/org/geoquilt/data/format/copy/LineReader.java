@@ -72,7 +72,11 @@ final class LineReader {
     number++;
     length = findLineEnd();
     consumed = length + lineEndBytes(length);
-    if (length == 2 && bytes[start] == '\\' && bytes[start + 1] == '.') {
+    // In CSV, the same two bytes without a line end are a value.
+    if (length == 2
+        && bytes[start] == '\\'
+        && bytes[start + 1] == '.'
+        && (consumed > length || !format.csv())) {
       // The client may still report a failure after the marker.
       input.transferTo(OutputStream.nullOutputStream());
       start = filled;

@@ -115,7 +115,7 @@ enum DimensionRule {
       z = Double.isNaN(path.getZ(i)) ? z : path.getZ(i);
       ordinates.add(path.getX(i)).add(path.getY(i)).add(z);
     }
-    return Dimensions.XYZ.vertices(ordinates.build().toArray());
+    return Dimensions.XYZ.verticesWithGaps(ordinates.build().toArray());
   }
 
   private static boolean isPlanar(Object value) {

@@ -1,0 +1,72 @@
+package org.geoquilt.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.geoquilt.client.export.Export;
+import org.geoquilt.client.export.ExportFormat;
+import org.geoquilt.node.TestCluster;
+import org.geoquilt.session.SqlClient;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An export changes no table, and one that fails changes no file. */
+class ExportEffectsTest {
+  private static final TestCluster CLUSTER = new TestCluster(1);
+
+  @TempDir Path directory;
+
+  @AfterAll
+  static void stop() {
+    CLUSTER.close();
+  }
+
+  @Test
+  void nothingButOneQueryIsSent() throws Exception {
+    Workspace workspace = new Workspace(CLUSTER, directory);
+    try (SqlClient analyst = new SqlClient(CLUSTER.connect())) {
+      analyst.run("CREATE TABLE kept AS SELECT 1 AS n");
+      for (String text :
+          List.of(
+              "COMMIT; DELETE FROM kept",
+              "SELECT 1 /* ; */; END; DROP TABLE kept; -- x",
+              "CALL system.rebalance()",
+              "-- select")) {
+        assertThatThrownBy(() -> workspace.csv(text)).isInstanceOf(IllegalArgumentException.class);
+      }
+      assertThat(analyst.run("TABLE kept")).containsExactly("1");
+    }
+    assertThat(workspace.csv("/* a; /* b */ */ (SELECT $$;$$ || ';?'); -- c;\n;"))
+        .containsExactly(";;?");
+  }
+
+  @Test
+  void ifOneFileCannotTakeItsPlaceNoneDoes() throws Exception {
+    Path name = directory.resolve("rows.csv");
+    Path first = Files.writeString(Export.numbered(name, 1, 3), "before");
+    Path third = Export.numbered(name, 3, 3);
+    RowCounter obstructing =
+        new RowCounter() {
+          @Override
+          public void begin(String task, long rows) {
+            assertThat(third.resolve("in the way").toFile().mkdirs()).isTrue();
+          }
+
+          @Override
+          public void row() {}
+        };
+    try (SnapshotReaders readers = new SnapshotReaders(_ -> CLUSTER.connect(), 3)) {
+      Export export = new Export("SELECT 1", ExportFormat.CSV);
+      assertThatThrownBy(() -> export.toFiles(readers, name, obstructing))
+          .isInstanceOf(IOException.class);
+    }
+    assertThat(first).hasContent("before");
+    assertThat(directory.toFile().listFiles())
+        .containsExactlyInAnyOrder(first.toFile(), third.toFile());
+  }
+}
