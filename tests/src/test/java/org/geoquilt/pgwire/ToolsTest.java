@@ -139,6 +139,29 @@ class ToolsTest {
   }
 
   @Test
+  void gdalKeepsDefaultsAndSerialValuesInATableOfAnyName() throws Exception {
+    psql(
+        "CREATE TABLE surveys (survey serial, state text DEFAULT 'new', geom geometry(Point, 4326))");
+    Files.writeString(directory.resolve("surveys.csv"), "WKT,survey\nPOINT(1 1),70\n");
+    run(
+        "ogr2ogr",
+        "-append",
+        "--config",
+        "PG_USE_COPY",
+        "YES",
+        "-nln",
+        "surveys",
+        "PG:",
+        "surveys.csv");
+    assertThat(psql("SELECT survey, state FROM surveys")).isEqualTo("70|new\n");
+    assertThat(psql("\\d surveys")).contains("'new'::text");
+
+    assertThat(run("ogr2ogr", "-nln", "val d'or", "surveys.gpkg", "PG:", "surveys")).isEmpty();
+    assertThat(run("ogr2ogr", "-lco", "LAUNDER=NO", "PG:", "surveys.gpkg")).isEmpty();
+    assertThat(psql("SELECT survey, state FROM \"val d'or\"")).isEqualTo("70|new\n");
+  }
+
+  @Test
   void gdalCarriesAShapefileThroughInAnotherProjection() throws Exception {
     assertThat(run("ogr2ogr", "-t_srs", "EPSG:3857", "parks.shp", "PG:", "parks")).isEmpty();
     assertThat(run("ogr2ogr", "-nln", "projected", "-nlt", "PROMOTE_TO_MULTI", "PG:", "parks.shp"))

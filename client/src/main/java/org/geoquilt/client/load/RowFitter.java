@@ -129,7 +129,7 @@ final class RowFitter {
   /** Half of a surrogate pair would be sent as a question mark. */
   private static String encodable(String text) {
     try {
-      Utf8.encodedLength(text);
+      var _ = Utf8.encodedLength(text);
       return text;
     } catch (IllegalArgumentException e) {
       throw new SqlException(

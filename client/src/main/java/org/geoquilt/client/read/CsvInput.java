@@ -83,7 +83,7 @@ final class CsvInput {
   private static void requireWhole(InputRow row, int fields, int width, ShapeColumns shape) {
     try {
       if (fields < width || (fields == width && shape.positions().contains(width - 1))) {
-        row.shape().get();
+        var _ = row.shape().get();
       }
     } catch (SqlException e) {
       throw new IllegalArgumentException(

@@ -24,7 +24,8 @@ public enum RecordFields {
   CELL("st_squaregrid st_hexagongrid", "geom", "i", "j"),
   BOUNDING_CIRCLE("st_minimumboundingradius", "center", "radius"),
   VALIDITY("st_isvaliddetail", "valid", "reason", "location"),
-  PAIR("json_each_text jsonb_each_text", "key", "value");
+  PAIR("json_each_text jsonb_each_text", "key", "value"),
+  NUMBERED("information_schema._pg_expandarray", "x", "n");
 
   private final String functions;
   private final ImmutableList<String> fields;
@@ -68,7 +69,8 @@ public enum RecordFields {
     return switch (field) {
       case "geom", "center", "location" -> GEOMETRY;
       case "path" -> INTEGER_ARRAY;
-      case "i", "j" -> INTEGER;
+      case "i", "j", "n" -> INTEGER;
+      case "x" -> Type.SMALLINT;
       case "radius" -> DOUBLE;
       case "valid" -> BOOLEAN;
       case "reason" -> Type.VARCHAR;

@@ -103,11 +103,7 @@ final class SelectGrammar {
             || next.kind() == Kind.QUOTED_NAME
             || (next.kind() == Kind.WORD && Keywords.mayLabelWithoutAs(next.text()));
     String heading = labelled ? tokens.label() : nodes.headingOf(value);
-    // Tools read a regclass as an OID, so only a regtype goes to the client by name.
-    boolean named =
-        queries.atTop()
-            && new CallMeaning.Function("regtype").equals(OpaqueOperator.meaningOf(value));
-    return List.of(NodeFactory.as(named ? nodes.printed(value) : value, heading));
+    return List.of(NodeFactory.as(queries.atTop() ? nodes.outermost(value) : value, heading));
   }
 
   private SqlNode group() {

@@ -22,12 +22,18 @@ final class SequenceGrammar {
       Pattern.compile(
           "\\b(start|increment|minvalue)( with| by)? (\\+ )?(-|[02-9]|1\\d)"
               + "|\\brestart\\b|(?<!no )\\b(maxvalue|cycle)\\b");
+
+  /** What is between the quotes of a literal, as {@link Token#written} writes it. */
+  private static final String TEXT = "(?:[^']++|'')*+";
+
   private static final String SETVAL =
-      "select (?:pg_catalog \\. )?setval \\( (?:'(?<sequence>[^']*)'"
-          + "|pg_get_serial_sequence \\( '(?<table>[^']*)' , '(?<column>[^']*)' \\)) , ";
+      "(?s)select (?:pg_catalog \\. )?setval \\( (?:'(?<sequence>%1$s)'(?: :: regclass)?"
+              .formatted(TEXT)
+          + "|pg_get_serial_sequence \\( '(?<table>%1$s)' , '(?<column>%1$s)' \\)) , "
+              .formatted(TEXT);
   private static final Pattern SET_TO_NUMBER =
       Pattern.compile(SETVAL + "(?<number>\\d+)(?: , (?<used>true|false))? \\)");
-  private static final String NAME = "(?:\\w+|\"[^\"]*\")";
+  private static final String NAME = "(?:[\\w$\\P{ASCII}]+|\"(?:[^\"]++|\"\")*+\")";
   private static final String GREATEST = "max \\( (?<of>" + NAME + ") \\)";
   private static final String FROM = " from (?<from>" + NAME + "(?: \\. " + NAME + ")?)";
 
@@ -38,7 +44,7 @@ final class SequenceGrammar {
           Pattern.compile(SETVAL + "\\( select " + GREATEST + FROM + " \\) \\)"));
 
   private static final Pattern NEXT_VALUE =
-      Pattern.compile("nextval \\( '([^']*)'(?: :: regclass)? \\)");
+      Pattern.compile("nextval \\( '(" + TEXT + ")'(?: :: regclass)? \\)");
 
   private SequenceGrammar() {}
 
@@ -60,7 +66,7 @@ final class SequenceGrammar {
     if (!call.matches()) {
       throw SqlException.unsupported("computing with nextval");
     }
-    return name(call.group(1));
+    return name(unquoted(call.group(1)));
   }
 
   static boolean callsSetval(List<Token> statement) {
@@ -95,8 +101,13 @@ final class SequenceGrammar {
 
   private static String sequence(Matcher call) {
     return call.group("sequence") != null
-        ? name(call.group("sequence"))
-        : TableBuilder.sequenceName(name(call.group("table")), call.group("column"));
+        ? name(unquoted(call.group("sequence")))
+        : TableBuilder.sequenceName(
+            name(unquoted(call.group("table"))), unquoted(call.group("column")));
+  }
+
+  private static String unquoted(String text) {
+    return text.replace("''", "'");
   }
 
   private static String name(String written) {

@@ -36,7 +36,9 @@ import org.geoquilt.sql.tree.TableName;
 record QueryPlanner(NameEnvironment environment, StatementBindings bindings) {
   /** The rows that a client gets for a statement's query: no hidden column is among them. */
   PlannedQuery shown(Statement.Plannable statement) {
-    PlannedQuery all = select(statement.query());
+    NodeFactory nodes = new NodeFactory();
+    nodes.noteForClient();
+    PlannedQuery all = select(algebra(statement.query(), nodes));
     return keep(
         all,
         PlanBuilder.positions(0, all.columns().size()).stream()
@@ -54,7 +56,10 @@ record QueryPlanner(NameEnvironment environment, StatementBindings bindings) {
   }
 
   RelationalAlgebra algebra(Statement.Query query) {
-    NodeFactory nodes = new NodeFactory();
+    return algebra(query, new NodeFactory());
+  }
+
+  private RelationalAlgebra algebra(Statement.Query query, NodeFactory nodes) {
     SqlNode tree =
         new QueryGrammar(new Tokens(RecursiveQuery.resolve(query, this).tokens()), nodes).query();
     Map<TableName, SourceTable> tables = new HashMap<>();
@@ -73,7 +78,10 @@ record QueryPlanner(NameEnvironment environment, StatementBindings bindings) {
 
   /** A hidden column has an empty name. */
   PlannedQuery select(Statement.Query query) {
-    RelationalAlgebra algebra = algebra(query);
+    return select(algebra(query));
+  }
+
+  private PlannedQuery select(RelationalAlgebra algebra) {
     Plan plan = new RelationTranslator(bindings).result(algebra.root());
     List<Column> columns = new ArrayList<>();
     for (Expr column : PlanBuilder.columns(plan)) {

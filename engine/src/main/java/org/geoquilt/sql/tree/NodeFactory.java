@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
@@ -27,6 +28,11 @@ public final class NodeFactory {
   /** Our errors do not say where in the text they are, so no node has a position. */
   public static final SqlParserPos NOWHERE = SqlParserPos.ZERO;
 
+  /** The functions that take a value of any type by its text. */
+  private static final Pattern PRINTING =
+      Pattern.compile(
+          "format|concat(_ws)?|\\|\\||quote_(literal|nullable)|to_jsonb?|jsonb?_build_(array|object)");
+
   private final Map<CallMeaning, SqlOperator> operators = new HashMap<>();
   private final IdentityHashMap<SqlNode, ColumnLabel> headings = new IdentityHashMap<>();
   private final Set<TableName> tables = new LinkedHashSet<>();
@@ -34,6 +40,7 @@ public final class NodeFactory {
   private final Collations collations = new Collations();
   private int aliases;
   private boolean takesAllColumns;
+  private boolean forClient;
 
   /** What a column is called for want of an alias. A weak one gives way to an enclosing cast. */
   private record ColumnLabel(String text, boolean strong) {}
@@ -61,7 +68,11 @@ public final class NodeFactory {
         && aliasType(operands.getFirst()) != null) {
       return literal(new Expr.Constant(aliasType(operands.getFirst()), Type.TEXT));
     }
-    return call(new CallMeaning.Function(name), operands);
+    return call(
+        new CallMeaning.Function(name),
+        PRINTING.matcher(name).matches()
+            ? operands.stream().map(this::printed).toList()
+            : operands);
   }
 
   public Collations collations() {
@@ -86,6 +97,16 @@ public final class NodeFactory {
             || new CallMeaning.Function("pg_typeof").equals(OpaqueOperator.meaningOf(value))
         ? value
         : function(aliasType(value) + "out", value);
+  }
+
+  /** Says that the query's rows go to a client, and not into a table, a view or a rule. */
+  public void noteForClient() {
+    forClient = true;
+  }
+
+  /** An item of the outermost SELECT. A {@code regclass} that is kept stays an OID. */
+  public SqlNode outermost(SqlNode value) {
+    return forClient || "regtype".equals(aliasType(value)) ? printed(value) : value;
   }
 
   SqlNode literal(Expr.Constant value) {

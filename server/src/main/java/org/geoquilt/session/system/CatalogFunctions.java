@@ -8,6 +8,8 @@ import java.util.Locale;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.geoquilt.catalog.TableRule;
+import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.type.TypeModifiers;
@@ -36,13 +38,11 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
       case "has_column_privilege" -> onRelation(2);
       case "pg_has_role" -> privileges().hasRole();
       case "pg_type_is_visible", "pg_function_is_visible" -> new Constant(1L, Type.BOOLEAN);
-      case "pg_relation_is_publishable" -> new Constant(0L, Type.BOOLEAN);
+      case "pg_relation_is_publishable", "pg_is_other_temp_schema" ->
+          new Constant(0L, Type.BOOLEAN);
       case "obj_description",
           "col_description",
           "shobj_description",
-          "pg_get_expr",
-          "pg_get_constraintdef",
-          "pg_get_indexdef",
           "pg_get_viewdef",
           "pg_get_serial_sequence",
           "pg_get_statisticsobjdef_columns" ->
@@ -53,7 +53,15 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
       case "setval" -> Expressions.cast(argument(1), Type.BIGINT);
       case "pg_size_pretty" ->
           argument(0) instanceof Constant size && size.value() == null ? text(null) : null;
-      case "information_schema._pg_expandarray", ".n", ".x" -> overIndexColumns(function);
+      // The catalogs hold an expression as its SQL.
+      case "pg_get_expr" -> Expressions.cast(argument(0), Type.TEXT);
+      case "pg_get_constraintdef" ->
+          lookUp(
+              Type.TEXT,
+              1,
+              new PgConstraints(database)
+                  .all().stream().map(each -> row(each.oid(), each.definition())));
+      case "pg_get_indexdef" -> indexDefinition();
       case "pg_get_userbyid" -> new Constant(database.user(), Type.NAME);
       case "pg_encoding_to_char" -> new Constant("UTF8", Type.NAME);
       case "pg_table_is_visible" ->
@@ -129,17 +137,26 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
     return new PrivilegeFunctions(database, arguments);
   }
 
-  /**
-   * Drivers list a constraint's columns with these. There are no constraints, so they need only
-   * have the right type; on a real array, the cast fails.
-   */
-  private Expr overIndexColumns(String function) {
-    if (argument(0).type() != Type.SMALLINT_ARRAY) {
-      throw SqlException.unsupported("a composite value");
+  /** Of a primary key: the whole, or the column of some number. */
+  private Expr indexDefinition() {
+    List<Object[]> rows = new ArrayList<>();
+    for (PgRelation table : database.tables()) {
+      for (TableRule.Key key : table.primaryKey().stream().toList()) {
+        List<String> names = key.columns().stream().map(Quoting::nameIfNeeded).toList();
+        String whole =
+            "CREATE UNIQUE INDEX %s ON public.%s USING btree (%s)"
+                .formatted(
+                    Quoting.nameIfNeeded(key.name()),
+                    Quoting.nameIfNeeded(table.name()),
+                    String.join(", ", names));
+        for (int number = 0; number <= names.size(); number++) {
+          rows.add(row(table.indexOid(), number, number == 0 ? whole : names.get(number - 1)));
+        }
+      }
     }
-    return function.startsWith(".")
-        ? Expressions.cast(Expressions.cast(argument(0), Type.TEXT), Type.INTEGER)
-        : argument(0);
+    Expr number = arguments.size() > 1 ? argument(1) : new Constant(0L, Type.INTEGER);
+    return new CatalogFunctions(database, List.of(argument(0), number))
+        .lookUp(Type.TEXT, 2, rows.stream());
   }
 
   /** It knows the modifiers that some column has, and refuses others. */
@@ -173,10 +190,10 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
   /** A name becomes an OID and an OID a name, which is all that a regclass is ever used for. */
   private Expr regclass(boolean mustExist) {
     if (!isName()) {
-      return lookUp(Type.TEXT, 1, relations(each -> row(each.oid(), each.name())));
+      return lookUp(Type.TEXT, 1, relations(each -> row(each.oid(), each.sqlName())));
     }
     if (!(argument(0) instanceof Constant(String text, Type _))) {
-      return lookUp(Type.OID, 1, relations(each -> row(each.name(), each.oid())));
+      return regclassOfComputedName();
     }
     List<String> path = identifiers();
     for (PgRelation relation : database.relations()) {
@@ -190,6 +207,24 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
       throw SqlException.noSuchTable(text);
     }
     return new Constant(null, Type.OID);
+  }
+
+  /** NULL if there is none. An array, since a CASE over every spelling would be a large plan. */
+  private Expr regclassOfComputedName() {
+    List<String> names = new ArrayList<>();
+    List<Long> oids = new ArrayList<>();
+    for (PgRelation relation : database.relations()) {
+      for (String name : relation.spellings().toList()) {
+        names.add(name);
+        oids.add(relation.oid());
+      }
+    }
+    Expr position =
+        Expressions.call(
+            "array_position",
+            new Constant(names, Type.TEXT_ARRAY),
+            Expressions.cast(argument(0), Type.TEXT));
+    return Expressions.call("subscript", new Constant(oids, Type.OID_ARRAY), position);
   }
 
   private Expr regtype() {

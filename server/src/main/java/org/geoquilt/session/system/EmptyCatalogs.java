@@ -7,17 +7,7 @@ import java.util.stream.Stream;
 final class EmptyCatalogs {
   static final List<SystemView> VIEWS =
       List.of(
-          empty("pg_am", "oid oid, amname name, amtype char"),
-          empty("pg_attrdef", "oid oid, adrelid oid, adnum int2, adbin text"),
           empty("pg_collation", "oid oid, collname name, collnamespace oid"),
-          empty(
-              "pg_constraint",
-              """
-              oid oid, conname name, connamespace oid, contype char, condeferrable bool,
-              condeferred bool, convalidated bool, conrelid oid, contypid oid, conindid oid,
-              conparentid oid, confrelid oid, confupdtype char, confdeltype char, conkey _int2,
-              confkey _int2, conbin text
-              """),
           empty(
               "pg_depend", "classid oid, objid oid, refobjid oid, refobjsubid int4, deptype char"),
           empty("pg_description", "objoid oid, classoid oid, objsubid int4, description text"),

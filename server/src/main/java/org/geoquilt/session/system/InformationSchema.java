@@ -3,6 +3,7 @@ package org.geoquilt.session.system;
 import static org.geoquilt.session.system.SystemView.row;
 
 import java.util.List;
+import org.geoquilt.catalog.TableRule;
 import org.geoquilt.data.format.TypeModifierText;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.TypeModifiers;
@@ -29,7 +30,7 @@ record InformationSchema(SystemCatalog database) {
             "columns",
             """
             table_catalog name, table_schema name, table_name name, column_name name,
-            ordinal_position int4, column_default varchar=null, is_nullable varchar,
+            ordinal_position int4, column_default varchar, is_nullable varchar,
             data_type varchar, character_maximum_length int4, udt_name name
             """,
             () -> database.attributes().map(this::column)));
@@ -49,6 +50,13 @@ record InformationSchema(SystemCatalog database) {
         attribute.relation().name(),
         column.name(),
         attribute.number(),
+        attribute.relation().rules().stream()
+                .anyMatch(
+                    rule ->
+                        rule instanceof TableRule.Generated how
+                            && how.column().equals(column.name()))
+            ? null
+            : PgConstraints.expression(attribute),
         column.notNull() ? "NO" : "YES",
         column.type().isSpatial() ? "USER-DEFINED" : type,
         TypeModifierText.parse(column) instanceof TypeModifiers.Length length

@@ -13,7 +13,7 @@ import org.geoquilt.sql.planner.Planner;
 
 /** The tables of {@code pg_catalog} that have rows, with the columns that tools read. */
 record PgCatalog(SystemCatalog database) {
-  private static final long FIRST_INDEX_OID = 1L << 31;
+  private static final long BTREE_OID = 403;
 
   List<SystemView> views() {
     return List.of(
@@ -26,20 +26,27 @@ record PgCatalog(SystemCatalog database) {
             "pg_class",
             """
             oid oid, relname name, relnamespace oid, reltype oid=0, reloftype oid=0,
-            relowner oid=10, relam oid=0, reltablespace oid=0, relpages int4=0, reltuples float4,
-            reltoastrelid oid=0, relhasindex bool=f, relisshared bool=f, relpersistence char=p,
-            relkind char, relnatts int2, relchecks int2=0, relhasrules bool=f,
+            relowner oid=10, relam oid, reltablespace oid=0, relpages int4=0, reltuples float4,
+            reltoastrelid oid=0, relhasindex bool, relisshared bool=f, relpersistence char=p,
+            relkind char, relnatts int2, relchecks int2, relhasrules bool=f,
             relhastriggers bool=f, relhassubclass bool=f, relrowsecurity bool=f,
             relforcerowsecurity bool=f, relispopulated bool=t, relreplident char=d,
             relispartition bool=f, relacl _text=null, reloptions _text=null, relpartbound text=null
             """,
-            () -> database.relations().stream().map(PgCatalog::relation)),
+            () ->
+                Stream.concat(
+                    database.relations().stream().map(PgCatalog::relation),
+                    database.tables().stream().flatMap(PgCatalog::index))),
+        view(
+            "pg_am",
+            "oid oid, amname name=btree, amtype char=i",
+            () -> Stream.<Object[]>of(row(BTREE_OID))),
         view(
             "pg_attribute",
             """
             attrelid oid, attname name, atttypid oid, attstattarget int4=-1, attlen int2,
             attnum int2, attndims int4=0, atttypmod int4, attstorage char=p, attcompression char=,
-            attnotnull bool, atthasdef bool=f, atthasmissing bool=f, attidentity char,
+            attnotnull bool, atthasdef bool, atthasmissing bool=f, attidentity char,
             attgenerated char, attisdropped bool=f, attislocal bool=t, attinhcount int4=0,
             attcollation oid=0, attacl _text=null, attoptions _text=null, attfdwoptions _text=null
             """,
@@ -48,7 +55,7 @@ record PgCatalog(SystemCatalog database) {
             "pg_type",
             """
             oid oid, typname name, typnamespace oid, typowner oid=10, typlen int2, typtype char=b,
-            typcategory char, typisdefined bool=t, typdelim char=,, typrelid oid=0, typelem oid,
+            typcategory char, typisdefined bool=t, typdelim char, typrelid oid=0, typelem oid,
             typarray oid, typinput text, typnotnull bool=f, typbasetype oid=0, typtypmod int4=-1,
             typndims int4=0, typcollation oid=0, typdefault text=null, typacl _text=null
             """,
@@ -106,9 +113,28 @@ record PgCatalog(SystemCatalog database) {
         relation.oid(),
         relation.name(),
         SystemCatalog.SCHEMAS.get(relation.schema()),
+        0,
         (double) (float) relation.rows(),
+        relation.primaryKey().isPresent(),
         relation.kind(),
-        relation.columns().size());
+        relation.columns().size(),
+        relation.rules().stream().filter(TableRule.Check.class::isInstance).count());
+  }
+
+  private static Stream<Object[]> index(PgRelation table) {
+    return table.primaryKey().stream()
+        .map(
+            key ->
+                row(
+                    table.indexOid(),
+                    key.name(),
+                    SystemCatalog.SCHEMAS.get(table.schema()),
+                    BTREE_OID,
+                    (double) (float) table.rows(),
+                    false,
+                    "i",
+                    key.columns().size(),
+                    0));
   }
 
   private static Object[] attribute(Attribute attribute) {
@@ -127,16 +153,15 @@ record PgCatalog(SystemCatalog database) {
         attribute.number(),
         CatalogType.modifier(column),
         column.notNull(),
+        PgConstraints.expression(attribute) != null,
         rules.contains(new TableRule.Identity(column.name())) ? "a" : column.serial() ? "d" : "",
         generated ? "s" : "");
   }
 
   private static Stream<Object[]> key(PgRelation table) {
-    List<Long> key = table.key().stream().map(Long::valueOf).toList();
-    return key.isEmpty()
-        ? Stream.empty()
-        : Stream.<Object[]>of(
-            row(FIRST_INDEX_OID + table.oid(), table.oid(), key.size(), key.size(), key));
+    return table.primaryKey().stream()
+        .map(key -> table.numbers(key.columns()))
+        .map(key -> row(table.indexOid(), table.oid(), key.size(), key.size(), key));
   }
 
   private static Object[] type(Type type) {
@@ -149,6 +174,7 @@ record PgCatalog(SystemCatalog database) {
             scalar.isSpatial() || scalar == Type.BOX2D ? "public" : "pg_catalog"),
         CatalogType.length(type),
         category(type),
+        scalar.isSpatial() ? ":" : ",",
         isArray ? scalar.oid() : 0,
         CatalogType.arrayOid(type),
         isArray ? "array_in" : CatalogType.name(type) + "in");

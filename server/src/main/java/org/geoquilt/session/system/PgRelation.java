@@ -1,10 +1,12 @@
 package org.geoquilt.session.system;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
+import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.type.Column;
 
 /** A stored table or a view, as {@code pg_class} lists it. The kind is its {@code relkind}. */
@@ -18,6 +20,8 @@ record PgRelation(
     List<TableRule> rules) {
   /** Above the OIDs of types and views. */
   private static final long FIRST_TABLE_OID = 20_000;
+
+  private static final long FIRST_INDEX_OID = 1L << 31;
 
   /** One of a relation's columns, numbered from 1. */
   record Attribute(PgRelation relation, int number, Column column) {}
@@ -38,23 +42,45 @@ record PgRelation(
         .mapToObj(index -> new Attribute(this, index + 1, columns.get(index)));
   }
 
+  /** As a {@code regclass} prints, so that SQL can be made of it. */
+  String sqlName() {
+    return (isVisible() ? "" : schema + ".") + Quoting.nameIfNeeded(name);
+  }
+
+  /** The usual ways to write its name. */
+  Stream<String> spellings() {
+    String plain = Quoting.nameIfNeeded(name);
+    String quoted = Quoting.name(name);
+    return Stream.concat(
+            isVisible() ? Stream.of(plain, quoted) : Stream.empty(),
+            Stream.of(
+                schema + "." + plain, schema + "." + quoted, Quoting.name(schema) + "." + quoted))
+        .distinct();
+  }
+
   /** Whether its name finds it without a schema. */
   boolean isVisible() {
     return schema.equals("public") || schema.equals("pg_catalog");
   }
 
-  /** The columns from which tools take feature ids: the primary key, or else the first serial. */
-  List<Integer> key() {
-    for (TableRule rule : rules) {
-      if (rule instanceof TableRule.Key key && key.primary()) {
-        return Column.positions(columns, key.columns()).stream().map(i -> i + 1).toList();
-      }
-    }
-    return attributes()
-        .filter(each -> each.column().serial())
-        .limit(1)
-        .map(Attribute::number)
-        .toList();
+  /** Tools take its values for feature ids, and neither load nor export them as a field. */
+  Optional<TableRule.Key> primaryKey() {
+    return rules.stream()
+        .flatMap(
+            rule ->
+                rule instanceof TableRule.Key key && key.primary()
+                    ? Stream.of(key)
+                    : Stream.empty())
+        .findAny();
+  }
+
+  /** Of the index that PostgreSQL would have for the primary key, by which drivers find that. */
+  long indexOid() {
+    return FIRST_INDEX_OID + oid;
+  }
+
+  List<Long> numbers(List<String> names) {
+    return Column.positions(columns, names).stream().map(position -> position + 1L).toList();
   }
 
   boolean isTable() {

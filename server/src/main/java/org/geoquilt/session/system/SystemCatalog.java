@@ -40,6 +40,7 @@ public final class SystemCatalog {
     this.snapshot = snapshot;
     views.addAll(ownViews);
     views.addAll(new PgCatalog(this).views());
+    views.addAll(new PgConstraints(this).views());
     views.addAll(EmptyCatalogs.VIEWS);
     views.addAll(new InformationSchema(this).views());
     views.addAll(new PostgisViews(this).views());

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.geoquilt.data.format.TextFormat;
@@ -17,6 +18,7 @@ import org.geoquilt.data.order.ValueOrder;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.function.Arguments;
 import org.geoquilt.expression.function.FunctionRegistry;
+import org.geoquilt.expression.function.RecordFields;
 import org.geoquilt.runtime.HeapGuard;
 
 /** Functions of arrays, defined once for each array type. */
@@ -26,6 +28,15 @@ public final class ArrayFunctions {
   private ArrayFunctions() {}
 
   public static void defineIn(FunctionRegistry registry) {
+    // Drivers list the columns of a key with it.
+    registry
+        .defineSet("information_schema._pg_expandarray", Type.SMALLINT_ARRAY)
+        .returns(
+            Type.RECORD_ARRAY,
+            row ->
+                IntStream.range(0, row.array(0).size())
+                    .mapToObj(i -> RecordFields.NUMBERED.of(row.array(0).get(i), i + 1L))
+                    .toList());
     registry
         .defineSet("generate_series", INTEGER, INTEGER)
         .optional(INTEGER)

@@ -1,0 +1,11 @@
+# GDAL stored NULL in place of a default
+
+**Shown by** `gdal-append-stores-null-for-defaults`: `-append` with COPY left `status` NULL.
+
+**Cause** `pg_attrdef` was empty, so GDAL sent NULL for the field that it lacked.
+
+**Fix** `PgConstraints` fills `pg_attrdef`, `atthasdef` and `column_default`, with `nextval` for a serial column.
+
+**Test** `CatalogForToolsTest.defaultsAreShown`, `ToolsTest.gdalKeepsDefaultsAndSerialValuesInATableOfAnyName`.
+
+**Cost** None in format or protocol. Speed: not measured.

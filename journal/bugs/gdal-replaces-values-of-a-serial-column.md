@@ -1,0 +1,11 @@
+# GDAL dropped the values of a serial column
+
+**Shown by** `gdal-replaces-values-of-a-serial-column`: survey 100 was stored as 1, and an export lacked the column.
+
+**Cause** `pg_index` showed the first serial column as a primary key, so GDAL took it for the feature id.
+
+**Fix** Only a primary key is shown as one. QGIS falls back on `oid`.
+
+**Test** `CatalogForToolsTest.aSerialColumnIsNoKey`, `ToolsTest.gdalKeepsDefaultsAndSerialValuesInATableOfAnyName`.
+
+**Cost** None in format or protocol. Speed: not measured.

@@ -1,0 +1,152 @@
+package org.geoquilt.session.system;
+
+import static java.util.stream.Collectors.joining;
+import static org.geoquilt.session.system.SystemView.row;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+import org.geoquilt.catalog.TableRule;
+import org.geoquilt.data.format.Quoting;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.session.system.PgRelation.Attribute;
+import org.geoquilt.sql.lexer.Lexer;
+import org.geoquilt.sql.lexer.Token;
+import org.geoquilt.sql.parser.TableBuilder;
+
+/**
+ * The tables' keys, checks and defaults, as {@code pg_constraint} and {@code pg_attrdef} show them.
+ * Tools act on these: GDAL sends NULL for a column that it is told has no default.
+ */
+record PgConstraints(SystemCatalog database) {
+  private static final long FIRST_OID = 3L << 30;
+
+  /** Its OID holds for one version of the catalog. The kind is its {@code contype}. */
+  record Listed(
+      long oid,
+      PgRelation table,
+      String name,
+      String kind,
+      List<String> columns,
+      String definition) {}
+
+  List<SystemView> views() {
+    return List.of(
+        new SystemView(
+            "pg_catalog",
+            "pg_constraint",
+            """
+            oid oid, conname name, connamespace oid=2200, contype char, condeferrable bool=f,
+            condeferred bool=f, convalidated bool=t, conrelid oid, contypid oid=0, conindid oid,
+            conparentid oid=0, confrelid oid=0, confupdtype char=null, confdeltype char=null,
+            conkey _int2, confkey _int2=null, conbin text
+            """,
+            () -> all().stream().map(PgConstraints::constraint)),
+        new SystemView(
+            "pg_catalog",
+            "pg_attrdef",
+            "oid oid=null, adrelid oid, adnum int2, adbin text",
+            () ->
+                database
+                    .storedAttributes()
+                    .filter(each -> expression(each) != null)
+                    .map(each -> row(each.relation().oid(), each.number(), expression(each)))));
+  }
+
+  List<Listed> all() {
+    List<Listed> all = new ArrayList<>();
+    for (PgRelation table : database.tables()) {
+      for (TableRule rule : table.rules()) {
+        long oid = FIRST_OID + all.size();
+        if (rule instanceof TableRule.Key(String name, List<String> columns, boolean primary)) {
+          String names =
+              columns.stream().map(Quoting::nameIfNeeded).collect(joining(", ", " (", ")"));
+          all.add(
+              new Listed(
+                  oid,
+                  table,
+                  name,
+                  primary ? "p" : "u",
+                  columns,
+                  (primary ? "PRIMARY KEY" : "UNIQUE") + names));
+        } else if (rule instanceof TableRule.Check(String name, String condition)) {
+          List<Token> tokens = Lexer.tokens(condition);
+          List<String> named =
+              table.columns().stream()
+                  .map(Column::name)
+                  .filter(column -> tokens.stream().anyMatch(token -> token.names(column)))
+                  .toList();
+          all.add(new Listed(oid, table, name, "c", named, "CHECK (" + compact(tokens) + ")"));
+        }
+      }
+    }
+    return all;
+  }
+
+  private static Object[] constraint(Listed listed) {
+    return row(
+        listed.oid(),
+        listed.name(),
+        listed.kind(),
+        listed.table().oid(),
+        listed.kind().equals("p") ? listed.table().indexOid() : 0,
+        listed.table().numbers(listed.columns()),
+        listed.kind().equals("c") ? listed.definition().substring("CHECK ".length()) : null);
+  }
+
+  /** The SQL of a column's default or formula, or null. */
+  static String expression(Attribute attribute) {
+    Column column = attribute.column();
+    PgRelation table = attribute.relation();
+    if (column.serial()) {
+      String sequence =
+          Quoting.nameIfNeeded(TableBuilder.sequenceName(table.name(), column.name()));
+      return "nextval(" + Quoting.literal(sequence) + "::regclass)";
+    }
+    for (TableRule rule : table.rules()) {
+      if (rule instanceof TableRule.Default(String name, String sql)
+          && name.equals(column.name())) {
+        return shown(Lexer.tokens(sql), column);
+      } else if (rule instanceof TableRule.Generated(String name, String sql)
+          && name.equals(column.name())) {
+        return shown(Lexer.tokens(sql), column);
+      }
+    }
+    return null;
+  }
+
+  /** As PostgreSQL would, since tools tell a literal from an expression by its form. */
+  private static String shown(List<Token> tokens, Column column) {
+    Token first = tokens.getFirst();
+    if (tokens.size() == 1 && first.kind() == Token.Kind.STRING) {
+      return Quoting.literal(first.text()) + "::" + column.type().sqlName();
+    }
+    if (tokens.size() == 1 && first.text().startsWith("current_")) {
+      return first.text().toUpperCase(Locale.ROOT);
+    }
+    if (tokens.size() == 2 && first.is("-")) {
+      return "-" + Token.written(tokens.subList(1, 2));
+    }
+    boolean operates =
+        tokens.stream().anyMatch(token -> token.kind() == Token.Kind.OPERATOR && !token.is("::"));
+    return operates ? "(" + compact(tokens) + ")" : compact(tokens);
+  }
+
+  private static String compact(List<Token> tokens) {
+    StringBuilder out = new StringBuilder();
+    Token before = null;
+    for (Token token : tokens) {
+      boolean joined =
+          before == null
+              || Stream.of("(", "[", "::").anyMatch(before::is)
+              || Stream.of(")", "[", "]", ",", "::").anyMatch(token::is)
+              || (token.is("(")
+                  && before.kind() == Token.Kind.WORD
+                  && Quoting.nameIfNeeded(before.text()).equals(before.text()));
+      out.append(joined ? "" : " ").append(Token.written(List.of(token)));
+      before = token;
+    }
+    return out.toString();
+  }
+}

@@ -1,0 +1,139 @@
+package org.geoquilt.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.DatabaseMetaData;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.geoquilt.KnownBug;
+import org.geoquilt.node.TestCluster;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.postgresql.util.PGobject;
+
+/** What drivers and GDAL ask of the catalogs, and then act on. */
+class CatalogForToolsTest {
+  private static final TestCluster CLUSTER = new TestCluster(1);
+
+  private SqlClient client;
+
+  @BeforeEach
+  void connect() throws SQLException {
+    client = new SqlClient(CLUSTER.connect());
+    client.run("DROP TABLE IF EXISTS t CASCADE");
+  }
+
+  @AfterEach
+  void disconnect() throws SQLException {
+    client.close();
+  }
+
+  @AfterAll
+  static void stop() {
+    CLUSTER.close();
+  }
+
+  @Test
+  void defaultsAreShown() throws SQLException {
+    client.run(
+        "CREATE TABLE t (id serial, a text DEFAULT 'it''s', b date DEFAULT now(), c int DEFAULT -1, d text DEFAULT 'x' || 'y', e int)");
+    assertThat(
+            client.run(
+                """
+                SELECT atthasdef, pg_get_expr(adbin, adrelid) FROM pg_attribute
+                LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
+                WHERE attrelid = 't'::regclass AND attnum > 0 ORDER BY attnum"""))
+        .containsExactly(
+            "t|nextval('t_id_seq'::regclass)",
+            "t|'it''s'::text",
+            "t|now()",
+            "t|-1",
+            "t|('x' || 'y')",
+            "f|");
+    assertThat(
+            client.run(
+                "SELECT count(column_default) FROM information_schema.columns WHERE table_name = 't'"))
+        .containsExactly("5");
+  }
+
+  @Test
+  void aSerialColumnIsNoKey() throws SQLException {
+    client.run("CREATE TABLE t (survey serial)");
+    assertThat(client.run("SELECT 1 FROM pg_index WHERE indrelid = 't'::regclass")).isEmpty();
+  }
+
+  @Test
+  void theDriverFindsKeys() throws SQLException {
+    client.run(
+        "CREATE TABLE t (a int, b int, c int UNIQUE CHECK (c > 0), PRIMARY KEY (b, a)); INSERT INTO t VALUES (1, 2, 3)");
+    DatabaseMetaData catalog = client.connection().getMetaData();
+    assertThat(columnNames(catalog.getPrimaryKeys(null, "public", "t"))).containsExactly("b", "a");
+    assertThat(columnNames(catalog.getIndexInfo(null, "public", "t", true, false)))
+        .containsExactly("b", "a");
+    assertThat(columnNames(catalog.getBestRowIdentifier(null, "public", "t", 0, false)))
+        .containsExactly("a", "b");
+    assertThat(
+            client.run(
+                "SELECT contype, conkey, pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 't'::regclass ORDER BY 1"))
+        .containsExactly("c|{3}|CHECK (c > 0)", "p|{2,1}|PRIMARY KEY (b, a)", "u|{3}|UNIQUE (c)");
+  }
+
+  private static List<String> columnNames(ResultSet rows) throws SQLException {
+    List<String> names = new ArrayList<>();
+    while (rows.next()) {
+      names.add(rows.getString("COLUMN_NAME"));
+    }
+    return names;
+  }
+
+  @Test
+  void theDriverSendsAShapeAndSplitsAnArrayOfThem() throws SQLException {
+    PGobject shape = new PGobject();
+    shape.setType("geometry");
+    shape.setValue("POINT(1 2)");
+    try (var query = client.connection().prepareStatement("SELECT ARRAY[?, ST_Point(3, 4)]")) {
+      query.setObject(1, shape);
+      ResultSet rows = query.executeQuery();
+      assertThat(rows.next()).isTrue();
+      assertThat((Object[]) rows.getArray(1).getArray()).hasSize(2);
+    }
+  }
+
+  @Test
+  void aRegclassPrintsAsAName() throws SQLException {
+    client.run("CREATE TABLE t (n int); CREATE TABLE \"Odd one\" (n int)");
+    assertThat(
+            client.run(
+                "SELECT 't'::regclass, to_regclass('system.loads'), format('TABLE %s', '\"Odd one\"'::regclass), 'x' || 't'::regclass, to_json('t'::regclass)"))
+        .containsExactly("t|system.loads|TABLE \"Odd one\"|xt|\"t\"");
+    assertThat(
+            client.run(
+                "SELECT format('%I.%I', schemaname, tablename)::regclass FROM pg_tables WHERE tablename LIKE 'Odd%'"))
+        .containsExactly("\"Odd one\"");
+  }
+
+  @Test
+  @KnownBug(name = "regclass-from-a-subquery-prints-as-a-number", failsWith = "to contain exactly")
+  void aRegclassFromASubqueryPrintsAsAName() throws SQLException {
+    client.run("CREATE TABLE t (n int)");
+    assertThat(client.run("SELECT r::text FROM (SELECT 't'::regclass AS r) s"))
+        .containsExactly("t");
+  }
+
+  @Test
+  void setvalTakesAnyName() throws SQLException {
+    client.run(
+        """
+        CREATE TABLE "l'île ""x""1" ("n'o" serial);
+        CREATE TABLE forêt (n serial);
+        SELECT setval(pg_get_serial_sequence('"l''île ""x""1"', 'n''o'), MAX("n'o")) FROM "l'île ""x""1";
+        SELECT setval(pg_get_serial_sequence('forêt', 'n'), max(n)) FROM forêt;
+        SELECT setval('"l''île ""x""1_n''o_seq"', 7)""");
+    assertThat(client.run("INSERT INTO \"l'île \"\"x\"\"1\" DEFAULT VALUES RETURNING *"))
+        .containsExactly("8");
+  }
+}
