@@ -25,8 +25,8 @@ round. The options below were weighed on paper.
   always for a long replacement of a table that others append to. Removing everything at the commit
   would drop acknowledged rows that the truncating client never saw, and tombstones for the mixed
   rows would race the next compaction. So the load's lease now *freezes* the table against compaction, for one
-  more catalog write. A transaction that truncates long after its snapshot may find the rows mixed already. It then deletes
-  them one by one, which is slow but right.
+  more catalog write. A transaction that truncates long after its snapshot may find the rows mixed already. It then
+  [takes a later snapshot, or fails](bugs/stale-copy-loses-a-load.md).
 
 ## The simulation
 

@@ -46,15 +46,15 @@ must be faster, the workers should print.
 
 A kept plan would have to be dropped when a table changes on any gateway, and could not prune tiles
 by its parameters. Planning was 37% of the gateway's samples for a trivial query on an empty table,
-which cost it about 2 ms in all, ZooKeeper included. If the result's types change between runs the
+which cost it about 2 ms in all, ZooKeeper included. If the result's columns change between runs the
 client gets PostgreSQL's own error, on which pgJDBC prepares again by itself.
 
-## Transactions read committed until they write
+## Transactions read committed
 
 Geoquilt promises that any query started after a load is acknowledged sees it. psycopg and SQLAlchemy
 open a transaction at the first statement and may keep it for hours, so one snapshot per transaction
-would break that promise for most Python users. Each query therefore pins its own. From its first
-write a transaction keeps one snapshot, since its deletes and its commit must agree on one.
+would break that promise for most Python users. Each query therefore pins its own. At first a transaction kept
+one snapshot from its first write on, which [broke that promise and lost rows](bugs/stale-copy-loses-a-load.md).
 
 A label is used up by a load that fails, too. Keeping it would make a bare retry safe, but if the
 failure was a lost acknowledgement and the session went on to a *different* load, that one would be

@@ -42,6 +42,7 @@ final class ExtendedQueries {
     for (int count = message.unsignedShort(); count > 0; count--) {
       oids.add(message.integer());
     }
+    message.requireEnd();
     PreparedCommand statement = new PreparedCommand(session, commands.getFirst(), oids);
     session
         .memory()
@@ -58,12 +59,13 @@ final class ExtendedQueries {
     Portal portal = statement(message.string()).bind(message);
     session.memory().keep(portal, message.size());
     portals.put(name, portal);
+    portal.takeSnapshot();
     writer.send(Signal.BIND_COMPLETE);
   }
 
   void describe(FrontendMessage message) {
-    boolean isStatement = message.character() == 'S';
-    String name = message.string();
+    boolean isStatement = isOfStatement(message);
+    String name = message.lastString();
     if (isStatement) {
       statement(name).describe(writer);
     } else if (!portals.containsKey(name)) {
@@ -76,6 +78,7 @@ final class ExtendedQueries {
   void execute(FrontendMessage message) throws IOException {
     Portal portal = portal(message.string());
     int maxRows = message.integer();
+    message.requireEnd();
     String tag = portal.execute(maxRows > 0 ? maxRows : Long.MAX_VALUE, input, writer);
     if (tag == null) {
       writer.send(Signal.PORTAL_SUSPENDED);
@@ -85,12 +88,28 @@ final class ExtendedQueries {
   }
 
   void close(FrontendMessage message) {
-    if (message.character() == 'S') {
-      forget(statements, message.string());
-    } else {
-      forget(portals, message.string());
+    boolean isStatement = isOfStatement(message);
+    String name = message.lastString();
+    if (isStatement) {
+      forget(statements, name);
+    } else if (!forget(portals, name)) {
+      session.closeCursor(name);
     }
     writer.send(Signal.CLOSE_COMPLETE);
+  }
+
+  private static boolean isOfStatement(FrontendMessage message) {
+    char kind = message.character();
+    if (kind != 'S' && kind != 'P') {
+      throw new SqlException(SqlState.PROTOCOL_VIOLATION, "invalid message subtype " + (int) kind);
+    }
+    return kind == 'S';
+  }
+
+  /** A simple query takes the place of the unnamed statement and portal. */
+  void forgetUnnamed() {
+    forget(statements, "");
+    forget(portals, "");
   }
 
   /** DEALLOCATE: forgets one prepared statement, or all of them if the name is null. */

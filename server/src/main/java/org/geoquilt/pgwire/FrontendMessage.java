@@ -124,6 +124,20 @@ final class FrontendMessage {
     }
   }
 
+  /** Throws if anything is left, such as the rest of a text that has a NUL in it. */
+  void requireEnd() {
+    if (body.hasRemaining()) {
+      throw new SqlException(SqlState.PROTOCOL_VIOLATION, "invalid message format");
+    }
+  }
+
+  /** A string that is the last field. */
+  String lastString() {
+    String last = string();
+    requireEnd();
+    return last;
+  }
+
   private ByteBuffer require(int bytes) {
     if (refusal != null) {
       throw refusal;

@@ -8,6 +8,8 @@ import java.util.function.Consumer;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.pgwire.MessageWriter.Signal;
 import org.geoquilt.session.Command;
@@ -24,6 +26,7 @@ final class Portal implements AutoCloseable {
   private FormatCodes formats;
   private StatementResult result;
   private Cursor cursor;
+  private boolean completed;
 
   /** For the simple protocol, which leaves the format to the command. */
   Portal(Session session, Command command) {
@@ -44,13 +47,27 @@ final class Portal implements AutoCloseable {
     this.formats = formats;
   }
 
-  /** Describes the rows, and says whether there are any. Nothing is computed or changed yet. */
-  boolean describe(MessageWriter writer) {
-    if (command.returnsRows() && start() instanceof StatementResult.Rows rows) {
-      writer.describeRows(rows.columns(), formats);
-      return true;
+  /** As in PostgreSQL, a query reads the snapshot of its Bind. It computes no row yet. */
+  void takeSnapshot() {
+    if (command.onlyReads()) {
+      start();
     }
-    return false;
+  }
+
+  /** Describes the rows, and says whether there are any. It computes and changes nothing. */
+  boolean describe(MessageWriter writer) {
+    if (!command.returnsRows()) {
+      return false;
+    }
+    List<Column> columns;
+    if (result instanceof StatementResult.Rows rows) {
+      columns = rows.columns();
+    } else {
+      columns = session.describe(command, parameters.stream().map(Expr::type).toList()).columns();
+      check.accept(columns);
+    }
+    writer.describeRows(columns, formats.requireFor(columns.size()));
+    return true;
   }
 
   /**
@@ -59,7 +76,15 @@ final class Portal implements AutoCloseable {
    * @return the tag that reports its completion, or null if the limit was reached
    */
   String execute(long maxRows, DataInputStream input, MessageWriter writer) {
+    if (completed) {
+      throw new SqlException(SqlState.NOT_IN_PREREQUISITE_STATE, "the portal has been run");
+    }
     session.authorize(command);
+    // Apart from the rest, which can be cancelled: this may be a commit.
+    if (start() instanceof StatementResult.Done done) {
+      completed = command.statement() != null;
+      return done.tag();
+    }
     return session.interruptibly(
         () -> {
           try {
@@ -72,7 +97,7 @@ final class Portal implements AutoCloseable {
 
   private String transfer(long maxRows, DataInputStream input, MessageWriter writer)
       throws IOException {
-    return switch (start()) {
+    return switch (result) {
       case StatementResult.Done done -> done.tag();
       case StatementResult.Rows rows -> sendRows(rows, maxRows, writer);
       case StatementResult.CopyIn copy -> finish("COPY " + receive(copy, input, writer));
@@ -80,7 +105,8 @@ final class Portal implements AutoCloseable {
     };
   }
 
-  private StatementResult start() {
+  /** Runs the command, but for computing its rows or exchanging those of a COPY. */
+  StatementResult start() {
     if (result == null) {
       result = session.execute(command, parameters);
       if (result instanceof StatementResult.Rows rows) {
@@ -94,7 +120,7 @@ final class Portal implements AutoCloseable {
   }
 
   private String finish(String tag) {
-    result = new StatementResult.Done(tag);
+    completed = true;
     return tag;
   }
 

@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.geoquilt.data.format.BinaryFormat;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Column;
@@ -15,6 +17,7 @@ import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.pgwire.MessageWriter.Signal;
 import org.geoquilt.session.Command;
 import org.geoquilt.session.Session;
+import org.geoquilt.session.system.CatalogType;
 import org.geoquilt.sql.planner.StatementDescription;
 
 /**
@@ -25,7 +28,6 @@ import org.geoquilt.sql.planner.StatementDescription;
 final class PreparedCommand {
   static final String RESULT_TYPE_CHANGED = "cached plan must not change result type";
 
-  private static final int BPCHAR_OID = 1042;
   private static final Map<Integer, Type> TYPES =
       Arrays.stream(Type.values()).collect(Collectors.toMap(Type::oid, type -> type));
 
@@ -33,27 +35,47 @@ final class PreparedCommand {
   private final Command command;
   private final List<Integer> declaredOids;
 
-  private StatementDescription description;
+  private final int parameterCount;
 
-  /** As first described or returned. A client may decode all later results by them. */
-  private List<Type> resultTypes;
+  /** Without inference, each use of an untyped parameter would give it a type of its own. */
+  private final boolean repeatsParameters;
+
+  /** Settled when they are first needed. */
+  private List<Type> parameterTypes;
+
+  /** What a client is told of a column. */
+  private record Heading(String name, Type type, int modifier) {
+    Heading(Column column) {
+      this(
+          column.name(),
+          column.type() == Type.UNKNOWN ? Type.TEXT : column.type(),
+          CatalogType.modifier(column));
+    }
+  }
+
+  /** As first described or returned. A client may decode and label all later results by them. */
+  private List<Heading> headings;
 
   PreparedCommand(Session session, Command command, List<Integer> declaredOids) {
     this.session = session;
     this.command = command;
     this.declaredOids = List.copyOf(declaredOids);
+    List<Integer> uses = command.parameterUses();
+    parameterCount = uses.stream().reduce(declaredOids.size(), Math::max);
+    repeatsParameters = Set.copyOf(uses).size() < uses.size();
   }
 
   void describe(MessageWriter writer) {
-    List<Type> types = description().parameters();
+    StatementDescription description = description();
+    List<Type> types = parameterTypes;
     List<Integer> oids = new ArrayList<>();
     for (int i = 0; i < types.size(); i++) {
       oids.add(declaredType(i) == Type.UNKNOWN ? types.get(i).oid() : declaredOids.get(i));
     }
     writer.describeParameters(oids);
     if (command.returnsRows()) {
-      requireSameTypes(description().columns());
-      writer.describeRows(description().columns(), FormatCodes.TEXT);
+      requireSameColumns(description.columns());
+      writer.describeRows(description.columns(), FormatCodes.TEXT);
     } else {
       writer.send(Signal.NO_DATA);
     }
@@ -62,34 +84,36 @@ final class PreparedCommand {
   /** Reads the values and formats that make up the rest of a Bind message. */
   Portal bind(FrontendMessage message) {
     session.pendingLabel().note(command);
+    session.expect(command);
     FormatCodes formats = FormatCodes.read(message);
     int count = message.unsignedShort();
     formats.requireFor(count);
-    if (count < declaredOids.size()) {
+    if (count != parameterCount) {
       throw new SqlException(
           SqlState.PROTOCOL_VIOLATION,
-          "bind message supplies " + count + " parameters for " + declaredOids.size());
+          "bind message supplies " + count + " parameters for " + parameterCount);
     }
     List<Expr.Constant> parameters = new ArrayList<>();
     for (int i = 0; i < count; i++) {
       parameters.add(decode(i, message.value(), formats.isBinary(i)));
     }
-    return new Portal(
-        session, command, parameters, FormatCodes.read(message), this::requireSameTypes);
+    FormatCodes resultFormats = FormatCodes.read(message);
+    message.requireEnd();
+    return new Portal(session, command, parameters, resultFormats, this::requireSameColumns);
   }
 
-  private void requireSameTypes(List<Column> columns) {
-    List<Type> types = columns.stream().map(Column::type).toList();
-    if (resultTypes != null && !resultTypes.equals(types)) {
+  private void requireSameColumns(List<Column> columns) {
+    List<Heading> now = columns.stream().map(Heading::new).toList();
+    if (headings != null && !headings.equals(now)) {
       throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, RESULT_TYPE_CHANGED);
     }
-    resultTypes = types;
+    headings = now;
   }
 
   private Expr.Constant decode(int index, byte[] bytes, boolean binary) {
     Type type = declaredType(index);
-    if (type == Type.UNKNOWN && (binary || description != null)) {
-      List<Type> inferred = description().parameters();
+    if (type == Type.UNKNOWN && (binary || repeatsParameters || parameterTypes != null)) {
+      List<Type> inferred = parameterTypes == null ? description().parameters() : parameterTypes;
       type = index < inferred.size() ? inferred.get(index) : type;
     }
     if (bytes == null) {
@@ -103,20 +127,20 @@ final class PreparedCommand {
         type);
   }
 
+  /** With the tables as they are now. */
   private StatementDescription description() {
-    if (description == null) {
-      List<Type> declared = new ArrayList<>();
-      for (int i = 0; i < declaredOids.size(); i++) {
-        declared.add(declaredType(i));
-      }
-      description = session.describe(command, declared);
-    }
+    List<Type> known =
+        parameterTypes != null
+            ? parameterTypes
+            : IntStream.range(0, declaredOids.size()).mapToObj(this::declaredType).toList();
+    StatementDescription description = session.describe(command, known);
+    parameterTypes = description.parameters();
     return description;
   }
 
   private Type declaredType(int index) {
     int oid = index < declaredOids.size() ? declaredOids.get(index) : 0;
-    Type type = oid == 0 ? Type.UNKNOWN : oid == BPCHAR_OID ? Type.TEXT : TYPES.get(oid);
+    Type type = oid == 0 ? Type.UNKNOWN : TYPES.get(oid);
     if (type == null) {
       throw SqlException.unsupported("a parameter of the type with OID " + oid);
     }

@@ -136,7 +136,11 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
     skipping = false;
     try (HeapGuard guard = new HeapGuard()) {
       FrontendMessage message = receive(length);
-      beginWork();
+      if (runsAnything(type)) {
+        beginWork();
+      } else {
+        bePatient();
+      }
       guard.expect(COPIES * message.size());
       unread = false;
       dispatch(type, message);
@@ -151,7 +155,7 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
       if (unread) {
         session.pendingLabel().noteUnread();
       }
-      session.fail();
+      session.fail(error);
       writer.error(error);
       skipping = !endsCycle;
       writer.flush();
@@ -164,6 +168,14 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
     } else {
       writer.flushIfFull();
     }
+  }
+
+  /**
+   * The other messages wait for no turn, and cannot be cancelled: a driver would take their failure
+   * for that of the COMMIT before them.
+   */
+  private boolean runsAnything(int type) {
+    return type == 'S' ? session.hasImplicitChanges() : type != 'H' && type != 'C';
   }
 
   /** A small one is always taken, so that a user who has run out can still free something. */
@@ -181,7 +193,7 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
 
   private void dispatch(int type, FrontendMessage message) throws IOException {
     switch (type) {
-      case 'Q' -> simpleQuery(message.string());
+      case 'Q' -> simpleQuery(message.lastString());
       case 'P' -> extended.parse(message);
       case 'B' -> extended.bind(message);
       case 'D' -> extended.describe(message);
@@ -195,6 +207,7 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
   }
 
   private void simpleQuery(String text) throws IOException {
+    extended.forgetUnnamed();
     List<Command> commands = session.parse(text);
     for (int i = 0; i < commands.size(); i++) {
       if (i > 0) {
@@ -202,6 +215,7 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
       }
       String tag;
       try (Portal portal = new Portal(session, commands.get(i))) {
+        portal.start();
         portal.describe(writer);
         tag = portal.execute(Long.MAX_VALUE, input, writer);
       }

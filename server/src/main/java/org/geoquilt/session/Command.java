@@ -1,6 +1,8 @@
 package org.geoquilt.session;
 
 import java.util.List;
+import org.geoquilt.session.activity.SignalFunctions;
+import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.parser.StatementParser;
 import org.geoquilt.sql.statement.Statement;
 
@@ -54,6 +56,31 @@ public record Command(Statement statement, String text, Wording wording) {
       case Statement.AlterTable _ -> wording.retypes();
       case Statement.Call call -> call.procedure().equals("system.append");
       case null, default -> false;
+    };
+  }
+
+  /** The number of each {@code $n}, as often as it occurs. */
+  public List<Integer> parameterUses() {
+    return tokensOf(statement).stream()
+        .filter(token -> token.kind() == Token.Kind.PARAMETER)
+        .map(token -> Integer.parseInt(token.text()))
+        .toList();
+  }
+
+  /** Whether it is a query that can be planned without any effect. */
+  public boolean onlyReads() {
+    return statement instanceof Statement.Query query
+        && query.tokens().stream()
+            .noneMatch(token -> token.names("set_config") || SignalFunctions.isOne(token.text()));
+  }
+
+  private static List<Token> tokensOf(Statement statement) {
+    return switch (statement) {
+      case Statement.Plannable plannable -> plannable.query().tokens();
+      case Statement.Explain explain -> tokensOf(explain.statement());
+      case Statement.Temporary temporary -> tokensOf(temporary.creation());
+      case Statement.CreateView view -> tokensOf(view.rows());
+      case null, default -> List.of();
     };
   }
 

@@ -41,9 +41,13 @@ record Procedures(GatewayServices services, Settings settings, Runnable checkpoi
         transaction.requireUnused("system.append", inBlock);
         control.awaitMerged(
             Lists.partition(arguments, 2).stream().map(List::getFirst).toList(), checkpoint);
-        services
-            .loader()
-            .append(arguments, settings.takeLoadLabel(), transaction.access().name(), checkpoint);
+        String label = settings.takeLoadLabel();
+        transaction.commitBy(
+            "system.append",
+            () ->
+                services
+                    .loader()
+                    .append(arguments, label, transaction.access().name(), checkpoint));
       }
       case "system.advance/2" -> {
         transaction.load("CALL");

@@ -4,6 +4,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.cluster.gateway.CpuShares;
@@ -32,6 +33,7 @@ import org.geoquilt.session.state.GatewayServices;
 import org.geoquilt.session.state.SessionMemory;
 import org.geoquilt.session.state.Setting;
 import org.geoquilt.session.state.Settings;
+import org.geoquilt.session.state.StatementKinds;
 import org.geoquilt.session.state.TemporaryTables;
 import org.geoquilt.session.state.Transaction;
 import org.geoquilt.session.statement.Notice;
@@ -63,6 +65,7 @@ public final class Session implements Backend.Target, AutoCloseable {
   private final TemporaryTables temporaryTables = new TemporaryTables();
   private TransactionStatus status = TransactionStatus.IDLE;
   private Transaction transaction;
+  private BlockFailure failure = new BlockFailure();
   private final Backend backend;
   private final SignalFunctions signals;
   private volatile boolean admitted;
@@ -214,7 +217,20 @@ public final class Session implements Backend.Target, AutoCloseable {
   }
 
   public List<Command> parse(String sql) {
-    return pendingLabel.parse(sql, () -> interruptibly(() -> Command.parse(sql)));
+    try {
+      List<Command> commands =
+          pendingLabel.parse(sql, () -> interruptibly(() -> Command.parse(sql)));
+      commands.forEach(this::expect);
+      return commands;
+    } catch (SqlException refused) {
+      failure.noteUnparsed(sql);
+      throw refused;
+    }
+  }
+
+  /** Says that the client means to run the command, which an error may yet prevent. */
+  public void expect(Command command) {
+    failure.noteStatement(RequiredRoles.neededFor(command.statement(), access.name()));
   }
 
   /** The parameters and rows of a command; declared types that are UNKNOWN are inferred. */
@@ -229,6 +245,8 @@ public final class Session implements Backend.Target, AutoCloseable {
   private StatementDescription description(
       Command command, List<Type> declared, StatementContext context) {
     return switch (command.statement()) {
+      case Statement.Temporary(Statement.CreateTableAs create) ->
+          Planner.describe(create, context, declared);
       case Statement.Insert insert ->
           new StatementDescription(
               Planner.describe(insert, context, declared).parameters(),
@@ -252,6 +270,10 @@ public final class Session implements Backend.Target, AutoCloseable {
     return cursors.columns(cursor);
   }
 
+  public void closeCursor(String cursor) {
+    cursors.closeIfOpen(cursor);
+  }
+
   /** Throws unless the user may run the command, or go on with it. */
   public void authorize(Command command) {
     pendingLabel.note(command);
@@ -261,10 +283,16 @@ public final class Session implements Backend.Target, AutoCloseable {
 
   public StatementResult execute(Command command, List<Expr.Constant> parameters) {
     cancellation.check();
+    expect(command);
+    Statement statement = command.statement();
     try (StatementContext context = context(command, parameters)) {
-      return command.statement() == null
-          ? new StatementResult.Done("")
-          : interruptibly(() -> run(command, context));
+      transaction.run(statement, status != TransactionStatus.IDLE);
+      return switch (statement) {
+        case null -> new StatementResult.Done("");
+        // Nothing may stop a commit halfway, or fail it once it is made.
+        case Statement.Commit _ -> run(command, context);
+        default -> interruptibly(() -> run(command, context));
+      };
     }
   }
 
@@ -301,7 +329,8 @@ public final class Session implements Backend.Target, AutoCloseable {
       case Statement.Fetch fetch -> cursors.fetch(fetch);
       case Statement.Close close -> done("CLOSE CURSOR", () -> cursors.close(close.cursor()));
       case Statement.Begin begin -> done("BEGIN", () -> begin(begin));
-      case Statement.Commit _ -> endBlock(status != TransactionStatus.FAILED);
+      case Statement.Commit _ ->
+          status == TransactionStatus.FAILED ? endFailedBlock() : endBlock(true);
       case Statement.Rollback _ -> endBlock(false);
       case Statement.Set set -> done(set.value() == null ? "RESET" : "SET", () -> set(set));
       case Statement.SetModes set -> done("SET", () -> set.modes().forEach(this::set));
@@ -328,7 +357,7 @@ public final class Session implements Backend.Target, AutoCloseable {
 
   private StatementContext context(Command command, List<Expr.Constant> parameters) {
     Statement statement = command.statement();
-    boolean ends = statement instanceof Statement.Commit || statement instanceof Statement.Rollback;
+    boolean ends = StatementKinds.endsTransaction(statement);
     if (status == TransactionStatus.FAILED && statement != null && !ends) {
       throw new SqlException(
           SqlState.IN_FAILED_TRANSACTION,
@@ -383,6 +412,20 @@ public final class Session implements Backend.Target, AutoCloseable {
     return commit ? done("COMMIT", this::commit) : done("ROLLBACK", this::abort);
   }
 
+  private StatementResult endFailedBlock() {
+    Optional<SqlException> error = failure.ofCommit();
+    StatementResult rolledBack = endBlock(false);
+    if (error.isPresent()) {
+      throw error.get();
+    }
+    return rolledBack;
+  }
+
+  /** Whether {@link #endImplicitTransaction} would store anything. */
+  public boolean hasImplicitChanges() {
+    return status == TransactionStatus.IDLE && transaction != null && transaction.hasChanges();
+  }
+
   /** Commits, unless a block is open. */
   public void endImplicitTransaction() {
     if (status == TransactionStatus.IDLE) {
@@ -391,13 +434,15 @@ public final class Session implements Backend.Target, AutoCloseable {
   }
 
   /** Aborts the transaction after an error. A block stays open, and failed, until it is ended. */
-  public void fail() {
+  public void fail(SqlException error) {
+    failure.noteError(error);
     status = status == TransactionStatus.IDLE ? status : TransactionStatus.FAILED;
     pendingLabel.end(true);
     abort();
   }
 
   private void commit() {
+    failure = new BlockFailure();
     client.transactionEnded();
     try (Transaction ending = transaction) {
       transaction = null;
@@ -418,6 +463,7 @@ public final class Session implements Backend.Target, AutoCloseable {
   }
 
   private void abort() {
+    failure = status == TransactionStatus.IDLE ? new BlockFailure() : failure;
     try (Transaction ending = transaction) {
       transaction = null;
       client.transactionEnded();

@@ -88,7 +88,7 @@ class TransactionsTest {
   void nothingThatWasToBeUndoneIsEverCommitted() throws SQLException {
     ann.run("BEGIN; SAVEPOINT kept; RELEASE kept; SAVEPOINT undone; TRUNCATE plots");
     assertThat(ann.failure("ROLLBACK TO undone")).isEqualTo("0A000");
-    ann.run("END");
+    assertThat(ann.failure("END")).isEqualTo("40000");
     assertThat(ann.run(IDS)).containsExactly("1", "2");
   }
 
@@ -131,7 +131,7 @@ class TransactionsTest {
   @Test
   void aTruncationFollowsACompactionSinceItsSnapshot() throws SQLException {
     bob.run("INSERT INTO plots VALUES (3, NULL)");
-    ann.run("BEGIN; CREATE TABLE copies (id int)");
+    ann.run("BEGIN ISOLATION LEVEL REPEATABLE READ; CREATE TABLE copies (id int)");
     awaitOnePart("plots");
     ann.run("TRUNCATE plots");
     bob.run("INSERT INTO plots VALUES (4, NULL)");
@@ -142,9 +142,15 @@ class TransactionsTest {
   }
 
   @Test
-  void aLateTruncationSparesRowsThatWereCompactedWithItsOwn() throws SQLException {
-    ann.run("BEGIN; INSERT INTO plots VALUES (5, NULL)");
+  void aLateTruncationRemovesEarlierLoadsIfItSeesThemAndOtherwiseFails() throws SQLException {
+    ann.run("BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO plots VALUES (5, NULL)");
     bob.run("INSERT INTO plots VALUES (3, NULL)");
+    awaitOnePart("plots");
+    assertThat(ann.failure("TRUNCATE plots")).isEqualTo("40001");
+    assertThat(bob.run(IDS)).containsExactly("1", "2", "3");
+
+    ann.run("ROLLBACK; BEGIN; INSERT INTO plots VALUES (5, NULL)");
+    bob.run("INSERT INTO plots VALUES (4, NULL)");
     awaitOnePart("plots");
     ann.run("TRUNCATE plots; INSERT INTO plots VALUES (6, NULL); TRUNCATE plots");
     ann.run("INSERT INTO plots VALUES (7, NULL)");
@@ -152,7 +158,7 @@ class TransactionsTest {
 
     ann.run("COMMIT");
 
-    assertThat(bob.run(IDS)).containsExactly("3", "7");
+    assertThat(bob.run(IDS)).containsExactly("7");
   }
 
   private static void awaitOnePart(String table) {

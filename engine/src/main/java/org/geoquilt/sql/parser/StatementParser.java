@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.BiFunction;
-import org.geoquilt.data.format.Quoting;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.runtime.HeapGuard;
 import org.geoquilt.sql.lexer.Lexer;
@@ -60,12 +59,6 @@ public final class StatementParser {
       }
     }
     return statements;
-  }
-
-  /** The statement that deletes every row of a table. */
-  public static Statement.Delete deleteAll(String table) {
-    return DmlGrammar.delete(
-        List.of(), new Tokens(Lexer.tokens("DELETE FROM public." + Quoting.name(table))));
   }
 
   private static Statement withinHeapLimit(List<Token> tokens) {

@@ -11,6 +11,8 @@ import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.vector.Batch;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.Lease;
 import org.geoquilt.metadata.LoadSignature;
@@ -75,6 +77,20 @@ public final class Load implements AutoCloseable {
     return writes.applyToBase().tables();
   }
 
+  /**
+   * Reads a later snapshot from now on, as READ COMMITTED does with each statement. The caller
+   * keeps that one pinned instead. It fails if others have committed what the load conflicts with.
+   */
+  public void rebase(Snapshot later) {
+    if (later.version() != writes.base().version()) {
+      // Conflicts are found by the edits, so these must show all that is still in the sorters.
+      sorters.sealTombstones();
+      sorters.openTables().forEach(table -> writes.put(writes.edit(table)));
+      writes.rebase(later);
+    }
+    frozen.replaceAll((_, _) -> later);
+  }
+
   /** Sends the rows written so far to the workers, and returns a snapshot that includes them. */
   public Snapshot snapshot() {
     boolean onlyAtNewReplicas = committer.replicateForReading();
@@ -114,10 +130,26 @@ public final class Load implements AutoCloseable {
     remove(table, TableEdit.Kind.REPLACE);
   }
 
+  /** Makes every {@link #drop} so far as careful as {@link #dropCopied}. */
+  public void guardDrops() {
+    for (TableEdit edit : List.copyOf(writes.edits())) {
+      if (edit.kind() == TableEdit.Kind.DROP) {
+        writes.put(new TableEdit(edit.table(), TableEdit.Kind.REPLACE, List.of()));
+      }
+    }
+  }
+
+  /** Fails with 40001 if others had written to the table between that state and its snapshot. */
+  public void requireUnchangedSince(Table earlier) {
+    if (!writes.base().table(earlier.id()).orElseThrow().hasRowsOf(earlier)) {
+      throw TableEdit.conflict("wrote to", earlier);
+    }
+  }
+
   private void remove(long table, TableEdit.Kind how) {
     sorters.abandon(table);
     writes.statistics().forget(table);
-    TableEdit edit = writes.edit(table);
+    TableEdit edit = writes.seen(table);
     if (edit.kind() == TableEdit.Kind.CREATE) {
       writes.remove(table);
     } else {
@@ -128,30 +160,29 @@ public final class Load implements AutoCloseable {
   /**
    * Deletes every row that this load sees. It conflicts as {@link #delete} does. Rows that others
    * append are spared, so from now on no compaction may mix them with those that are to go.
-   *
-   * @return false if a conflict is certain already, which a newer snapshot would avoid
    */
-  public boolean truncate(long table) {
+  public void truncate(long table) {
     sorters.abandon(table);
     writes.statistics().forget(table);
-    TableEdit before = writes.edit(table);
-    TableEdit edit = before.truncated();
-    writes.put(edit);
-    if (before.kind() != TableEdit.Kind.KEEP) {
-      return true;
-    }
-    Optional<TableEdit> following = freeze(table).flatMap(edit::following);
-    following.ifPresent(writes::put);
-    return following.isPresent();
+    TableEdit edit = writes.seen(table).truncated();
+    writes.put(
+        edit.kind() == TableEdit.Kind.CREATE
+            ? edit
+            : freeze(table).flatMap(edit::following).orElse(edit));
   }
 
   /**
-   * Whether the table's rows may share a part with newer ones, so that a truncation would fail
-   * where deleting them one by one would not. The answer stays true.
+   * Keeps a table from compaction, for {@link #truncate}.
+   *
+   * @return the conflict, if others have changed its rows since the snapshot. After a {@link
+   *     #rebase} there is none
    */
-  public boolean isMixedWithNewerRows(long table) {
-    TableEdit edit = writes.edit(table);
-    return edit.kind() == TableEdit.Kind.KEEP && freeze(table).filter(edit::isMixedIn).isPresent();
+  public Optional<SqlException> prepareTruncation(long table) {
+    return writes
+        .base()
+        .table(table)
+        .filter(seen -> freeze(table).filter(now -> now.hasRowsOf(seen)).isEmpty())
+        .map(seen -> TableEdit.conflict("wrote to", seen));
   }
 
   private Optional<Table> freeze(long table) {
@@ -237,7 +268,18 @@ public final class Load implements AutoCloseable {
    *     42710 if another load has the label
    */
   public Outcome commit(String label, LoadSignature signature, KeySearch search) {
-    return committer.commit(label, signature, search);
+    try {
+      return committer.commit(label, signature, search);
+    } catch (RuntimeException | OutOfMemoryError failure) {
+      if (failure instanceof SqlException || !committer.mayBeVisible()) {
+        throw failure;
+      }
+      throw new SqlException(
+          SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+          "the gateway failed during the commit, which may have succeeded: " + failure,
+          "Look for the load in system.loads, or send it again under the same geoquilt.load_label.",
+          failure);
+    }
   }
 
   /** For a load of no user's, whose tables have no keys. */

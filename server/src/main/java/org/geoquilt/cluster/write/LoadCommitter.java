@@ -284,6 +284,10 @@ final class LoadCommitter {
     return writes.statistics().applyTo(keys.mark(next), writes.edits());
   }
 
+  boolean mayBeVisible() {
+    return mayBeVisible;
+  }
+
   /** Asks the workers to delete what they were sent, unless the load has or may have committed. */
   void retractUnlessVisible() {
     if (!mayBeVisible) {

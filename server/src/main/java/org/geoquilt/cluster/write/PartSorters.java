@@ -107,6 +107,15 @@ final class PartSorters implements AutoCloseable {
     List.copyOf(open.keySet()).forEach(this::seal);
   }
 
+  void sealTombstones() {
+    List.copyOf(open.keySet()).stream().filter(Target::tombstones).forEach(this::seal);
+  }
+
+  /** Those that have rows which are not yet in a part. */
+  List<Long> openTables() {
+    return open.keySet().stream().map(Target::table).toList();
+  }
+
   private void seal(Target target) {
     PartSorter sorter = open.get(target);
     PartFacts facts = sorter.finish();

@@ -16,7 +16,8 @@ import org.geoquilt.error.SqlState;
 /**
  * What a load does to one table, apart from when it is done.
  *
- * @param table as the load's snapshot had it, or as the load created it
+ * @param table with the rows that the load had seen when it emptied or dropped it, and otherwise as
+ *     its snapshot has it; or as the load created it
  * @param defined that table, with the name, columns and rules that the load gives it
  * @param added its new parts, tombstones included, since it was last truncated
  */
@@ -26,7 +27,7 @@ record TableEdit(Table table, Table defined, Kind kind, List<Part> added) {
     KEEP,
     TRUNCATE,
     DROP,
-    /** Dropped in favour of a copy, which would lack whatever others have written since. */
+    /** Dropped, unless others have written to it since: nobody would have seen those rows go. */
     REPLACE
   }
 
@@ -60,6 +61,16 @@ record TableEdit(Table table, Table defined, Kind kind, List<Part> added) {
         table, defined, kind, Stream.concat(added.stream(), Stream.of(part)).toList());
   }
 
+  /**
+   * This edit, by a load that has seen a later state of the table and found no conflict with it.
+   * The count of key writes stays, since only the commit searches for duplicates.
+   */
+  TableEdit havingSeen(Table later) {
+    int deletions = Math.toIntExact(later.deletions() - table.deletions());
+    return new TableEdit(
+        table.withParts(later.parts()).counting(deletions, 0), defined, kind, added);
+  }
+
   TableEdit truncated() {
     return new TableEdit(
         table, defined, kind == Kind.CREATE ? Kind.CREATE : Kind.TRUNCATE, List.of());
@@ -76,11 +87,6 @@ record TableEdit(Table table, Table defined, Kind kind, List<Part> added) {
     boolean sameRows = current.rows() == table.rows();
     return Optional.of(
         sameRows ? new TableEdit(table.withParts(current.parts()), defined, kind, added) : this);
-  }
-
-  /** Whether a compaction, and no other load, stands in the way of a truncation. */
-  boolean isMixedIn(Table current) {
-    return current.deletions() == table.deletions() && appendedTo(current).isEmpty();
   }
 
   /** The snapshot after the edits, or an error if another load has got in their way. */
@@ -143,6 +149,10 @@ record TableEdit(Table table, Table defined, Kind kind, List<Part> added) {
   }
 
   private SqlException conflict(String what) {
+    return conflict(what, table);
+  }
+
+  static SqlException conflict(String what, Table table) {
     return new SqlException(
         SqlState.SERIALIZATION_FAILURE,
         "could not serialize access: another transaction " + what + " \"" + table.name() + "\"",

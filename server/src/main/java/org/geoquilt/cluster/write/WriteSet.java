@@ -8,9 +8,9 @@ import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.storage.store.PartRef;
 
-/** A load's write set: what it does to each table, on top of the snapshot that it began with. */
+/** A load's write set: what it does to each table, on top of the snapshot that it reads. */
 final class WriteSet {
-  private final Snapshot base;
+  private Snapshot base;
   private final Map<Long, TableEdit> edits = new TreeMap<>();
 
   private final LoadStatistics statistics = new LoadStatistics();
@@ -21,6 +21,18 @@ final class WriteSet {
 
   Snapshot base() {
     return base;
+  }
+
+  /** Puts the edits on top of a later snapshot, or fails as a commit after that one would. */
+  void rebase(Snapshot later) {
+    ViewConflicts.requireNone(applyTo(later), applyToBase(), later);
+    base = later;
+    edits.replaceAll((table, edit) -> edit.kind() == TableEdit.Kind.KEEP ? seen(table) : edit);
+  }
+
+  /** The table's edit, for removing all the rows that the load sees now. */
+  TableEdit seen(long table) {
+    return base.table(table).map(edit(table)::havingSeen).orElseGet(() -> edit(table));
   }
 
   LoadStatistics statistics() {

@@ -290,14 +290,17 @@ public final class DdlStatements {
   }
 
   private StatementResult drop(Statement.DropTable drop) {
-    Load load = context.transaction().load("DROP " + drop.kind());
+    String command = "DROP " + drop.kind();
+    context.transaction().load(command);
     List<Table> named =
         drop.tables().stream()
             .filter(name -> !drop.ifExists() || exists(drop.kind(), name))
             .map(name -> ofKind(drop.kind(), name))
             .toList();
-    dependents.droppedWith(named, drop.cascade()).forEach(load::drop);
-    return new StatementResult.Done("DROP " + drop.kind());
+    dependents
+        .droppedWith(named, drop.cascade())
+        .forEach(table -> context.transaction().drop(command, table));
+    return new StatementResult.Done(command);
   }
 
   /** Only a unique index has left anything behind. */

@@ -19,7 +19,6 @@ import org.geoquilt.session.statement.LazySource;
 import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.statement.StatementResult;
-import org.geoquilt.sql.parser.StatementParser;
 import org.geoquilt.sql.parser.TableBuilder;
 import org.geoquilt.sql.planner.PlannedQuery;
 import org.geoquilt.sql.planner.RowRules;
@@ -41,15 +40,7 @@ public final class DmlStatements {
   }
 
   public StatementResult truncate(Statement.Truncate truncate) {
-
-    context
-        .transaction()
-        .truncate(
-            truncate.tables(),
-            name -> context.writable(name).id(),
-            name ->
-                delete(
-                    context.transaction().load("TRUNCATE TABLE"), StatementParser.deleteAll(name)));
+    context.transaction().truncate(truncate.tables(), name -> context.writable(name).id());
     if (truncate.restart()
         && truncate.tables().stream().anyMatch(name -> context.table(name).serial().isPresent())) {
       throw SqlException.unsupported(
@@ -100,10 +91,7 @@ public final class DmlStatements {
   }
 
   public StatementResult delete(Statement.Delete delete) {
-    return delete(context.loadOfRows("DELETE", delete.table(), delete), delete);
-  }
-
-  private StatementResult delete(Load load, Statement.Delete delete) {
+    Load load = context.loadOfRows("DELETE", delete.table(), delete);
     Table table = context.writable(delete.table());
     RowChanges changes =
         new RowChanges(table, RowChanges.Kind.DELETE, context.plan(delete).plan(), false);

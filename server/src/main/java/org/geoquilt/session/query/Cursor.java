@@ -1,5 +1,6 @@
 package org.geoquilt.session.query;
 
+import java.util.List;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.RowNumbers;
@@ -13,6 +14,9 @@ public final class Cursor implements AutoCloseable {
   private Batch batch;
   private int position;
   private boolean exhausted;
+
+  /** Ends with the current row. Null before the first and after the last. */
+  private Batch lastRead;
 
   public Cursor(BatchSource source) {
     this.source = source;
@@ -32,6 +36,14 @@ public final class Cursor implements AutoCloseable {
     };
   }
 
+  /** The row that was read last, unless the cursor has gone past the end. */
+  BatchSource current() {
+    return BatchSource.of(
+        lastRead == null
+            ? List.of()
+            : List.of(lastRead.take(RowNumbers.range(lastRead.size() - 1, lastRead.size()))));
+  }
+
   private Batch read(long most) {
     if (batch == null && !exhausted) {
       batch = source.next();
@@ -46,11 +58,13 @@ public final class Cursor implements AutoCloseable {
         end - position == batch.size() ? batch : batch.take(RowNumbers.range(position, end));
     position = end;
     batch = end == batch.size() ? null : batch;
+    lastRead = rows.size() > 0 ? rows : lastRead;
     return rows;
   }
 
   @Override
   public void close() {
+    lastRead = null;
     batch = null;
     exhausted = true;
     source.close();

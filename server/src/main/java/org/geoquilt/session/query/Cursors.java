@@ -34,6 +34,9 @@ public final class Cursors {
 
   private final SessionMemory memory;
 
+  /** The cursor of a FETCH that has not reached its end. */
+  private String interrupted;
+
   public Cursors(SessionMemory memory) {
     this.memory = memory;
   }
@@ -52,7 +55,9 @@ public final class Cursors {
     }
     PlannedQuery query = context.plan(declare);
     Life life = declare.withHold() ? Life.HELD_IF_COMMITTED : Life.TRANSACTION;
-    Cursor cursor = new Cursor(context.start(query.plan()));
+    Cursor cursor =
+        new Cursor(
+            declare.withHold() ? context.startHeld(query.plan()) : context.start(query.plan()));
     open.put(declare.cursor(), new Declared(cursor, query.columns(), declare.binary(), life));
     keep(declare, cursor);
     return new StatementResult.Done("DECLARE CURSOR");
@@ -69,7 +74,15 @@ public final class Cursors {
 
   public StatementResult fetch(Statement.Fetch fetch) {
     Declared declared = named(fetch.cursor());
-    BatchSource rows = declared.cursor().next(fetch.count());
+    BatchSource wanted =
+        fetch.count() == 0 ? declared.cursor().current() : declared.cursor().next(fetch.count());
+    BatchSource rows =
+        () -> {
+          interrupted = fetch.cursor();
+          Batch batch = wanted.next();
+          interrupted = batch == null ? null : interrupted;
+          return batch;
+        };
     if (!fetch.move()) {
       return new StatementResult.Rows(
           declared.columns(), rows, declared.binary(), n -> "FETCH " + n);
@@ -93,7 +106,18 @@ public final class Cursors {
     }
   }
 
+  public void closeIfOpen(String name) {
+    if (open.containsKey(name)) {
+      close(name);
+    }
+  }
+
+  /** A FETCH that has failed may have taken rows that it never sent, so its cursor ends too. */
   public void endTransaction(boolean committed) {
+    if (!committed) {
+      closeIfOpen(interrupted);
+    }
+    interrupted = null;
     Map.copyOf(open)
         .forEach(
             (name, each) -> {

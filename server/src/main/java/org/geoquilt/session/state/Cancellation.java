@@ -15,9 +15,10 @@ import org.geoquilt.error.SqlState;
  * A cancellation token: stops a session's work from another thread, for a cancel request, a timeout
  * or a lost client.
  *
- * <p>It stops all the session's open queries, since the error ends their transaction anyway, and it
- * does so directly, so that the workers are freed even while the session's own thread is blocked on
- * a client that does not read. No thread is interrupted: a commit that has begun runs to its end.
+ * <p>It stops all the session's open queries but those of held cursors, since the error ends their
+ * transaction anyway, and it does so directly, so that the workers are freed even while the
+ * session's own thread is blocked on a client that does not read. No thread is interrupted: a
+ * commit that has begun runs to its end.
  */
 public final class Cancellation {
   private static final ScheduledThreadPoolExecutor TIMER =
@@ -28,6 +29,7 @@ public final class Cancellation {
   }
 
   private final Set<Consumer<SqlException>> listeners = new HashSet<>();
+  private final Set<Consumer<SqlException>> held = new HashSet<>();
   private boolean working;
   private boolean disconnected;
   private long statement;
@@ -70,10 +72,12 @@ public final class Cancellation {
   public synchronized void disconnect(SqlException why) {
     disconnected = true;
     stop(why);
+    stopQueries(why);
   }
 
   /** Stops the open queries, those of idle cursors too. */
   public synchronized void stopQueries(SqlException why) {
+    List.copyOf(held).forEach(listener -> listener.accept(why));
     List.copyOf(listeners).forEach(listener -> listener.accept(why));
   }
 
@@ -99,7 +103,17 @@ public final class Cancellation {
    * statement.
    */
   public Runnable listen(Consumer<SqlException> listener, Duration ceiling) {
-    Runnable removal = listen(listener);
+    return expiring(listener, ceiling, listen(listener));
+  }
+
+  /** The same for a held cursor, which is not told of what stops a single statement. */
+  public synchronized Runnable listenWhileHeld(Consumer<SqlException> listener, Duration ceiling) {
+    held.add(listener);
+    return expiring(listener, ceiling, () -> forget(listener));
+  }
+
+  private static Runnable expiring(
+      Consumer<SqlException> listener, Duration ceiling, Runnable removal) {
     if (ceiling.isZero()) {
       return removal;
     }
@@ -122,6 +136,7 @@ public final class Cancellation {
 
   private synchronized void forget(Consumer<SqlException> listener) {
     listeners.remove(listener);
+    held.remove(listener);
   }
 
   private synchronized void expire(long expired, boolean capped) {
@@ -137,7 +152,7 @@ public final class Cancellation {
   private void stop(SqlException why) {
     if (reason == null) {
       reason = why;
-      stopQueries(why);
+      List.copyOf(listeners).forEach(listener -> listener.accept(why));
     }
   }
 

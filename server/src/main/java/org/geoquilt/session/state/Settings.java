@@ -28,6 +28,7 @@ public final class Settings {
   private Map<String, String> current;
   private Map<String, String> committed;
   private String database;
+  private boolean modesAreSettled;
   private final AccessControl access;
 
   public Settings(Map<String, String> startup, AccessControl access) {
@@ -89,11 +90,36 @@ public final class Settings {
           "a session's parameters can have " + MAX_CHARACTERS + " characters in all");
     }
     String accepted = value == null ? initial.getOrDefault(key, "") : setting.accept(value);
+    if (Setting.isMode(key)) {
+      accepted = value == null ? setting.initial() : accepted;
+      requireChangeable(key, accepted);
+    }
     if (isLocal || Setting.isMode(key)) {
       local.put(key, accepted);
     } else {
       local.remove(key);
       current = with(current, key, accepted);
+    }
+  }
+
+  /** Gives a new transaction its modes, which later changes of their defaults do not touch. */
+  void beginTransaction() {
+    modesAreSettled = false;
+    Stream.of(Setting.READ_ONLY, Setting.ISOLATION).forEach(mode -> local.put(mode, get(mode)));
+  }
+
+  /** From now on, the transaction can only become read-only. */
+  void settleModes() {
+    modesAreSettled = true;
+  }
+
+  private void requireChangeable(String mode, String value) {
+    boolean changes =
+        mode.equals(Setting.READ_ONLY)
+            ? Setting.isOn(get(mode)) && !Setting.isOn(value)
+            : !get(mode).equalsIgnoreCase(value);
+    if (changes && modesAreSettled) {
+      throw new SqlException(SqlState.ACTIVE_TRANSACTION, mode + " must be set before any query");
     }
   }
 
@@ -105,7 +131,7 @@ public final class Settings {
   }
 
   public void resetAll() {
-    local.clear();
+    local.keySet().removeIf(key -> !Setting.isMode(key));
     current = Map.copyOf(initial);
   }
 

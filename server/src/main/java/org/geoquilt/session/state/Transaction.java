@@ -2,15 +2,19 @@ package org.geoquilt.session.state;
 
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.error.SqlException;
@@ -19,17 +23,20 @@ import org.geoquilt.metadata.LoadSignature;
 import org.geoquilt.metadata.SnapshotPin;
 import org.geoquilt.session.access.AccessControl;
 import org.geoquilt.session.access.UserChanges;
+import org.geoquilt.sql.statement.Statement;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A transaction under snapshot isolation. It holds nothing while it only reads, and from its first
- * write a pinned snapshot and a load. Under REPEATABLE READ the snapshot is pinned at its first
- * read.
+ * A transaction: the snapshots that it reads, and from its first write a load. Under READ COMMITTED
+ * each statement pins the latest snapshot, on top of which the load then puts its changes; while it
+ * only reads, it holds nothing between statements. Under REPEATABLE READ the first snapshot stays.
+ *
+ * <p>There are no locks, so where PostgreSQL would wait, the later of two transactions fails with
+ * 40001. None removes rows that it has not seen.
  */
 public final class Transaction implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Transaction.class);
-  private static final int SPARE_SNAPSHOTS = 10;
   private static final Pattern SNAPSHOT_NAME = Pattern.compile("(\\d{1,18})-(\\d{1,17})");
 
   private final GatewayServices services;
@@ -38,7 +45,20 @@ public final class Transaction implements AutoCloseable {
   private final TransactionLabel ownLabel;
   private Instant started = Instant.now();
 
-  private SnapshotPin pin;
+  private final TransactionSnapshots snapshots;
+
+  /** The tables whose rows have gone into another, as they were when they last did. */
+  private final Map<Long, Table> copied = new HashMap<>();
+
+  private final Set<String> appendedTo = new HashSet<>();
+  private int statements;
+
+  /** Whether the statement at hand goes by the snapshot of the one before it. */
+  private boolean lagging;
+
+  private String soleCommand;
+  private Runnable soleCommit;
+  private boolean committed;
   private Load load;
   private UserChanges userChanges;
   private boolean changesRows;
@@ -51,6 +71,8 @@ public final class Transaction implements AutoCloseable {
     this.settings = settings;
     ownLabel = new TransactionLabel(services, settings);
     signature = LoadSignature.of(access.name());
+    snapshots = new TransactionSnapshots(access::pin, this::readFrom);
+    settings.beginTransaction();
   }
 
   public AccessControl access() {
@@ -61,29 +83,85 @@ public final class Transaction implements AutoCloseable {
     return started;
   }
 
-  /** Whether its statements read {@link #definitions} and {@link #contents}, and not the latest. */
+  /** Before a statement is run or described. */
+  public void beginStatement(Statement statement) {
+    if (soleCommand != null && !StatementKinds.endsTransaction(statement)) {
+      throw notAlone(soleCommand);
+    }
+    // A pin is a write to the catalog, which would cost a stream of small inserts most of its
+    // time. They read no rows, and the commit finds out if their table has changed.
+    lagging = StatementKinds.appendsValuesTo(statement).filter(appendedTo::contains).isPresent();
+    if (!lagging && !isRepeatable()) {
+      snapshots.outdate();
+    }
+  }
+
+  /** The statement is run, and not just described. */
+  public void run(Statement statement, boolean inBlock) {
+    statements++;
+    StatementKinds.appendsValuesTo(statement).ifPresent(appendedTo::add);
+    if (StatementKinds.takesSnapshot(statement)) {
+      settings.settleModes();
+      // A truncation takes its own, which it may have to exchange.
+      if (inBlock && isRepeatable() && !(statement instanceof Statement.Truncate)) {
+        snapshots.current();
+      }
+    }
+  }
+
+  /** For a statement that looks at more than the table that it appends to. */
+  public void catchUp() {
+    if (lagging && !isRepeatable()) {
+      snapshots.outdate();
+    }
+    lagging = false;
+  }
+
+  public void endStatement() {
+    if (!hasOwnSnapshot()) {
+      snapshots.release();
+    }
+  }
+
+  private void readFrom(Snapshot snapshot) {
+    settings.settleModes();
+    if (load != null) {
+      load.rebase(snapshot);
+    }
+  }
+
+  private boolean isRepeatable() {
+    return settings.get(Setting.ISOLATION).equalsIgnoreCase("repeatable read");
+  }
+
+  /** Whether its statements may read anything but the latest committed version. */
   public boolean hasOwnSnapshot() {
-    return pin != null || settings.get(Setting.ISOLATION).equalsIgnoreCase("repeatable read");
+    return load != null || isRepeatable();
+  }
+
+  /** The pin of what the statement at hand reads. Nothing if no table has been needed. */
+  public Optional<SnapshotPin> pin() {
+    return snapshots.pinned();
   }
 
   /**
    * A name by which other transactions, at any gateway, can share its snapshot while it is open.
    */
   public String exportSnapshot() {
-    return pinned().version() + "-" + ChronoUnit.MICROS.between(Instant.EPOCH, started);
+    return snapshots.export() + "-" + ChronoUnit.MICROS.between(Instant.EPOCH, started);
   }
 
   /** Takes over an exported snapshot, and with it the time that {@code now()} gives. */
   public void importSnapshot(String name) {
-    if (pin != null) {
+    if (pin().isPresent()) {
       throw new SqlException(
           SqlState.ACTIVE_TRANSACTION, "SET TRANSACTION SNAPSHOT must be called before any query");
-    } else if (!hasOwnSnapshot()) {
+    } else if (!isRepeatable()) {
       throw SqlException.unsupported("importing a snapshot at any level but REPEATABLE READ");
     }
     access.confirm();
     Matcher parts = SNAPSHOT_NAME.matcher(name);
-    pin =
+    snapshots.adopt(
         Optional.of(parts)
             .filter(Matcher::matches)
             .flatMap(_ -> services.catalog().pin(Long.parseLong(parts.group(1))))
@@ -91,27 +169,29 @@ public final class Transaction implements AutoCloseable {
                 () ->
                     new SqlException(
                         SqlState.INVALID_PARAMETER_VALUE,
-                        "invalid snapshot identifier: \"" + name + "\""));
+                        "invalid snapshot identifier: \"" + name + "\"")));
     started = Instant.EPOCH.plus(Long.parseLong(parts.group(2)), ChronoUnit.MICROS);
   }
 
   /** Its tables, for looking up names: rows that it has written may be missing. */
   public Snapshot definitions() {
-    Snapshot base = pinned();
+    Snapshot base = snapshots.current();
     return load == null ? base : new Snapshot(base.version(), load.tables(), base.layout());
   }
 
   /** Its tables with all its own changes, which this sends to the workers. */
   public Snapshot contents() {
-    return load == null ? pinned() : load.snapshot();
+    Snapshot base = snapshots.current();
+    return load == null ? base : load.snapshot();
   }
 
   /** The load, for a statement that creates or drops tables. */
   public Load load(String command) {
     requireWritable(command);
     requireOneKind(userChanges);
+    Snapshot base = snapshots.current();
     if (load == null) {
-      load = services.loader().begin(pinned(), settings.loadLabel());
+      load = services.loader().begin(base, settings.loadLabel());
     }
     return load;
   }
@@ -133,7 +213,7 @@ public final class Transaction implements AutoCloseable {
     }
   }
 
-  /** For a command that commits by itself, and so could not be rolled back with the rest. */
+  /** For a command that makes a commit of its own, which it gives to {@link #commitBy}. */
   public void requireUnused(String command, boolean inBlock) {
     requireWritable(command);
     requireAlone(command, inBlock);
@@ -141,9 +221,19 @@ public final class Transaction implements AutoCloseable {
 
   public void requireAlone(String command, boolean inBlock) {
     if (inBlock || load != null || userChanges != null) {
-      throw new SqlException(
-          SqlState.ACTIVE_TRANSACTION, command + " cannot run inside a transaction block");
+      throw notAlone(command);
     }
+  }
+
+  /** The commit is made when the transaction ends well. No other statement may come before that. */
+  public void commitBy(String command, Runnable commit) {
+    soleCommand = command;
+    soleCommit = commit;
+  }
+
+  private static SqlException notAlone(String command) {
+    return new SqlException(
+        SqlState.ACTIVE_TRANSACTION, command + " cannot run inside a transaction block");
   }
 
   private void requireWritable(String command) {
@@ -217,28 +307,47 @@ public final class Transaction implements AutoCloseable {
     signature = addition.apply(signature);
   }
 
+  /** Says that the statement at hand stores what it reads of this table in another. */
+  public void noteCopyOf(long table) {
+    snapshots.current().table(table).ifPresent(source -> copied.put(table, source));
+  }
+
+  public void drop(String command, long table) {
+    requireCopyIsComplete(table);
+    load(command).drop(table);
+  }
+
   /**
-   * If this takes the snapshot, nothing has seen it yet, so one that must conflict is exchanged.
-   * The last resort for rows that were compacted together with newer ones is to delete each.
+   * Removes every row that was committed before now. If the snapshot lacks some, it is exchanged
+   * for a later one, unless REPEATABLE READ has already shown it to the client.
    */
-  public void truncate(
-      List<String> tables, ToLongFunction<String> ids, Consumer<String> deleteAll) {
-    for (int spare = pin == null ? SPARE_SNAPSHOTS : 0; ; spare--) {
-      Load begun = loadOfRows("TRUNCATE TABLE", tables.toArray(String[]::new));
-      boolean clear = true;
-      for (String table : tables) {
-        long id = ids.applyAsLong(table);
-        if (spare == 0 && begun.isMixedWithNewerRows(id)) {
-          deleteAll.accept(table);
-        } else {
-          clear &= begun.truncate(id);
-        }
+  public void truncate(List<String> tables, ToLongFunction<String> ids) {
+    boolean mayExchange = !isRepeatable() || pin().isEmpty();
+    Load begun = loadOfRows("TRUNCATE TABLE", tables.toArray(String[]::new));
+    for (String table : tables) {
+      if (begun.prepareTruncation(ids.applyAsLong(table)).isPresent() && mayExchange) {
+        snapshots.outdate();
       }
-      if (clear || spare == 0) {
-        return;
-      }
-      close();
     }
+    for (long table : tables.stream().mapToLong(ids).toArray()) {
+      Optional<SqlException> conflict = begun.prepareTruncation(table);
+      if (conflict.isPresent()) {
+        throw conflict.get();
+      }
+      requireCopyIsComplete(table);
+      begun.truncate(table);
+    }
+  }
+
+  /** A copy is made in order to replace its original, so it must lack none of that one's rows. */
+  private void requireCopyIsComplete(long table) {
+    Optional.ofNullable(copied.remove(table))
+        .ifPresent(source -> load.requireUnchangedSince(source));
+  }
+
+  /** Whether its commit has anything to do. */
+  public boolean hasChanges() {
+    return load != null || userChanges != null || soleCommit != null;
   }
 
   /** Whether it is a load in the sense of {@code geoquilt.load_label}. */
@@ -258,13 +367,22 @@ public final class Transaction implements AutoCloseable {
     }
     if (userChanges != null) {
       userChanges.commit();
+    } else if (soleCommit != null) {
+      soleCommit.run();
     }
     if (load == null) {
       return Optional.empty();
     }
     access.require(Optional.of(Role.LOADER));
     access.confirm();
-    return Optional.of(commitLoad(label, keys));
+    // A lone DROP takes effect at its commit, so that any load before that is simply an earlier
+    // one.
+    if (statements > 1) {
+      load.guardDrops();
+    }
+    Load.Outcome outcome = commitLoad(label, keys);
+    committed = true;
+    return Optional.of(outcome);
   }
 
   private Load.Outcome repeat(String label) {
@@ -295,20 +413,17 @@ public final class Transaction implements AutoCloseable {
     }
   }
 
-  private Snapshot pinned() {
-    if (pin == null) {
-      pin = access.pin();
-    }
-    return pin.snapshot();
-  }
-
-  /** Aborts whatever has not been committed. */
+  /** Aborts whatever has not been committed. After a commit it does not fail. */
   @Override
   public void close() {
-    try (SnapshotPin _ = pin;
+    try (snapshots;
         Load _ = load) {
-      pin = null;
       load = null;
+    } catch (RuntimeException failure) {
+      if (!committed) {
+        throw failure;
+      }
+      LOG.warn("a load that has committed could not be cleaned up", failure);
     }
   }
 }

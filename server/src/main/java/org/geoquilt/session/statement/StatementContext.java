@@ -2,7 +2,6 @@ package org.geoquilt.session.statement;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.geoquilt.catalog.Role;
@@ -11,12 +10,10 @@ import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.gateway.Query;
 import org.geoquilt.cluster.gateway.QueryDriver;
 import org.geoquilt.cluster.gateway.QueryRequest;
-import org.geoquilt.cluster.gateway.QueryStatus;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.SessionZone;
-import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -81,7 +78,6 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   /** Whether what is being planned is the text of a view or a rule. */
   private boolean defining;
 
-  private SnapshotPin pin;
   private SystemCatalog database;
   private boolean refreshing;
 
@@ -111,6 +107,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     this.defining = statement instanceof Statement.Definition;
     this.text = text;
     this.parameters = parameters;
+    transaction.beginStatement(statement);
   }
 
   public Transaction transaction() {
@@ -119,13 +116,12 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
 
   @Override
   public Snapshot snapshot() {
-    if (transaction.hasOwnSnapshot()) {
-      return temporaryTables.named(transaction.definitions());
-    }
-    if (pin == null) {
-      pin = transaction.access().pin();
-    }
-    return temporaryTables.named(pin.snapshot());
+    return temporaryTables.named(transaction.definitions());
+  }
+
+  private Snapshot allTables() {
+    transaction.catchUp();
+    return snapshot();
   }
 
   public SessionMemory memory() {
@@ -193,7 +189,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
       own.add(new PgStatActivity(services, transaction.access()).view());
       own.addAll(
           new SchemaDump(
-                  this::snapshot,
+                  this::allTables,
                   services.catalog().sequences(),
                   this::visibleAccounts,
                   this::columnsOf)
@@ -203,7 +199,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
               settings.database(),
               transaction.access().name(),
               services.catalog().users().known(),
-              this::snapshot,
+              this::allTables,
               own);
     }
     return database;
@@ -271,8 +267,8 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   }
 
   public QueryRequest request(Plan plan) {
-    Snapshot snapshot = pin == null ? NO_TABLES : pin.snapshot();
-    if (transaction.hasOwnSnapshot() && scans(plan)) {
+    Snapshot snapshot = NO_TABLES;
+    if (scans(plan) || (!transaction.hasOwnSnapshot() && transaction.pin().isPresent())) {
       snapshot = transaction.contents();
     }
     signals.callbacks().requireExact(plan);
@@ -298,18 +294,21 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
       return BatchSource.of(List.of());
     }
     repeatable &= Determinism.isRepeatable(plan);
-    return watched(services.driver().start(request(plan)), null, null);
+    return watched(services.driver().start(request(plan)));
   }
 
   /** The rows of a distributed plan, which must be closed before this context is. */
   public BatchSource run(QueryRequest request, Plan distributed) {
     cancellation.check();
-    return watched(services.driver().start(request, () -> distributed), null, null);
+    return watched(services.driver().start(request, () -> distributed));
   }
 
-  private Query watched(Query query, SnapshotPin own, SessionMemory unread) {
-    return new PinnedQuery(
-        query, own, unread, cancellation.listen(query::cancel, transaction.access().timeLimit()));
+  private Query watched(Query query) {
+    return new PinnedQuery(query, null, null, listen(query), null);
+  }
+
+  private Runnable listen(Query query) {
+    return cancellation.listen(query::cancel, transaction.access().timeLimit());
   }
 
   public String setting(String name) {
@@ -317,19 +316,32 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   }
 
   /**
-   * The plan's rows for the client, or the shard of them that it has asked for. They take over this
-   * context's pin, and so may outlive it.
+   * The plan's rows for the client, or the shard of them that it has asked for. They keep their
+   * snapshot pinned, and so may outlive this context.
    */
   public Query start(Plan plan) {
+    Query query = startShard(plan);
+    return new PinnedQuery(query, sharedPin(), memory, listen(query), null);
+  }
+
+  /** The same for a cursor WITH HOLD, which only the statements that read it can cancel. */
+  public Query startHeld(Plan plan) {
+    Query query = startShard(plan);
+    Runnable stopListening =
+        cancellation.listenWhileHeld(query::cancel, transaction.access().timeLimit());
+    return new PinnedQuery(query, sharedPin(), memory, stopListening, cancellation);
+  }
+
+  private SnapshotPin sharedPin() {
+    return transaction.pin().map(SnapshotPin::share).orElse(null);
+  }
+
+  private Query startShard(Plan plan) {
     QueryRequest request = request(plan);
     String shard = settings.get(Setting.RESULT_SHARD);
-    Query query =
-        shard.isEmpty()
-            ? services.driver().start(request)
-            : services.driver().start(request, () -> sharded(request, ResultShard.parse(shard)));
-    Query running = watched(query, pin, memory);
-    pin = null;
-    return running;
+    return shard.isEmpty()
+        ? services.driver().start(request)
+        : services.driver().start(request, () -> sharded(request, ResultShard.parse(shard)));
   }
 
   private Plan sharded(QueryRequest request, ResultShard shard) {
@@ -341,78 +353,6 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
 
   @Override
   public void close() {
-    if (pin != null) {
-      pin.close();
-      pin = null;
-    }
-  }
-
-  /**
-   * The pin is null if the query needs none of its own, and the memory unless the rows are for the
-   * client.
-   */
-  private static final class PinnedQuery implements Query {
-    private final Query query;
-    private final Runnable stopListening;
-    private final SessionMemory unread;
-    private SnapshotPin pin;
-
-    PinnedQuery(Query query, SnapshotPin pin, SessionMemory unread, Runnable stopListening) {
-      this.query = query;
-      this.pin = pin;
-      this.unread = unread;
-      this.stopListening = stopListening;
-    }
-
-    @Override
-    public Batch next() {
-      Batch rows = query.next();
-      if (unread != null) {
-        try {
-          unread.keepUnread(this, rows);
-        } catch (SqlException refused) {
-          query.cancel(refused);
-          throw refused;
-        }
-      }
-      return rows;
-    }
-
-    @Override
-    public void cancel(SqlException reason) {
-      query.cancel(reason);
-    }
-
-    @Override
-    public void profile() {
-      query.profile();
-    }
-
-    @Override
-    public List<String> explain() {
-      return query.explain();
-    }
-
-    @Override
-    public QueryStatus status() {
-      return query.status();
-    }
-
-    @Override
-    public Map<String, Long> workerCpuNanos() {
-      return query.workerCpuNanos();
-    }
-
-    @Override
-    public void close() {
-      try (SnapshotPin _ = pin) {
-        pin = null;
-        stopListening.run();
-        if (unread != null) {
-          unread.release(this);
-        }
-        query.close();
-      }
-    }
+    transaction.endStatement();
   }
 }

@@ -1,0 +1,11 @@
+# A message failed, and its system.append was committed
+
+**Shown by** `failed-command-has-written`: `CALL system.append(...); SELECT 1/0` gave 22012, and the rows had moved.
+
+**Cause.** The procedure committed at once, and looked only at the statements before it.
+
+**Fix.** It commits when its transaction ends, and a statement in between is refused with 25001, in a pipeline too.
+
+**Test.** `CommitAnswersTest.anAppendIsNotCommittedByAMessageThatFails`.
+
+**Cost.** What followed it in one message must now be sent by itself.

@@ -1,0 +1,11 @@
+# A char(n) parameter was taken for text
+
+**Shown by** `blank-padded-parameter-matches-nothing`: `'ab  '` as `Types.CHAR` matched no row of a `char(4)` column.
+
+**Cause.** Its OID was still mapped to `text`, from before there was such a type.
+
+**Fix.** The mapping is gone.
+
+**Test.** `MessageOrderTest.theBlanksThatPadAParameterMeanNothing`.
+
+**Cost.** None.

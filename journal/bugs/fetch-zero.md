@@ -1,0 +1,11 @@
+# FETCH 0 gave no row
+
+**Shown by** the block `fetch-zero`: PostgreSQL gives the current row again.
+
+**Cause.** It was taken for a fetch of no rows.
+
+**Fix.** A cursor remembers the rows that it gave last.
+
+**Test.** `CursorsTest.fetchingZeroGivesTheCurrentRowAgain`.
+
+**Cost.** A cursor may hold one batch longer.

@@ -1,0 +1,34 @@
+package org.geoquilt.session.state;
+
+import java.util.Optional;
+import org.geoquilt.sql.statement.Statement;
+
+/** What a transaction must know of a statement before it runs. Null is the empty query. */
+public final class StatementKinds {
+  private StatementKinds() {}
+
+  public static boolean endsTransaction(Statement statement) {
+    return statement instanceof Statement.Commit || statement instanceof Statement.Rollback;
+  }
+
+  /** Whether it counts as a transaction's first query, as in PostgreSQL. */
+  static boolean takesSnapshot(Statement statement) {
+    return statement instanceof Statement.Plannable
+        || statement instanceof Statement.Definition
+        || statement instanceof Statement.Explain
+        || statement instanceof Statement.CopyFrom
+        || statement instanceof Statement.Restoration
+        || statement instanceof Statement.Truncate
+        || statement instanceof Statement.UserManagement
+        || statement instanceof Statement.Call;
+  }
+
+  /** The table of an INSERT that reads none. */
+  static Optional<String> appendsValuesTo(Statement statement) {
+    return statement instanceof Statement.Insert insert
+            && insert.query().tokens().stream()
+                .noneMatch(token -> token.is("select") || token.is("table"))
+        ? Optional.of(insert.table())
+        : Optional.empty();
+  }
+}

@@ -1,0 +1,94 @@
+package org.geoquilt.session.statement;
+
+import java.util.List;
+import java.util.Map;
+import org.geoquilt.cluster.gateway.Query;
+import org.geoquilt.cluster.gateway.QueryStatus;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.metadata.SnapshotPin;
+import org.geoquilt.session.state.Cancellation;
+import org.geoquilt.session.state.SessionMemory;
+
+/**
+ * A running query that keeps its snapshot pinned. The pin is null if the query needs none of its
+ * own, and the memory unless the rows are for the client. {@code whileRead} is null unless it
+ * listens to that only while it is read.
+ */
+final class PinnedQuery implements Query {
+  private final Query query;
+  private final Runnable stopListening;
+  private final SessionMemory unread;
+  private final Cancellation whileRead;
+  private SnapshotPin pin;
+
+  PinnedQuery(
+      Query query,
+      SnapshotPin pin,
+      SessionMemory unread,
+      Runnable stopListening,
+      Cancellation whileRead) {
+    this.whileRead = whileRead;
+    this.query = query;
+    this.pin = pin;
+    this.unread = unread;
+    this.stopListening = stopListening;
+  }
+
+  @Override
+  public Batch next() {
+    Runnable endOfRead = whileRead == null ? () -> {} : whileRead.listen(query::cancel);
+    Batch rows;
+    try {
+      rows = query.next();
+    } finally {
+      endOfRead.run();
+    }
+    if (unread != null) {
+      try {
+        unread.keepUnread(this, rows);
+      } catch (SqlException refused) {
+        query.cancel(refused);
+        throw refused;
+      }
+    }
+    return rows;
+  }
+
+  @Override
+  public void cancel(SqlException reason) {
+    query.cancel(reason);
+  }
+
+  @Override
+  public void profile() {
+    query.profile();
+  }
+
+  @Override
+  public List<String> explain() {
+    return query.explain();
+  }
+
+  @Override
+  public QueryStatus status() {
+    return query.status();
+  }
+
+  @Override
+  public Map<String, Long> workerCpuNanos() {
+    return query.workerCpuNanos();
+  }
+
+  @Override
+  public void close() {
+    try (SnapshotPin _ = pin) {
+      pin = null;
+      stopListening.run();
+      if (unread != null) {
+        unread.release(this);
+      }
+      query.close();
+    }
+  }
+}

@@ -1,0 +1,206 @@
+package org.geoquilt.peers.changes;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultiset;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.geoquilt.node.TestCluster;
+import org.geoquilt.peers.Postgis;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Interleaves three clients' transactions, at both isolation levels, on Geoquilt and on PostgreSQL
+ * in step. Every statement and commit must answer alike, or fail on Geoquilt with an error that
+ * tells of the conflict. The transaction is then rolled back on both, as it is where PostgreSQL
+ * fails or would wait for a lock. The properties {@code firstSeed} and {@code scripts} make a
+ * longer run.
+ */
+@Tag("peers")
+class RandomTransactionsTest {
+  private static final int STEPS = 300;
+  private static final List<String> TABLES = List.of("a", "b", "c");
+  private static final String ROWS = "SELECT id || ':' || n || ST_AsText(geom) FROM %s ORDER BY 1";
+  private static final String CONFLICT = Driver.ERROR + "40001";
+  private static final String LOST_COMMIT = Driver.ERROR + "40000";
+
+  private final List<String> log = new ArrayList<>();
+  private final Multiset<String> tally = TreeMultiset.create();
+  private final List<Client> clients = new ArrayList<>();
+  private Random random;
+
+  @Test
+  void theyEndAsOnPostgresOrFail() throws Exception {
+    try (TestCluster cluster = new TestCluster(2, 3);
+        Postgis postgis = new Postgis()) {
+      String impatient = postgis.url() + "&options=-c%20lock_timeout%3D20";
+      String simple = "&preferQueryMode=simple";
+      cluster.catalog().setMinTiles(16);
+      try (Driver ours1 = new Driver.Jdbc(cluster.url(1));
+          Driver theirs1 = new Driver.Jdbc(impatient);
+          Driver ours2 = new Driver.Jdbc(cluster.url(2) + simple);
+          Driver theirs2 = new Driver.Jdbc(impatient + simple);
+          Driver ours3 = new Driver.Psycopg(cluster.url(2));
+          Driver theirs3 = new Driver.Psycopg(impatient)) {
+        clients.add(new Client("extended", ours1, theirs1));
+        clients.add(new Client("simple", ours2, theirs2));
+        clients.add(new Client("psycopg", ours3, theirs3));
+        long first = Long.getLong("firstSeed", 0);
+        for (long seed = first; seed < first + Long.getLong("scripts", 3); seed++) {
+          runScript(seed);
+        }
+      }
+    }
+    System.out.println(tally);
+    assertThat(tally.count("committed")).isGreaterThan(2 * tally.count("conflicts"));
+  }
+
+  private void runScript(long seed) throws IOException {
+    random = new Random(seed);
+    log.clear();
+    log.add("seed " + seed);
+    Client first = clients.getFirst();
+    for (String table : TABLES) {
+      first.run("DROP TABLE IF EXISTS " + table);
+      first.run("CREATE TABLE " + table + " (id int, n int, geom geometry)");
+    }
+    first.commit();
+    for (int step = 0; step < STEPS; step++) {
+      clients.get(random.nextInt(clients.size())).step(step);
+    }
+    for (Client client : clients) {
+      client.commit();
+    }
+    for (String table : TABLES) {
+      assertThat(first.run(ROWS.formatted(table))).isTrue();
+    }
+    first.commit();
+  }
+
+  /** Statements that follow each other in one transaction. */
+  private List<String> draw(int id) {
+    String table = TABLES.get(random.nextInt(TABLES.size()));
+    String other = TABLES.get(random.nextInt(TABLES.size()));
+    String point = "ST_Point(%d, %d)".formatted(random.nextInt(-170, 170), random.nextInt(-80, 80));
+    String shape = random.nextInt(4) == 0 ? "ST_Expand(" + point + ", 9)" : point;
+    String some = " WHERE id % 3 = " + random.nextInt(3);
+    return switch (random.nextInt(20)) {
+      case 0, 1, 2, 3, 4, 5 ->
+          List.of("INSERT INTO %s VALUES (%d, 0, %s)".formatted(table, id, shape));
+      case 6 ->
+          List.of(
+              "INSERT INTO %s SELECT %d, count(*), %s FROM %s".formatted(table, id, shape, other));
+      case 7, 8 -> List.of("UPDATE %s SET n = n + 1, geom = %s".formatted(table, shape) + some);
+      case 9 -> List.of("DELETE FROM " + table + some);
+      case 10 -> List.of("TRUNCATE " + table);
+      case 11 ->
+          List.of(
+              "CREATE TABLE copy%d AS TABLE %s".formatted(id, table),
+              "DROP TABLE " + table,
+              "ALTER TABLE copy%d RENAME TO %s".formatted(id, table));
+      case 12 -> List.of("SET LOCAL geoquilt.small_write_rows = 0");
+      case 13 -> List.of("RESET ALL");
+      case 14 ->
+          List.of(
+              "SELECT count(*) FROM %s x JOIN %s y ON ST_DWithin(x.geom, y.geom, 40.5)"
+                  .formatted(table, other));
+      default -> List.of(ROWS.formatted(table));
+    };
+  }
+
+  private final class Client {
+    private final String name;
+    private final Driver ours;
+    private final Driver theirs;
+    private boolean open;
+    private boolean repeatable;
+    private boolean replaces;
+
+    Client(String name, Driver ours, Driver theirs) {
+      this.name = name;
+      this.ours = ours;
+      this.theirs = theirs;
+    }
+
+    void step(int id) throws IOException {
+      if (!open) {
+        open = true;
+        repeatable = random.nextInt(3) == 0;
+        run(
+            "SET TRANSACTION ISOLATION LEVEL "
+                + (repeatable ? "REPEATABLE READ" : "READ COMMITTED"));
+      }
+      for (String sql : draw(id)) {
+        replaces |= sql.startsWith("TRUNCATE") || sql.startsWith("DROP");
+        if (!run(sql)) {
+          return;
+        }
+      }
+      switch (random.nextInt(30)) {
+        case 0 -> rollBack();
+        case 1 -> goBackToASavepoint();
+        case 2, 3, 4, 5, 6, 7, 8, 9, 10 -> commit();
+        default -> {}
+      }
+    }
+
+    /** Whether the transaction goes on. */
+    boolean run(String sql) throws IOException {
+      log.add(name + ": " + sql);
+      String expected = theirs.run(sql);
+      if (expected.startsWith(Driver.ERROR)) {
+        assertThat(expected).isIn(CONFLICT, Driver.ERROR + "55P03");
+        tally.add("stopped by PostgreSQL");
+      } else if (agrees(ours.run(sql), expected)) {
+        return true;
+      }
+      rollBack();
+      return false;
+    }
+
+    void commit() throws IOException {
+      log.add(name + ": COMMIT");
+      if (agrees(ours.run("COMMIT"), "")) {
+        assertThat(theirs.run("COMMIT")).isEmpty();
+        tally.add("committed");
+        // PostgreSQL shows a table that was replaced as empty to older snapshots.
+        for (Client other : clients) {
+          if (replaces && other != this && other.repeatable) {
+            other.rollBack();
+          }
+        }
+      }
+      rollBack();
+    }
+
+    /** PostgreSQL would keep the row, so the driver must not report a commit without it. */
+    private void goBackToASavepoint() throws IOException {
+      for (String sql : List.of("INSERT INTO a (id) VALUES (0)", "SAVEPOINT s", "ROLLBACK TO s")) {
+        ours.run(sql);
+      }
+      assertThat(ours.run("COMMIT")).isEqualTo(LOST_COMMIT);
+      rollBack();
+    }
+
+    private boolean agrees(String actual, String expected) {
+      if (actual.equals(CONFLICT)) {
+        tally.add("conflicts");
+        return false;
+      }
+      assertThat(actual).as(() -> String.join("\n", log)).isEqualTo(expected);
+      return true;
+    }
+
+    private void rollBack() throws IOException {
+      log.add(name + " has ended");
+      assertThat(ours.run("ROLLBACK") + theirs.run("ROLLBACK")).isEmpty();
+      open = false;
+      repeatable = false;
+      replaces = false;
+    }
+  }
+}

@@ -1,0 +1,178 @@
+package org.geoquilt.pgwire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.Types;
+import java.util.ArrayList;
+import java.util.List;
+import org.geoquilt.node.TestCluster;
+import org.geoquilt.session.SqlClient;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Statements, portals and parameters mean what they do in PostgreSQL, in any order of messages. */
+class MessageOrderTest {
+  private static final TestCluster CLUSTER = new TestCluster(2);
+  private static final String IDS = "SELECT id FROM nests ORDER BY id";
+
+  private BareClient client;
+
+  @BeforeEach
+  void connect() throws SQLException, IOException {
+    client = new BareClient(CLUSTER.url(1));
+    client.query(
+        """
+        DROP TABLE IF EXISTS nests;
+        CREATE TABLE nests (id serial, code char(4), note varchar(9));
+        INSERT INTO nests (code) VALUES ('ab')
+        """);
+  }
+
+  @AfterEach
+  void disconnect() throws SQLException {
+    client.close();
+  }
+
+  @AfterAll
+  static void stop() {
+    CLUSTER.close();
+  }
+
+  @Test
+  void aDescribedInsertGoesIntoTheTableAsItIsWhenItIsExecuted() throws IOException {
+    client.open("late", "INSERT INTO nests VALUES (2) RETURNING id").message('D', "Plate");
+    client.open("", "ALTER TABLE nests ADD n int").execute("");
+    assertThat(client.execute("late").sync()).containsExactly("ALTER TABLE", "2", "INSERT 0 1");
+    assertThat(client.query(IDS)).containsExactly("1", "2", "SELECT 2");
+  }
+
+  @Test
+  void describingChangesNothing() throws IOException {
+    client.query("SET app.mark = 'old'");
+    for (String sql :
+        List.of(
+            "SELECT setval('nests_id_seq', 50)",
+            "SELECT AddGeometryColumn('nests', 'geom', 4326, 'POINT', 2)",
+            "SELECT set_config('app.mark', 'new', false)")) {
+      assertThat(client.open("", sql).message('D', "P").message('D', "S").sync()).isEmpty();
+    }
+    assertThat(client.query("INSERT INTO nests (code) VALUES (NULL) RETURNING *; SHOW app.mark"))
+        .containsExactly("2||", "INSERT 0 1", "old", "SHOW");
+  }
+
+  @Test
+  void aPortalThatWritesRunsOnce() throws IOException {
+    assertThat(client.open("", "INSERT INTO nests VALUES (2)").execute("").execute("").sync())
+        .containsExactly("INSERT 0 1", "55000");
+    assertThat(client.open("", IDS).execute("").execute("").sync())
+        .containsExactly("1", "SELECT 1", "SELECT 0");
+  }
+
+  @Test
+  void aQuerysSnapshotIsThatOfItsBind() throws IOException {
+    client.open("early", IDS).open("", "DELETE FROM nests").execute("");
+    assertThat(client.execute("early").sync()).containsExactly("DELETE 1", "1", "SELECT 1");
+  }
+
+  @Test
+  void noPartOfAMessageIsIgnored() throws IOException {
+    assertThat(client.query("DELETE FROM nests\0 WHERE id = 2")).containsExactly("08P01");
+    assertThat(client.parse("", "DELETE FROM nests\0\0\0 WHERE id = 2").sync())
+        .containsExactly("08P01");
+    assertThat(client.open("", "DELETE FROM nests", "2").execute("").sync())
+        .containsExactly("08P01");
+    assertThat(client.open("", "DELETE FROM nests").message('E', "", 0, 0).sync())
+        .containsExactly("08P01");
+    assertThat(client.query(IDS)).containsExactly("1", "SELECT 1");
+  }
+
+  @Test
+  void aSimpleQueryEndsTheUnnamedStatement() throws IOException {
+    client.parse("", "DELETE FROM nests").sync();
+    client.query("SELECT 1");
+    assertThat(client.bind("", "").execute("").sync()).containsExactly("26000");
+  }
+
+  @Test
+  void aCursorIsClosedLikeAnyPortal() throws IOException {
+    client.query("DECLARE held CURSOR WITH HOLD FOR " + IDS);
+    assertThat(client.message('C', "Pheld").message('C', "Punknown").sync()).isEmpty();
+    assertThat(client.query("FETCH held")).containsExactly("34000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"RENAME note TO remark", "ALTER note TYPE varchar(20)"})
+  void aPreparedStatementGivesOnlyTheColumnsThatItWasDescribedWith(String change)
+      throws IOException {
+    client.parse("reading", "TABLE nests").message('D', "Sreading");
+    client.parse("writing", "INSERT INTO nests VALUES (2) RETURNING *").message('D', "Swriting");
+    assertThat(client.bind("", "reading").execute("").sync()).endsWith("SELECT 1");
+    client.query("ALTER TABLE nests " + change);
+    assertThat(client.message('D', "Sreading").sync()).containsExactly("0A000");
+    assertThat(client.bind("", "reading").execute("").sync()).containsExactly("0A000");
+    assertThat(client.bind("", "writing").execute("").sync()).containsExactly("0A000");
+  }
+
+  @Test
+  void anUntypedParameterHasOneTypeWhereverItIsUsed() throws IOException {
+    client.query("ALTER TABLE nests ADD instant timestamptz, ADD utc timestamp");
+    String noon = "2020-01-02 12:00+05";
+    client.open("", "INSERT INTO nests (instant, utc) VALUES ($1::timestamptz, $1)", noon);
+    client.execute("").open("", "SELECT utc FROM nests WHERE id = 2").execute("");
+    client.open("", "SELECT $1::timestamptz, $1::timestamp", noon).execute("");
+    assertThat(client.sync())
+        .contains("2020-01-02 07:00:00", "2020-01-02 07:00:00+00|2020-01-02 07:00:00");
+  }
+
+  @Test
+  void theBlanksThatPadAParameterMeanNothing() throws SQLException {
+    try (Connection connection = CLUSTER.connect();
+        PreparedStatement update =
+            connection.prepareStatement("UPDATE nests SET note = ? WHERE code = ?")) {
+      update.setObject(1, "cd  ", Types.CHAR);
+      update.setObject(2, "ab  ", Types.CHAR);
+      assertThat(update.executeUpdate()).isOne();
+      assertThat(new SqlClient(connection).run("SELECT note FROM nests")).containsExactly("cd");
+    }
+  }
+
+  /** An error at any of these would be taken for that of the COMMIT before it. */
+  @Test
+  void messagesThatRunNothingCannotTimeOutAtABusyGateway() throws Exception {
+    client.query("SET statement_timeout = 1");
+    List<Connection> others = new ArrayList<>();
+    try {
+      for (int count = 0; count < 40; count++) {
+        others.add(CLUSTER.connect());
+      }
+      others.forEach(other -> Thread.ofPlatform().daemon().start(() -> keepBusy(other)));
+      for (int round = 0; round < 200; round++) {
+        Thread.sleep(5);
+        assertThat(client.message('C', "P").message('H').sync()).isEmpty();
+      }
+    } finally {
+      for (Connection other : others) {
+        other.abort(Runnable::run);
+      }
+    }
+  }
+
+  private static void keepBusy(Connection connection) {
+    try {
+      while (!connection.isClosed()) {
+        new SqlClient(connection)
+            .run("SELECT max(md5(repeat(n::text, 99))) FROM generate_series(1, 20000) n");
+      }
+    } catch (SQLException _) {
+      // The test has ended.
+    }
+  }
+}

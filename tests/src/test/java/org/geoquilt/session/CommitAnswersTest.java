@@ -1,0 +1,105 @@
+package org.geoquilt.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import org.geoquilt.node.TestCluster;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * What ends without an error has stored what PostgreSQL would, and what fails has stored nothing.
+ */
+class CommitAnswersTest {
+  private static final TestCluster CLUSTER = new TestCluster(2);
+
+  private SqlClient ann;
+
+  @BeforeEach
+  void connect() throws SQLException {
+    ann = new SqlClient(CLUSTER.connect());
+    ann.run(
+        """
+        DROP TABLE IF EXISTS nests, incoming;
+        CREATE TABLE nests (id int NOT NULL, geom geometry);
+        CREATE TABLE incoming (LIKE nests);
+        INSERT INTO incoming VALUES (9, NULL)
+        """);
+  }
+
+  @AfterEach
+  void disconnect() throws SQLException {
+    ann.close();
+  }
+
+  @AfterAll
+  static void stop() {
+    CLUSTER.close();
+  }
+
+  @Test
+  void aDriverThatGoesBackToASavepointUnaskedLearnsThatItsCommitFailed() throws SQLException {
+    try (Connection connection = DriverManager.getConnection(CLUSTER.url(1) + "&autosave=always")) {
+      SqlClient careful = new SqlClient(connection);
+      connection.setAutoCommit(false);
+      careful.run("INSERT INTO nests VALUES (1, NULL)");
+      assertThat(careful.failure("INSERT INTO nests VALUES (NULL, NULL)")).isEqualTo("23502");
+      assertThatThrownBy(connection::commit).hasFieldOrPropertyWithValue("SQLState", "40000");
+      assertThat(careful.run("TABLE nests")).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ROLLBACK TO marked",
+        "SELECT * FROM nests FOR UPDATE",
+        "SELECT pg_advisory_lock(1)",
+        "SELECT * FROM pg_catalog.pg_largeobject_metadata",
+        "SELECT * FROM pg_largeobject_metadata",
+        "INSERT INTO spatial_ref_sys (srid) VALUES (900001)",
+        "INSERT INTO nests VALUES (2, 'POLYGON((0 0,2 2,2 0,0 2,0 0))')"
+      })
+  void aCommitFailsAfterAnErrorThatPostgresWouldNotHaveMade(String refused) throws SQLException {
+    ann.run("BEGIN; INSERT INTO nests VALUES (1, NULL); SAVEPOINT marked");
+    assertThat(ann.failure(refused)).isNotNull();
+    assertThat(ann.failure("COMMIT")).isEqualTo("40000");
+    assertThat(ann.run("TABLE nests")).isEmpty();
+
+    ann.run("BEGIN; SAVEPOINT marked");
+    assertThat(ann.failure(refused)).isNotNull();
+    assertThat(ann.failure("INSERT INTO nests VALUES (1, NULL)")).isEqualTo("25P02");
+    assertThat(ann.failure("COMMIT")).isEqualTo("40000");
+  }
+
+  @Test
+  void aCommitIsQuietWhereNothingIsLostByIt() throws SQLException {
+    ann.run("BEGIN; INSERT INTO nests VALUES (1, NULL)");
+    assertThat(ann.failure("ROLLBACK TO marked")).isEqualTo("0A000");
+    ann.run("ROLLBACK; BEGIN; TABLE nests");
+    assertThat(ann.failure("SELECT pg_advisory_lock(1)")).isNotNull();
+    ann.run("COMMIT; BEGIN; INSERT INTO nests VALUES (1, NULL)");
+    assertThat(ann.failure("SELECT 1 / 0")).isEqualTo("22012");
+    ann.run("COMMIT");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"simple", "extended"})
+  void anAppendIsNotCommittedByAMessageThatFails(String mode) throws SQLException {
+    String append = "CALL system.append('incoming', 'nests')";
+    try (SqlClient bob =
+        new SqlClient(DriverManager.getConnection(CLUSTER.url(1) + "&preferQueryMode=" + mode))) {
+      assertThat(bob.failure(append + "; SELECT 1 / 0")).isNotNull();
+      assertThat(ann.run("SELECT id FROM nests")).isEmpty();
+      bob.run("SET geoquilt.load_label = '" + mode + "'; " + append);
+      assertThat(ann.run("SELECT id FROM nests")).containsExactly("9");
+    }
+  }
+}
