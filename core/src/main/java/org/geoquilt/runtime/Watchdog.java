@@ -26,8 +26,7 @@ final class Watchdog {
   private static final AtomicIntegerArray OVERDUE = new AtomicIntegerArray(SLOTS);
 
   private static final Set<Computation> WATCHED = ConcurrentHashMap.newKeySet();
-  private static final Thread THREAD =
-      Thread.ofPlatform().daemon().name("watchdog").start(Watchdog::run);
+  private static final Thread THREAD = FailStop.startService("watchdog", Watchdog::run);
 
   private static volatile boolean asleep;
 

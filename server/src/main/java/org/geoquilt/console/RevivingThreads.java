@@ -2,6 +2,7 @@ package org.geoquilt.console;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
+import org.geoquilt.runtime.FailStop;
 
 /**
  * Supervision for a library's threads: one that dies because the heap was full runs its task again.
@@ -34,6 +35,6 @@ final class RevivingThreads extends ThreadGroup {
         last = again;
       }
     }
-    super.uncaughtException(thread, last);
+    FailStop.stop(thread, last);
   }
 }

@@ -7,6 +7,7 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.rpc.PlainHttpServer.Page;
 import org.geoquilt.rpc.RpcException;
 import org.geoquilt.rpc.RpcMethod;
+import org.geoquilt.runtime.FailStop;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,7 +54,11 @@ public final class GatewayProcess implements AutoCloseable {
     node.own(this);
     node.finishesBy(this::finish);
     node.monitor().include(this::page);
-    Thread.ofPlatform().daemon().name("gateway").start(this::supervise);
+    Thread.ofPlatform()
+        .daemon()
+        .name("gateway")
+        .uncaughtExceptionHandler(FailStop::stop)
+        .start(this::supervise);
   }
 
   private void supervise() {

@@ -30,6 +30,7 @@ import org.geoquilt.rpc.PeerRoutes;
 import org.geoquilt.rpc.PlainHttpServer;
 import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.rpc.RpcServer;
+import org.geoquilt.runtime.FailStop;
 import org.geoquilt.storage.disk.DiskFile;
 import org.geoquilt.storage.disk.LocalFile;
 import org.geoquilt.storage.disk.Volume;
@@ -252,7 +253,7 @@ public final class Node implements AutoCloseable {
   /** Runs a job again and again, with a pause before each run, until the node stops. */
   void repeat(String what, Duration pause, Runnable job) {
     // Not a virtual thread, which would hold on to its carrier while the disk hangs.
-    Thread.ofPlatform().daemon().name(what).start(() -> keepRepeating(what, pause, job));
+    FailStop.startService(what, () -> keepRepeating(what, pause, job));
   }
 
   /** The same, for a job that is too rare to keep a thread of the system between its runs. */
@@ -267,7 +268,10 @@ public final class Node implements AutoCloseable {
             throw failed;
           }
         };
-    Thread.ofVirtual().name(what).start(() -> keepRepeating(what, pause, aside));
+    Thread.ofVirtual()
+        .name(what)
+        .uncaughtExceptionHandler(FailStop::stop)
+        .start(() -> keepRepeating(what, pause, aside));
   }
 
   private void keepRepeating(String what, Duration pause, Runnable job) {

@@ -33,7 +33,8 @@ final class ExtendedQueries {
   void parse(FrontendMessage message) {
     String name = message.string();
     requireFree(statements, name, "prepared statement", SqlState.DUPLICATE_PREPARED_STATEMENT);
-    List<Command> commands = session.parse(message.string());
+    String sql = message.string();
+    List<Command> commands = session.parse(sql);
     if (commands.size() > 1) {
       throw new SqlException(
           SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
@@ -44,11 +45,7 @@ final class ExtendedQueries {
     }
     message.requireEnd();
     PreparedCommand statement = new PreparedCommand(session, commands.getFirst(), oids);
-    session
-        .memory()
-        .keep(
-            statement,
-            Math.max(message.size(), SessionMemory.sizeOf(commands.getFirst().statement())));
+    session.memory().keep(statement, Math.max(message.size(), SessionMemory.sizeOf(sql)));
     statements.put(name, statement);
     writer.send(Signal.PARSE_COMPLETE);
   }

@@ -1,5 +1,6 @@
 package org.geoquilt.pgwire;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -9,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import org.geoquilt.runtime.FailStop;
 import org.geoquilt.security.Certificates;
 import org.geoquilt.security.PreAuthConnections;
 import org.geoquilt.session.state.GatewayServices;
@@ -32,6 +34,8 @@ public final class PgServer implements AutoCloseable {
   private final PreAuthConnections preAuth = new PreAuthConnections(MAX_STRANGERS, LOGIN_LIMIT);
   private final SessionRegistry sessions = new SessionRegistry();
 
+  private Thread acceptor;
+
   private PgServer(Optional<Certificates.ServerTls> front, GatewayServices services)
       throws IOException {
     this.front = front;
@@ -45,7 +49,7 @@ public final class PgServer implements AutoCloseable {
     PgServer server = new PgServer(front, services);
     server.listener.setReuseAddress(true);
     server.listener.bind(address, MAX_STRANGERS);
-    Thread.ofPlatform().daemon().name("pgwire-accept").start(server::acceptAll);
+    server.acceptor = FailStop.startService("pgwire-accept", server::acceptAll);
     return server;
   }
 
@@ -107,6 +111,8 @@ public final class PgServer implements AutoCloseable {
   @Override
   public void close() throws IOException {
     listener.close();
+    // The port is free only once the kernel has let go of this thread.
+    Uninterruptibles.joinUninterruptibly(acceptor);
     callers.forEach(ClientConnection::close);
   }
 }

@@ -111,6 +111,10 @@ final class Portal implements AutoCloseable {
       result = session.execute(command, parameters);
       if (result instanceof StatementResult.Rows rows) {
         cursor = new Cursor(rows.source());
+        // The cursor alone keeps the query, and lets go of it after the last row.
+        result =
+            new StatementResult.Rows(
+                rows.columns(), BatchSource.of(List.of()), rows.binary(), rows.tag());
         check.accept(rows.columns());
         FormatCodes preferred = rows.binary() ? FormatCodes.BINARY : FormatCodes.TEXT;
         formats = formats == null ? preferred : formats.requireFor(rows.columns().size());
@@ -121,6 +125,7 @@ final class Portal implements AutoCloseable {
 
   private String finish(String tag) {
     completed = true;
+    result = null;
     return tag;
   }
 

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import org.geoquilt.data.codec.RecordCodec;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.runtime.FailStop;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -161,6 +162,7 @@ public final class IncomingCall<Q, A> {
     if (failure instanceof SqlException known) {
       return known;
     }
+    FailStop.ifBroken(failure);
     LOG.error("{} failed", method.name(), failure);
     SqlState state =
         switch (failure) {

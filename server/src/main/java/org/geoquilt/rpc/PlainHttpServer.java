@@ -23,8 +23,11 @@ import io.grpc.netty.shaded.io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.Future;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
@@ -33,7 +36,7 @@ import java.util.function.Function;
  * calls between nodes, so it costs no thread, and it answers only while that loop turns.
  */
 public final class PlainHttpServer implements AutoCloseable {
-  /** Further connections are closed unread. */
+  /** A further one pushes out the oldest that has asked nothing, or is closed unread. */
   private static final int MAX_CONNECTIONS = 64;
 
   /** From connecting to the end of the answer. */
@@ -47,7 +50,8 @@ public final class PlainHttpServer implements AutoCloseable {
   }
 
   private final Function<String, Page> pages;
-  private final Semaphore room = new Semaphore(MAX_CONNECTIONS);
+  private final Set<Channel> open = new HashSet<>();
+  private final SequencedSet<Channel> silent = new LinkedHashSet<>();
   private final Channel listener;
 
   /** The function is given a path, on a thread of its own. */
@@ -74,7 +78,7 @@ public final class PlainHttpServer implements AutoCloseable {
   }
 
   private void admit(Channel channel) {
-    if (!room.tryAcquire()) {
+    if (!enter(channel)) {
       var _ = channel.close();
       return;
     }
@@ -93,9 +97,32 @@ public final class PlainHttpServer implements AutoCloseable {
             .addListener(
                 _ -> {
                   limit.cancel(false);
-                  room.release();
+                  leave(channel);
                 });
     channel.pipeline().addLast(new HttpServerCodec(), new Exchange());
+  }
+
+  private synchronized boolean enter(Channel channel) {
+    if (open.size() >= MAX_CONNECTIONS) {
+      if (silent.isEmpty()) {
+        return false;
+      }
+      Channel oldest = silent.removeFirst();
+      open.remove(oldest);
+      var _ = oldest.close();
+    }
+    open.add(channel);
+    silent.add(channel);
+    return true;
+  }
+
+  private synchronized void heardFrom(Channel channel) {
+    silent.remove(channel);
+  }
+
+  private synchronized void leave(Channel channel) {
+    open.remove(channel);
+    silent.remove(channel);
   }
 
   private final class Exchange extends SimpleChannelInboundHandler<HttpRequest> {
@@ -105,6 +132,7 @@ public final class PlainHttpServer implements AutoCloseable {
     protected void channelRead0(ChannelHandlerContext context, HttpRequest request) {
       if (!asked) {
         asked = true;
+        heardFrom(context.channel());
         String path = new QueryStringDecoder(request.uri()).rawPath();
         Thread.startVirtualThread(() -> answer(context.channel(), pages.apply(path)));
       }
@@ -134,5 +162,6 @@ public final class PlainHttpServer implements AutoCloseable {
   @Override
   public void close() {
     var _ = listener.close().awaitUninterruptibly();
+    WireFormat.awaitClosedSockets();
   }
 }

@@ -168,6 +168,7 @@ public final class RpcServer implements AutoCloseable {
   public void close() {
     try {
       server.shutdownNow().awaitTermination(WireFormat.PING_TIMEOUT.toSeconds(), SECONDS);
+      WireFormat.awaitClosedSockets();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

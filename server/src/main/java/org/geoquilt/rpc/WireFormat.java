@@ -7,14 +7,18 @@ import io.grpc.Status;
 import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
 import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.grpc.netty.shaded.io.netty.channel.nio.NioIoHandler;
+import io.grpc.netty.shaded.io.netty.util.concurrent.EventExecutor;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
 import org.geoquilt.data.codec.RecordCodec;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.runtime.FailStop;
 
 /** What clients and servers agree on. To gRPC, every method streams {@link Chunks}. */
 final class WireFormat {
@@ -44,7 +48,7 @@ final class WireFormat {
   static final EventLoopGroup EVENT_LOOPS =
       new MultiThreadIoEventLoopGroup(
           Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 8),
-          Thread.ofPlatform().name("rpc-", 0).daemon().factory(),
+          eventLoopThreads(),
           NioIoHandler.newFactory());
 
   private static final Metadata.Key<byte[]> FAILURE =
@@ -129,5 +133,31 @@ final class WireFormat {
     String detail =
         status.getCause() == null ? status.getDescription() : status.getCause().getMessage();
     return new RpcException(peer, status.getCode() + ", " + detail, status.getCause());
+  }
+
+  /** Netty logs whatever ends a loop, and goes on without it. These are never shut down. */
+  private static ThreadFactory eventLoopThreads() {
+    ThreadFactory threads =
+        Thread.ofPlatform()
+            .name("rpc-", 0)
+            .daemon()
+            .uncaughtExceptionHandler(FailStop::stop)
+            .factory();
+    return loop ->
+        threads.newThread(
+            () -> {
+              loop.run();
+              FailStop.stop(Thread.currentThread(), null);
+            });
+  }
+
+  /** The JDK keeps a closed channel's socket, and so its port, until its loop selects again. */
+  static void awaitClosedSockets() {
+    for (EventExecutor loop : EVENT_LOOPS) {
+      for (int turn = 0; turn < 2 && !loop.inEventLoop(); turn++) {
+        loop.schedule(() -> {}, 1, TimeUnit.MILLISECONDS)
+            .awaitUninterruptibly(PING_TIMEOUT.toMillis());
+      }
+    }
   }
 }

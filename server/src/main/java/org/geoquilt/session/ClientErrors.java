@@ -2,6 +2,7 @@ package org.geoquilt.session;
 
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.runtime.FailStop;
 import org.geoquilt.session.state.StatementObserver;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,6 +15,7 @@ public final class ClientErrors {
 
   /** Counts the failure too, and logs it if it is not the statement's fault. */
   public static SqlException explain(Throwable failure, StatementObserver activity) {
+    FailStop.ifBroken(failure);
     SqlException error = explain(failure);
     activity.failed(error.state());
     return error;

@@ -17,6 +17,9 @@ public final class PlatformThread {
     void run() throws IOException;
   }
 
+  /** Room for the deepest statement over the deepest views. Only what is touched takes memory. */
+  private static final long STACK_BYTES = 8 << 20;
+
   private PlatformThread() {}
 
   /** Waits for the work, and throws what it throws. */
@@ -27,7 +30,7 @@ public final class PlatformThread {
               work.run();
               return null;
             });
-    Thread.ofPlatform().daemon().name(name).start(task);
+    Thread.ofPlatform().daemon().name(name).stackSize(STACK_BYTES).start(task);
     try {
       Uninterruptibles.getUninterruptibly(task);
     } catch (ExecutionException failure) {

@@ -8,6 +8,8 @@ import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.session.state.SessionMemory;
@@ -110,6 +112,21 @@ class HostileSqlTest {
             json.formatted(
                 "{\"type\":\"Geometry\\u0043ollection\",\"geometries\":[".repeat(500)
                     + "]}".repeat(500))),
+        Arguments.of(
+            "42P17",
+            IntStream.range(0, 5000)
+                    .mapToObj("CALL system.define('', '', $t%d$"::formatted)
+                    .collect(Collectors.joining())
+                + "SHOW x"
+                + IntStream.range(0, 5000)
+                    .mapToObj(n -> "$t%d$)".formatted(4999 - n))
+                    .collect(Collectors.joining())),
+        Arguments.of("54000", "SELECT n FROM numbers ORDER BY n" + ", n + 1".repeat(2000)),
+        Arguments.of("54000", "SELECT n FROM numbers GROUP BY n" + ", n + 1".repeat(2000)),
+        Arguments.of("42704", "SET \"" + "a".repeat(60) + "\"" + ".b".repeat(300) + " = 1"),
+        Arguments.of(
+            "54000",
+            "ALTER ROLE CURRENT_USER SET search_path = '" + ",public".repeat(DEEP) + "\n'"),
         Arguments.of("54000", "SET application_name = '" + "a".repeat(DEEP) + "'"));
   }
 
@@ -196,5 +213,22 @@ class HostileSqlTest {
       hoarder.run("CLOSE ALL");
       assertThat(hoarder.run(rows)).hasSize(2);
     }
+  }
+
+  @Test
+  void theLevelsOfNestedViewsAddUp() throws SQLException {
+    String view =
+        "CREATE VIEW deep%d AS " + "SELECT * FROM (".repeat(60) + "TABLE deep%d" + ") s".repeat(60);
+    analyst.run("CREATE VIEW deep0 AS TABLE numbers");
+    assertThatThrownBy(
+            () -> {
+              for (int level = 1; level < 15; level++) {
+                analyst.run(view.formatted(level, level - 1));
+                assertThat(analyst.run("SELECT count(*) FROM deep" + level))
+                    .containsExactly("20000");
+              }
+            })
+        .hasFieldOrPropertyWithValue("SQLState", "54001");
+    assertThat(analyst.run("SELECT count(*) FROM deep3")).containsExactly("20000");
   }
 }

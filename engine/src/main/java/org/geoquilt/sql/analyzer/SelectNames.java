@@ -126,6 +126,11 @@ final class SelectNames {
 
   private static SqlNode mapKeys(SqlNode node, UnaryOperator<SqlNode> rewrite) {
     if (node instanceof SqlNodeList list) {
+      if (list.size() > MAX_COLUMNS) {
+        throw new SqlException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "a query can sort or group by at most " + MAX_COLUMNS + " keys");
+      }
       return NodeFactory.list(list.stream().map(item -> mapKeys(item, rewrite)).toList());
     }
     if (node instanceof SqlCall call

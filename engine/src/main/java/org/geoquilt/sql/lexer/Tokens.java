@@ -23,6 +23,7 @@ public final class Tokens {
   private final List<Token> tokens;
   private int at;
   private int depth;
+  private int deepest;
 
   public Tokens(List<Token> tokens) {
     this.tokens = tokens;
@@ -172,11 +173,17 @@ public final class Tokens {
 
   /** Counts one more level of the tree, as when a chain of operators grows. */
   public void deepen() {
-    if (++depth > MAX_DEPTH) {
+    deepest = Math.max(deepest, ++depth);
+    if (depth > MAX_DEPTH) {
       throw new SqlException(
           SqlState.STATEMENT_TOO_COMPLEX,
           "the statement is nested more than " + MAX_DEPTH + " levels deep");
     }
+  }
+
+  /** The most levels that have been reached so far. */
+  public int deepest() {
+    return deepest;
   }
 
   /** How far ahead the token lies that follows the bracket which opens at that distance. */

@@ -66,7 +66,8 @@ final class AlterGrammar {
     tokens.expect("on");
     String table = DmlGrammar.storedTable(tokens);
     tokens.accept("using", "btree");
-    if (!Token.written(tokens.rest()).matches("\\( (\\w+|\"[^\"]*\")( , (\\w+|\"[^\"]*\"))* \\)")) {
+    if (!Token.written(tokens.rest())
+        .matches("\\( (\\w+|\"[^\"]*\")( , (\\w+|\"[^\"]*\"))*+ \\)")) {
       throw SqlException.unsupported("a unique index on anything but whole columns");
     }
     List<String> key = tokens.optionalNames();

@@ -4,12 +4,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.sql.lexer.Token.Kind;
 import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.statement.Statement;
 
 /** The grammar of settings, transactions, procedures and cursors. */
 final class SessionGrammar {
+  /** Bound while the text within a call is parsed, whose depth no {@link Tokens} counts. */
+  private static final ScopedValue<Boolean> DEFINING = ScopedValue.newInstance();
+
   private SessionGrammar() {}
 
   static Statement set(Tokens tokens) {
@@ -126,10 +130,16 @@ final class SessionGrammar {
         tokens.accept("(", ")")
             ? List.of()
             : tokens.bracketed(() -> tokens.list(() -> argument(tokens)));
+    if (DEFINING.isBound() && procedure.equals(RestoredDefinition.PROCEDURE)) {
+      throw new SqlException(SqlState.INVALID_OBJECT_DEFINITION, procedure + " cannot be nested");
+    }
     return procedure.equals(RestoredDefinition.PROCEDURE)
             && (arguments.size() == 3 || arguments.size() == 4)
-        ? new RestoredDefinition(arguments.get(0), arguments.get(1))
-            .parse(arguments.get(2), arguments.size() == 4 ? arguments.get(3) : null)
+        ? ScopedValue.where(DEFINING, true)
+            .call(
+                () ->
+                    new RestoredDefinition(arguments.get(0), arguments.get(1))
+                        .parse(arguments.get(2), arguments.size() == 4 ? arguments.get(3) : null))
         : new Statement.Call(procedure, arguments);
   }
 

@@ -24,15 +24,21 @@ import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.Values;
 import org.geoquilt.sql.lexer.Lexer;
+import org.geoquilt.sql.lexer.Tokens;
+import org.geoquilt.sql.parser.QueryGrammar;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.translator.Bindings;
 import org.geoquilt.sql.translator.ViewQuery;
 import org.geoquilt.sql.tree.ColumnNames;
+import org.geoquilt.sql.tree.NodeFactory;
 import org.geoquilt.sql.tree.TableName;
 
 /** The symbol table of one statement. A table that it names twice has the same rows twice. */
 final class StatementBindings implements Bindings {
   private static final int MAX_VIEW_DEPTH = 16;
+
+  /** Planning recurses through a view from where it is named. */
+  private static final int MAX_VIEW_LEVELS = 4 * Tokens.MAX_DEPTH;
 
   private final NameEnvironment environment;
   private final Parameters parameters;
@@ -45,6 +51,9 @@ final class StatementBindings implements Bindings {
   private final Map<TableName, List<String>> keys = new HashMap<>();
   private final Map<TableName, ViewQuery> views = new HashMap<>();
   private int viewDepth;
+
+  /** The levels of nesting in all the views that lead here. */
+  private int viewLevels;
 
   /** A view has no rows of its own. */
   private record Relation(List<Column> columns, Supplier<Plan> rows) {}
@@ -93,14 +102,17 @@ final class StatementBindings implements Bindings {
   }
 
   ViewQuery queryOf(Table view) {
-    if (viewDepth >= MAX_VIEW_DEPTH) {
+    Statement.Query query = new Statement.Query(Lexer.tokens(view.view().orElseThrow().query()));
+    Tokens parsed = new Tokens(query.tokens());
+    new QueryGrammar(parsed, new NodeFactory()).query();
+    if (viewDepth >= MAX_VIEW_DEPTH || viewLevels + parsed.deepest() > MAX_VIEW_LEVELS) {
       throw new SqlException(
           SqlState.STATEMENT_TOO_COMPLEX, "views are nested too deeply, or in a circle");
     }
     StatementBindings inner =
         new StatementBindings(environment, parameters, withRows, ColumnNames.ROW_ID);
     inner.viewDepth = viewDepth + 1;
-    Statement.Query query = new Statement.Query(Lexer.tokens(view.view().orElseThrow().query()));
+    inner.viewLevels = viewLevels + parsed.deepest();
     return new ViewQuery(
         view.name(),
         SessionZone.withUtcLiterals(() -> new QueryPlanner(environment, inner).algebra(query))

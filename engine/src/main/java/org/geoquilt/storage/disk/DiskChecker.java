@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
+import org.geoquilt.runtime.FailStop;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -73,7 +74,7 @@ public final class DiskChecker implements AutoCloseable {
             }
           }
         };
-    Thread.ofPlatform().daemon().name(name).start(loop);
+    FailStop.startService(name, loop);
   }
 
   void tick() {

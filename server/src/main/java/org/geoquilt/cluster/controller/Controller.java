@@ -25,6 +25,7 @@ import org.geoquilt.rpc.Relay;
 import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.rpc.RpcMethod;
 import org.geoquilt.rpc.RpcServer;
+import org.geoquilt.runtime.FailStop;
 import org.geoquilt.tiling.sampling.Sample;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -143,7 +144,7 @@ public final class Controller implements AutoCloseable {
             attempt(job);
           }
         };
-    threads.add(Thread.ofPlatform().daemon().name(threadName).start(loop));
+    threads.add(FailStop.startService(threadName, loop));
   }
 
   /** Whatever fails is looked at afresh on the next turn. */
@@ -154,7 +155,7 @@ public final class Controller implements AutoCloseable {
       }
     } catch (SqlException e) {
       LOG.warn("the controller will try again: {}", e.getMessage());
-    } catch (InterruptedException | RuntimeException | OutOfMemoryError e) {
+    } catch (InterruptedException | RuntimeException | VirtualMachineError e) {
       if (!closed) {
         LOG.warn("the controller will try again", e);
       }

@@ -11,6 +11,7 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.rpc.RpcException;
 import org.geoquilt.runtime.Checkpoint;
+import org.geoquilt.runtime.FailStop;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +33,7 @@ final class TaskRunner {
       return Checkpoint.during(
           scope::checkpoint, () -> compute(RecordCodec.of(Plan.class).decode(plan)));
     } catch (RuntimeException | Error e) {
+      FailStop.ifBroken(e);
       scope.drainUnsent();
       return outcomeOf(e);
     }

@@ -15,6 +15,7 @@ import org.geoquilt.cluster.health.WorkerLoad;
 import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.runtime.AllocationMeter;
 import org.geoquilt.runtime.Checkpoint;
+import org.geoquilt.runtime.FailStop;
 import org.geoquilt.storage.disk.DiskHealth;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -199,6 +200,7 @@ final class TaskScheduler {
       try {
         task.run();
       } catch (RuntimeException | Error e) {
+        FailStop.ifBroken(e);
         LOG.error("a task ended without an answer", e);
       }
       account();

@@ -10,6 +10,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.apache.zookeeper.AddWatchMode;
+import org.apache.zookeeper.ClientCnxn;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
@@ -21,6 +22,7 @@ import org.apache.zookeeper.client.ZKClientConfig;
 import org.apache.zookeeper.data.Stat;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.runtime.FailStop;
 import org.geoquilt.security.Certificates;
 
 /** The metadata store in a ZooKeeper ensemble. When a session expires, it starts another. */
@@ -84,6 +86,7 @@ public final class ZooKeeperStore implements MetadataStore {
         handle =
             new ZooKeeper(
                 servers, (int) SESSION_TIMEOUT.toMillis(), this::observe, false, choice, config);
+        superviseThreads();
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
@@ -252,6 +255,18 @@ public final class ZooKeeperStore implements MetadataStore {
       last.close();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  /** The client only logs the death of its two threads, and then waits for them for ever. */
+  private static void superviseThreads() {
+    ThreadGroup group = Thread.currentThread().getThreadGroup();
+    Thread[] threads = new Thread[2 * group.activeCount() + 16];
+    group.enumerate(threads);
+    for (Thread thread : threads) {
+      if (thread != null && thread.getClass().getEnclosingClass() == ClientCnxn.class) {
+        thread.setUncaughtExceptionHandler(FailStop::stop);
+      }
     }
   }
 }

@@ -14,6 +14,7 @@ import java.util.concurrent.Callable;
 import org.geoquilt.metadata.zookeeper.Ensemble;
 import org.geoquilt.node.Node;
 import org.geoquilt.node.NodeOptions;
+import org.geoquilt.runtime.FailStop;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Mixin;
@@ -106,6 +107,7 @@ public abstract class NodeCommand implements Callable<Integer> {
       return 0;
     }
     tls.defaultTo(directory);
+    FailStop.arm();
     Node node = new Node(options());
     AsyncLog log = new AsyncLog(System.err);
     System.setErr(new PrintStream(log, true, UTF_8));

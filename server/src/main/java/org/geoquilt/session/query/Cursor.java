@@ -10,7 +10,7 @@ import org.geoquilt.data.vector.RowNumbers;
  * one batch.
  */
 public final class Cursor implements AutoCloseable {
-  private final BatchSource source;
+  private BatchSource source;
   private Batch batch;
   private int position;
   private boolean exhausted;
@@ -67,6 +67,9 @@ public final class Cursor implements AutoCloseable {
     lastRead = null;
     batch = null;
     exhausted = true;
-    source.close();
+    try (BatchSource _ = source) {
+      // Its plan is no longer counted, so it must not be kept.
+      source = BatchSource.of(List.of());
+    }
   }
 }

@@ -65,7 +65,7 @@ public final class Cursors {
 
   private void keep(Statement.Declare declare, Cursor cursor) {
     try {
-      memory.keep(cursor, SessionMemory.sizeOf(declare));
+      memory.keep(cursor, SessionMemory.sizeOf(declare.query().tokens()));
     } catch (SqlException refused) {
       close(declare.cursor());
       throw refused;

@@ -1,5 +1,6 @@
 package org.geoquilt.session.state;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.util.concurrent.AtomicLongMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -7,7 +8,12 @@ import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.HeapSize;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.Values;
+import org.geoquilt.sql.decorrelation.ExpressionExtractor;
+import org.geoquilt.sql.lexer.Lexer;
+import org.geoquilt.sql.lexer.Token;
 
 /**
  * Memory accounting: what one session makes the gateway keep between statements, or while it waits
@@ -77,16 +83,54 @@ public final class SessionMemory implements AutoCloseable {
     }
   }
 
-  /** What a statement takes once it is parsed. */
-  public static long sizeOf(Statement statement) {
-    return switch (statement) {
-      case Statement.Explain explain -> sizeOf(explain.statement());
-      case Statement.Plannable plannable ->
-          plannable.query().tokens().stream()
-              .mapToLong(token -> TOKEN_BYTES + token.text().length())
-              .sum();
-      case null, default -> 0;
-    };
+  /** What a text takes once it is parsed. An argument of a CALL may be parsed too. */
+  public static long sizeOf(String sql) {
+    List<Token> tokens = Lexer.tokens(sql);
+    boolean calls =
+        tokens.stream()
+            .dropWhile(token -> token.is(";"))
+            .limit(1)
+            .anyMatch(token -> token.is("call"));
+    return sizeOf(tokens) + (calls ? tokens.stream().mapToLong(SessionMemory::sizeAsSql).sum() : 0);
+  }
+
+  public static long sizeOf(List<Token> tokens) {
+    return tokens.stream().mapToLong(token -> TOKEN_BYTES + token.text().length()).sum();
+  }
+
+  private static long sizeAsSql(Token argument) {
+    try {
+      return argument.kind() == Token.Kind.STRING ? sizeOf(Lexer.tokens(argument.text())) : 0;
+    } catch (SqlException notSql) {
+      return 0;
+    }
+  }
+
+  /** Counts the plan of an open query, with its folded constants and the rows that it holds. */
+  public void keepPlan(Object query, Plan plan) {
+    keepInPassing(
+        query,
+        operatorBytes(plan)
+            + ExpressionExtractor.expressions(plan)
+                .flatMap(ExpressionExtractor::parts)
+                .mapToLong(SessionMemory::partBytes)
+                .sum());
+  }
+
+  private static long operatorBytes(Plan plan) {
+    return KEEPING_BYTES
+        + (plan instanceof Values values ? HeapSize.retainedBy(values.rows()) : 0)
+        + plan.inputs().stream().mapToLong(SessionMemory::operatorBytes).sum();
+  }
+
+  private static long partBytes(Expr part) {
+    return TOKEN_BYTES
+        + (part instanceof Expr.Constant given ? HeapSize.ofValue(given.value()) : 0);
+  }
+
+  @VisibleForTesting
+  static long usedBy(String user) {
+    return USED.get(user);
   }
 
   /** It does nothing for null, or for a thing that is not kept. */

@@ -1,5 +1,6 @@
 package org.geoquilt.session.state;
 
+import com.google.common.base.Splitter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -44,6 +45,9 @@ public record Setting(
   public static final String USER = "session_authorization";
   static final String SUPERUSER = "is_superuser";
 
+  /** Checked before any pattern, which nothing could stop. */
+  private static final int MAX_NAME = 500;
+
   private static final String ON = "on|true|yes|1";
   private static final Pattern DURATION =
       Pattern.compile("(\\d{1,9}(?:\\.\\d+)?)\\s*(|ms|s|min|h|d)");
@@ -66,7 +70,7 @@ public record Setting(
               free("default_" + READ_ONLY, "off", ON + "|off|false|no|0"),
               free("default_" + ISOLATION, "read committed", "read (un)?committed|repeatable read"),
               free("client_min_messages", "notice", "debug[1-5]?|log|info|notice|warning|error"),
-              free("search_path", "\"$user\", public", "(.*, *)?\"?public\"? *(,.*)?|(\"\")?"),
+              new Setting("search_path", "\"$user\", public", false, Setting::findsPublic, false),
               free("extra_float_digits", "1", "[1-3]"),
               free("bytea_output", "hex", "hex"),
               reported("server_version", SERVER_VERSION, ""),
@@ -101,6 +105,15 @@ public record Setting(
     return new Setting(name, initial, true, Pattern.compile(synonyms).asMatchPredicate(), true);
   }
 
+  private static boolean findsPublic(String path) {
+    return path.isEmpty()
+        || path.equals("\"\"")
+        || Splitter.on(',')
+            .trimResults()
+            .splitToStream(path)
+            .anyMatch(schema -> schema.equals("public") || schema.equals("\"public\""));
+  }
+
   static String key(String name) {
     return name.toLowerCase(Locale.ROOT);
   }
@@ -122,7 +135,9 @@ public record Setting(
           "An administrator sets it with ALTER ROLE.",
           null);
     }
-    if (key(name).startsWith("geoquilt.") || !IGNORED.matcher(key(name)).matches()) {
+    if (name.length() > MAX_NAME
+        || key(name).startsWith("geoquilt.")
+        || !IGNORED.matcher(key(name)).matches()) {
       throw unrecognized(name);
     }
     return new Setting(key(name), "", false, _ -> true, false);

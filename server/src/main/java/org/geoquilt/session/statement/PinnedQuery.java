@@ -87,6 +87,7 @@ final class PinnedQuery implements Query {
       stopListening.run();
       if (unread != null) {
         unread.release(this);
+        unread.release(query);
       }
       query.close();
     }

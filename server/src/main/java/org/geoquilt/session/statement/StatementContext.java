@@ -339,9 +339,17 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   private Query startShard(Plan plan) {
     QueryRequest request = request(plan);
     String shard = settings.get(Setting.RESULT_SHARD);
-    return shard.isEmpty()
-        ? services.driver().start(request)
-        : services.driver().start(request, () -> sharded(request, ResultShard.parse(shard)));
+    Query query =
+        shard.isEmpty()
+            ? services.driver().start(request)
+            : services.driver().start(request, () -> sharded(request, ResultShard.parse(shard)));
+    try {
+      memory.keepPlan(query, plan);
+    } catch (SqlException refused) {
+      query.close();
+      throw refused;
+    }
+    return query;
   }
 
   private Plan sharded(QueryRequest request, ResultShard shard) {

@@ -1,0 +1,11 @@
+# Silent sockets hid the health checks
+
+**Shown by** `silent-sockets-hide-health`: with 64 idle connections, the monitor hung up on everybody.
+
+**Cause.** `PlainHttpServer` turned the newcomer away.
+
+**Fix.** It drops the oldest connection that has asked nothing.
+
+**Test.** `ListenersTest.silentSocketsDoNotHideAPage`.
+
+**Cost.** None.
