@@ -5,8 +5,7 @@
 **Cause** `Settings` dropped the parameter, since pgJDBC always sends it and only UTC could be computed in.
 
 **Fix** The zone is followed. `SessionZone` is bound while a session plans, reads and prints; `InZone` writes it into each call that depends on it, so workers need no setting.
-The literals of stored definitions are read in UTC, as they always were, and `TimeLiterals` writes the author's offset into new ones. Generated columns are computed in UTC, and checks must hold there too, so that
-every backup can be restored. The commands set UTC. Refusing all that depends on the zone lost: `now()::date` would have failed for most users of pgJDBC.
+The literals of stored definitions are read in UTC, as they always were, and `TimeLiterals` writes the author's offset into new ones. Generated columns are computed in UTC, since an alteration computes them again. The commands set UTC. Refusing all that depends on the zone lost: `now()::date` would have failed for most users of pgJDBC.
 
 **Test** `TimeZonesTest`, and `TimeZonesAgainstPostgisTest` for every such function in ten zones.
 

@@ -74,8 +74,20 @@ public record Table(
         id, name, columns, rules, parts, deletions, keyWrites, statistics, other.ancestry);
   }
 
+  /** Whatever their comments say. */
   public boolean isDefinedAs(Table other) {
-    return name.equals(other.name) && columns.equals(other.columns) && rules.equals(other.rules);
+    return name.equals(other.name)
+        && columns.equals(other.columns)
+        && bindingRules().equals(other.bindingRules());
+  }
+
+  /** All but the comments. */
+  public List<TableRule> bindingRules() {
+    return rules.stream().filter(rule -> !(rule instanceof TableRule.Comment)).toList();
+  }
+
+  public List<TableRule.Comment> comments() {
+    return rules(TableRule.Comment.class);
   }
 
   /** Whether no row was added or deleted since that earlier state of it. */

@@ -23,6 +23,9 @@ public sealed interface TableRule {
   /** INSERT and UPDATE may give this serial column no value: it is GENERATED ALWAYS. */
   record Identity(String column) implements TableRule {}
 
+  /** What COMMENT has said of a column, or with an empty name of the whole. It binds no row. */
+  record Comment(String column, String text) implements TableRule {}
+
   /**
    * The rows are those of a query. A materialised view stores them, and any other has none.
    *

@@ -128,6 +128,8 @@ final class ChunkMessages {
       case TableRule.Generated made ->
           message.getGeneratedBuilder().setColumn(made.column()).setExpression(made.value());
       case TableRule.Identity identity -> message.setIdentityColumn(identity.column());
+      case TableRule.Comment comment ->
+          message.getCommentBuilder().setColumn(comment.column()).setText(comment.text());
       case TableRule.View view ->
           message
               .getViewBuilder()
@@ -152,6 +154,8 @@ final class ChunkMessages {
           new TableRule.Generated(
               rule.getGenerated().getColumn(), rule.getGenerated().getExpression());
       case IDENTITY_COLUMN -> new TableRule.Identity(rule.getIdentityColumn());
+      case COMMENT ->
+          new TableRule.Comment(rule.getComment().getColumn(), rule.getComment().getText());
       case VIEW ->
           new TableRule.View(
               view.getQuery(), view.getUsesList(), view.getMaterialised(), view.getReadable());

@@ -92,6 +92,7 @@ final class DefinitionQuota {
       case TableRule.Default given -> given.value().length();
       case TableRule.Generated generated -> generated.value().length();
       case TableRule.Identity _ -> 0;
+      case TableRule.Comment comment -> comment.text().length();
       case TableRule.View view -> view.query().length();
     };
   }

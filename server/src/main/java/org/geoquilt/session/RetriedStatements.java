@@ -85,6 +85,7 @@ record RetriedStatements(Transaction transaction, Command command) {
       case Statement.AlterTable alter -> Optional.of(DdlStatements.answer(alter));
       case Statement.DropTable drop -> done("DROP " + drop.kind());
       case Statement.DropIndex _ -> done("DROP INDEX");
+      case Statement.Comment _ -> done("COMMENT");
       case Statement.Temporary temporary -> withoutEffect(temporary.creation());
       case Statement.NoOp idle -> done(idle.tag());
       default -> Optional.empty();

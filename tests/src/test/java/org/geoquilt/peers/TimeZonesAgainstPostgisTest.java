@@ -24,7 +24,8 @@ class TimeZonesAgainstPostgisTest {
       SELECT at, at AT TIME ZONE 'UTC' AS wall, (at AT TIME ZONE 'UTC')::date AS day
       FROM (SELECT start + n * interval '50 min' AS at
             FROM unnest('{2021-02-14 00:00+00, 2021-03-13 12:00+00, 2021-03-27 12:00+00, 2021-04-03 00:00+00,
-                          2021-10-02 00:00+00, 2021-10-30 12:00+00, 2021-11-06 12:00+00, 2100-12-31 00:00+00}'::timestamptz[]) start,
+                          2021-10-02 00:00+00, 2021-10-30 12:00+00, 2021-11-06 12:00+00, 2100-12-31 00:00+00,
+                          1960-03-19 12:00+00, 1850-01-01 00:00+00}'::timestamptz[]) start,
                  generate_series(0, 40) n) t
       """;
 

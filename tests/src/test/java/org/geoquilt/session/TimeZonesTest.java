@@ -119,7 +119,7 @@ class TimeZonesTest {
   }
 
   @Test
-  void whatARestoreComputesOrChecksAgainHoldsInUtc() throws SQLException {
+  void aGeneratedColumnIsComputedInUtcAndACheckInTheWritersZone() throws SQLException {
     String generating =
         "CREATE TABLE seen (at timestamptz, day date GENERATED ALWAYS AS (at::date) STORED)";
     assertThat(west.failure(generating)).isEqualTo("42P17");
@@ -130,10 +130,8 @@ class TimeZonesTest {
 
     west.run(
         "DROP TABLE seen; CREATE TABLE seen (at timestamptz, day date, CHECK (at::date = day), CHECK (day <= current_date))");
-    west.run("INSERT INTO seen VALUES ('2020-01-01 10:00', '2020-01-01')");
+    west.run("INSERT INTO seen VALUES ('2020-01-01 20:00', '2020-01-01')");
     assertThat(west.failure("INSERT INTO seen VALUES ('2020-01-01 20:00', '2020-01-02')"))
-        .isEqualTo("23514");
-    assertThat(west.failure("INSERT INTO seen VALUES ('2020-01-01 20:00', '2020-01-01')"))
         .isEqualTo("23514");
   }
 

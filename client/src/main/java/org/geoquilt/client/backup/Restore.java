@@ -8,6 +8,7 @@ import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -81,12 +82,15 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
     return manifest;
   }
 
-  /** Rows and counters must not go to a table that the cluster has already. */
+  /** Rows, counters and comments must not go to a table that the cluster has already. */
   private static Manifest verified(Path directory) throws IOException {
     Manifest manifest = Manifest.verified(directory);
     List<String> changed = new ArrayList<>(namesOf(manifest, "counter"));
+    Set<String> relations = new HashSet<>(namesOf(manifest, "table"));
+    relations.addAll(namesOf(manifest, "view"));
     manifest.tables().forEach(rows -> changed.add(rows.table()));
-    if (!Set.copyOf(namesOf(manifest, "table")).containsAll(changed)) {
+    if (!Set.copyOf(namesOf(manifest, "table")).containsAll(changed)
+        || !relations.containsAll(namesOf(manifest, "comment"))) {
       throw Manifest.damaged(directory.resolve(Manifest.FILE));
     }
     return manifest;
@@ -163,6 +167,7 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
   private static boolean isUntypedView(Manifest.Definition definition) {
     return definition.types() == null
         && !definition.kind().equals("counter")
+        && !definition.kind().equals("comment")
         && !definition.sql().startsWith("CREATE TABLE");
   }
 

@@ -1,6 +1,5 @@
 package org.geoquilt.data.type;
 
-import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.function.BiConsumer;
@@ -82,8 +81,6 @@ public final class SessionZone {
     ZoneId zone = current();
     return zone instanceof ZoneOffset fixed
         ? fixed.getTotalSeconds()
-        : zone.getRules()
-            .getOffset(Instant.ofEpochSecond(Math.floorDiv(instant, Times.MICROS_PER_SECOND)))
-            .getTotalSeconds();
+        : Times.offsetSeconds(instant, zone);
   }
 }

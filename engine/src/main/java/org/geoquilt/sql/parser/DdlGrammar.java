@@ -170,12 +170,7 @@ final class DdlGrammar {
       tokens.acceptAny("cascade", "restrict");
       return new Statement.DropIndex(names);
     }
-    if (!tokens.atAny("table", "view") && !tokens.at("materialized", "view")) {
-      throw SqlException.unsupported("DROP " + tokens.label().toUpperCase(Locale.ROOT));
-    }
-    String kind =
-        ((tokens.accept("materialized") ? "materialized " : "") + tokens.label())
-            .toUpperCase(Locale.ROOT);
+    String kind = relationKind("DROP", tokens);
     boolean ifExists = tokens.accept("if", "exists");
     List<String> tables = tables(tokens);
     return new Statement.DropTable(
@@ -196,10 +191,40 @@ final class DdlGrammar {
     return tokens.list(() -> DmlGrammar.storedTable(tokens)).stream().distinct().toList();
   }
 
-  /** Comments are not kept, but GDAL sends one with most tables. */
+  /** Dumps also comment on things that are not kept themselves, or are the same in all clusters. */
   static Statement comment(Tokens tokens) {
     tokens.expect("comment", "on");
-    return withoutEffect("COMMENT", List.of(), tokens);
+    if (tokens.atAny("extension", "index", "sequence") || tokens.at("schema", "public")) {
+      return withoutEffect("COMMENT", List.of(), tokens);
+    }
+    if (tokens.accept("column")) {
+      List<String> path = tokens.dottedName();
+      if (path.size() < 2 || path.size() > 3) {
+        throw new SqlException(SqlState.SYNTAX_ERROR, "column name must be qualified by its table");
+      }
+      TableName table =
+          new TableName(path.size() == 3 ? path.getFirst() : null, path.get(path.size() - 2));
+      return new Statement.Comment(
+          null, DmlGrammar.stored(table), path.getLast(), commentText(tokens));
+    }
+    return new Statement.Comment(
+        relationKind("COMMENT ON", tokens),
+        DmlGrammar.storedTable(tokens),
+        "",
+        commentText(tokens));
+  }
+
+  private static String commentText(Tokens tokens) {
+    tokens.expect("is");
+    return tokens.accept("null") ? "" : tokens.expect(Token.Kind.STRING);
+  }
+
+  private static String relationKind(String command, Tokens tokens) {
+    if (!tokens.atAny("table", "view") && !tokens.at("materialized", "view")) {
+      throw SqlException.unsupported(command + " " + tokens.label().toUpperCase(Locale.ROOT));
+    }
+    return ((tokens.accept("materialized") ? "materialized " : "") + tokens.label())
+        .toUpperCase(Locale.ROOT);
   }
 
   static Statement maintenance(Tokens tokens) {

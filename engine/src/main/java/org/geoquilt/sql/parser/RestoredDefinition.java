@@ -71,6 +71,7 @@ record RestoredDefinition(String kind, String name) {
           procedure.equals("system.advance")
               && arguments.size() == 2
               && is("counter", arguments.getFirst());
+      case Statement.Comment comment -> is("comment", comment.table());
       case Statement.DefineUser user -> user.isNew() && is("user", user.name());
       case Statement.SetForRole(String role, Statement.Set change) ->
           change.value() != null && !"".equals(role) && is("setting", role == null ? "" : role);

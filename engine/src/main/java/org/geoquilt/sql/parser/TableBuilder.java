@@ -61,7 +61,11 @@ public final class TableBuilder implements TableDefinitionEditor {
           "Two tables cannot share a counter. Write out the columns.");
     }
     List<TableRule> others =
-        model.rules().stream().filter(rule -> !(rule instanceof TableRule.Key)).toList();
+        model.rules().stream()
+            .filter(rule -> !(rule instanceof TableRule.Key))
+            .filter(
+                rule -> !(rule instanceof TableRule.Comment comment && comment.column().isEmpty()))
+            .toList();
     TableBuilder builder = new TableBuilder(model.named(name).withRules(others));
     model
         .rules(TableRule.Key.class)

@@ -44,7 +44,10 @@ final class TableRulesBuilder {
   /** Whether the column has a rule whose meaning depends on its type. */
   boolean anyIsTyped(String column) {
     return rules.stream()
-        .anyMatch(rule -> !(rule instanceof TableRule.Key) && goesWith(rule, column));
+        .anyMatch(
+            rule ->
+                !(rule instanceof TableRule.Key || rule instanceof TableRule.Comment)
+                    && goesWith(rule, column));
   }
 
   private static boolean goesWith(TableRule rule, String column) {
@@ -54,6 +57,7 @@ final class TableRulesBuilder {
       case TableRule.Default columnDefault -> columnDefault.column().equals(column);
       case TableRule.Generated generated -> generated.column().equals(column);
       case TableRule.Identity identity -> identity.column().equals(column);
+      case TableRule.Comment comment -> comment.column().equals(column);
       case TableRule.View _ -> false;
     };
   }
@@ -88,6 +92,8 @@ final class TableRulesBuilder {
                       ColumnReferences.renamed(how.value(), column, other));
               case TableRule.Identity identity ->
                   new TableRule.Identity(renamed.apply(identity.column()));
+              case TableRule.Comment comment ->
+                  new TableRule.Comment(renamed.apply(comment.column()), comment.text());
               case TableRule.View view -> view;
             });
   }

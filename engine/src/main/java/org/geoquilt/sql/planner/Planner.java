@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Function;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.SessionZone;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -83,6 +84,17 @@ public final class Planner {
     return QueryPlanner.keep(
         new PlannedQuery(scan, columns),
         PlanBuilder.concat(List.of(width), PlanBuilder.positions(0, table.namedColumns().size())));
+  }
+
+  /** The columns that a query gives as that of a view. */
+  public static List<Column> columnsOfView(Statement.Query query, NameEnvironment environment) {
+    StatementBindings bindings =
+        new StatementBindings(environment, new Parameters(List.of()), false, ColumnNames.ROW_ID);
+    return SessionZone.withUtcLiterals(() -> new QueryPlanner(environment, bindings).select(query))
+        .columns()
+        .stream()
+        .filter(column -> !column.name().isEmpty())
+        .toList();
   }
 
   /** The names of the tables and views that a query reads. */

@@ -59,39 +59,18 @@ public final class RowRules {
                 position(column),
                 SessionZone.inUtc(() -> value(column, generationExpression(value, session))));
         case TableRule.Check(String name, String condition) ->
-            checks.addAll(checks(name, condition, session));
-        case TableRule.Default _, TableRule.Key _, TableRule.Identity _, TableRule.View _ -> {}
+            checks.add(
+                new RowConstraints.Check(
+                    name, SessionZone.withUtcLiterals(() -> violation(condition, environment))));
+        case TableRule.Default _,
+            TableRule.Key _,
+            TableRule.Identity _,
+            TableRule.View _,
+            TableRule.Comment _ -> {}
       }
     }
     constraints = new RowConstraints(table.name(), table.columns(), generated, checks);
     checker = new ConstraintChecker(constraints);
-  }
-
-  /**
-   * A restore checks every row again, in UTC. So a check that depends on the zone must hold there
-   * too, unless it reads the clock or the session, and so promises nothing for later anyway.
-   */
-  private List<RowConstraints.Check> checks(
-      String name, String condition, NameEnvironment session) {
-    Expr broken =
-        SessionZone.withUtcLiterals(
-            () -> violation(condition, new RuleEnvironment(session, false)));
-    RowConstraints.Check check = new RowConstraints.Check(name, broken);
-    if (SessionZone.isUtc()) {
-      return List.of(check);
-    }
-    try {
-      Expr inUtc =
-          SessionZone.inUtc(() -> violation(condition, new RuleEnvironment(session, true)));
-      return inUtc.equals(broken)
-          ? List.of(check)
-          : List.of(check, new RowConstraints.Check(name + " (in UTC)", inUtc));
-    } catch (SqlException e) {
-      if (e.state() != SqlState.INVALID_OBJECT_DEFINITION) {
-        throw e;
-      }
-      return List.of(check);
-    }
   }
 
   private Expr violation(String condition, NameEnvironment environment) {

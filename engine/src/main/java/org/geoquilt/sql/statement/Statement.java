@@ -120,6 +120,14 @@ public sealed interface Statement {
 
   record Refresh(String view) implements Definition {}
 
+  /**
+   * COMMENT ON a relation or its column. An empty text removes it.
+   *
+   * @param kind TABLE, VIEW or MATERIALIZED VIEW; null if any will do
+   * @param column empty for the relation itself
+   */
+  record Comment(String kind, String table, String column, String text) implements Definition {}
+
   /** What it creates lasts until the session ends. */
   record Temporary(Definition creation) implements Definition {}
 

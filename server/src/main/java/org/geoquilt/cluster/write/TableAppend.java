@@ -51,7 +51,7 @@ record TableAppend(String source, String target) {
     if (from.view().isPresent() || !snapshot.viewsOn(source).isEmpty()) {
       throw SqlException.unsupported("appending a view, or a table that a view reads,");
     }
-    if (to.serial().isPresent() || !to.rules().isEmpty()) {
+    if (to.serial().isPresent() || !to.bindingRules().isEmpty()) {
       throw SqlException.unsupported(
           "appending to a table that has a serial column or a constraint");
     }

@@ -110,7 +110,13 @@ record TableEdit(Table table, Table defined, Kind kind, List<Part> added) {
       return snapshot.withTable(defined.withParts(added));
     }
     Table current = snapshot.table(table.id()).orElseThrow(() -> conflict("dropped"));
-    if (!current.isDefinedAs(table)) {
+    // A comment is in the way only of what would write over it.
+    boolean redefines =
+        kind == Kind.REPLACE
+            || !defined.isDefinedAs(table)
+            || !defined.comments().equals(table.comments());
+    if (!current.isDefinedAs(table)
+        || (redefines && !current.comments().equals(table.comments()))) {
       throw conflict("altered");
     }
     if (kind == Kind.REPLACE && !current.hasRowsOf(table)) {
@@ -131,7 +137,10 @@ record TableEdit(Table table, Table defined, Kind kind, List<Part> added) {
                 : appendedTo(current).orElseThrow(() -> conflict("appended to")));
     parts.addAll(added);
     return snapshot.withTable(
-        current.definedAs(defined).withParts(parts).counting(deletes ? 1 : 0, 0));
+        current
+            .definedAs(redefines ? defined : current)
+            .withParts(parts)
+            .counting(deletes ? 1 : 0, 0));
   }
 
   /**

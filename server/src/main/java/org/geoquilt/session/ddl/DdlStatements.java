@@ -1,5 +1,6 @@
 package org.geoquilt.session.ddl;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
@@ -8,6 +9,7 @@ import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.SessionZone;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
@@ -76,6 +78,7 @@ public final class DdlStatements {
               : createView(view);
       case Statement.Refresh refresh -> refresh(refresh.view());
       case Statement.AlterTable alter -> alter(alter);
+      case Statement.Comment comment -> comment(comment);
       case Statement.DropTable drop -> drop(drop);
       case Statement.DropIndex drop -> dropIndexes(drop.names());
       case Statement.Temporary(Statement.Definition creation) -> {
@@ -93,7 +96,7 @@ public final class DdlStatements {
         create(load, table.name(), table.columns(), table.rules());
         yield new StatementResult.Done("CREATE TABLE");
       }
-      case Statement.RestoreView view -> restoreView(view);
+      case Statement.RestoreView view -> SessionZone.inUtc(() -> restoreView(view));
       case Statement.RestoreRows rows ->
           new RestoredRows(context, sequences, checkpoint, this::warn).copy(rows);
     };
@@ -206,11 +209,12 @@ public final class DdlStatements {
     Load load = context.transaction().load("CREATE VIEW");
     String name = create.rows().table();
     List<Column> columns = Planner.describe(create.rows(), context, List.of()).columns();
-    List<TableRule> rules = viewOf(create.rows(), false);
+    List<TableRule> rules = new ArrayList<>(viewOf(create.rows(), false));
     if (create.orReplace() && context.snapshot().table(name).isPresent()) {
       Table old = ofKind("VIEW", name);
       requireSamePersistence(old);
       dependents.requireReplaceable(old, columns);
+      rules.addAll(old.comments());
       load.drop(old.id());
     }
     if (isFree(name, false)) {
@@ -228,6 +232,25 @@ public final class DdlStatements {
     load.truncate(view.id());
     writes.appendAll(load, DmlStatements.fill(load, view), rows);
     return new StatementResult.Done("REFRESH MATERIALIZED VIEW");
+  }
+
+  private StatementResult comment(Statement.Comment comment) {
+    Load load = context.transaction().load("COMMENT");
+    Table table =
+        comment.kind() == null
+            ? context.table(comment.table())
+            : ofKind(comment.kind(), comment.table());
+    if (!comment.column().isEmpty()) {
+      Column.positions(table.columns(), List.of(comment.column()));
+    }
+    List<TableRule> rules = new ArrayList<>(table.rules());
+    rules.removeIf(
+        rule -> rule instanceof TableRule.Comment old && old.column().equals(comment.column()));
+    if (!comment.text().isEmpty()) {
+      rules.add(new TableRule.Comment(comment.column(), comment.text()));
+    }
+    load.redefine(table.withRules(rules).named(context.storedName(table)));
+    return new StatementResult.Done("COMMENT");
   }
 
   private StatementResult alter(Statement.AlterTable alter) {

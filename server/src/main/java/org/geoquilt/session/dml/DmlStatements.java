@@ -192,7 +192,11 @@ public final class DmlStatements {
 
   /** Lets a materialised view be read from now on. */
   public static Table fill(Load load, Table view) {
-    Table filled = view.withRules(List.of(view.view().orElseThrow().filled()));
+    Table filled =
+        view.withRules(
+            view.rules().stream()
+                .map(rule -> rule instanceof TableRule.View query ? query.filled() : rule)
+                .toList());
     load.redefine(filled);
     return filled;
   }

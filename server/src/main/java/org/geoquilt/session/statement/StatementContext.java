@@ -210,7 +210,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     boolean before = defining;
     defining = true;
     try {
-      return Planner.describe(parsed, this, List.of()).columns();
+      return Planner.columnsOfView(parsed, this);
     } finally {
       defining = before;
     }

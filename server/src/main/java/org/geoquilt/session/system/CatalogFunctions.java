@@ -40,9 +40,17 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
       case "pg_type_is_visible", "pg_function_is_visible" -> new Constant(1L, Type.BOOLEAN);
       case "pg_relation_is_publishable", "pg_is_other_temp_schema" ->
           new Constant(0L, Type.BOOLEAN);
-      case "obj_description",
-          "col_description",
-          "shobj_description",
+      case "obj_description" -> relationComment();
+      case "col_description" ->
+          lookUp(
+              Type.TEXT,
+              2,
+              database.tables().stream()
+                  .flatMap(
+                      table ->
+                          table.comments().entrySet().stream()
+                              .map(each -> row(table.oid(), each.getKey(), each.getValue()))));
+      case "shobj_description",
           "pg_get_viewdef",
           "pg_get_serial_sequence",
           "pg_get_statisticsobjdef_columns" ->
@@ -135,6 +143,16 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
 
   private PrivilegeFunctions privileges() {
     return new PrivilegeFunctions(database, arguments);
+  }
+
+  /** No other object has a comment, or the OID of a relation. */
+  private Expr relationComment() {
+    return lookUp(
+        Type.TEXT,
+        1,
+        database.tables().stream()
+            .filter(table -> table.comments().containsKey(0L))
+            .map(table -> row(table.oid(), table.comments().get(0L))));
   }
 
   /** Of a primary key: the whole, or the column of some number. */

@@ -10,7 +10,6 @@ final class EmptyCatalogs {
           empty("pg_collation", "oid oid, collname name, collnamespace oid"),
           empty(
               "pg_depend", "classid oid, objid oid, refobjid oid, refobjsubid int4, deptype char"),
-          empty("pg_description", "objoid oid, classoid oid, objsubid int4, description text"),
           empty("pg_enum", "oid oid, enumtypid oid, enumsortorder float4, enumlabel name"),
           empty("pg_inherits", "inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool"),
           empty(

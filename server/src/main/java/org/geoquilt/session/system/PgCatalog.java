@@ -70,6 +70,10 @@ record PgCatalog(SystemCatalog database) {
             """,
             () -> database.tables().stream().flatMap(PgCatalog::key)),
         view(
+            "pg_description",
+            "objoid oid, classoid oid, objsubid int4, description text",
+            this::descriptions),
+        view(
             "pg_database",
             """
             oid oid=5, datname name, datdba oid=10, encoding int4=6, datlocprovider char=c,
@@ -93,6 +97,15 @@ record PgCatalog(SystemCatalog database) {
             "pg_extension",
             "oid oid=16399, extname name=postgis, extnamespace oid=2200, extversion text",
             () -> Stream.<Object[]>of(row(PostgisViews.VERSION))));
+  }
+
+  private Stream<Object[]> descriptions() {
+    long ofClasses = database.classesOid();
+    return database.tables().stream()
+        .flatMap(
+            table ->
+                table.comments().entrySet().stream()
+                    .map(each -> row(table.oid(), ofClasses, each.getKey(), each.getValue())));
   }
 
   /** A system column, which tools skip by its negative number unless they ask for it by name. */

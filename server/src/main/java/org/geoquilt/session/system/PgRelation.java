@@ -1,7 +1,9 @@
 package org.geoquilt.session.system;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Table;
@@ -77,6 +79,17 @@ record PgRelation(
   /** Of the index that PostgreSQL would have for the primary key, by which drivers find that. */
   long indexOid() {
     return FIRST_INDEX_OID + oid;
+  }
+
+  /** The text of each comment, by the number of its column; 0 for the relation's own. */
+  Map<Long, String> comments() {
+    Map<Long, String> comments = new TreeMap<>();
+    for (TableRule rule : rules) {
+      if (rule instanceof TableRule.Comment(String column, String text)) {
+        comments.put(column.isEmpty() ? 0 : numbers(List.of(column)).getFirst(), text);
+      }
+    }
+    return comments;
   }
 
   List<Long> numbers(List<String> names) {

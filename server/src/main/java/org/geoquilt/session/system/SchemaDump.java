@@ -65,6 +65,13 @@ public record SchemaDump(
       Table kept = broken && table.storesRows() ? table.withRules(List.of()) : table;
       String types = kept.view().isEmpty() || broken ? null : typesOf(kept);
       rows.add(row(rows.size(), kind, table.name(), create(kept), types));
+      if (!kind.equals("broken view")) {
+        table
+            .comments()
+            .forEach(
+                each ->
+                    rows.add(row(rows.size(), "comment", table.name(), comment(kept, each), null)));
+      }
       if (table.serial().isPresent()) {
         rows.add(row(rows.size(), "counter", table.name(), advance(table), null));
       }
@@ -155,6 +162,19 @@ public record SchemaDump(
         .collect(joining(", ", "CREATE TABLE " + name(table.name()) + " (", ")" + tiling(table)));
   }
 
+  private static String comment(Table table, TableRule.Comment comment) {
+    String kind =
+        table
+            .view()
+            .map(view -> view.materialised() ? "MATERIALIZED VIEW " : "VIEW ")
+            .orElse("TABLE ");
+    String object =
+        comment.column().isEmpty()
+            ? kind + name(table.name())
+            : "COLUMN " + name(table.name()) + "." + name(comment.column());
+    return "COMMENT ON " + object + " IS " + literal(comment.text());
+  }
+
   private static String tiling(Table table) {
     return table.columns().stream()
         .filter(Column::tiling)
@@ -196,6 +216,7 @@ public record SchemaDump(
               TableRule.Default _,
               TableRule.Generated _,
               TableRule.Identity _,
+              TableRule.Comment _,
               TableRule.View _ ->
               null;
         });

@@ -82,6 +82,12 @@ public final class SystemCatalog {
     return relations;
   }
 
+  /** That of {@code pg_class} itself. */
+  long classesOid() {
+    return FIRST_VIEW_OID
+        + views.stream().takeWhile(view -> !view.name().equals("pg_class")).count();
+  }
+
   List<PgRelation> tables() {
     return snapshot.get().tables().stream().map(PgRelation::of).toList();
   }

@@ -18,7 +18,6 @@ import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.temporal.ChronoField;
 import java.util.List;
-import org.geoquilt.data.type.CalendarUnit;
 import org.geoquilt.data.type.Interval;
 import org.geoquilt.data.type.SessionZone;
 import org.geoquilt.data.type.Times;
@@ -94,7 +93,11 @@ public final class TimeFunctions {
     registry
         .define("date_trunc", TEXT, TIMESTAMPTZ, TEXT)
         .returns(
-            TIMESTAMPTZ, row -> truncate(row.text(0), row.integer(1), Times.zone(row.text(2))));
+            TIMESTAMPTZ,
+            row ->
+                SessionZone.during(
+                    Times.zone(row.text(2)),
+                    () -> TimeFields.truncateInstant(row.text(0), row.integer(1))));
     defineTimeOfDay(registry);
     defineIntervals(registry);
     defineConstructors(registry);
@@ -257,15 +260,6 @@ public final class TimeFunctions {
 
   private static long wallClock(long instant, ZoneId zone) {
     return Times.timestamp(Times.calendar(instant).plusSeconds(Times.offsetSeconds(instant, zone)));
-  }
-
-  /** Below a day the offset is kept, so each pass of a repeated hour has a start of its own. */
-  private static long truncate(String field, long instant, ZoneId zone) {
-    long shown = wallClock(instant, zone);
-    long start = TimeFields.truncate(field, shown);
-    return CalendarUnit.named(field).orElseThrow().compareTo(CalendarUnit.DAY) < 0
-        ? instant - (shown - start)
-        : Times.instant(start, zone);
   }
 
   private static long makeDate(Arguments row) {

@@ -1,0 +1,11 @@
+# COMMENT succeeded and kept nothing
+
+**Shown by** the block `comment-is-dropped`: `obj_description` was NULL after `COMMENT ON TABLE`.
+
+**Cause** It was parsed and ignored, since GDAL sends one with most tables.
+
+**Fix** A comment is a `TableRule` that binds no row. It follows renames, is shown by `pg_description` and its functions, and is a row of kind `comment` in `system.definitions`, and so in backups. It does not conflict with loads. Comments on what dumps name but Geoquilt does not keep still do nothing; the rest are refused.
+
+**Test** `CommentsTest`.
+
+**Cost** The catalog's `Rule` has a new kind, which only a table with a comment uses; what earlier releases wrote reads as before. `COMMENT` now needs the role `loader`, and a commit.
