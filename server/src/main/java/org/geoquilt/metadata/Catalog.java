@@ -30,11 +30,11 @@ public final class Catalog implements AutoCloseable {
   static final int REMEMBERED_LOADS = 20_000;
 
   private static final String MIN_TILES = "min-tiles";
-  private static final long IDS_SKIPPED_AFTER_LOSS = 100_000_000;
 
   private final CatalogEntries entries;
   private final VersionReader versions;
   private final SnapshotPins pins;
+  private final CopyPins copyPins;
   private final Leases leases;
   private final LoadRecords loads;
   private final Members members;
@@ -47,6 +47,7 @@ public final class Catalog implements AutoCloseable {
     entries = new CatalogEntries(store);
     versions = new VersionReader(entries);
     pins = new SnapshotPins(entries, versions);
+    copyPins = new CopyPins(entries, versions);
     leases = new Leases(entries);
     loads = new LoadRecords(entries);
     members = new Members(entries);
@@ -126,12 +127,7 @@ public final class Catalog implements AutoCloseable {
    * they next start. Ids leap ahead, since workers may still hold parts under the lost ones.
    */
   public void acceptLoss() {
-    leases.takeIds(IDS_SKIPPED_AFTER_LOSS);
-    CatalogProto.Identity before = identity().orElseThrow();
-    entries.put(
-        CatalogEntries.TOP,
-        before.toBuilder().setRecoveries(before.getRecoveries() + 1).build(),
-        false);
+    CatalogEntries.retryUntil(() -> ForcedRecoveries.tryToAdd(entries, leases));
   }
 
   /** For a node that has learned of an accepted loss, after which versions are numbered anew. */
@@ -173,6 +169,10 @@ public final class Catalog implements AutoCloseable {
   /** Whether this node has a session with the catalog just now. It never waits. */
   public boolean isConnected() {
     return entries.store().session() != 0;
+  }
+
+  public CopyPins copyPins() {
+    return copyPins;
   }
 
   public Members members() {
@@ -337,7 +337,7 @@ public final class Catalog implements AutoCloseable {
     // In this order: a write that has ended by now is in the head that is read next, or aborted.
     long firstOpenId = leases.firstOpenId();
     long head = versions.head().value().getVersion();
-    SnapshotPins.Pinned pinned = pins.anywhere(head);
+    SnapshotPins.Pinned pinned = copyPins.with(pins.anywhere(head));
     long oldest = pinned.oldest();
     List<Snapshot> snapshots = new ArrayList<>();
     for (long version : entries.numbers(CatalogEntries.VERSIONS)) {
@@ -346,7 +346,11 @@ public final class Catalog implements AutoCloseable {
       }
     }
     snapshots.add(versions.read(head).orElseThrow(VersionReader::forgotten).snapshot());
-    return Retention.of(firstOpenId, snapshots, pinned::includes);
+    return Retention.of(
+        firstOpenId,
+        snapshots,
+        pinned::includes,
+        ForcedRecoveries.skippedIds(identity().orElseThrow()));
   }
 
   /** A number that is kept outside the versions, such as a setting. */
@@ -356,9 +360,7 @@ public final class Catalog implements AutoCloseable {
 
   public void putNote(String name, long value) {
     entries.put(
-        CatalogEntries.escapedPath(CatalogEntries.NOTES, name),
-        CatalogEntries.scalar(value),
-        false);
+        CatalogEntries.escapedPath(CatalogEntries.NOTES, name), CatalogEntries.scalar(value));
   }
 
   /** The fewest tiles that the administrator wants, however little data there is. */
@@ -381,7 +383,7 @@ public final class Catalog implements AutoCloseable {
   /** Deletes old versions, load records and counters. It is safe on any node, at any time. */
   public void trim() {
     long head = versions.head().value().getVersion();
-    versions.forgetBefore(head - SPARE_VERSIONS, pins.anywhere(head)::includes);
+    versions.forgetBefore(head - SPARE_VERSIONS, copyPins.with(pins.anywhere(head))::includes);
     loads.keepLast(REMEMBERED_LOADS);
     long firstOpenId = leases.firstOpenId();
     sequences().forgetDropped(firstOpenId, latest());

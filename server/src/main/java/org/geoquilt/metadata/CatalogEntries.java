@@ -137,12 +137,33 @@ record CatalogEntries(MetadataStore store) {
   }
 
   /** Creates or replaces an entry, with a transaction that begins during this call. */
-  void put(String path, MessageLite value, boolean ephemeral) {
+  void put(String path, MessageLite value) {
     byte[] data = encode(value);
     retryUntil(
         () ->
             apply(List.of(new StoreOperation.Replace(path, data, StoreOperation.ANY)))
-                || apply(List.of(new StoreOperation.Create(path, data, ephemeral))));
+                || apply(List.of(new StoreOperation.Create(path, data, false))));
+  }
+
+  /**
+   * The same for an entry that ends with this session. A session that was given up may live on at
+   * the servers, and would take an entry with it that had only been replaced.
+   *
+   * @param owner what the last call for this path returned, or 0
+   * @return the session that owns the entry now, unless the store has another by then
+   */
+  long putEphemeral(String path, MessageLite value, long owner) {
+    byte[] data = encode(value);
+    StoreOperation create = new StoreOperation.Create(path, data, true);
+    return retry(
+        () -> {
+          long session = store.session();
+          List<StoreOperation> overwrite =
+              session != 0 && session == owner
+                  ? List.of(new StoreOperation.Replace(path, data, StoreOperation.ANY))
+                  : List.of(new StoreOperation.Delete(path, StoreOperation.ANY), create);
+          return Optional.of(session).filter(_ -> apply(overwrite) || apply(List.of(create)));
+        });
   }
 
   static void retryUntil(Supplier<Boolean> attempt) {

@@ -10,7 +10,7 @@ import org.geoquilt.metadata.zookeeper.StoreOperation;
 
 /** The catalog's list of its coordinators' latest {@linkplain Start starts}. */
 final class CoordinatorStarts {
-  private static final String PATH = CatalogEntries.escapedPath(CatalogEntries.NOTES, "starts");
+  static final String PATH = CatalogEntries.escapedPath(CatalogEntries.NOTES, "starts");
 
   /** A node that was away for more of them than this has only the version to go by. */
   private static final int KEPT = 64;
@@ -18,13 +18,13 @@ final class CoordinatorStarts {
   private CoordinatorStarts() {}
 
   static List<Start> read(CatalogEntries entries) {
-    return listed(entries.read(PATH, CatalogProto.Starts.parser()));
+    return listed(entries.value(PATH, CatalogProto.Starts.parser()));
   }
 
-  private static List<Start> listed(Optional<CatalogEntries.Read<CatalogProto.Starts>> stored) {
+  static List<Start> listed(Optional<CatalogProto.Starts> stored) {
     return stored.isEmpty()
         ? List.of(Start.CREATION)
-        : stored.get().value().getStartsList().stream()
+        : stored.get().getStartsList().stream()
             .map(start -> new Start(start.getNumber(), start.getToken(), start.getVersion()))
             .toList();
   }
@@ -33,7 +33,7 @@ final class CoordinatorStarts {
   static boolean tryToAdd(CatalogEntries entries, CatalogEntries.Read<CatalogProto.Root> head) {
     Optional<CatalogEntries.Read<CatalogProto.Starts>> stored =
         entries.read(PATH, CatalogProto.Starts.parser());
-    List<Start> starts = new ArrayList<>(listed(stored));
+    List<Start> starts = new ArrayList<>(listed(stored.map(CatalogEntries.Read::value)));
     long token = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
     starts.add(new Start(starts.getLast().number() + 1, token, head.value().getVersion()));
     CatalogProto.Starts.Builder latest = CatalogProto.Starts.newBuilder();

@@ -26,12 +26,11 @@ final class Leases {
     this.entries = entries;
   }
 
-  private CatalogEntries.Read<CatalogProto.Scalar> counter() {
+  CatalogEntries.Read<CatalogProto.Scalar> counter() {
     return entries.read(CatalogEntries.IDS, CatalogProto.Scalar.parser()).orElseThrow();
   }
 
-  private static StoreOperation advance(
-      CatalogEntries.Read<CatalogProto.Scalar> counter, long count) {
+  static StoreOperation advance(CatalogEntries.Read<CatalogProto.Scalar> counter, long count) {
     byte[] advanced =
         CatalogEntries.encode(CatalogEntries.scalar(counter.value().getValue() + count));
     return new StoreOperation.Replace(CatalogEntries.IDS, advanced, counter.revision());

@@ -1,5 +1,7 @@
 package org.geoquilt.metadata;
 
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.RangeSet;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -18,11 +20,20 @@ import org.geoquilt.tiling.Layout;
  * @param snapshots the versions from the oldest that may be pinned to the latest, in order. Of
  *     those that are not pinned, any but the first and the last of a layout may be missing
  * @param superseded the parts that came and went between two pins, so that nobody can read them
+ * @param skippedIds those of the parts that a forced recovery lost. They are never garbage, since
+ *     the copy of the catalog that was given up may still be found
  */
-public record Retention(long firstOpenId, List<Snapshot> snapshots, Set<Long> superseded) {
+public record Retention(
+    long firstOpenId, List<Snapshot> snapshots, Set<Long> superseded, RangeSet<Long> skippedIds) {
   public Retention {
     snapshots = List.copyOf(snapshots);
     superseded = Set.copyOf(superseded);
+    skippedIds = ImmutableRangeSet.copyOf(skippedIds);
+  }
+
+  /** Where no recovery was ever forced. */
+  public Retention(long firstOpenId, List<Snapshot> snapshots, Set<Long> superseded) {
+    this(firstOpenId, snapshots, superseded, ImmutableRangeSet.of());
   }
 
   /** Where any of the snapshots may be pinned. */
@@ -30,7 +41,8 @@ public record Retention(long firstOpenId, List<Snapshot> snapshots, Set<Long> su
     this(firstOpenId, snapshots, Set.of());
   }
 
-  static Retention of(long firstOpenId, List<Snapshot> snapshots, LongPredicate pinned) {
+  static Retention of(
+      long firstOpenId, List<Snapshot> snapshots, LongPredicate pinned, RangeSet<Long> skippedIds) {
     Set<Long> readable = new HashSet<>();
     Set<Long> others = new HashSet<>();
     for (Snapshot snapshot : snapshots) {
@@ -38,7 +50,7 @@ public record Retention(long firstOpenId, List<Snapshot> snapshots, Set<Long> su
       snapshot.parts().forEach(part -> ids.add(part.id()));
     }
     others.removeAll(readable);
-    return new Retention(firstOpenId, snapshots, others);
+    return new Retention(firstOpenId, snapshots, others, skippedIds);
   }
 
   /** A layout, and all the readable parts that existed while it did. */

@@ -138,10 +138,10 @@ final class SnapshotPins {
   }
 
   private void publish(CatalogProto.Pins entry) {
+    long owner = published == null ? 0 : published.session;
     // Until the write is known to be done, the metadata store may hold either entry.
     published = null;
-    entries.put(path, entry, true);
-    published = new Published(entry, entries.store().session());
+    published = new Published(entry, entries.putEphemeral(path, entry, owner));
   }
 
   /** Narrows the entry to what is held, and restores it after a session was lost. */

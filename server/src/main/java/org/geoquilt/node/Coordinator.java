@@ -28,7 +28,8 @@ public final class Coordinator {
    * @param number its place in the ensemble, from 1
    * @param ensemble empty if ZooKeeper runs elsewhere
    * @param gracePeriod how long a worker may be down before its tiles are rebuilt on others
-   * @param forceRecover whether to go on with this copy of the catalog, even if commits are lost
+   * @param forceRecover whether to go on without the coordinators that do not answer, even if
+   *     commits are lost
    * @param firstPassword asked for if the catalog has no users; empty to leave that to another
    */
   public record Options(
@@ -56,10 +57,10 @@ public final class Coordinator {
    * @param awaitGateway returns when the gateway beside it serves, if there is one
    */
   public static void start(Node node, Options options, Runnable awaitGateway) {
-    options
-        .ensemble
-        .map(ensemble -> new QuorumRejoin(node, ensemble, options.number))
-        .ifPresent(options.forceRecover ? QuorumRejoin::start : QuorumRejoin::awaitAndStart);
+    Optional<QuorumRejoin> own =
+        options.ensemble.map(
+            ensemble ->
+                QuorumRejoin.awaitAndStart(node, ensemble, options.number, options.forceRecover));
     String servers =
         options
             .ensemble
@@ -74,12 +75,12 @@ public final class Coordinator {
         catalog -> {
           reportOldNodes(node, catalog);
           catalog.create();
-          catalog.noteStart();
-          options.firstPassword.ifPresent(
-              password -> catalog.users().bootstrap(() -> ScramVerifier.of(password.get())));
           if (options.forceRecover) {
             catalog.acceptLoss();
           }
+          catalog.noteStart();
+          options.firstPassword.ifPresent(
+              password -> catalog.users().bootstrap(() -> ScramVerifier.of(password.get())));
         });
     Membership membership = new Membership(node);
 
@@ -95,6 +96,8 @@ public final class Coordinator {
             node.catalog(), new ControlClient(node.catalog(), node.client()), controller::isLeading)
         .addTo(node.metrics());
     options.ensemble.ifPresent(ensemble -> awaitVote(node, ensemble.server(options.number)));
+    own.filter(_ -> options.ensemble.get().size() > 1)
+        .ifPresent(copy -> CopyPinKeeper.start(node, copy));
     awaitGateway.run();
     membership.join(Member.Role.COORDINATOR, ThreadLocalRandom.current().nextLong());
   }

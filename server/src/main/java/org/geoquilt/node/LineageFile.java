@@ -14,6 +14,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -71,6 +72,19 @@ record LineageFile(Path directory) {
       entries.force(true);
     } catch (IOException | UncheckedIOException e) {
       LOG.warn("cannot write {}: {}", path(lineage), e.toString());
+    }
+  }
+
+  /** Forgets what it remembers, if that is of a history that has been put aside. */
+  void forgetIf(Predicate<Lineage> obsolete) {
+    try {
+      for (String name : Files.isDirectory(directory) ? names() : List.<String>of()) {
+        if (parse(name).filter(obsolete).isPresent()) {
+          Files.deleteIfExists(directory.resolve(name));
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot change " + directory, e);
     }
   }
 

@@ -1,125 +1,316 @@
 package org.geoquilt.node;
 
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.geoquilt.error.SqlException;
+import org.geoquilt.metadata.CopyHistory;
+import org.geoquilt.metadata.Lineage;
 import org.geoquilt.metadata.zookeeper.EmbeddedZooKeeper;
 import org.geoquilt.metadata.zookeeper.Ensemble;
 import org.geoquilt.metadata.zookeeper.LogPosition;
 import org.geoquilt.metadata.zookeeper.RejoinRule;
-import org.geoquilt.metadata.zookeeper.RejoinRule.Report;
 import org.geoquilt.metadata.zookeeper.RejoinRule.Verdict;
+import org.geoquilt.metadata.zookeeper.StoreImage;
 import org.geoquilt.metadata.zookeeper.ZooKeeperDirectory;
 import org.geoquilt.metadata.zookeeper.ZooKeeperStore;
-import org.geoquilt.rpc.EmptyMessage;
+import org.geoquilt.node.HistoryRule.CopyReport;
+import org.geoquilt.node.HistoryRule.Ruling;
 import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.rpc.RpcException;
 import org.geoquilt.rpc.RpcMethod;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Starts a coordinator's ZooKeeper server when {@link RejoinRule} allows, and not before. */
-final class QuorumRejoin {
-  private static final RpcMethod.Unary<EmptyMessage, Report> REPORT =
-      new RpcMethod.Unary<>("gate/Report", EmptyMessage.class, Report.class);
+/**
+ * Runs a coordinator's ZooKeeper server when {@link HistoryRule} and {@link RejoinRule} allow, and
+ * not before.
+ */
+final class QuorumRejoin implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(QuorumRejoin.class);
+
+  /** Asked by one that waits to vote. The answer has the position that its log has reached. */
+  private static final RpcMethod.Unary<CopyReport, CopyReport> REPORT =
+      new RpcMethod.Unary<>("gate/Report", CopyReport.class, CopyReport.class);
+
+  /** Asked of an election's winner, by one that would follow it. It reads no log. */
+  private static final RpcMethod.Unary<CopyReport, CopyReport> FOLLOW =
+      new RpcMethod.Unary<>("gate/Follow", CopyReport.class, CopyReport.class);
 
   private static final Duration ANSWER_LIMIT = Duration.ofSeconds(3);
   private static final Duration PURGE_PAUSE = Duration.ofSeconds(30);
+  private static final Duration ELECTION_PAUSE = Duration.ofMillis(200);
+
+  /** A call ends by itself at its limit, unless this process is stuck. */
+  private static final Duration STUCK_LIMIT = Duration.ofMinutes(2);
+
+  /** How long a forced start listens for the others, which may be starting too. */
+  private static final Duration SILENCE_LIMIT = Duration.ofSeconds(10);
+
+  /** How long it goes on answering after a refusal, so that the others need not wait for it. */
+  private static final Duration REFUSAL_LIMIT = Duration.ofSeconds(10);
 
   private final Node node;
   private final Ensemble ensemble;
   private final int number;
   private final ZooKeeperDirectory disk;
-  private final LogPosition atStart;
-  private final boolean inDoubt;
-  private volatile boolean intact;
-  private volatile boolean voting;
+  private final RpcClient client;
+  private final AtomicBoolean withdrawing = new AtomicBoolean();
+  private boolean intact;
+  private boolean inDoubt;
+  private boolean displaced;
 
-  QuorumRejoin(Node node, Ensemble ensemble, int number) {
+  /** As it was last seen. While a server runs, it may have gone further. */
+  private volatile CopyReport known;
+
+  /** Null while it does not vote. */
+  private volatile EmbeddedZooKeeper server;
+
+  private QuorumRejoin(Node node, Ensemble ensemble, int number) {
     this.node = node;
     this.ensemble = ensemble;
     this.number = number;
     disk = new ZooKeeperDirectory(node.path("zookeeper"));
-    Optional<LogPosition> examined = disk.examine();
-    atStart = examined.orElse(LogPosition.EMPTY);
-    intact = examined.isPresent();
+    client = new RpcClient(this::addressOf, node.options().certificates());
+  }
+
+  /**
+   * Waits for as long as it takes, and says in the node's status for whom. Throws if the copy is of
+   * a history that it must not give up.
+   *
+   * @param forced whether to go on without those that never answer, and with what a damaged copy
+   *     has
+   */
+  static QuorumRejoin awaitAndStart(Node node, Ensemble ensemble, int number, boolean forced) {
+    node.directory().report(NodeStatus.STARTING);
+    QuorumRejoin rejoin = node.own(new QuorumRejoin(node, ensemble, number));
+    rejoin.examine(forced);
+    node.server().serve(REPORT, asker -> rejoin.answer(asker, rejoin.report()));
+    node.server().serve(FOLLOW, asker -> rejoin.answer(asker, rejoin.applied()));
+    rejoin.join(forced, node.directory()::report);
+    node.repeat("purge ZooKeeper's logs", PURGE_PAUSE, rejoin::purge);
+    return rejoin;
+  }
+
+  private void examine(boolean forced) {
+    Optional<StoreImage> copy = disk.examine().or(() -> forced ? disk.salvage() : Optional.empty());
+    intact = copy.isPresent();
     inDoubt = intact && disk.isInDoubt();
-    node.server().serve(REPORT, _ -> report());
+    known = copy.map(image -> describe(image, false)).orElse(empty());
   }
 
-  private Report report() {
-    return voting
-        ? new Report(number, true, disk.position())
-        : new Report(number, false, intact ? atStart : LogPosition.EMPTY);
+  private CopyReport empty() {
+    return new CopyReport(number, false, LogPosition.EMPTY, CopyHistory.NONE);
   }
 
-  /** Waits for as long as it takes, and says in the node's status for whom. */
-  void awaitAndStart() {
-    try (RpcClient client = new RpcClient(this::addressOf, node.options().certificates())) {
-      node.retryUntil(() -> mayVote(client));
+  private CopyReport describe(StoreImage copy, boolean voting) {
+    CopyHistory history = CopyHistory.of(copy);
+    for (Lineage seen : node.directory().lineage().read()) {
+      history = history.witnessedBy(seen);
     }
-    start();
+    return new CopyReport(number, voting, copy.position(), history);
   }
 
-  /** Starts the server, whatever its disk may lack. */
-  void start() {
-    if (!intact) {
-      disk.setAside();
+  /** As far as its server has applied its log. */
+  CopyReport applied() {
+    EmbeddedZooKeeper running = server;
+    return running == null ? known : running.read(copy -> describe(copy, true)).orElse(known);
+  }
+
+  boolean isInQuorum() {
+    EmbeddedZooKeeper running = server;
+    return running != null && running.isInQuorum();
+  }
+
+  /** Whether its disk is sure to have this transaction. */
+  boolean hasSynced(long transaction) {
+    EmbeddedZooKeeper running = server;
+    return running != null && running.hasSynced(transaction);
+  }
+
+  private CopyReport report() {
+    CopyReport idle = known;
+    return idle.voting()
+        ? new CopyReport(number, true, disk.position(), applied().history())
+        : idle;
+  }
+
+  private CopyReport answer(CopyReport asker, CopyReport self) {
+    withdrawIfOutdated(asker);
+    return self;
+  }
+
+  private void join(boolean forced, Consumer<String> status) {
+    node.retryUntil(new Attempts(forced, status)::mayVote);
+    synchronized (this) {
+      if (displaced) {
+        supersede();
+      } else if (!intact) {
+        disk.setAside();
+      }
+      CopyReport copy = displaced || !intact ? empty() : known;
+      known = new CopyReport(number, true, copy.position(), copy.history());
     }
-    voting = true;
-    node.own(
-        new EmbeddedZooKeeper(
-            disk,
-            ensemble,
-            number,
-            node.options().bind(),
-            node.options().certificates(),
-            () -> node.fail("ZooKeeper cannot go on; is the disk full?")));
-    node.repeat("purge ZooKeeper's logs", PURGE_PAUSE, disk::purge);
+    server =
+        node.own(
+            new EmbeddedZooKeeper(
+                disk,
+                ensemble,
+                number,
+                node.options().bind(),
+                node.options().certificates(),
+                this::mayFollow,
+                () -> node.fail("ZooKeeper cannot go on; is the disk full?")));
   }
 
-  private boolean mayVote(RpcClient client) {
-    return switch (decide(askOthers(client))) {
-      case Verdict.Vote _ when !intact ->
-          throw new IllegalStateException(
-              "the catalog in "
-                  + disk.directory()
-                  + " is damaged, and the other coordinators cannot replace it."
-                  + " Restore it, or move it away to go on with what they have");
-      case Verdict.Vote _ -> true;
-      case Verdict.CommitThrough(List<Integer> voters) -> {
-        await(voters, " to commit a write");
-        String servers = voters.stream().map(ensemble::server).collect(joining(","));
-        try (ZooKeeperStore others =
-            new ZooKeeperStore(servers, ANSWER_LIMIT, node.options().certificates())) {
-          boolean committed = others.canCommit();
-          // The others now have all that this copy has, so one that is in doubt can go.
-          intact = intact && !(committed && inDoubt);
-          yield committed;
+  /** What this machine remembers of that history would make it refuse the one that goes on. */
+  private void supersede() {
+    node.directory().lineage().forgetIf(known.history()::accountsFor);
+    new LineageFile(node.path(GatewayProcess.DIRECTORY)).forgetIf(known.history()::accountsFor);
+    LOG.warn("this copy of the catalog is of another history, and is kept in {}", disk.supersede());
+  }
+
+  private synchronized void purge() {
+    if (server != null) {
+      disk.purge();
+    }
+  }
+
+  private boolean mayFollow(int leader) {
+    Optional<CopyReport> elected = ask(FOLLOW, leader, applied());
+    if (elected.isPresent() && HistoryRule.mayFollow(applied(), elected.get())) {
+      return true;
+    }
+    elected.ifPresent(this::withdrawIfOutdated);
+    node.pause(ELECTION_PAUSE);
+    return false;
+  }
+
+  private void withdrawIfOutdated(CopyReport other) {
+    EmbeddedZooKeeper running = server;
+    if (running != null
+        && !running.isInQuorum()
+        && running.read(copy -> HistoryRule.mustWithdraw(describe(copy, true), other)).orElse(false)
+        && withdrawing.compareAndSet(false, true)) {
+      LOG.warn("{} has a later history of the catalog", Coordinator.name(other.number()));
+      Thread.ofPlatform().daemon().name("rejoin").start(() -> withdraw(running));
+    }
+  }
+
+  private void withdraw(EmbeddedZooKeeper running) {
+    try {
+      synchronized (this) {
+        known = applied();
+        server = null;
+        running.close();
+        examine(false);
+      }
+      join(false, LOG::debug);
+      withdrawing.set(false);
+    } catch (RuntimeException e) {
+      node.fail(e.getMessage());
+    }
+  }
+
+  /** One wait for the right to vote. */
+  private final class Attempts {
+    private final boolean forced;
+    private final Consumer<String> status;
+    private final long began = System.nanoTime();
+
+    /** One that has answered and is silent now is being restarted, and is not given up. */
+    private final Set<Integer> heard = new HashSet<>();
+
+    private long lastWithoutRefusal = began;
+
+    Attempts(boolean forced, Consumer<String> status) {
+      this.forced = forced;
+      this.status = status;
+    }
+
+    boolean mayVote() {
+      boolean listened = System.nanoTime() - began > SILENCE_LIMIT.toNanos();
+      List<CopyReport> others = askOthers();
+      others.forEach(other -> heard.add(other.number()));
+      Set<Integer> givenUp =
+          others()
+              .filter(other -> forced && listened && !heard.contains(other))
+              .boxed()
+              .collect(toSet());
+      return switch (HistoryRule.decide(known, others, ensemble.size(), givenUp)) {
+        case Ruling.Refuse(String reason) -> {
+          if (System.nanoTime() - lastWithoutRefusal > REFUSAL_LIMIT.toNanos()) {
+            throw new IllegalStateException("%s (%s)".formatted(reason, summary(others)));
+          }
+          status.accept(NodeStatus.WAITING + "the coordinators' copies to agree");
+          yield false;
         }
-      }
-      case Verdict.Await(List<Integer> servers) -> {
-        await(servers, ", which may hold commits that this one lacks");
-        yield false;
-      }
-    };
+        case Ruling.Proceed proceed -> {
+          displaced = proceed.displaced();
+          boolean allowed = obey(relyOnOthersIfInDoubt(proceed.verdict(), others));
+          lastWithoutRefusal = System.nanoTime();
+          yield allowed;
+        }
+      };
+    }
+
+    private boolean obey(Verdict verdict) {
+      return switch (verdict) {
+        case Verdict.Vote _ when !intact ->
+            throw new IllegalStateException(
+                "the catalog in "
+                    + disk.directory()
+                    + " is damaged, and the other coordinators cannot replace it. Restore it, or"
+                    + " go on with what they and its sound part have, by --force-recover");
+        case Verdict.Vote _ -> true;
+        case Verdict.CommitThrough(List<Integer> voters) -> {
+          await(voters, " to commit a write");
+          String servers = voters.stream().map(ensemble::server).collect(joining(","));
+          try (ZooKeeperStore others =
+              new ZooKeeperStore(servers, ANSWER_LIMIT, node.options().certificates())) {
+            boolean committed = others.canCommit();
+            // The others now have all that this copy has, so one that is in doubt can go.
+            intact = intact && !(committed && inDoubt);
+            yield committed;
+          }
+        }
+        case Verdict.Await(List<Integer> servers) -> {
+          await(servers, ", which may hold commits that this one lacks");
+          yield false;
+        }
+      };
+    }
+
+    private void await(List<Integer> servers, String why) {
+      String names = servers.stream().map(Coordinator::name).collect(joining(" and "));
+      status.accept(NodeStatus.WAITING + names + why);
+    }
   }
 
   /** A copy that is in doubt relies on the others if they can do without it. */
-  private Verdict decide(List<Report> others) {
+  private Verdict relyOnOthersIfInDoubt(Verdict verdict, List<CopyReport> others) {
     Verdict ifEmpty =
-        RejoinRule.decide(new Report(number, false, LogPosition.EMPTY), others, ensemble.size());
-    return ifEmpty instanceof Verdict.CommitThrough && inDoubt
-        ? ifEmpty
-        : RejoinRule.decide(report(), others, ensemble.size());
+        RejoinRule.decide(
+            known.emptied(), others.stream().map(CopyReport::inElection).toList(), ensemble.size());
+    return ifEmpty instanceof Verdict.CommitThrough && inDoubt ? ifEmpty : verdict;
   }
 
-  private void await(List<Integer> servers, String why) {
-    String names = servers.stream().map(Coordinator::name).collect(joining(" and "));
-    node.directory().report(NodeStatus.WAITING + names + why);
+  private String summary(List<CopyReport> others) {
+    return Stream.concat(Stream.of(known), others.stream())
+        .map(CopyReport::toString)
+        .sorted()
+        .collect(joining("; "));
   }
 
   private IntStream others() {
@@ -133,23 +324,31 @@ final class QuorumRejoin {
         .findFirst();
   }
 
-  private List<Report> askOthers(RpcClient client) {
-    List<CompletableFuture<Optional<Report>>> answers =
+  /** Not on virtual threads, which hold on to their few carriers while classes are initialised. */
+  private List<CopyReport> askOthers() {
+    List<CompletableFuture<Optional<CopyReport>>> answers =
         others()
             .mapToObj(
                 other ->
                     CompletableFuture.supplyAsync(
-                        () -> ask(client, other), Thread::startVirtualThread))
+                            () -> ask(REPORT, other, known),
+                            Thread.ofPlatform().daemon().name("ask")::start)
+                        .orTimeout(STUCK_LIMIT.toNanos(), TimeUnit.NANOSECONDS))
             .toList();
     return answers.stream().flatMap(answer -> answer.join().stream()).toList();
   }
 
-  private static Optional<Report> ask(RpcClient client, int other) {
+  private Optional<CopyReport> ask(
+      RpcMethod.Unary<CopyReport, CopyReport> method, int other, CopyReport self) {
     try {
-      return Optional.of(
-          client.call(Coordinator.name(other), REPORT, new EmptyMessage(), ANSWER_LIMIT));
+      return Optional.of(client.call(Coordinator.name(other), method, self, ANSWER_LIMIT));
     } catch (RpcException | SqlException e) {
       return Optional.empty();
     }
+  }
+
+  @Override
+  public void close() {
+    client.close();
   }
 }

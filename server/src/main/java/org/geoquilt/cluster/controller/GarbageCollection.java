@@ -46,6 +46,7 @@ final class GarbageCollection {
       Map<Long, KeyRanges> coverage = worker.getValue().coverage();
       Set<Long> deleted = new HashSet<>(coverage.keySet());
       deleted.removeIf(part -> part >= retention.firstOpenId() || needed.contains(part));
+      deleted.removeIf(retention.skippedIds()::contains);
       KeyRanges kept = assigned.getOrDefault(worker.getKey(), KeyRanges.NONE).union(endangered);
       deleted.addAll(Sets.intersection(coverage.keySet(), retention.superseded()));
       Set<Long> trimmed = excess(latest.parts(), coverage, kept);

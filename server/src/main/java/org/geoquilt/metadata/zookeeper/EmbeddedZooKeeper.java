@@ -3,6 +3,7 @@ package org.geoquilt.metadata.zookeeper;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -12,13 +13,19 @@ import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
 import javax.security.sasl.SaslException;
 import org.apache.zookeeper.metrics.impl.NullMetricsProvider;
+import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.admin.AdminServer.AdminServerException;
+import org.apache.zookeeper.server.quorum.Follower;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig.ConfigException;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
+import org.apache.zookeeper.server.util.ZxidUtils;
 import org.apache.zookeeper.util.ServiceUtils;
 import org.geoquilt.security.Certificates;
 import org.slf4j.Logger;
@@ -59,7 +66,9 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
   private final CompletableFuture<Void> started = new CompletableFuture<>();
   private final QuorumPeerMain server = new Server();
   private final Runnable onFatalError;
+  private final IntPredicate mayFollow;
   private final Thread thread;
+  private volatile FailStopPeer peer;
   private volatile boolean closed;
 
   /** Call it before ZooKeeper's classes are first used, since they read these settings once. */
@@ -67,10 +76,22 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
     PROCESS_SETTINGS.forEach(System.getProperties()::putIfAbsent);
   }
 
+  /** One that follows whichever server is elected. */
+  public EmbeddedZooKeeper(
+      ZooKeeperDirectory disk,
+      Ensemble ensemble,
+      int number,
+      InetSocketAddress bind,
+      Optional<Certificates> certificates,
+      Runnable onFatalError) {
+    this(disk, ensemble, number, bind, certificates, _ -> true, onFatalError);
+  }
+
   /**
    * Starts the server, and does not wait for a quorum.
    *
    * @param bind its coordinator's listening address, which the server's ports follow
+   * @param mayFollow asked, with its number, before an elected server may change this copy
    * @param onFatalError run when it cannot go on, as on a full disk
    */
   public EmbeddedZooKeeper(
@@ -79,7 +100,9 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
       int number,
       InetSocketAddress bind,
       Optional<Certificates> certificates,
+      IntPredicate mayFollow,
       Runnable onFatalError) {
+    this.mayFollow = mayFollow;
     this.onFatalError = onFatalError;
     ServiceUtils.setSystemExitProcedure(
         code -> OWNER.get().fail(new IllegalStateException("ZooKeeper asks to exit: " + code)));
@@ -115,16 +138,55 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
     }
   }
 
+  /** Reads this server's own copy. Nothing if that is being replaced by the leader's. */
+  public <T> Optional<T> read(Function<StoreImage, T> reader) {
+    ZKDatabase database = peer.database();
+    DataTree tree = database.getDataTree();
+    try {
+      long epoch = peer.getCurrentEpoch();
+      return Optional.of(tree)
+          .filter(_ -> database.isInitialized())
+          .map(_ -> reader.apply(new StoreImage(tree, epoch)))
+          .filter(_ -> database.isInitialized() && database.getDataTree().equals(tree));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Whether it leads, or has caught up with a leader. */
+  public boolean isInQuorum() {
+    return peer.getZabState() == QuorumPeer.ZabState.BROADCAST;
+  }
+
+  /** Whether it has synced this transaction since it started, or joined the epoch that it opens. */
+  public boolean hasSynced(long transaction) {
+    return peer.lastSynced() >= transaction || ZxidUtils.getCounterFromZxid(transaction) == 0;
+  }
+
   private final class Server extends QuorumPeerMain {
     @Override
     protected QuorumPeer getQuorumPeer() throws SaslException {
-      return new FailStopPeer(EmbeddedZooKeeper.this::fail) {
-        @Override
-        public synchronized void start() {
-          super.start();
-          started.complete(null);
-        }
-      };
+      peer =
+          new FailStopPeer(EmbeddedZooKeeper.this::fail) {
+            @Override
+            public synchronized void start() {
+              super.start();
+              started.complete(null);
+            }
+
+            // The question takes time, and the peer's other threads need its lock meanwhile.
+            @Override
+            @SuppressWarnings("UnsynchronizedOverridesSynchronized")
+            protected void setFollower(Follower follower) {
+              super.setFollower(follower);
+              if (follower != null && !mayFollow.test((int) getCurrentVote().getId())) {
+                // ZooKeeper takes it for a leader that was lost, and holds another election.
+                throw new IllegalStateException(
+                    "the elected server is not known to have all that this copy has");
+              }
+            }
+          };
+      return peer;
     }
   }
 

@@ -4,6 +4,7 @@ import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import javax.security.sasl.SaslException;
 import org.apache.jute.Record;
@@ -26,6 +27,9 @@ import org.apache.zookeeper.txn.TxnHeader;
 class FailStopPeer extends QuorumPeer {
   private final Consumer<Throwable> onFailure;
   private volatile boolean failed;
+  private volatile ZKDatabase database;
+  private volatile long appended;
+  private final AtomicLong synced = new AtomicLong();
 
   private interface Change<T> {
     T make() throws IOException;
@@ -37,6 +41,11 @@ class FailStopPeer extends QuorumPeer {
 
   FailStopPeer(Consumer<Throwable> onFailure) throws SaslException {
     this.onFailure = onFailure;
+  }
+
+  /** The last transaction that this server has synced since it started, or 0. */
+  long lastSynced() {
+    return synced.get();
   }
 
   private <T> T guard(Change<T> change) throws IOException {
@@ -81,7 +90,12 @@ class FailStopPeer extends QuorumPeer {
 
   @Override
   public void setZKDatabase(ZKDatabase unguarded) {
-    super.setZKDatabase(new GuardedTree(getTxnFactory()));
+    database = new GuardedTree(getTxnFactory());
+    super.setZKDatabase(database);
+  }
+
+  ZKDatabase database() {
+    return database;
   }
 
   private final class GuardedFiles extends FileTxnSnapLog {
@@ -91,12 +105,16 @@ class FailStopPeer extends QuorumPeer {
 
     @Override
     public boolean append(Request request) throws IOException {
-      return guard(() -> super.append(request));
+      boolean logged = guard(() -> super.append(request));
+      appended = logged ? request.getHdr().getZxid() : appended;
+      return logged;
     }
 
     @Override
     public void commit() throws IOException {
+      long last = appended;
       guardWrite(super::commit);
+      synced.accumulateAndGet(last, Math::max);
     }
 
     @Override

@@ -28,11 +28,11 @@ final class LogReplay {
   }
 
   /**
-   * The last transaction of the copy, which then holds all that came before it.
+   * The tree of the copy, which then holds all that came before its last transaction.
    *
    * @throws IOException if it does not
    */
-  static long lastTransaction(FileTxnSnapLog files) throws IOException {
+  static DataTree tree(FileTxnSnapLog files) throws IOException {
     LogReplay replay = new LogReplay(files);
     DataTree tree = new DataTree();
     long last =
@@ -43,7 +43,8 @@ final class LogReplay {
             && replay.lastDigest.getTreeDigest() != tree.getTreeDigest())) {
       throw new IOException("transactions are missing before 0x" + Long.toHexString(last));
     }
-    return last;
+    tree.lastProcessedZxid = last;
+    return tree;
   }
 
   private void note(TxnHeader header, TxnDigest digest) {

@@ -41,11 +41,16 @@ public final class RejoinRule {
 
   /** The others are those that answered, of an ensemble of this size. */
   public static Verdict decide(Report self, List<Report> others, int size) {
+    return decide(self, others, size, Set.of());
+  }
+
+  /** The same, where some did not answer and are known, or taken, to hold nothing of use. */
+  public static Verdict decide(Report self, List<Report> others, int size, Set<Integer> excused) {
     int quorum = size / 2 + 1;
     List<Integer> voters = others.stream().filter(Report::voting).map(Report::number).toList();
     List<Integer> silent =
         IntStream.rangeClosed(1, size)
-            .filter(number -> number != self.number)
+            .filter(number -> number != self.number && !excused.contains(number))
             .filter(number -> others.stream().noneMatch(other -> other.number == number))
             .boxed()
             .toList();
@@ -61,7 +66,7 @@ public final class RejoinRule {
     ranked.add(self);
     ranked.sort(FRESHEST_FIRST);
     Set<Integer> first = new HashSet<>(voters);
-    for (int rank = 0; first.size() < quorum; rank++) {
+    for (int rank = 0; first.size() < quorum && rank < ranked.size(); rank++) {
       first.add(ranked.get(rank).number);
     }
     return first.contains(self.number)

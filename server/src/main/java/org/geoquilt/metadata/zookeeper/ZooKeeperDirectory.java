@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,6 +32,8 @@ public record ZooKeeperDirectory(Path directory) {
 
   /** The least that ZooKeeper allows. */
   private static final int SNAPSHOTS_KEPT = 3;
+
+  private static final String DAMAGED = "damaged";
 
   static {
     EmbeddedZooKeeper.configureProcess();
@@ -69,22 +72,80 @@ public record ZooKeeperDirectory(Path directory) {
   }
 
   /**
-   * How far the copy really reaches, or nothing if it is damaged. One that has only lost its end is
+   * What the copy really holds, or nothing if it is damaged. One that has only lost its end is
    * merely old, and an empty one is the oldest. No server may be running.
    */
-  public Optional<LogPosition> examine() {
+  public Optional<StoreImage> examine() {
     try {
       if (!Files.exists(data())) {
-        return Optional.of(LogPosition.EMPTY);
+        return Optional.of(new StoreImage(new DataTree(), 0));
       }
-      long last = replay();
+      cutTornTail();
+      DataTree tree = replay();
+      long last = tree.lastProcessedZxid;
       if (last < lastSnapshot()) {
         throw new IOException("the last snapshot is damaged, and the log ends before it");
       }
-      return Optional.of(new LogPosition(checkedEpoch(ZxidUtils.getEpochFromZxid(last)), last));
+      return Optional.of(new StoreImage(tree, checkedEpoch(ZxidUtils.getEpochFromZxid(last))));
     } catch (IOException | RuntimeException e) {
       LOG.error("this copy of the catalog is damaged: {}", directory, e);
       return Optional.empty();
+    }
+  }
+
+  /**
+   * A record that was being synced when the power failed was never acknowledged by this server. All
+   * servers write it at the same moment, so no other copy may be whole.
+   */
+  private void cutTornTail() throws IOException {
+    List<Path> logs = files("log");
+    if (!logs.isEmpty()) {
+      LogFile last = new LogFile(logs.getLast());
+      if (last.hasTornTail()) {
+        LOG.warn("cutting off the torn end of {}", logs.getLast());
+        last.cutAtFirstBadRecord();
+      }
+    }
+  }
+
+  /** The files whose names are a match, a dot and a transaction, in the order of those. */
+  private List<Path> files(String kinds) throws IOException {
+    try (Stream<Path> files = Files.list(data())) {
+      return files
+          .filter(file -> file.getFileName().toString().matches(kinds + "\\.\\p{XDigit}{1,15}"))
+          .sorted(
+              Comparator.comparing(
+                      (Path file) -> Long.valueOf(MoreFiles.getFileExtension(file), 16))
+                  .thenComparing(Comparator.naturalOrder()))
+          .toList();
+    }
+  }
+
+  /**
+   * Cuts a damaged copy back to the latest state that can be verified, which may be the empty one.
+   * The files are kept as {@link #setAside} keeps them.
+   */
+  public Optional<StoreImage> salvage() {
+    try {
+      List<Path> files = files("(log|snapshot)");
+      setAside();
+      Files.createDirectory(data());
+      // Without the epochs' files, it claims no later epoch than its log has.
+      for (Path file : files) {
+        Files.copy(directory.resolve(DAMAGED).resolve(file.getFileName()), file);
+      }
+      for (Path log : files("log")) {
+        new LogFile(log).cutAtFirstBadRecord();
+      }
+      Optional<StoreImage> copy = examine();
+      for (Path newest : files.reversed()) {
+        if (copy.isEmpty() && Files.deleteIfExists(newest)) {
+          copy = examine();
+        }
+      }
+      return copy;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
@@ -93,13 +154,13 @@ public record ZooKeeperDirectory(Path directory) {
    * is lost soon after a cluster was created tears the only snapshot of every copy. That first one
    * is empty, so it is written again here, and the replay shows whether the log goes back to it.
    */
-  private long replay() throws IOException {
+  private DataTree replay() throws IOException {
     FileTxnSnapLog files = open();
     try {
       if (files.findMostRecentSnapshot() == null) {
         files.save(new DataTree(), new ConcurrentHashMap<>(), true);
       }
-      return LogReplay.lastTransaction(files);
+      return LogReplay.tree(files);
     } finally {
       files.close();
     }
@@ -171,11 +232,24 @@ public record ZooKeeperDirectory(Path directory) {
   /** Leaves it empty. The files are kept beside it for an operator, until this happens again. */
   public void setAside() {
     try {
-      Path kept = directory.resolve("damaged");
+      Path kept = directory.resolve(DAMAGED);
       if (Files.exists(kept)) {
         MoreFiles.deleteRecursively(kept, RecursiveDeleteOption.ALLOW_INSECURE);
       }
       Files.move(data(), kept);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Leaves it empty. The files are kept beside it, where this says, until an operator decides. */
+  public Path supersede() {
+    try {
+      Path kept = directory.resolve("superseded-1");
+      for (int count = 2; Files.exists(kept); count++) {
+        kept = directory.resolve("superseded-" + count);
+      }
+      return Files.move(data(), kept);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

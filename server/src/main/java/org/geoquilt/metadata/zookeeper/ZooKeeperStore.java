@@ -34,7 +34,7 @@ public final class ZooKeeperStore implements MetadataStore {
   public static final Duration USUAL_TIMEOUT = Duration.ofSeconds(20);
 
   /** Room to replace a layout of several times production size in one transaction. */
-  static final int MAX_TRANSACTION_BYTES = 16 << 20;
+  public static final int MAX_TRANSACTION_BYTES = 16 << 20;
 
   private static final String PROBE = "/geoquilt-probe";
   private static final Duration LEAST_WAIT = Duration.ofSeconds(1);
@@ -159,12 +159,7 @@ public final class ZooKeeperStore implements MetadataStore {
 
   @Override
   public Outcome apply(List<StoreOperation> operations) {
-    if (operations.stream().mapToLong(ZooKeeperStore::bytesOf).sum() > MAX_TRANSACTION_BYTES) {
-      // ZooKeeper would hang up, on everybody who uses this connection.
-      throw new SqlException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "one transaction can write at most 16 MiB to the catalog");
-    }
+    requireWithinLimit(operations);
     List<Op> multi = operations.stream().map(ZooKeeperStore::operationOf).toList();
     return send(
         zooKeeper -> {
@@ -182,6 +177,15 @@ public final class ZooKeeperStore implements MetadataStore {
             return Outcome.UNKNOWN;
           }
         });
+  }
+
+  /** Beyond it ZooKeeper would hang up, on everybody who uses this connection. */
+  static void requireWithinLimit(List<StoreOperation> operations) {
+    if (operations.stream().mapToLong(ZooKeeperStore::bytesOf).sum() > MAX_TRANSACTION_BYTES) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "one transaction can write at most 16 MiB to the catalog");
+    }
   }
 
   /** With the operation's header. */

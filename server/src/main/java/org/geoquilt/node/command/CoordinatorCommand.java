@@ -56,8 +56,8 @@ public final class CoordinatorCommand extends NodeCommand {
   @Option(
       names = "--force-recover",
       description =
-          "Vote without waiting for coordinators that will never return. Acknowledged loads may"
-              + " be lost. Give it for one start only.")
+          "Go on without the coordinators that do not answer within 10 seconds. Loads that only"
+              + " they hold are lost. Give it for one start only.")
   boolean forceRecover;
 
   @Option(

@@ -3,6 +3,9 @@ package org.geoquilt.node.command;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.PrintStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -24,6 +27,8 @@ import picocli.CommandLine.Option;
 public abstract class NodeCommand implements Callable<Integer> {
   /** Saying goodbye is a courtesy, and not worth waiting long for an unreachable catalog. */
   private static final Duration GOODBYE_LIMIT = Duration.ofSeconds(3);
+
+  private static final Duration STUCK_START_LIMIT = Duration.ofMinutes(1);
 
   private static final long USUAL_GRACE_SECONDS = 30;
   public static final Duration LONGEST_USUAL_STOP =
@@ -108,6 +113,14 @@ public abstract class NodeCommand implements Callable<Integer> {
     }
     tls.defaultTo(directory);
     FailStop.arm();
+    Node node;
+    try (StartWatchdog _ = new StartWatchdog(STUCK_START_LIMIT, NodeCommand::giveUp)) {
+      node = startNode();
+    }
+    return node.awaitStop().isPresent() ? 1 : 0;
+  }
+
+  private Node startNode() throws UnknownHostException {
     Node node = new Node(options());
     AsyncLog log = new AsyncLog(System.err);
     System.setErr(new PrintStream(log, true, UTF_8));
@@ -117,7 +130,18 @@ public abstract class NodeCommand implements Callable<Integer> {
       node.serveMonitor(new InetSocketAddress(monitor.getHost(), monitor.getPort()));
     }
     start(node);
-    return node.awaitStop().isPresent() ? 1 : 0;
+    return node;
+  }
+
+  /** Past the log and the shutdown hook, either of which may be what is stuck. */
+  private static void giveUp(String threads) {
+    String text =
+        "%sgeoquilt: the start has made no progress for %d s; its threads are above%n"
+            .formatted(threads, STUCK_START_LIMIT.toSeconds());
+    PrintStream errors = new PrintStream(new FileOutputStream(FileDescriptor.err), true, UTF_8);
+    Uninterruptibles.joinUninterruptibly(
+        Thread.ofPlatform().daemon().start(() -> errors.print(text)), GOODBYE_LIMIT);
+    Runtime.getRuntime().halt(1);
   }
 
   JvmSize size() {

@@ -82,6 +82,15 @@ public final class MemoryEnsemble {
     return true;
   }
 
+  private synchronized void end(long session) {
+    apply(
+        entries.keySet().stream()
+            .filter(path -> entries.get(path).owner() == session)
+            .<StoreOperation>map(path -> new StoreOperation.Delete(path, StoreOperation.ANY))
+            .toList(),
+        session);
+  }
+
   private static boolean matches(MetadataStore.Entry entry, int revision) {
     return entry != null && (revision == StoreOperation.ANY || revision == entry.revision());
   }
@@ -107,13 +116,16 @@ public final class MemoryEnsemble {
     /** Deletes this client's ephemeral entries, and gives it a new session. */
     public void expire() {
       synchronized (MemoryEnsemble.this) {
-        List<StoreOperation> deletions =
-            entries.keySet().stream()
-                .filter(path -> entries.get(path).owner() == session)
-                .<StoreOperation>map(path -> new StoreOperation.Delete(path, StoreOperation.ANY))
-                .toList();
-        MemoryEnsemble.this.apply(deletions, session);
+        abandonSession().run();
+      }
+    }
+
+    /** Goes on in a new session. The old one's entries stay until the result is run. */
+    public Runnable abandonSession() {
+      synchronized (MemoryEnsemble.this) {
+        long old = session;
         session = ++sessions;
+        return () -> end(old);
       }
     }
 
@@ -135,6 +147,7 @@ public final class MemoryEnsemble {
 
     @Override
     public Outcome apply(List<StoreOperation> operations) {
+      ZooKeeperStore.requireWithinLimit(operations);
       Fault fault = faults.get();
       if (fault == Fault.UNREACHABLE) {
         throw new SqlException(SqlState.UNAVAILABLE, "the catalog cannot be reached");

@@ -1,0 +1,12 @@
+# A torn last record kept the cluster from starting
+
+**Shown by** `torn-last-record-after-power-loss`: a page of the last, unacknowledged record was missing on two coordinators. Both copies counted as damaged, and both remedies discarded them whole.
+
+**Cause.** `ZooKeeperDirectory.examine` took any bad checksum for damage. But all coordinators write the same record at the same moment.
+
+**Fix.** Bad bytes at the end of the last log, with no good record after them, are cut off, and the copy is merely old. A bad record before good ones may have been acknowledged, so it is still damage.
+If the others cannot replace such a copy, `--force-recover` now keeps it up to the last state that can be verified, and the original in `zookeeper/damaged`.
+
+**Test.** `PowerLossTest`.
+
+**Cost.** A start reads the last log once more. Damage to the very last record cannot be told from a tear; with a single coordinator, that commit is then missed only if a node remembers it.

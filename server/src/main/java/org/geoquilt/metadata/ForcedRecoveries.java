@@ -1,0 +1,53 @@
+package org.geoquilt.metadata;
+
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.geoquilt.metadata.proto.CatalogProto;
+import org.geoquilt.metadata.zookeeper.StoreOperation;
+
+/** The catalog's record of each time that an operator accepted that commits may have been lost. */
+final class ForcedRecoveries {
+  private static final long IDS_SKIPPED = 100_000_000;
+
+  private ForcedRecoveries() {}
+
+  /** Adds one and skips its ids, unless another writer comes first. */
+  static boolean tryToAdd(CatalogEntries entries, Leases leases) {
+    CatalogEntries.Read<CatalogProto.Identity> before =
+        entries.read(CatalogEntries.TOP, CatalogProto.Identity.parser()).orElseThrow();
+    CatalogEntries.Read<CatalogProto.Scalar> counter = leases.counter();
+    CatalogProto.Identity.Builder after =
+        before.value().toBuilder().setRecoveries(before.value().getRecoveries() + 1);
+    after
+        .addLatestRecoveriesBuilder()
+        .setToken(ThreadLocalRandom.current().nextLong())
+        .setFirstSkippedId(counter.value().getValue());
+    return entries.apply(
+        List.of(
+            Leases.advance(counter, IDS_SKIPPED),
+            new StoreOperation.Replace(
+                CatalogEntries.TOP, CatalogEntries.encode(after.build()), before.revision())));
+  }
+
+  /** In order. Those that an earlier release only counted have 0. */
+  static List<Long> tokens(CatalogProto.Identity identity) {
+    int counted = identity.getRecoveries() - identity.getLatestRecoveriesCount();
+    List<Long> tokens = new ArrayList<>(Collections.nCopies(counted, 0L));
+    identity.getLatestRecoveriesList().forEach(recovery -> tokens.add(recovery.getToken()));
+    return tokens;
+  }
+
+  /** The ids that only a history that was given up can have handed out. */
+  static RangeSet<Long> skippedIds(CatalogProto.Identity identity) {
+    return ImmutableRangeSet.unionOf(
+        identity.getLatestRecoveriesList().stream()
+            .map(CatalogProto.Identity.Recovery::getFirstSkippedId)
+            .map(first -> Range.closedOpen(first, first + IDS_SKIPPED))
+            .toList());
+  }
+}

@@ -1,0 +1,76 @@
+package org.geoquilt.metadata.zookeeper;
+
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import java.util.zip.Adler32;
+import org.apache.zookeeper.server.persistence.FileTxnLog;
+
+/**
+ * One of ZooKeeper's logs, read to find where its good records end. ZooKeeper itself can only
+ * refuse a log with a bad one.
+ *
+ * <pre>
+ * Log    := Magic:i32 Version:i32 Database:i64 Record* Zero*      big-endian
+ * Record := Adler32:i64 Length:i32 Transaction 'B'
+ * </pre>
+ */
+final class LogFile {
+  private static final int HEADER_BYTES = 16;
+  private static final int PREFIX_BYTES = Long.BYTES + Integer.BYTES;
+  private static final byte MARK = 'B';
+
+  private final Path path;
+  private final ByteBuffer bytes;
+  private final int goodBytes;
+
+  LogFile(Path path) throws IOException {
+    this.path = path;
+    bytes = ByteBuffer.wrap(Files.readAllBytes(path));
+    int end = 0;
+    if (bytes.limit() >= HEADER_BYTES && bytes.getInt(0) == FileTxnLog.TXNLOG_MAGIC) {
+      for (int next = endOfRecord(HEADER_BYTES); next > 0; next = endOfRecord(end)) {
+        end = next;
+      }
+    }
+    goodBytes = end;
+  }
+
+  /** Or -1 if no good record begins there. */
+  private int endOfRecord(int start) {
+    int body = start + PREFIX_BYTES;
+    if (body > bytes.limit() || bytes.getInt(start) != 0) {
+      return -1;
+    }
+    int length = bytes.getInt(start + Long.BYTES);
+    if (length <= 0 || length >= bytes.limit() - body || bytes.get(body + length) != MARK) {
+      return -1;
+    }
+    Adler32 checksum = new Adler32();
+    checksum.update(bytes.array(), body, length);
+    return checksum.getValue() == bytes.getLong(start) ? body + length + 1 : -1;
+  }
+
+  /** Whether it ends as a write does that was cut off: with bad bytes, and no good record after. */
+  boolean hasTornTail() {
+    return (goodBytes == 0
+            || IntStream.range(goodBytes, bytes.limit()).anyMatch(at -> bytes.get(at) != 0))
+        && IntStream.range(goodBytes, bytes.limit()).noneMatch(at -> endOfRecord(at) > 0);
+  }
+
+  /** Keeps the records before the first bad one. Without any, its name alone would claim one. */
+  void cutAtFirstBadRecord() throws IOException {
+    if (goodBytes == 0) {
+      Files.delete(path);
+      return;
+    }
+    try (FileChannel file = FileChannel.open(path, WRITE)) {
+      file.truncate(goodBytes).force(true);
+    }
+  }
+}

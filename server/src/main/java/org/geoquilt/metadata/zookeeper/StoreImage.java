@@ -1,0 +1,25 @@
+package org.geoquilt.metadata.zookeeper;
+
+import java.util.Optional;
+import org.apache.zookeeper.server.DataNode;
+import org.apache.zookeeper.server.DataTree;
+
+/** The entries in one server's own copy of the metadata store, read without asking a quorum. */
+public final class StoreImage {
+  private final DataTree tree;
+  private final long epoch;
+
+  StoreImage(DataTree tree, long epoch) {
+    this.tree = tree;
+    this.epoch = epoch;
+  }
+
+  /** Up to the last transaction that has been applied to it. */
+  public LogPosition position() {
+    return new LogPosition(epoch, tree.lastProcessedZxid);
+  }
+
+  public Optional<byte[]> read(String path) {
+    return Optional.ofNullable(tree.getNode(path)).map(DataNode::getData);
+  }
+}

@@ -1,0 +1,101 @@
+package org.geoquilt.node;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.geoquilt.KnownBug;
+import org.geoquilt.metadata.zookeeper.StoreOperation;
+import org.geoquilt.metadata.zookeeper.ZooKeeperStore;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** The coordinators' logs as a power loss leaves them. */
+@Tag("slow")
+class PowerLossTest {
+  private static final String IN_FLIGHT = "#".repeat(20_000);
+
+  /** Commits a table and then a long record, and stops the coordinators. */
+  private static void stopAfterALongRecord(CatalogCopies copies, int... numbers) {
+    copies.commit(1, "saved");
+    try (ZooKeeperStore store = copies.connect(1)) {
+      store.apply(
+          List.of(new StoreOperation.Create("/long", IN_FLIGHT.getBytes(ISO_8859_1), false)));
+    }
+    for (int number : numbers) {
+      copies.commit(number);
+    }
+    copies.kill(numbers);
+  }
+
+  /** One page of that record never reached the disk, and perhaps nothing after the record. */
+  private static void tear(CatalogCopies copies, int number, boolean isLast) throws IOException {
+    Path file =
+        Directories.list(copies.directory(number).resolve("zookeeper/version-2"), "log.*")
+            .getLast();
+    byte[] log = Files.readAllBytes(file);
+    int inside = new String(log, ISO_8859_1).indexOf(IN_FLIGHT);
+    int end = 16;
+    while (end < inside) {
+      end += 13 + ByteBuffer.wrap(log).getInt(end + Long.BYTES);
+    }
+    Arrays.fill(log, inside + 4096, inside + 8192, (byte) 0);
+    Arrays.fill(log, isLast ? end : log.length, log.length, (byte) 0);
+    Files.write(file, log);
+  }
+
+  @Test
+  void aTornLastRecordInEveryLogIsCutOff() throws IOException {
+    try (TestCluster cluster = new TestCluster(3, 0)) {
+      CatalogCopies copies = new CatalogCopies(cluster);
+      stopAfterALongRecord(copies, 1, 2, 3);
+      for (int number = 1; number <= 3; number++) {
+        tear(copies, number, true);
+      }
+
+      copies.start(1, 2, 3);
+
+      assertThat(copies.tables(1)).containsExactly("saved");
+    }
+  }
+
+  @Test
+  void aBadRecordBeforeGoodOnesIsCutOffOnlyByForceAndWhatPrecedesItStays() throws IOException {
+    try (TestCluster cluster = new TestCluster(1, 0)) {
+      CatalogCopies copies = new CatalogCopies(cluster);
+      stopAfterALongRecord(copies, 1);
+      tear(copies, 1, false);
+
+      assertThatThrownBy(() -> copies.start(1)).hasMessageContaining("is damaged");
+      copies.kill(1);
+      copies.force(1);
+
+      assertThat(copies.tables(1)).containsExactly("saved");
+      assertThat(copies.disk(1).directory().resolve("damaged")).isNotEmptyDirectory();
+    }
+  }
+
+  @Test
+  @KnownBug(name = "two-coordinators-after-power-loss", failsWith = "waiting for coordinator-3")
+  void twoOfThreeServe() {
+    try (TestCluster cluster = new TestCluster(3, 0)) {
+      CatalogCopies copies = new CatalogCopies(cluster);
+      copies.kill(1, 2, 3);
+      List<CompletableFuture<Void>> starts = List.of(copies.begin(1), copies.begin(2));
+
+      copies.awaitStatus(
+          1,
+          text -> {
+            assertThat(text).doesNotStartWith("waiting for coordinator-3");
+            return starts.stream().allMatch(CompletableFuture::isDone);
+          });
+    }
+  }
+}
