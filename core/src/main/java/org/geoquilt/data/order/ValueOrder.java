@@ -14,6 +14,7 @@ import org.geoquilt.data.type.RowValue;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.locationtech.jts.geom.Geometry;
 
 /**
  * Order, equality and hashing of values that are not NULL, as in PostgreSQL: NaN equals itself and
@@ -35,6 +36,7 @@ public final class ValueOrder {
           Collation.compare(significant(type, text), significant(type, (String) right));
       case BigDecimal number -> number.compareTo((BigDecimal) right);
       case Interval interval -> interval.spanMicros().compareTo(((Interval) right).spanMicros());
+      case Geometry shape -> ShapeOrder.compare(type, shape, (Geometry) right);
       case List<?> _ when type == Type.RECORD ->
           compareRecords(RowValue.of(left), RowValue.of(right));
       case List<?> elements -> compareArrays(type.element(), elements, (List<?>) right);

@@ -1,0 +1,123 @@
+package org.geoquilt.data.order;
+
+import com.google.common.io.ByteArrayDataOutput;
+import com.google.common.io.ByteStreams;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.geoquilt.data.format.BinaryFormat;
+import org.geoquilt.data.type.Dimensions;
+import org.geoquilt.data.type.Geometries;
+import org.geoquilt.data.type.GeometryType;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.Geodesy;
+import org.locationtech.jts.geom.CoordinateSequence;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.GeometryCollection;
+import org.locationtech.jts.geom.Polygon;
+
+/**
+ * The order of shapes, as in PostGIS: the empty ones, and then the others along a Hilbert curve
+ * through the centres of their boxes. The curve's grid is the bits of two floats. Shapes with the
+ * same box sort by their contents and at last by their bytes, so they are equal only if those are.
+ */
+final class ShapeOrder {
+  private static final Comparator<Box> BY_SIDES =
+      Comparator.comparingDouble(Box::minX)
+          .thenComparingDouble(Box::minY)
+          .thenComparingDouble(Box::maxX)
+          .thenComparingDouble(Box::maxY);
+
+  /** In metres, more than the width of the world in Mercator's projection. */
+  private static final double MERCATOR_SPAN = 0x1p26;
+
+  private ShapeOrder() {}
+
+  static int compare(Type type, Geometry left, Geometry right) {
+    int order = Boolean.compare(right.isEmpty(), left.isEmpty());
+    if (order == 0 && !left.isEmpty()) {
+      Box one = boxOf(left);
+      Box other = boxOf(right);
+      order = Long.compareUnsigned(position(type, left, one), position(type, right, other));
+      order = order != 0 ? order : BY_SIDES.compare(one, other);
+    }
+    order = order != 0 ? order : Arrays.compareUnsigned(contents(left), contents(right));
+    order = order != 0 ? order : Integer.compare(left.getSRID(), right.getSRID());
+    order =
+        order != 0
+            ? order
+            : Boolean.compare(Dimensions.of(left).hasZ(), Dimensions.of(right).hasZ());
+    return order != 0
+        ? order
+        : Arrays.compareUnsigned(BinaryFormat.write(type, left), BinaryFormat.write(type, right));
+  }
+
+  /**
+   * The kind, the counts and the ordinates, little-endian, in the order that PostGIS keeps them.
+   */
+  private static byte[] contents(Geometry shape) {
+    ByteArrayDataOutput bytes = ByteStreams.newDataOutput();
+    write(shape, bytes);
+    return bytes.toByteArray();
+  }
+
+  private static void write(Geometry shape, ByteArrayDataOutput bytes) {
+    bytes.writeInt(Integer.reverseBytes(GeometryType.of(shape).code()));
+    if (shape instanceof GeometryCollection) {
+      bytes.writeInt(Integer.reverseBytes(shape.getNumGeometries()));
+      Geometries.parts(shape).forEach(part -> write(part, bytes));
+      return;
+    }
+    List<CoordinateSequence> paths =
+        shape instanceof Polygon polygon ? Geometries.rings(polygon) : Geodesy.paths(shape);
+    if (shape instanceof Polygon) {
+      bytes.writeInt(Integer.reverseBytes(paths.size()));
+    }
+    paths.forEach(path -> bytes.writeInt(Integer.reverseBytes(path.size())));
+    Dimensions dimensions = Dimensions.of(shape);
+    for (CoordinateSequence path : paths) {
+      for (int at = 0; at < path.size() * dimensions.count(); at++) {
+        double ordinate =
+            dimensions.ordinate(path, at / dimensions.count(), at % dimensions.count());
+        bytes.writeLong(Long.reverseBytes(Double.doubleToLongBits(ordinate)));
+      }
+    }
+  }
+
+  /** With no -0, which a shape's box has or lacks by how the shape was made. */
+  private static Box boxOf(Geometry shape) {
+    Box box = Box.of(shape).inSinglePrecision();
+    return new Box(box.minX() + 0.0, box.minY() + 0.0, box.maxX() + 0.0, box.maxY() + 0.0);
+  }
+
+  /** The common systems are moved to between 1 and 2, where floats are evenly spaced. */
+  private static long position(Type type, Geometry shape, Box box) {
+    double x = (float) ((box.minX() + box.maxX()) / 2);
+    double y = (float) ((box.minY() + box.maxY()) / 2);
+    if (type == Type.GEOGRAPHY) {
+      return position(1.5 + Math.toRadians(x) / 512, 1.5 + Math.toRadians(y) / 256);
+    }
+    return switch (shape.getSRID()) {
+      case 4326 -> position(1.5 + x / 512, 1.5 + y / 256);
+      case 3857, 3395 -> position(1.5 + x / MERCATOR_SPAN, 1.5 + y / MERCATOR_SPAN);
+      default -> position(x, y);
+    };
+  }
+
+  private static long position(double x, double y) {
+    int across = Float.floatToIntBits((float) y);
+    int up = Float.floatToIntBits((float) x);
+    long position = 0;
+    for (int bit = Integer.SIZE - 1; bit >= 0; bit--) {
+      int quarter = 3 * (across >>> bit & 1) ^ (up >>> bit & 1);
+      position = position << 2 | quarter;
+      if (quarter == 0 || quarter == 3) {
+        int turned = quarter == 0 ? across : ~across;
+        across = quarter == 0 ? up : ~up;
+        up = turned;
+      }
+    }
+    return position;
+  }
+}
