@@ -93,7 +93,7 @@ public interface Segment {
   /** As {@link #read} for such a column, with no object made; null unless the rows all are such. */
   PointColumn plainPoints(int column, int[] rows);
 
-  /** False only if no row is NULL in a column other than the tiled one. */
+  /** False only if no row is NULL in the column. */
   boolean mayHaveNulls(int column);
 
   /**

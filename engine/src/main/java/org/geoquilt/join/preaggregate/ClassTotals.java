@@ -16,7 +16,6 @@ import org.geoquilt.expression.ExpressionCompiler;
 import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.expression.eval.Try;
 import org.geoquilt.expression.ir.Expr;
-import org.geoquilt.geometry.Grid;
 import org.geoquilt.operator.aggregate.GroupRuns;
 import org.geoquilt.operator.aggregate.GroupStates;
 import org.geoquilt.operator.aggregate.GroupingSpec;
@@ -89,10 +88,7 @@ final class ClassTotals {
   }
 
   private static boolean isNeverNull(int column, Segment segment) {
-    return column == Scan.ROW_ID
-        || (column == segment.tiledColumn()
-            ? segment.rows() > 0 && !Grid.mayBePlaceless(segment.homeKey(0))
-            : !segment.mayHaveNulls(column));
+    return column == Scan.ROW_ID || !segment.mayHaveNulls(column);
   }
 
   /** Adds the first rows to their classes, all of which are below a bound. */

@@ -279,7 +279,10 @@ public final class SegmentFile implements Segment {
 
   @Override
   public boolean mayHaveNulls(int column) {
-    return numbers[SegmentFields.nulls(column)].greatest() != 0;
+    // The rows that have no place come first.
+    return column == tiledColumn()
+        ? rows() > 0 && Grid.mayBePlaceless(homeKey(0))
+        : numbers[SegmentFields.nulls(column)].greatest() != 0;
   }
 
   @Override
