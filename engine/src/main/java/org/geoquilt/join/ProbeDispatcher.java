@@ -1,5 +1,6 @@
 package org.geoquilt.join;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterators;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.expression.ExpressionCompiler;
@@ -40,6 +42,8 @@ import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.JoinOperand;
 import org.geoquilt.plan.JoinSide;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.scan.DistinctRows;
 import org.geoquilt.scan.SecondaryRows;
 import org.geoquilt.scan.StoredColumn;
@@ -62,6 +66,7 @@ final class ProbeDispatcher {
   private final Evaluator distance;
 
   private final boolean distanceVaries;
+  private final Supplier<Boolean> sideIsVoid = Suppliers.memoize(this::sideHasNoShape);
 
   ProbeDispatcher(
       JoinEdge edge,
@@ -108,7 +113,7 @@ final class ProbeDispatcher {
     if ((stored == null || !srids.accepts(stored.segment.srids()))
         && !srids.accepts(SridCheck.sridsOf(probes))) {
       int[] eligible = eligible(batch);
-      if (eligible.length == 0) {
+      if (eligible.length == 0 || sideIsVoid.get()) {
         return Collections.emptyIterator();
       } else if (eligible.length < batch.size()) {
         return renumber(pairs(batch.take(eligible)), eligible);
@@ -130,6 +135,24 @@ final class ProbeDispatcher {
             : onceForEachRow(stored, some -> search(some, firstOf(distances, some.size())));
       }
     };
+  }
+
+  /** The catalog may list an SRID for rows that are all deleted or filtered out. */
+  private boolean sideHasNoShape() {
+    if (!(edge.side() instanceof JoinSide.IndexedSide indexed)
+        || !Determinism.canMove(indexed.scan().filter())) {
+      return false;
+    }
+    Expr shape = new Expr.Input(0, indexed.scan().types().getFirst());
+    Plan srids = PlanBuilder.srids(indexed.scan(), shape, List.of());
+    try (BatchSource rows = context.delegate(KeyRanges.ALL, srids)) {
+      for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
+        if (batch.size() > 0) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   private void count(ProbeStrategy strategy, int probes) {

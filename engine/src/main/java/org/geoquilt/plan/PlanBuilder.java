@@ -121,10 +121,21 @@ public final class PlanBuilder {
 
   /** One row for each SRID that the shapes have, leaving out those that are NULL or empty. */
   public static Plan distinctSrids(Plan rows, Expr shape) {
-    Plan srids = new Project(rows, List.of(Expressions.call("srid_unless_empty", shape)));
-    Plan distinct = new Aggregate(srids, List.of(0), List.of());
-    Expr srid = new Expr.Input(0, distinct.types().getFirst());
-    return new Filter(distinct, Expressions.call("=", srid, srid));
+    return distinctSrids(rows, shape, List.of());
+  }
+
+  /** The same, each with the values of some keys that it occurs with. */
+  public static Plan distinctSrids(Plan rows, Expr shape, List<Expr> keys) {
+    List<Integer> all = IntStream.rangeClosed(0, keys.size()).boxed().toList();
+    return new Aggregate(srids(rows, shape, keys), all, List.of());
+  }
+
+  /** The SRID and then the keys, of each row whose shape is neither NULL nor empty. */
+  public static Plan srids(Plan rows, Expr shape, List<Expr> keys) {
+    List<Expr> columns = new ArrayList<>(keys);
+    columns.addFirst(Expressions.call("srid_unless_empty", shape));
+    Expr srid = new Expr.Input(0, Type.INTEGER);
+    return new Filter(new Project(rows, columns), Expressions.call("=", srid, srid));
   }
 
   /** The expression, over the input of a projection instead of its output. */

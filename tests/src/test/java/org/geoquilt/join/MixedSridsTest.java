@@ -135,6 +135,41 @@ class MixedSridsTest {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("joins")
+  void aTableWithOneSridDoesNotCountIfNoneOfItsRowsDoes(String join) throws SQLException {
+    analyst.run("DROP TABLE IF EXISTS emptied; CREATE TABLE emptied AS SELECT * FROM metres");
+    analyst.run("DELETE FROM emptied WHERE id > 0");
+    String none = "(SELECT * FROM cells WHERE id > 9999)";
+    for (String table : List.of("emptied", "(SELECT * FROM metres WHERE id > 9999)")) {
+      assertThat(analyst.run(join.formatted("degrees", table)))
+          .isEqualTo(analyst.run(join.formatted("degrees", none)));
+      assertThat(analyst.run(join.formatted(table, "cells")))
+          .isEqualTo(analyst.run(join.formatted(none, "cells")));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ST_Intersects(a.g, b.g)",
+        "ST_Equals(a.g, b.g)",
+        "ST_DWithin(a.g, b.g, 0.1)",
+        "ST_Distance(a.g, b.g) < 0.1",
+        "ST_Relate(a.g, b.g, 'T********')"
+      })
+  void rowsThatAnEqualityKeepsApartAreNotCompared(String on) throws SQLException {
+    for (String kind : List.of("INNER", "LEFT", "FULL")) {
+      String join = "SELECT count(a.id + b.id) FROM strays a %s JOIN strays b ON %s AND " + on;
+      assertThat(analyst.run(join.formatted(kind, "sign(a.id) = sign(b.id)")))
+          .containsExactly("1601");
+      assertFails(join.formatted(kind, "abs(a.id) = abs(b.id)"));
+    }
+    String exists =
+        "SELECT count(*) FROM strays a WHERE EXISTS (SELECT FROM cells b WHERE a.id = b.id AND ";
+    assertThat(analyst.run(exists + on + ")")).containsExactly("1600");
+  }
+
   @Test
   void aConstantFailsEvenWhereItWouldPruneTheWholeScan() {
     for (String table : List.of("degrees", "cells")) {

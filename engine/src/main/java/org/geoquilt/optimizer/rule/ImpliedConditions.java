@@ -16,11 +16,10 @@ import org.geoquilt.optimizer.cost.CardinalityEstimator;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Join;
-import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.Plan;
-import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Scan;
+import org.geoquilt.plan.SpatialPredicate.Reach;
 import org.geoquilt.plan.Union;
 
 /**
@@ -42,9 +41,13 @@ public record ImpliedConditions(CardinalityEstimator estimates) {
         conditions.add(condition);
         continue;
       }
-      List<Expr> withinSrids = withinEachSrid(join, condition);
-      if (!withinSrids.isEmpty()) {
-        conditions.addAll(withinSrids);
+      BoxSearch search = boxSearch(join, condition);
+      if (search != null && demandsEqualSrids(join, search.shapes)) {
+        conditions.addAll(search.withinEachSrid(condition));
+        continue;
+      } else if (search != null && mayKeepSridsApart(join, search.shapes)) {
+        conditions.addAll(search.withinEachSrid(condition));
+        branches.addAll(SridGuard.of(join, search.shapes));
         continue;
       }
       if (condition instanceof Expr.Call(String function, List<Expr> shapes, _)
@@ -55,7 +58,8 @@ public record ImpliedConditions(CardinalityEstimator estimates) {
           conditions.add(Expressions.call(ofBoxes ? "&&" : "st_intersects", shapes));
         } else {
           conditions.add(sameBox(shapes));
-          branches.addAll(ofBoxes ? List.of() : sridGuard(join, shapes));
+          branches.addAll(
+              ofBoxes || haveOneSrid(join, shapes) ? List.of() : SridGuard.of(join, shapes));
         }
       } else if (condition instanceof Expr.Call call && call.function().equals("st_dwithin")) {
         conditions.addAll(withDistanceInTwo(call, join.left().types().size()));
@@ -68,35 +72,59 @@ public record ImpliedConditions(CardinalityEstimator estimates) {
     return branches.size() == 1 ? branches.getFirst() : new Union(branches);
   }
 
-  /**
-   * What replaces a predicate in a join that itself demands equal SRIDs of its shapes: a search by
-   * boxes, which overlooks SRIDs, and the predicate for the pairs that agree. Otherwise nothing.
-   */
-  private List<Expr> withinEachSrid(Join join, Expr condition) {
-    if (!(condition instanceof Expr.Call(String function, List<Expr> arguments, _))) {
-      return List.of();
+  /** A search by boxes, which overlooks SRIDs, for all pairs of these shapes that can match. */
+  private record BoxSearch(List<Expr> shapes, Expr search) {
+    /** What replaces the predicate: the search, and the predicate for pairs whose SRIDs agree. */
+    List<Expr> withinEachSrid(Expr condition) {
+      return List.of(search, Expressions.call("case", sameSrid(shapes), condition));
     }
-    List<Expr> shapes = arguments.stream().filter(each -> each.type() == Type.GEOMETRY).toList();
-    List<Expr> srids = shapes.stream().map(shape -> Expressions.call("st_srid", shape)).toList();
-    if (shapes.size() != 2
-        || Stream.of(srids, srids.reversed())
-            .noneMatch(both -> join.condition().conjuncts().contains(Expressions.call("=", both)))
-        || haveOneSrid(join, shapes)) {
-      return List.of();
+  }
+
+  /** Null if there is none. */
+  private BoxSearch boxSearch(Join join, Expr condition) {
+    if (condition instanceof Expr.Call call && call.function().equals("st_equals")) {
+      return new BoxSearch(call.arguments(), sameBox(call.arguments()));
     }
-    Expr search;
-    if (function.equals("st_equals")) {
-      search = sameBox(shapes);
-    } else if (SpatialCondition.IMPLY_INTERSECTION.contains(function)) {
-      search = Expressions.call("&&", shapes);
-    } else if (function.equals("st_dwithin") && arguments.get(2).inputs().isEmpty()) {
-      Expr reach = Expressions.call("*", arguments.get(2), ROUNDING);
-      Expr widened = Expressions.call("st_expand", shapes.getFirst(), reach);
-      search = Expressions.call("&&", widened, shapes.getLast());
-    } else {
-      return List.of();
+    List<SpatialCondition> own = SpatialCondition.of(condition);
+    for (SpatialCondition spatial : own.isEmpty() ? implied(join, condition) : own) {
+      List<Expr> shapes = List.of(spatial.probe(), spatial.side());
+      if (spatial.reach() == Reach.INTERSECTION) {
+        return new BoxSearch(shapes, Expressions.call("&&", shapes));
+      } else if (spatial.reach() == Reach.PLANAR && spatial.distance().inputs().isEmpty()) {
+        Expr reach = Expressions.call("*", spatial.distance(), ROUNDING);
+        Expr widened = Expressions.call("st_expand", spatial.probe(), reach);
+        return new BoxSearch(shapes, Expressions.call("&&", widened, spatial.side()));
+      }
     }
-    return List.of(search, Expressions.call("case", Expressions.call("=", srids), condition));
+    return null;
+  }
+
+  private List<SpatialCondition> implied(Join join, Expr condition) {
+    return searchable(join, condition).stream()
+        .flatMap(each -> SpatialCondition.of(each).stream())
+        .toList();
+  }
+
+  private static Expr sameSrid(List<Expr> shapes) {
+    return Expressions.call(
+        "=", shapes.stream().map(shape -> Expressions.call("st_srid", shape)).toList());
+  }
+
+  private boolean demandsEqualSrids(Join join, List<Expr> shapes) {
+    return !haveOneSrid(join, shapes)
+        && Stream.of(shapes, shapes.reversed())
+            .anyMatch(both -> join.condition().conjuncts().contains(sameSrid(both)));
+  }
+
+  /** Whether the catalog knows of several SRIDs, and the join has an equality, as of zones. */
+  private boolean mayKeepSridsApart(Join join, List<Expr> shapes) {
+    return SridGuard.hasKeys(join, shapes)
+        && shapes.stream()
+                .flatMap(shape -> summary(join, shape).stream())
+                .flatMap(summary -> summary.srids().stream())
+                .distinct()
+                .count()
+            > 1;
   }
 
   /** Whether the catalog knows that. */
@@ -206,36 +234,6 @@ public record ImpliedConditions(CardinalityEstimator estimates) {
   private static Expr sameBox(List<Expr> shapes) {
     return Expressions.call(
         "=", shapes.stream().map(shape -> Expressions.call("box_key", shape)).toList());
-  }
-
-  /**
-   * A relation with the join's columns and no rows, which fails if the shapes of the two sides have
-   * different SRIDs, since a hash join would never compare them. None if the catalog rules that
-   * out.
-   */
-  private List<Plan> sridGuard(Join join, List<Expr> shapes) {
-    int width = join.left().types().size();
-    List<Expr> sides =
-        shapes.stream().sorted(Comparator.comparingInt(shape -> shape.inputs().length())).toList();
-    Expr left = sides.getFirst();
-    Expr right = sides.getLast();
-    if (haveOneSrid(join, shapes)
-        || left.inputs().length() > width
-        || right.inputs().nextSetBit(0) < width) {
-      return List.of();
-    }
-    Plan clashes =
-        new Join(
-            JoinKind.INNER,
-            PlanBuilder.distinctSrids(join.left(), left),
-            PlanBuilder.distinctSrids(join.right(), right.renumber(column -> column - width)),
-            Expressions.call(
-                "fail_on_mixed_srids",
-                PlanBuilder.columns(List.of(Type.INTEGER, Type.INTEGER), 0)));
-    return List.of(
-        new Project(
-            clashes,
-            join.types().stream().<Expr>map(type -> new Expr.Constant(null, type)).toList()));
   }
 
   private boolean eitherIsNeverEmpty(Join join, List<Expr> shapes) {

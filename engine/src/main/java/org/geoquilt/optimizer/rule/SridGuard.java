@@ -1,0 +1,100 @@
+package org.geoquilt.optimizer.rule;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.geoquilt.expression.Expressions;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Determinism;
+import org.geoquilt.plan.Filter;
+import org.geoquilt.plan.Join;
+import org.geoquilt.plan.JoinKind;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.Project;
+
+/**
+ * For a join that never compares shapes with different SRIDs: a relation with its columns and no
+ * rows, which fails if two rows that pass the join's equalities have such shapes.
+ */
+final class SridGuard {
+  private final Join join;
+  private final BitSet left = new BitSet();
+  private final BitSet right = new BitSet();
+
+  /** Each with its operand of the left side first. */
+  private final List<List<Expr>> equalities = new ArrayList<>();
+
+  private SridGuard(Join join) {
+    this.join = join;
+    int width = join.left().types().size();
+    left.set(0, width);
+    right.set(width, width + join.right().types().size());
+    for (Expr condition : join.condition().conjuncts()) {
+      if (condition instanceof Expr.Call call
+          && call.function().equals("=")
+          && bySide(call.arguments()) instanceof List<Expr> operands) {
+        equalities.add(operands);
+      }
+    }
+  }
+
+  /** Whether there is one for these shapes, and an equality that narrows it. */
+  static boolean hasKeys(Join join, List<Expr> shapes) {
+    SridGuard guard = new SridGuard(join);
+    return !guard.equalities.isEmpty() && guard.bySide(shapes) != null;
+  }
+
+  /** None unless each side gives one of the shapes. */
+  static List<Plan> of(Join join, List<Expr> shapes) {
+    SridGuard guard = new SridGuard(join);
+    return guard.bySide(shapes) == null ? List.of() : List.of(guard.plan(guard.bySide(shapes)));
+  }
+
+  /** The left one first; null unless each side gives one of the two. */
+  private List<Expr> bySide(List<Expr> two) {
+    for (List<Expr> order : List.of(two, two.reversed())) {
+      if (isOver(left, order.getFirst()) && isOver(right, order.getLast())) {
+        return order;
+      }
+    }
+    return null;
+  }
+
+  private static boolean isOver(BitSet side, Expr expression) {
+    return !expression.inputs().isEmpty() && Determinism.canPushTo(side, expression);
+  }
+
+  private Plan plan(List<Expr> shapes) {
+    Plan one = srids(join.left(), left, shapes, 0);
+    Plan other = srids(join.right(), right, shapes, 1);
+    List<Expr> mine = PlanBuilder.columns(one.types(), 0);
+    List<Expr> theirs = PlanBuilder.columns(other.types(), mine.size());
+    List<Expr> conditions = new ArrayList<>();
+    for (int key = 1; key < mine.size(); key++) {
+      conditions.add(Expressions.call("=", mine.get(key), theirs.get(key)));
+    }
+    Expr fails = Expressions.call("fail_on_mixed_srids", mine.getFirst(), theirs.getFirst());
+    conditions.add(
+        conditions.isEmpty() ? fails : Expressions.call("case", Expr.and(conditions), fails));
+    return new Project(
+        new Join(JoinKind.INNER, one, other, Expr.and(conditions)),
+        join.types().stream().<Expr>map(type -> new Expr.Constant(null, type)).toList());
+  }
+
+  /** An outer join keeps the rows that fail a condition of their own, but compares none. */
+  private Plan srids(Plan rows, BitSet columns, List<Expr> shapes, int side) {
+    int first = columns.nextSetBit(0);
+    List<Expr> own =
+        join.condition().conjuncts().stream()
+            .filter(condition -> isOver(columns, condition))
+            .map(condition -> condition.renumber(column -> column - first))
+            .toList();
+    return PlanBuilder.distinctSrids(
+        own.isEmpty() ? rows : new Filter(rows, Expr.and(own)),
+        shapes.get(side).renumber(column -> column - first),
+        equalities.stream()
+            .map(operands -> operands.get(side).renumber(column -> column - first))
+            .toList());
+  }
+}

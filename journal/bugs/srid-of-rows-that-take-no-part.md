@@ -1,0 +1,12 @@
+# Joins failed for the SRID of rows that take no part
+
+**Shown by** `srid-of-rows-that-take-no-part`: 22023 for rows that were deleted, filtered out, or kept apart by an equality.
+
+**Cause.** A table with one SRID in the catalog was never looked at, and a search checks SRIDs before any other condition.
+
+**Fix.** Before it fails, a task asks whether the side has any shape at all. If the catalog knows of several SRIDs and the join has an
+equality, it searches by boxes, and a `SridGuard` fails it if two rows that pass the equality differ.
+
+**Test.** `MixedSridsTest`.
+
+**Cost.** Such joins read their inputs once more. Others are unchanged.
