@@ -147,8 +147,8 @@ public final class NodeFactory {
 
   public SqlNode cast(SqlNode value, TypeName type) {
     SqlNode cast =
-        type.namesCatalogObject()
-            ? function(type.name(), value)
+        type.namesCatalogObject() || type.isBox3d()
+            ? function(type.isBox3d() ? "box_without_z" : type.name(), value)
             : call(
                 new CallMeaning.Cast(type.resolve(), type.modifiers()),
                 List.of(type.resolve().isString() ? printed(value) : value));

@@ -23,8 +23,6 @@ public record TypeName(String name, List<String> modifiers, boolean array) {
       Map.of(
           "boolean",
           "bool",
-          "box3d",
-          "box2d",
           "smallint",
           "int2",
           "int",
@@ -137,8 +135,13 @@ public record TypeName(String name, List<String> modifiers, boolean array) {
     return name.startsWith("reg") && !array;
   }
 
+  /** Whether this is {@code box3d}, which is kept as a {@code box2d} and so can take no Z. */
+  boolean isBox3d() {
+    return name.equals("box3d") && !array;
+  }
+
   public Type resolve() {
-    Type type = TYPES.get(name);
+    Type type = TYPES.get(name.equals("box3d") ? "box2d" : name);
     if (type != null) {
       return array ? type.array() : type;
     }

@@ -6,6 +6,7 @@ import static org.geoquilt.data.type.Type.GEOGRAPHY;
 import static org.geoquilt.data.type.Type.GEOMETRY;
 import static org.geoquilt.data.type.Type.GEOMETRY_ARRAY;
 import static org.geoquilt.data.type.Type.INTEGER;
+import static org.geoquilt.data.type.Type.TEXT;
 import static org.geoquilt.expression.function.spatial.DimensionRule.AS_FIRST;
 
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import org.geoquilt.data.type.Dimensions;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.GeometryType;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.error.SqlException;
 import org.geoquilt.expression.function.Arguments;
 import org.geoquilt.expression.function.Casts;
 import org.geoquilt.expression.function.FunctionRegistry;
@@ -138,6 +140,12 @@ public final class GeometryConstructors {
     registry
         .define("box2d", GEOMETRY)
         .returns(BOX2D, row -> Casts.convert(row.get(0), GEOMETRY, BOX2D));
+    // A cast to box3d.
+    registry.define("box_without_z", GEOMETRY).returns(BOX2D, row -> box3d(row.shape(0)));
+    registry.define("box_without_z", BOX2D).returns(BOX2D, row -> row.get(0));
+    registry
+        .define("box_without_z", TEXT)
+        .returns(BOX2D, row -> Casts.convert(row.get(0), TEXT, BOX2D));
     registry
         .define("st_makebox2d", GEOMETRY, GEOMETRY)
         .returns(
@@ -155,6 +163,13 @@ public final class GeometryConstructors {
         .define("st_expand", GEOMETRY, DOUBLE)
         .optional(DOUBLE)
         .returns(GEOMETRY, row -> row.shape(0).isEmpty() ? row.get(0) : expand(row.shape(0), row));
+  }
+
+  private static Object box3d(Geometry shape) {
+    if (!shape.isEmpty() && Dimensions.of(shape).hasZ()) {
+      throw SqlException.unsupported("a box3d with Z", "Use box2d, or ST_ZMin and ST_ZMax.");
+    }
+    return Casts.convert(shape, GEOMETRY, BOX2D);
   }
 
   private static Geometry envelope(Geometry shape) {

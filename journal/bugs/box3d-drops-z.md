@@ -1,0 +1,11 @@
+# A cast to box3d dropped Z
+
+**Shown by** `box3d-drops-z`.
+
+**Cause.** `box3d` is another name for `box2d`.
+
+**Fix.** The cast of a shape with Z is refused (0A000), as a literal was.
+
+**Test.** `IrregularShapesTest.aBox3dTakesNoZ`.
+
+**Cost.** None.
