@@ -45,8 +45,14 @@ public final class BufferFunctions {
   /** Segments per quarter circle beyond which a buffer would only fill memory. */
   private static final int MAX_QUADRANT_SEGMENTS = 10_000;
 
-  /** JTS smooths its input by 1% of the distance. */
-  private static final double SMOOTHING = 0.02;
+  /**
+   * The share of the distance by which the input of a round buffer is smoothed, which spares much
+   * work on dense shapes. JTS's own 1% changes the area by more than we promise.
+   */
+  private static final double SMOOTHING = 0.002;
+
+  /** The share of the distance by which a rim may come too near before it counts as broken. */
+  private static final double SLACK = 0.02;
 
   private BufferFunctions() {}
 
@@ -87,13 +93,15 @@ public final class BufferFunctions {
     if (!Double.isFinite(distance * distance)) {
       throw Arguments.invalid("ST_Buffer: the distance must be finite, and so must its square");
     }
-    Geometry buffer =
-        BufferOp.bufferOp(shape, options.contains("side=right") ? -distance : distance, style);
     boolean round =
         style.getEndCapStyle() == BufferParameters.CAP_ROUND
             && style.getJoinStyle() == BufferParameters.JOIN_ROUND
             && !style.isSingleSided();
     boolean checkable = round && distance > 0 && !shape.isEmpty() && !(shape instanceof Puntal);
+    // JTS's smoothing drops real corners, and with them whole mitres.
+    style.setSimplifyFactor(checkable ? SMOOTHING : 0);
+    Geometry buffer =
+        BufferOp.bufferOp(shape, options.contains("side=right") ? -distance : distance, style);
     return checkable && !surrounds(buffer, shape, distance, style)
         ? byEdges(shape, distance, style)
         : buffer;
@@ -103,7 +111,7 @@ public final class BufferFunctions {
   private static boolean surrounds(
       Geometry buffer, Geometry shape, double distance, BufferParameters style) {
     double widestChord = 1.5 * (Math.PI / 2) / style.getQuadrantSegments();
-    double nearest = distance * (Math.cos(widestChord / 2) - SMOOTHING);
+    double nearest = distance * (Math.cos(widestChord / 2) - SLACK);
     Geometry solid = shape.getFactory().buildGeometry(Geodesy.simpleParts(shape));
     return surelySurrounds(buffer, solid, nearest)
         || (RelateNG.relate(buffer, solid, RelatePredicate.covers())

@@ -30,6 +30,7 @@ import org.geoquilt.expression.function.Validity;
 import org.geoquilt.expression.function.spatial.algorithm.Boundaries;
 import org.geoquilt.expression.function.spatial.algorithm.IndexedGiant;
 import org.geoquilt.expression.function.spatial.algorithm.LineAssembly;
+import org.geoquilt.expression.function.spatial.algorithm.LineClip;
 import org.geoquilt.expression.function.spatial.algorithm.MakeValid;
 import org.geoquilt.expression.function.spatial.algorithm.Overlays;
 import org.geoquilt.expression.function.spatial.algorithm.PreparedPair;
@@ -42,6 +43,7 @@ import org.geoquilt.geometry.GeodesicCentroid;
 import org.geoquilt.geometry.Geodesy;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.LineString;
 import org.locationtech.jts.geom.Point;
 import org.locationtech.jts.geom.Polygon;
 import org.locationtech.jts.geom.PrecisionModel;
@@ -209,6 +211,9 @@ public final class GeometryProcessing {
 
   /** What lies only on the window's rim is left out. */
   private static List<Geometry> piecesInside(Geometry part, Geometry window) {
+    if (part instanceof LineString line) {
+      return LineClip.inside(line, Box.of(window));
+    }
     List<Geometry> pieces =
         Geodesy.simpleParts(Overlays.intersection(part, window)).stream()
             .filter(piece -> piece instanceof Polygon || !window.getBoundary().covers(piece))

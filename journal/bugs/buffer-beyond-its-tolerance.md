@@ -1,0 +1,13 @@
+# Mitred, bevelled and negative buffers missed their area
+
+**Shown by** `buffer-beyond-its-tolerance`: up to 49% too small.
+
+**Cause.** JTS smooths its input by 1% of the distance, and drops real corners in doing so.
+
+**Fix.** No smoothing, but for round, positive buffers, where it is a fifth of what it was. Of 3,185 random shapes of up to 13 vertices, 66
+were over 0.1% from PostGIS's area before, and none is now. Of 480 jagged lines of 150 vertices with mitres, bevels or flat ends, 201 were
+and 54 are, by up to 2.6%: PostGIS smooths those, each side apart, which JTS's interface does not let us imitate.
+
+**Test.** `OddShapesTest.aBufferKeepsTheCornersOfItsShape`.
+
+**Cost.** More work for dense shapes and long distances; not measured.

@@ -1,0 +1,11 @@
+# ST_ClipByBox2D halved a track that goes out and back
+
+**Shown by** `clip-drops-a-retraced-stretch`.
+
+**Cause.** Lines were clipped by an overlay, which merges what coincides.
+
+**Fix.** `LineClip` clips edge by edge.
+
+**Test.** `OddShapesTest`, and the sweep, which no longer excuses it.
+
+**Cost.** None.
