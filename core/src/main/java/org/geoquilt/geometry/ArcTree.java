@@ -80,7 +80,7 @@ final class ArcTree {
   private final double[] highs;
   private final Node root;
 
-  /** The paths are not empty, and in degrees. */
+  /** The paths are not empty, and in degrees. It fails on an edge between antipodes. */
   ArcTree(List<CoordinateSequence> paths) {
     int arcs = paths.stream().mapToInt(path -> Math.max(1, path.size() - 1)).sum();
     starts = new int[arcs];
@@ -94,6 +94,7 @@ final class ArcTree {
         vertices[AXES * vertex + 1] = place.y();
         vertices[AXES * vertex + 2] = place.z();
         if (i > 0) {
+          vertex(vertex - 1).requireArcTo(place);
           starts[arc++] = vertex - 1;
         }
       }

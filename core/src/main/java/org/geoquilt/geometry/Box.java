@@ -21,6 +21,11 @@ public record Box(double minX, double minY, double maxX, double maxY) {
     return minX > maxX || minY > maxY;
   }
 
+  /** Such a box meets none, and spoils every box that it is united with. */
+  public boolean hasNaN() {
+    return Double.isNaN(minX) || Double.isNaN(minY) || Double.isNaN(maxX) || Double.isNaN(maxY);
+  }
+
   public boolean intersects(Box other) {
     return minX <= other.maxX && other.minX <= maxX && minY <= other.maxY && other.minY <= maxY;
   }
@@ -81,14 +86,17 @@ public record Box(double minX, double minY, double maxX, double maxY) {
     return nearest <= value ? nearest : Math.nextDown(nearest);
   }
 
-  /** Grown by at least these amounts on each side, whatever the rounding. */
+  /** Grown by at least these amounts on each side, whatever the rounding. It has no NaN. */
   public Box widen(double byX, double byY) {
-    return isEmpty()
-        ? EMPTY
-        : new Box(
+    if (isEmpty()) {
+      return EMPTY;
+    }
+    Box wide =
+        new Box(
             Math.nextDown(minX - byX),
             Math.nextDown(minY - byY),
             Math.nextUp(maxX + byX),
             Math.nextUp(maxY + byY));
+    return wide.hasNaN() ? EVERYWHERE : wide;
   }
 }

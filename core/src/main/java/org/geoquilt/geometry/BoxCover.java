@@ -33,7 +33,7 @@ public record BoxCover(List<Box> boxes) {
 
   /** A NaN would spread to every box that this one is united with. */
   private static Box withoutNaN(Box box) {
-    return box.intersects(box) ? box : Box.EVERYWHERE;
+    return box.hasNaN() ? Box.EVERYWHERE : box;
   }
 
   /** The area that uniting a box with the next would add. */

@@ -39,7 +39,17 @@ public final class EdgeChains {
     coordinates = new DoubleArrayList(2 * expectedVertices);
   }
 
-  /** The whole geometry; null for a collection. */
+  /**
+   * Whether parity and orientation can be trusted on its chains. That is so for all that can be
+   * stored as a geometry, but for a collection.
+   */
+  public static boolean suit(Geometry geometry) {
+    return !geometry.getGeometryType().equals(Geometry.TYPENAME_GEOMETRYCOLLECTION)
+        && Irregularities.isFinite(geometry)
+        && !Irregularities.partsMayOverlap(geometry);
+  }
+
+  /** The whole geometry, whether or not chains {@link #suit} it; null for a collection. */
   public static Fragment of(Geometry geometry) {
     if (geometry.getGeometryType().equals(Geometry.TYPENAME_GEOMETRYCOLLECTION)) {
       return null;

@@ -1,6 +1,7 @@
 package org.geoquilt.geometry;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import net.sf.geographiclib.Geodesic;
@@ -27,14 +28,18 @@ public final class GeodesicShape {
   /** Below this, two terms of the series give the arc to one part in a billion. */
   private static final double SHORT_CHORD = 0.02;
 
+  /** Places in no particular direction. A ring can hardly pass close to them all. */
+  private static final List<UnitVector> LANDMARKS =
+      List.of(UnitVector.of(17.3, 41.9), UnitVector.of(131.7, -11.3), UnitVector.of(-97.1, -53.7));
+
   /**
-   * One polygon. Of the two sides of its rings, the outside is the one that holds the antipode of
-   * their centre.
+   * One polygon. Its inside is the side of its shell that has its holes, or else the smaller side.
    *
    * @param spread the separation from the centre within which the whole polygon lies
+   * @param holdsAntipode of the centre, from which crossings are counted
    */
-  private record Region(ArcTree rings, UnitVector centre, double spread) {
-    static Region of(ArcTree rings) {
+  private record Region(ArcTree rings, UnitVector centre, double spread, boolean holdsAntipode) {
+    static Region of(ArcTree rings, List<CoordinateSequence> paths) {
       UnitVector sum = rings.start(0).times(1e-100);
       for (int arc = 0; arc < rings.size(); arc++) {
         double length = Math.sqrt(rings.start(arc).separation(rings.end(arc)));
@@ -46,7 +51,51 @@ public final class GeodesicShape {
         spread = Math.max(spread, centre.separation(rings.start(arc)));
       }
       // Only a cap smaller than a hemisphere holds the arcs between its places.
-      return new Region(rings, centre, spread < 2 ? spread : ANYWHERE);
+      return spread < 2 ? new Region(rings, centre, spread, false) : wide(rings, paths);
+    }
+
+    private static Region wide(ArcTree rings, List<CoordinateSequence> paths) {
+      UnitVector centre =
+          Collections.max(LANDMARKS, Comparator.comparingDouble(place -> gap(rings, place)))
+              .times(-1);
+      List<Region> each =
+          paths.stream()
+              .map(path -> new Region(new ArcTree(List.of(path)), centre, ANYWHERE, false))
+              .toList();
+      Region shell = each.getFirst();
+      boolean holdsAntipode =
+          each.size() == 1 ? shell.area() > 2 * Math.PI : !shell.contains(each.get(1).onRing());
+      for (Region hole : each.subList(1, each.size())) {
+        holdsAntipode ^= hole.contains(shell.onRing());
+      }
+      return new Region(rings, centre, ANYWHERE, holdsAntipode);
+    }
+
+    private static double gap(ArcTree rings, UnitVector place) {
+      Nearest nearest = new Nearest(ANYWHERE, 0);
+      rings.search(place, nearest);
+      return nearest.separation;
+    }
+
+    /** A place of one ring where another would not touch it but by chance. */
+    private UnitVector onRing() {
+      int arc = 0;
+      while (arc < rings.size() - 1 && rings.start(arc).separation(rings.end(arc)) < COINCIDENT) {
+        arc++;
+      }
+      return rings.start(arc).plus(Math.E, rings.end(arc)).unit();
+    }
+
+    /** Of the side of one ring that lacks the antipode, by signed triangles from the centre. */
+    private double area() {
+      double sum = 0;
+      for (int arc = 0; arc < rings.size(); arc++) {
+        UnitVector from = rings.start(arc);
+        UnitVector to = rings.end(arc);
+        double across = centre.dot(UnitVector.normal(from, to));
+        sum += 2 * StrictMath.atan2(across, 1 + from.dot(to) + centre.dot(from.plus(1, to)));
+      }
+      return Math.abs(sum);
     }
 
     /** Either answer may be given for a place on a ring. */
@@ -60,7 +109,7 @@ public final class GeodesicShape {
             place.cross(
                 Math.abs(place.z()) < 0.5 ? new UnitVector(0, 0, 1) : new UnitVector(1, 0, 0));
       }
-      return rings.crossings(place, centre.times(-1), normal.unit()) % 2 == 1;
+      return (rings.crossings(place, centre.times(-1), normal.unit()) % 2 == 1) != holdsAntipode;
     }
   }
 
@@ -77,13 +126,13 @@ public final class GeodesicShape {
   GeodesicShape(Geometry geometry, Geodesic earth) {
     this.earth = earth;
     List<CoordinateSequence> paths = new ArrayList<>();
-    for (Geometry part : Geodesy.simpleParts(geometry)) {
+    for (Geometry part : Geodesy.simpleParts(Irregularities.placed(geometry))) {
       List<CoordinateSequence> own = Geodesy.paths(part);
       samples.add(UnitVector.of(own.getFirst().getX(0), own.getFirst().getY(0)));
       firstVertices.add(new Coordinate(own.getFirst().getX(0), own.getFirst().getY(0)));
       if (part instanceof Polygon) {
         trees.add(new ArcTree(own));
-        regions.add(Region.of(trees.getLast()));
+        regions.add(Region.of(trees.getLast(), own));
       } else {
         paths.addAll(own);
       }

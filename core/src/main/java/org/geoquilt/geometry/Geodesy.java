@@ -56,6 +56,8 @@ public final class Geodesy {
         PolygonArea polygon = new PolygonArea(earth, false);
         CoordinateSequence vertices = rings.get(ring);
         for (int i = 0; i < vertices.size() - 1; i++) {
+          UnitVector.of(vertices.getX(i), vertices.getY(i))
+              .requireArcTo(UnitVector.of(vertices.getX(i + 1), vertices.getY(i + 1)));
           polygon.AddPoint(vertices.getY(i), vertices.getX(i));
         }
         area += (ring == 0 ? 1 : -1) * Math.abs(polygon.Compute(false, true).area);
@@ -101,6 +103,16 @@ public final class Geodesy {
       return UNBOUNDED;
     }
     return bulge(box, longestEdge(geometry));
+  }
+
+  /** The same for a shape as it is stored: a giant's fragments lack the overlaps of its parts. */
+  public static double storedBulge(Geometry geometry, SpatialForm form) {
+    double bulge = bulge(geometry);
+    return form == SpatialForm.GIANT
+            && bulge < UNBOUNDED
+            && Irregularities.partsMayOverlap(geometry)
+        ? UNBOUNDED
+        : bulge;
   }
 
   /** The same for the edge that starts at this offset, among coordinates that are in range. */

@@ -72,7 +72,7 @@ public record GeometrySummary(
               presence.form() == SpatialForm.GIANT ? 1 : 0,
               geometry.getArea(),
               Math.nextUp(WideShape.spanOf(box)),
-              Geodesy.bulge(geometry),
+              Geodesy.storedBulge(geometry, presence.form()),
               Map.of(geometry.getSRID(), box),
               List.of(new WideShape(presence.homeKey(), WideShape.spanOf(box))));
     };
@@ -148,6 +148,24 @@ public record GeometrySummary(
         bulge,
         kept,
         widest);
+  }
+
+  /** For rows that may not be where their fragments say. */
+  public GeometrySummary withUnboundedBulge() {
+    return merge(
+        new GeometrySummary(
+            Box.EMPTY,
+            0,
+            KeyRanges.NONE,
+            false,
+            0,
+            KeyRanges.NONE,
+            0,
+            0,
+            0,
+            Geodesy.UNBOUNDED,
+            Map.of(),
+            List.of()));
   }
 
   /** With more points, which change nothing but the count. */

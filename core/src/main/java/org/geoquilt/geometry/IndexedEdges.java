@@ -55,6 +55,9 @@ public final class IndexedEdges {
         for (int hole = 0; hole < polygon.getNumInteriorRing(); hole++) {
           addPath(polygon.getInteriorRingN(hole).getCoordinates(), polygons);
         }
+        if (polygon.getLength() == 0) {
+          edges.add(new Edge(part.getCoordinate(), part.getCoordinate(), NO_POLYGON));
+        }
         polygons++;
       } else if (part instanceof LineString line) {
         addEnd(line.getCoordinateN(0));

@@ -20,7 +20,7 @@ public sealed interface IndexedShape permits PlanarShape, GlobeShape {
     UNKNOWN
   }
 
-  /** For this metric, and on the globe for both. Null for a collection on the plane. */
+  /** For this metric, and on the globe for both. On the plane, null unless chains suit it. */
   static IndexedShape of(Geometry geometry, Metric metric) {
     return metric.isGeodesic()
         ? new GlobeShape(Geodesy.prepare(geometry), null)

@@ -2,7 +2,6 @@ package org.geoquilt.geometry;
 
 import java.util.List;
 import net.sf.geographiclib.Geodesic;
-import org.locationtech.jts.geom.Coordinate;
 
 /**
  * A way to measure distances. Searches work with <em>gaps</em>, which are cheap and obey the
@@ -82,7 +81,7 @@ public enum Metric {
   public double between(double x, double y, double otherX, double otherY) {
     return isGeodesic()
         ? GeodesicShape.metres(UnitVector.of(x, y), UnitVector.of(otherX, otherY), earth)
-        : new Coordinate(x, y).distance(new Coordinate(otherX, otherY));
+        : RoundedDistance.between(x, y, otherX, otherY);
   }
 
   /**

@@ -38,6 +38,7 @@ public final class PackedRTree {
     return new PackedRTree(leaves);
   }
 
+  /** A side that is NaN becomes unbounded, or it would hide all the other leaves. */
   public static void setLeaf(
       float[] leaves, int leaf, double minX, double minY, double maxX, double maxY) {
     leaves[4 * leaf] = roundDown(minX);
@@ -47,7 +48,7 @@ public final class PackedRTree {
   }
 
   private static float roundDown(double value) {
-    return Math.nextDown((float) value);
+    return Double.isNaN(value) ? -FAR : Math.nextDown((float) value);
   }
 
   private static float[] parents(float[] children) {

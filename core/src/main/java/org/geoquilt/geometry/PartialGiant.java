@@ -81,11 +81,7 @@ public record PartialGiant(
     return holds.test(box.widen(bulge, bulge));
   }
 
-  /** Every known edge, as lines. Some may be repeated. */
-  Geometry edges() {
-    return edges(fragments, longEdges.ends);
-  }
-
+  /** These edges, as lines. Some may be repeated. */
   static Geometry edges(PreparedShape fragments, double[] otherEdges) {
     List<LineString> lines = new ArrayList<>();
     for (PreparedFragment fragment : fragments.fragments()) {

@@ -1,12 +1,7 @@
 package org.geoquilt.geometry;
 
-import com.google.common.base.Suppliers;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.function.Supplier;
 import org.geoquilt.geometry.EdgeDistance.Verdict;
-import org.locationtech.jts.algorithm.Distance;
-import org.locationtech.jts.geom.Coordinate;
-import org.locationtech.jts.operation.distance.IndexedFacetDistance;
 
 /** An {@link IndexedShape} on the plane: a packed R-tree of edges, searched by branch and bound. */
 final class PlanarShape implements IndexedShape {
@@ -25,7 +20,6 @@ final class PlanarShape implements IndexedShape {
 
   private final Box bounds;
   private final double magnitude;
-  private final Supplier<IndexedFacetDistance> facets;
 
   PlanarShape(PreparedShape shape, PartialGiant giant) {
     this.shape = shape;
@@ -45,8 +39,6 @@ final class PlanarShape implements IndexedShape {
     tree = edges <= LEAF_EDGES ? null : treeOver(ends);
     bounds = tree == null ? boxOf(ends, 0, ends.length) : tree.bounds();
     magnitude = bounds.magnitude();
-    facets =
-        giant == null ? null : Suppliers.memoize(() -> new IndexedFacetDistance(giant.edges()));
   }
 
   private static PackedRTree treeOver(double[] ends) {
@@ -164,25 +156,55 @@ final class PlanarShape implements IndexedShape {
     return giant == null || giant.isKnownIn(box);
   }
 
-  /** JTS's own arithmetic decides among the edges that are the nearest but for rounding. */
   @Override
   public double distance(double x, double y, Metric metric) {
-    if (shape.holds(x, y)) {
-      return 0;
-    } else if (ends.length == 0) {
-      return Double.POSITIVE_INFINITY;
+    return shape.holds(x, y) ? 0 : toEdges(x, y, Double.POSITIVE_INFINITY);
+  }
+
+  /** Exact arithmetic decides among the edges that are the nearest but for rounding. */
+  private double toEdges(double x, double y, double limit) {
+    if (ends.length == 0) {
+      return limit;
     }
-    Walk walk = new Walk(x, y, Double.POSITIVE_INFINITY, new IntArrayList(4));
-    double gap = Math.sqrt(walk.leastSquare());
-    Coordinate place = new Coordinate(x, y);
-    double exact = Double.POSITIVE_INFINITY;
+    double far = limit + Metric.PLANE.error(limit, magnitude);
+    Walk walk = new Walk(x, y, far * far, new IntArrayList(4));
+    walk.leastSquare();
+    double least = limit;
     for (int i = 0; i < walk.nearest.size(); i++) {
-      int edge = walk.nearest.getInt(i);
-      Coordinate from = new Coordinate(ends[edge], ends[edge + 1]);
-      Coordinate to = new Coordinate(ends[edge + 2], ends[edge + 3]);
-      exact = Math.min(exact, Distance.pointToSegment(place, from, to));
+      least = Math.min(least, RoundedDistance.toEdge(ends, walk.nearest.getInt(i), x, y));
     }
-    return exact > 0 && exact <= Metric.PLANE.error(gap, magnitude) ? Double.NaN : exact;
+    return least;
+  }
+
+  /** Edges that do not cross are nearest at a vertex. The other shape had better be the smaller. */
+  double distanceApart(PlanarShape other) {
+    double[] least = {fromVertices(other, 0, other.ends.length, Double.POSITIVE_INFINITY)};
+    if (tree == null) {
+      return other.fromVertices(this, 0, ends.length, least[0]);
+    }
+    Box theirs = other.bounds;
+    double error = Metric.PLANE.error(least[0], Math.max(magnitude, other.magnitude));
+    Gauge gauge = Gauge.of(Metric.PLANE, bounds, least[0]);
+    tree.search(
+        0,
+        Math.ceilDiv(ends.length, 4 * LEAF_EDGES),
+        1,
+        box -> gauge.least(box, theirs) <= least[0] + error,
+        (leaf, _) ->
+            least[0] = other.fromVertices(this, 4 * LEAF_EDGES * leaf, leafEnd(leaf), least[0]));
+    return least[0];
+  }
+
+  /** The distance to these edges from the ends of some of another's, or the limit if less. */
+  private double fromVertices(PlanarShape other, int from, int to, double limit) {
+    double[] xy = other.ends;
+    double least = limit;
+    for (int at = from; at < to; at += 2) {
+      if (at == from || xy[at] != xy[at - 2] || xy[at + 1] != xy[at - 1]) {
+        least = toEdges(xy[at], xy[at + 1], least);
+      }
+    }
+    return least;
   }
 
   /** Between whole shapes the function itself is as quick. */
@@ -192,12 +214,10 @@ final class PlanarShape implements IndexedShape {
     if (giant == null) {
       return Double.NaN;
     }
-    boolean meets = shape.meets(theirs.shape);
-    if (ends.length == 0) {
-      return meets ? 0 : Double.POSITIVE_INFINITY;
+    if (shape.meets(theirs.shape)) {
+      return 0;
     }
-    double exact = facets.get().distance(PartialGiant.edges(theirs.shape, new double[0]));
-    return exact > 0 && exact <= metric.error(exact, bounds) ? Double.NaN : meets ? 0 : exact;
+    return ends.length == 0 ? Double.POSITIVE_INFINITY : distanceApart(theirs);
   }
 
   @Override

@@ -38,7 +38,7 @@ public final class PointTree {
   private Where where;
   private IntArrayList found;
 
-  /** A point with NaN coordinates is nowhere. */
+  /** A point with a NaN coordinate is nowhere. */
   public PointTree(double[] x, double[] y) {
     this.x = x;
     this.y = y;
@@ -49,7 +49,7 @@ public final class PointTree {
       double maxX = -minX;
       double maxY = -minX;
       for (int point = leaf * LEAF_POINTS; point < end(0, leaf); point++) {
-        if (!Double.isNaN(x[point])) {
+        if (!Double.isNaN(x[point]) && !Double.isNaN(y[point])) {
           minX = Math.min(minX, x[point]);
           minY = Math.min(minY, y[point]);
           maxX = Math.max(maxX, x[point]);

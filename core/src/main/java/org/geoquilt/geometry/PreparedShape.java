@@ -26,12 +26,14 @@ public final class PreparedShape {
                 fragments.stream().map(fragment -> fragment.box).toArray(Box[]::new));
   }
 
-  /** Of the whole geometry; null for a collection, which only RelateNG can test. */
+  /** Of any whole geometry; null unless {@linkplain EdgeChains#suit chains suit it}. */
   public static PreparedShape of(Geometry geometry) {
+    return EdgeChains.suit(geometry) ? ofValid(geometry) : null;
+  }
+
+  /** The same, for one that they are known to suit. */
+  public static PreparedShape ofValid(Geometry geometry) {
     Fragment whole = EdgeChains.of(geometry);
-    if (whole == null) {
-      return null;
-    }
     boolean giant = geometry.getNumPoints() > Presence.ORDINARY_VERTICES;
     return of(
         giant ? Fragmenter.cut(whole, Fragmenter.EDGES_PER_FRAGMENT) : List.of(whole),

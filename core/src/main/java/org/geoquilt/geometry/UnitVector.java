@@ -1,9 +1,15 @@
 package org.geoquilt.geometry;
 
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+
 /**
  * A vector from the centre of the unit sphere. A place on Earth is the direction of its vertical.
  */
 record UnitVector(double x, double y, double z) {
+  /** A separation that only rounding makes, of some micrometres on Earth. */
+  private static final double OPPOSITE = 1e-24;
+
   static UnitVector of(double longitude, double latitude) {
     double lambda = Math.toRadians(longitude);
     double phi = Math.toRadians(latitude);
@@ -45,6 +51,17 @@ record UnitVector(double x, double y, double z) {
   double separation(UnitVector other) {
     UnitVector chord = plus(-1, other);
     return chord.dot(chord);
+  }
+
+  /** Fails if the other is this place's antipode, to which every way is as short. */
+  void requireArcTo(UnitVector other) {
+    if (separation(other.times(-1)) < OPPOSITE) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "Antipodal (180 degrees long) edge detected!",
+          "Give the edge a vertex in its middle, or compare the shapes as geometries.",
+          null);
+    }
   }
 
   /** The place nearest to this one on the shorter great-circle arc between two others. */

@@ -96,10 +96,10 @@ public record DerivedData(Segment segment, DerivedDataCache cache) {
       Box box = SegmentIndex.box(segment, row);
       // No edge is longer than its shape's box.
       if (!box.isEmpty()
-          && Geodesy.bulge(box, box.margin()) > least
+          && (Geodesy.bulge(box, box.margin()) > least || segment.form(row) == SpatialForm.GIANT)
           && segment.coverage().contains(segment.homeKey(row))) {
         Geometry shape = geometry(row);
-        double bulge = Geodesy.bulge(shape);
+        double bulge = Geodesy.storedBulge(shape, segment.form(row));
         boolean bounded = bulge < Geodesy.UNBOUNDED;
         LongEdges edges = bounded && bulge > least ? LongEdges.of(shape, least) : LongEdges.NONE;
         if (!bounded || !edges.isEmpty()) {

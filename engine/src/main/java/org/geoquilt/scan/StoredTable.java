@@ -172,6 +172,7 @@ public final class StoredTable {
         : wholeShape(segment, row);
   }
 
+  /** Null for a geography whose parts overlap. */
   public PreparedShape wholeShape(Segment segment, int row) {
     return giant(
         segment,

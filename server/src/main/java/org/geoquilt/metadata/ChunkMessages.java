@@ -42,23 +42,44 @@ final class ChunkMessages {
         .setKeyWrites(table.keyWrites())
         .setFirstId(table.ancestry().first())
         .setAncestryIsComplete(table.ancestry().complete())
+        .setOverlapsExamined(hasGiantGeographies(table.columns(), table.parts()))
         .addAllPartRuns(partRuns)
         .build();
   }
 
   static Table table(CatalogProto.TableIndex index, List<Part> parts) {
+    List<Column> columns = Lists.transform(index.getColumnsList(), ChunkMessages::column);
+    boolean mayOverlap = !index.getOverlapsExamined() && hasGiantGeographies(columns, parts);
     return new Table(
         index.getId(),
         index.getName(),
-        Lists.transform(index.getColumnsList(), ChunkMessages::column),
+        columns,
         Lists.transform(index.getRulesList(), ChunkMessages::rule),
-        parts,
+        mayOverlap ? parts.stream().map(ChunkMessages::withGiantsInDoubt).toList() : parts,
         index.getDeletions(),
         index.getKeyWrites(),
         statistics(index.getStatistics()),
         new Ancestry(
             index.hasFirstId() ? index.getFirstId() : index.getId(),
             index.getAncestryIsComplete()));
+  }
+
+  private static boolean hasGiantGeographies(List<Column> columns, List<Part> parts) {
+    int tiled = Column.tiledAmong(columns);
+    return tiled >= 0
+        && columns.get(tiled).type() == Type.GEOGRAPHY
+        && parts.stream().anyMatch(part -> part.geometry().giants() > 0);
+  }
+
+  private static Part withGiantsInDoubt(Part part) {
+    GeometrySummary summary = part.geometry();
+    return new Part(
+        part.id(),
+        part.nonce(),
+        part.tombstones(),
+        part.rows(),
+        part.footprint(),
+        summary.giants() == 0 ? summary : summary.withUnboundedBulge());
   }
 
   private static CatalogProto.Statistics message(TableStatistics statistics) {

@@ -175,15 +175,24 @@ public final class Geometries {
    * As PostGIS casts: WGS 84 by default, and folded into range. The same object if it all holds.
    */
   public static Geometry toGeography(Geometry geometry) {
+    return withSrid(folded(geometry), sridAsGeography(geometry));
+  }
+
+  /** The SRID that a cast gives. It fails if the system is no geography's. */
+  public static int sridAsGeography(Geometry geometry) {
     int srid = geographySrid(geometry.getSRID());
     if (!canBeGeography(srid)) {
       throw invalid(
           "Only lon/lat coordinate systems on WGS 84 or GRS 80 are supported in geography.");
     }
-    if (new Box(-180, -90, 180, 90).contains(Box.of(geometry))) {
-      return withSrid(geometry, srid);
-    }
-    return move(geometry, srid, Geometries::foldIntoRange);
+    return srid;
+  }
+
+  /** With its longitudes and latitudes in range. The same object if they are. */
+  public static Geometry folded(Geometry geometry) {
+    return new Box(-180, -90, 180, 90).contains(Box.of(geometry))
+        ? geometry
+        : move(geometry, geometry.getSRID(), Geometries::foldIntoRange);
   }
 
   public static boolean canBeGeography(int srid) {

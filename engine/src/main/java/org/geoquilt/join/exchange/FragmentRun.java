@@ -25,10 +25,12 @@ record FragmentRun(List<Fragment> fragments, Box shapeBox, String giant) {
   /** A run has the edges of about this many full fragments. */
   private static final int FRAGMENTS_A_RUN = 4;
 
-  /** None unless the shape has more vertices than this, and is no collection. */
+  /** None unless the shape has more vertices than this, and chains suit it. */
   static List<FragmentRun> cut(Geometry shape, int giantVertices) {
     Fragment whole =
-        shape == null || shape.getNumPoints() <= giantVertices ? null : EdgeChains.of(shape);
+        shape != null && shape.getNumPoints() > giantVertices && EdgeChains.suit(shape)
+            ? EdgeChains.of(shape)
+            : null;
     if (whole == null) {
       return List.of();
     }

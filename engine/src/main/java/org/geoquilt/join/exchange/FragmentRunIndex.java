@@ -111,7 +111,7 @@ final class FragmentRunIndex implements GeometryIndex {
 
   @Override
   public PreparedShape shapeAround(int row, Box box) {
-    return PreparedShape.of(whole.apply(runs[row]));
+    return PreparedShape.ofValid(whole.apply(runs[row]));
   }
 
   @Override

@@ -107,7 +107,8 @@ final class RadiusSearch {
     Vector geometry = ExpressionCompiler.compile(plan.edge().probe().geometry()).evaluate(batch);
     Box all = join.side().extent();
     for (int row = 0; row < batch.size(); row++) {
-      all = geometry.isNull(row) ? all : all.union(Box.of((Geometry) geometry.get(row)));
+      Box box = geometry.isNull(row) ? Box.EMPTY : Box.of((Geometry) geometry.get(row));
+      all = Double.isFinite(box.margin()) ? all.union(box) : all;
     }
     return all.margin();
   }

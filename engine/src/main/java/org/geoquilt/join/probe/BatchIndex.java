@@ -17,6 +17,7 @@ import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.Horizon;
 import org.geoquilt.geometry.IndexedShape;
+import org.geoquilt.geometry.Irregularities;
 import org.geoquilt.geometry.Metric;
 import org.geoquilt.geometry.PackedRTree;
 import org.geoquilt.geometry.PreparedShape;
@@ -111,7 +112,10 @@ public final class BatchIndex implements GeometryIndex {
     if (stored == null) {
       Geometry decoded = decoded(row);
       large.set(row, decoded != null && decoded.getNumPoints() > Presence.ORDINARY_VERTICES);
-      return decoded == null ? Box.EMPTY : Box.of(decoded);
+      Box box = decoded == null ? Box.EMPTY : Box.of(decoded);
+      boolean isOdd =
+          box.hasNaN() || (expansion.reach() != Reach.BOXES && !Double.isFinite(box.margin()));
+      return isOdd ? Box.of(Irregularities.placed(decoded)) : box;
     } else if (stored.rows[row] < 0) {
       return Box.EMPTY;
     }
@@ -212,7 +216,11 @@ public final class BatchIndex implements GeometryIndex {
     Box reach = reaches[row];
     double byX = Math.max(own.minX() - reach.minX(), reach.maxX() - own.maxX());
     double byY = Math.max(own.minY() - reach.minY(), reach.maxY() - own.maxY());
-    if (expansion.isLoose(reach, byX)) {
+    if (reach.isEmpty()) {
+      return false;
+    } else if (!EnvelopeExpansion.isFaithful(expansion.reach(), own)) {
+      return true;
+    } else if (expansion.isLoose(reach, byX)) {
       onSphere[row] =
           onSphere[row] == null ? Geodesy.prepare(decoded(row), Geodesy.SPHERE) : onSphere[row];
       return expansion.mayReach(onSphere[row], distance(row), box);

@@ -57,7 +57,8 @@ public final class GeometryMeasures {
                         Box.of(row.shape(1)).inSinglePrecision()));
     registry
         .define("st_lengthspheroid", GEOMETRY, TEXT)
-        .returns(DOUBLE, row -> Geodesy.length(row.shape(0), spheroid(row.text(1))));
+        .returns(
+            DOUBLE, row -> Geodesy.length(Geometries.folded(row.shape(0)), spheroid(row.text(1))));
     registry
         .define("st_azimuth", GEOMETRY, GEOMETRY)
         .remembers(DOUBLE, PreparedPair.bodies((_, row) -> azimuth(row, false)));
@@ -66,7 +67,11 @@ public final class GeometryMeasures {
         .remembers(DOUBLE, PreparedPair.bodies((_, row) -> hausdorff(row.shape(0), row.shape(1))));
     registry
         .define("st_distancesphere", GEOMETRY, GEOMETRY)
-        .remembers(DOUBLE, PreparedPair.bodies((pair, _) -> rounded(pair.metres(false))));
+        .remembers(
+            DOUBLE,
+            PreparedPair.bodies(
+                GeometryMeasures::requireLikeGeographies,
+                (pair, _) -> rounded(pair.metres(false))));
     registry
         .define("st_distancespheroid", GEOMETRY, GEOMETRY)
         .remembers(DOUBLE, PreparedPair.bodies((pair, _) -> pair.metres(true)));
@@ -105,6 +110,13 @@ public final class GeometryMeasures {
     registry
         .define("st_project", GEOGRAPHY, DOUBLE, DOUBLE)
         .returns(GEOGRAPHY, GeometryMeasures::project);
+  }
+
+  /** Fails unless both can be cast to geography, and then have one SRID. */
+  private static void requireLikeGeographies(Geometry one, Geometry other) {
+    if (Geometries.sridAsGeography(one) != Geometries.sridAsGeography(other)) {
+      ShapeChecks.requireSameSrid(one, other);
+    }
   }
 
   private static double boxDistance(Box one, Box other) {

@@ -203,9 +203,7 @@ public final class SpatialPredicates {
     if (limit < 0) {
       throw Arguments.invalid("Tolerance cannot be less than zero");
     }
-    return !eitherEmpty(row)
-        && Box.of(row.shape(0)).widen(2 * limit, 2 * limit).intersects(Box.of(row.shape(1)))
-        && pair.distance() <= limit;
+    return pair.isWithin(limit);
   }
 
   private static boolean coversPoint(PreparedPair pair, Geometry covered) {

@@ -118,7 +118,8 @@ public final class Dbscan {
   /** The other shapes whose boxes are near. */
   private List<Integer> candidates(int shape) {
     Envelope reach = shapes.get(shape).getEnvelopeInternal();
-    reach.expandBy(distance);
+    // A little more, since a distance is rounded.
+    reach.expandBy(Math.nextUp(distance));
     List<?> found = index.query(reach);
     return found.stream().map(Integer.class::cast).filter(other -> other != shape).toList();
   }

@@ -39,7 +39,7 @@ public final class IndexedGiant implements GiantShape {
     if (edges == null) {
       edges = PreparedShape.uncut(whole);
     } else if (++clips == CLIPS_BEFORE_INDEXING) {
-      edges = PreparedShape.of(whole);
+      edges = PreparedShape.ofValid(whole);
     }
     return new WindowClip(edges, window).clipped(whole.getFactory());
   }

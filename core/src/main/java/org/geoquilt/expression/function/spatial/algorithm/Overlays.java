@@ -8,6 +8,7 @@ import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.GeometryType;
 import org.geoquilt.geometry.AreaRelation;
 import org.geoquilt.geometry.Geodesy;
+import org.geoquilt.geometry.Irregularities;
 import org.geoquilt.geometry.PreparedShape;
 import org.locationtech.jts.algorithm.Orientation;
 import org.locationtech.jts.geom.Coordinate;
@@ -61,7 +62,8 @@ public final class Overlays {
         && Dimensions.of(outer) == Dimensions.XY
         && AreaRelation.of(PreparedShape.uncut(inner), PreparedShape.uncut(outer))
             == AreaRelation.INSIDE
-        && inner.isValid();
+        && inner.isValid()
+        && !Irregularities.partsMayOverlap(outer);
   }
 
   /**

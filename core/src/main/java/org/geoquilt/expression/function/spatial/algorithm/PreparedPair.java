@@ -2,11 +2,12 @@ package org.geoquilt.expression.function.spatial.algorithm;
 
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import net.sf.geographiclib.Geodesic;
 import org.geoquilt.data.type.Dimensions;
+import org.geoquilt.data.type.Geometries;
 import org.geoquilt.expression.function.Arguments;
 import org.geoquilt.expression.function.BoxedCall;
 import org.geoquilt.geometry.Arrangement;
@@ -14,14 +15,16 @@ import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.GeodesicShape;
 import org.geoquilt.geometry.Geodesy;
 import org.geoquilt.geometry.IndexedEdges;
+import org.geoquilt.geometry.Irregularities;
+import org.geoquilt.geometry.Metric;
+import org.geoquilt.geometry.PreparedParts;
 import org.geoquilt.runtime.HeapGuard;
-import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Dimension;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.IntersectionMatrix;
-import org.locationtech.jts.geom.Lineal;
 import org.locationtech.jts.geom.Location;
 import org.locationtech.jts.geom.Point;
+import org.locationtech.jts.geom.Polygon;
 import org.locationtech.jts.operation.distance.IndexedFacetDistance;
 import org.locationtech.jts.operation.relateng.RelateNG;
 import org.locationtech.jts.operation.relateng.RelatePredicate;
@@ -33,9 +36,6 @@ import org.locationtech.jts.operation.relateng.TopologyPredicate;
  * side does, is indexed once.
  */
 public final class PreparedPair {
-  /** Pairs of edges up to which comparing them all is cheaper than building an index. */
-  private static final long FEW_PAIRS = 2000;
-
   /** Shapes with this many vertices stay indexed while others come between their rows. */
   private static final int LARGE = 1000;
 
@@ -49,32 +49,64 @@ public final class PreparedPair {
   private Side second;
 
   private static final class Side {
+    final Geometry given;
+
+    /** What has a place of it. */
     final Geometry shape;
+
+    final Box box;
+    final boolean isFinite;
     boolean repeated;
-    private Geometry relatable;
+    private Geometry flat;
+    private Boolean isIrregular;
     private RelateNG topology;
     private IndexedEdges edges;
+    private PreparedParts parts;
+    private boolean partsAreCut;
     private IndexedFacetDistance facets;
     private GeodesicShape geodesic;
     private boolean geodesicOnSpheroid;
 
-    Side(Geometry shape) {
-      this.shape = shape;
+    Side(Geometry given) {
+      this.given = given;
+      boolean allFinite = Irregularities.isFinite(given);
+      shape = allFinite ? given : Irregularities.placed(given);
+      isFinite = allFinite || Irregularities.isFinite(shape);
+      box = Box.of(shape);
     }
 
-    Geometry relatable() {
-      relatable = relatable == null ? RingTouches.asVertices(flat(shape)) : relatable;
-      return relatable;
+    /** Without Z and M, which JTS would try to give to the other shape's vertices. */
+    Geometry flat() {
+      if (flat == null) {
+        flat = Dimensions.of(shape) == Dimensions.XY ? shape : Dimensions.XY.force(shape);
+      }
+      return flat;
+    }
+
+    /** Whether RelateNG may locate a point in it wrongly, or differently once it is prepared. */
+    boolean isIrregular() {
+      if (isIrregular == null) {
+        isIrregular =
+            isCollection(shape)
+                || Irregularities.partsMayOverlap(shape)
+                || Geodesy.simpleParts(shape).stream()
+                    .anyMatch(
+                        part ->
+                            part instanceof Polygon polygon
+                                && polygon.getNumInteriorRing() > 0
+                                && !polygon.isValid());
+      }
+      return isIrregular;
     }
 
     RelateNG topology() {
-      topology = topology == null ? RelateNG.prepare(relatable()) : topology;
+      topology = topology == null ? RelateNG.prepare(flat()) : topology;
       return topology;
     }
 
     IndexedEdges edges() {
       if (edges == null) {
-        if (!Stream.of(shape.getCoordinates()).allMatch(Coordinate::isValid)) {
+        if (!isFinite) {
           throw Arguments.invalid("a shape with a coordinate that is not finite has no topology");
         }
         requireRoomToIndex(shape);
@@ -83,10 +115,21 @@ public final class PreparedPair {
       return edges;
     }
 
+    /** Cutting is worth its cost for many tests, or for one with another large shape. */
+    PreparedParts parts(Side other) {
+      boolean cut = isLarge(shape) && (repeated || isLarge(other.shape));
+      if (parts == null || (cut && !partsAreCut)) {
+        requireRoomToIndex(shape);
+        parts = new PreparedParts(shape, cut);
+        partsAreCut = cut;
+      }
+      return parts;
+    }
+
     IndexedFacetDistance facets() {
       if (facets == null) {
         requireRoomToIndex(shape);
-        facets = new IndexedFacetDistance(withoutEmptyParts(shape));
+        facets = new IndexedFacetDistance(withoutEmptyParts(flat()));
       }
       return facets;
     }
@@ -94,7 +137,7 @@ public final class PreparedPair {
     GeodesicShape geodesic(boolean onSpheroid) {
       if (geodesic == null || geodesicOnSpheroid != onSpheroid) {
         requireRoomToIndex(shape);
-        geodesic = Geodesy.prepare(shape, earth(onSpheroid));
+        geodesic = Geodesy.prepare(Geometries.folded(shape), earth(onSpheroid));
         geodesicOnSpheroid = onSpheroid;
       }
       return geodesic;
@@ -104,10 +147,16 @@ public final class PreparedPair {
   /** Bodies for a function whose first two arguments are shapes. */
   public static Supplier<BoxedCall.Body> bodies(
       BiFunction<PreparedPair, Arguments, Object> function) {
+    return bodies(ShapeChecks::requireSameSrid, function);
+  }
+
+  /** The same, with another check of their SRIDs. */
+  public static Supplier<BoxedCall.Body> bodies(
+      BiConsumer<Geometry, Geometry> check, BiFunction<PreparedPair, Arguments, Object> function) {
     return () -> {
       PreparedPair pair = new PreparedPair();
       return row -> {
-        ShapeChecks.requireSameSrid(row.shape(0), row.shape(1));
+        check.accept(row.shape(0), row.shape(1));
         return function.apply(pair.of(row.shape(0), row.shape(1)), row);
       };
     };
@@ -120,6 +169,10 @@ public final class PreparedPair {
     return this;
   }
 
+  private static boolean isLarge(Geometry shape) {
+    return shape.getNumPoints() >= LARGE;
+  }
+
   private static void requireRoomToIndex(Geometry shape) {
     HeapGuard.require(INDEX_BYTES_PER_VERTEX * shape.getNumPoints());
   }
@@ -130,13 +183,13 @@ public final class PreparedPair {
 
   @SuppressWarnings("ReferenceEquality") // Comparing vertices would cost what indexing saves.
   private Side next(Side previous, Geometry shape) {
-    Side side = previous != null && previous.shape == shape ? previous : large.get(shape);
+    Side side = previous != null && previous.given == shape ? previous : large.get(shape);
     if (side != null) {
       side.repeated = true;
       return side;
     }
     side = new Side(shape);
-    if (shape.getNumPoints() >= LARGE) {
+    if (isLarge(shape)) {
       largeVertices += shape.getNumPoints();
       if (largeVertices > MOST_VERTICES_KEPT && large.size() > 1) {
         large.clear();
@@ -149,31 +202,40 @@ public final class PreparedPair {
 
   /**
    * A predicate that implies contact, of the first and the second; {@code converse} is the same
-   * with them exchanged. RelateNG 1.20 errs inside collections, and where it rounds a crossing of
-   * lines.
+   * with them exchanged. RelateNG rounds crossings, so it is asked only where there are none, and
+   * all that it does is to locate vertices.
    */
   public boolean relate(
       Supplier<TopologyPredicate> predicate, Supplier<TopologyPredicate> converse) {
-    if (hasCollection() || (first.shape instanceof Lineal && second.shape instanceof Lineal)) {
-      return Box.of(first.shape).intersects(Box.of(second.shape))
-          && decide(predicate.get(), matrix());
+    if (!mayMeet()) {
+      return false;
+    } else if (!areFinite() && !isCollection(first.shape) && !isCollection(second.shape)) {
+      return RelateNG.relate(first.flat(), second.flat(), predicate.get());
     }
-    return byRelateNg(predicate, converse);
+    Side larger = larger();
+    Side smaller = opposite(larger);
+    if (first.isIrregular()
+        || second.isIrregular()
+        || !larger.parts(smaller).keepsClearOf(smaller.parts(larger))) {
+      return decide(predicate.get(), matrix());
+    }
+    return larger.repeated
+        ? larger
+            .topology()
+            .evaluate(smaller.flat(), (larger.equals(first) ? predicate : converse).get())
+        : RelateNG.relate(first.flat(), second.flat(), predicate.get());
   }
 
-  private boolean byRelateNg(
-      Supplier<TopologyPredicate> predicate, Supplier<TopologyPredicate> converse) {
-    Side larger = larger();
-    if (larger.topology == null) {
-      requireRoomToIndex(larger.shape);
-    }
-    if (!larger.repeated) {
-      return RelateNG.relate(first.relatable(), second.relatable(), predicate.get());
-    }
-    return larger
-        .topology()
-        .evaluate(
-            opposite(larger).relatable(), (larger.equals(first) ? predicate : converse).get());
+  private boolean mayMeet() {
+    return !eitherIsNowhere() && first.box.intersects(second.box);
+  }
+
+  private boolean eitherIsNowhere() {
+    return first.box.isEmpty() || second.box.isEmpty();
+  }
+
+  private boolean areFinite() {
+    return first.isFinite && second.isFinite;
   }
 
   public IntersectionMatrix matrix() {
@@ -200,43 +262,47 @@ public final class PreparedPair {
     return predicate.value();
   }
 
-  /** Collections are taken apart, since RelateNG can fail on the nodes between their members. */
+  /** Whether some part of the one shares a point with some part of the other. */
   public boolean intersects() {
-    if (!hasCollection()) {
-      return byRelateNg(RelatePredicate::intersects, RelatePredicate::intersects);
+    if (!mayMeet()) {
+      return false;
+    } else if (areFinite()) {
+      return first.parts(second).meets(second.parts(first));
     }
-    List<Geometry> others = Geodesy.simpleParts(flat(second.shape));
-    return Geodesy.simpleParts(flat(first.shape)).stream()
+    List<Geometry> others = Geodesy.simpleParts(second.flat());
+    return Geodesy.simpleParts(first.flat()).stream()
         .anyMatch(
             part ->
                 others.stream()
                     .anyMatch(other -> RelateNG.relate(part, other, RelatePredicate.intersects())));
   }
 
-  private boolean hasCollection() {
-    return isCollection(first.shape) || isCollection(second.shape);
-  }
-
-  /** Without Z and M, which JTS would try to give to the other shape's vertices. */
-  private static Geometry flat(Geometry shape) {
-    return Dimensions.of(shape) == Dimensions.XY ? shape : Dimensions.XY.force(shape);
-  }
-
   private static boolean isCollection(Geometry shape) {
     return shape.getGeometryType().equals(Geometry.TYPENAME_GEOMETRYCOLLECTION);
   }
 
-  /** Null if either is empty. */
+  /** Correctly rounded, unless a coordinate is beyond 1e100. Null if either has no place. */
   public Double distance() {
-    if (first.shape.isEmpty() || second.shape.isEmpty()) {
+    Side larger = larger();
+    Side smaller = opposite(larger);
+    if (eitherIsNowhere()) {
       return null;
+    } else if (first.shape instanceof Point one && second.shape instanceof Point other) {
+      return Metric.PLANE.between(one.getX(), one.getY(), other.getX(), other.getY());
+    } else if (intersects()) {
+      return 0.0;
+    } else if (!areFinite()) {
+      return first.flat().distance(second.flat());
     }
-    if ((long) first.shape.getNumPoints() * second.shape.getNumPoints() <= FEW_PAIRS) {
-      return flat(first.shape).distance(flat(second.shape));
-    }
-    return intersects()
-        ? 0
-        : larger().facets().distance(withoutEmptyParts(opposite(larger()).shape));
+    return Metric.PLANE.suits(first.box.union(second.box))
+        ? larger.parts(smaller).distanceApart(smaller.parts(larger))
+        : larger.facets().distance(withoutEmptyParts(smaller.flat()));
+  }
+
+  public boolean isWithin(double limit) {
+    return !eitherIsNowhere()
+        && first.box.widen(2 * limit, 2 * limit).intersects(second.box)
+        && distance() <= limit;
   }
 
   /** Null if either is empty. */
@@ -262,6 +328,6 @@ public final class PreparedPair {
   }
 
   private static Geometry withoutEmptyParts(Geometry shape) {
-    return shape.getFactory().buildGeometry(Geodesy.simpleParts(flat(shape)));
+    return shape.getFactory().buildGeometry(Geodesy.simpleParts(shape));
   }
 }

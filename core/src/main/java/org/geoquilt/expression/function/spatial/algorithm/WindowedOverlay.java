@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.function.BinaryOperator;
 import org.geoquilt.data.type.Dimensions;
 import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.EdgeChains;
 import org.geoquilt.geometry.GiantShape;
 import org.geoquilt.geometry.Presence;
 import org.geoquilt.geometry.WindowClip;
@@ -65,7 +66,7 @@ public final class WindowedOverlay {
     return giant.within(Box.of(small)).filter(near -> near.getSRID() == small.getSRID());
   }
 
-  /** Null for an ordinary shape. */
+  /** Null for an ordinary shape, and for one that cannot be clipped by its chains. */
   private GiantShape asGiant(Object shape) {
     if (!(shape instanceof Geometry whole)) {
       return (GiantShape) shape;
@@ -76,7 +77,7 @@ public final class WindowedOverlay {
         indexed.clear();
         indexedVertices = whole.getNumPoints();
       }
-      indexed.put(whole, new IndexedGiant(whole));
+      indexed.put(whole, EdgeChains.suit(whole) ? new IndexedGiant(whole) : null);
     }
     return indexed.get(whole);
   }

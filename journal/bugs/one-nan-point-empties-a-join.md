@@ -1,0 +1,13 @@
+# One computed point with a NaN lost the pairs of all other rows
+
+**Shown by** `one-nan-point-empties-a-join`, `one-infinite-point-empties-a-join` (0 rows for 3,599) and `nan-point-is-in-a-polygon`.
+
+**Cause.** A NaN spread from one leaf of an R-tree to its root. Infinity became NaN when its box was widened. RelateNG located NaN inside
+polygons.
+
+**Fix.** `Irregularities.placed` says what of a shape has a place, for predicates, distances and searches alike, so a NaN in one member
+takes nothing from the rest of a collection. No leaf of a `PackedRTree`, and no widened box, has a NaN.
+
+**Test.** `IrregularShapesTest`, and the random queries.
+
+**Cost.** One more pass over the vertices of a computed shape; not measured. A distance to such a point is NULL.

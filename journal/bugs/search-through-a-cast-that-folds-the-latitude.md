@@ -1,0 +1,13 @@
+# A search lost rows whose latitude the cast to geography folds
+
+**Shown by** `search-through-a-cast-that-folds-the-latitude` (11 rows for 22) and `distance-sphere-skips-the-cast-to-geography` (7,991 km
+for 100 m).
+
+**Cause.** `BatchIndex.mayReach` pruned by the coordinates before the cast, and `ST_DistanceSphere` made no cast at all.
+
+**Fix.** A row off the globe is not pruned. `ST_DistanceSphere` checks SRIDs as the cast does. It, `ST_DistanceSpheroid` and
+`ST_LengthSpheroid` fold coordinates into range.
+
+**Test.** `IrregularShapesTest.aLatitudeBeyondThePoleIsFoundWhereItIsFoldedTo`, `OddShapesTest`.
+
+**Cost.** `ST_DistanceSphere` now fails (22023) for a system that no geography has, be it lon/lat on another ellipsoid.

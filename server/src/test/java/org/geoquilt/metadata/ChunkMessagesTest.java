@@ -1,0 +1,41 @@
+package org.geoquilt.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.geoquilt.catalog.Part;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.data.type.Geometries;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.geometry.Geodesy;
+import org.geoquilt.geometry.GeometrySummary;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.geometry.Presence;
+import org.geoquilt.metadata.proto.CatalogProto;
+import org.junit.jupiter.api.Test;
+import org.locationtech.jts.geom.Geometry;
+
+class ChunkMessagesTest {
+  @Test
+  void giantGeographiesThatWereStoredUnexaminedMayLieAnywhere() {
+    Geometry giant = Geometries.point(5, 5, 4326).buffer(1, 300);
+    GeometrySummary summary = GeometrySummary.of(giant, Presence.of(giant, 1));
+    List<Part> parts = List.of(new Part(1, false, 1, KeyRanges.ALL, summary));
+
+    Table old = ChunkMessages.table(index(Type.GEOGRAPHY).build(), parts);
+    assertThat(old.geometry().bulge()).isEqualTo(Geodesy.UNBOUNDED);
+    assertThat(old.geometry())
+        .usingRecursiveComparison()
+        .ignoringFields("bulge")
+        .isEqualTo(summary);
+    assertThat(ChunkMessages.table(index(Type.GEOMETRY).build(), parts).parts()).isEqualTo(parts);
+    assertThat(ChunkMessages.table(ChunkMessages.tableIndex(old, List.of()), parts).parts())
+        .isEqualTo(parts);
+  }
+
+  private static CatalogProto.TableIndex.Builder index(Type type) {
+    return CatalogProto.TableIndex.newBuilder()
+        .setName("coasts")
+        .addColumns(CatalogProto.Column.newBuilder().setName("g").setTypeOid(type.oid()));
+  }
+}
