@@ -9,6 +9,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.GeometryFactory;
 import org.locationtech.jts.geom.Point;
 
 /** Random conditions on the tables of a query. */
@@ -160,13 +161,42 @@ final class Conditions {
           .geom()
           .with(probe.geom(), "%s::geography <-> %s::geography", predicates::metresOnSphere);
     }
+    Term<Geometry> from = dialect == Dialect.POSTGIS ? probe.geom() : geometry(probe);
+    Term<Geometry> to = dialect == Dialect.POSTGIS ? match.geom() : geometry(match);
     return random.nextBoolean()
-        ? probe.geom().with(match.geom(), "%s <-> %s", predicates::distance)
-        : match.geom().with(probe.geom(), "%s <-> %s", predicates::distance);
+        ? from.with(to, "%s <-> %s", predicates::distance)
+        : to.with(from, "%s <-> %s", predicates::distance);
   }
 
   private Term<Geometry> geometry(Alias alias) {
-    return random.nextInt(12) == 0 ? alias.spare() : alias.geom();
+    return switch (random.nextInt(dialect == Dialect.POSTGIS ? 4 : 0, 24)) {
+      case 0, 1 -> withNaN(alias);
+      case 2, 3 -> collected(alias);
+      case 4, 5, 6 -> alias.spare();
+      default -> alias.geom();
+    };
+  }
+
+  /** In some rows a point with a NaN, which no table can hold. */
+  private Term<Geometry> withNaN(Alias alias) {
+    Coordinate at = domain.point().getCoordinate().copy();
+    at.setOrdinate(random.nextInt(2), Double.NaN);
+    Geometry nowhere = new GeometryFactory().createPoint(at);
+    return new Term<>(
+        "CASE %s WHEN 2 THEN ST_Point('%s', '%s') ELSE %s END"
+            .formatted(alias.n().sql(), at.x, at.y, alias.geom().sql()),
+        tuple -> Objects.equals(alias.n().of(tuple), 2L) ? nowhere : alias.geom().of(tuple));
+  }
+
+  /** With a polygon that it may overlap. Two polygons make a multipolygon that is not valid. */
+  private Term<Geometry> collected(Alias alias) {
+    Geometry area = domain.largeArea();
+    String call = "CASE WHEN %1$s IS NOT NULL THEN ST_Collect(ST_Force2D(%1$s), ST_Force2D('";
+    return alias
+        .geom()
+        .map(
+            call + GeneratedTable.hex(area) + "'::geometry)) END",
+            shape -> predicates.collect(shape, area));
   }
 
   private Term<Boolean> spatial(Term<Geometry> one, Term<Geometry> other, List<Alias> aliases) {
@@ -216,7 +246,7 @@ final class Conditions {
         .with(
             second,
             call,
-            (a, b) -> a.isEmpty() || b.isEmpty() ? Double.POSITIVE_INFINITY : measure.apply(a, b))
+            (a, b) -> Objects.requireNonNullElse(measure.apply(a, b), Double.POSITIVE_INFINITY))
         .with(limit, "%s, %s)", (distance, most) -> distance <= most);
   }
 }

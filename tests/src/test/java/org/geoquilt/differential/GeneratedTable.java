@@ -90,7 +90,8 @@ final class GeneratedTable {
   private OracleRow newRow(List<GeneratedTable> others) {
     Long n = random.nextInt(10) == 0 ? null : Long.valueOf(random.nextInt(5));
     Geometry spare = hasOnlyPoints() && random.nextBoolean() ? domain.point() : domain.any();
-    return new OracleRow(serial++, random.nextInt(12), n, geometry(others), spare);
+    boolean isNull = hasGaps && random.nextInt(8) == 0;
+    return new OracleRow(serial++, random.nextInt(12), n, geometry(others), isNull ? null : spare);
   }
 
   private Geometry geometry(List<GeneratedTable> others) {

@@ -118,7 +118,8 @@ record Outputs(RandomGenerator random, Conditions conditions) {
         group -> group.stream().map(value::of).filter(Objects::nonNull);
     Term<Boolean> filter = conditions.on(conditions.pick(aliases));
     String of = value.sql() + ")";
-    return switch (random.nextInt(10)) {
+    return switch (random.nextInt(13)) {
+      case 10, 11, 12 -> countOfShapes(conditions.pick(aliases));
       case 0 -> new Aggregate("count(" + of, values.andThen(Stream::count));
       case 1 -> new Aggregate("count(DISTINCT " + of, values.andThen(v -> v.distinct().count()));
       case 2 -> new Aggregate("max(" + of, values.andThen(v -> v.reduce(Long::max).orElse(null)));
@@ -140,6 +141,16 @@ record Outputs(RandomGenerator random, Conditions conditions) {
                           .collect(Collectors.joining(","))));
       default -> new Aggregate("count(*)", List::size);
     };
+  }
+
+  private Aggregate countOfShapes(Alias alias) {
+    Term<?> column =
+        !alias.table().hasGeometry()
+            ? alias.n()
+            : random.nextBoolean() ? alias.geom() : alias.spare();
+    return new Aggregate(
+        "count(" + column.sql() + ")",
+        group -> group.stream().map(column::of).filter(Objects::nonNull).count());
   }
 
   private Term<Long> number(List<Alias> aliases) {

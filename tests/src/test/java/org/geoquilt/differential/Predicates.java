@@ -1,29 +1,16 @@
 package org.geoquilt.differential;
 
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import net.sf.geographiclib.Geodesic;
-import org.geoquilt.geometry.Arrangement;
-import org.geoquilt.geometry.IndexedEdges;
-import org.locationtech.jts.algorithm.PointLocation;
+import org.geoquilt.geometry.RationalReferee;
 import org.locationtech.jts.geom.Coordinate;
-import org.locationtech.jts.geom.CoordinateList;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
-import org.locationtech.jts.geom.GeometryCollection;
 import org.locationtech.jts.geom.IntersectionMatrix;
-import org.locationtech.jts.geom.Lineal;
-import org.locationtech.jts.geom.Polygonal;
-import org.locationtech.jts.geom.util.GeometryEditor;
-import org.locationtech.jts.operation.relateng.RelateNG;
-import org.locationtech.jts.operation.relateng.RelatePredicate;
-import org.locationtech.jts.operation.relateng.TopologyPredicate;
+import org.locationtech.jts.geom.Point;
 
 /** What the spatial predicates mean, on whole geometries. Each pair is worked out only once. */
 final class Predicates {
@@ -58,104 +45,37 @@ final class Predicates {
     }
   }
 
-  private final IdentityHashMap<Geometry, Geometry> noded = new IdentityHashMap<>();
-  private final Map<Question, Boolean> truths = new HashMap<>();
+  private final Map<Question, IntersectionMatrix> matrices = new HashMap<>();
+  private final Map<Question, Geometry> collected = new HashMap<>();
   private final Map<Question, Double> distances = new HashMap<>();
 
   boolean holds(String name, Geometry first, Geometry second) {
-    if (first.isEmpty() || second.isEmpty()) {
+    if (isNowhere(first) || isNowhere(second)) {
       return name.equals("Equals") && first.isEmpty() && second.isEmpty();
     }
     return first.getEnvelopeInternal().intersects(second.getEnvelopeInternal())
-        && truths.computeIfAbsent(
-            new Question(name, first, second),
-            _ ->
-                defeatsRelateNg(first, second)
-                    ? holdsExactly(name, first, second)
-                    : RelateNG.relate(noded(first), noded(second), test(name)));
+        && RationalReferee.holds(
+            name,
+            matrices.computeIfAbsent(
+                new Question("matrix", first, second), _ -> RationalReferee.relate(first, second)));
   }
 
-  private static boolean defeatsRelateNg(Geometry first, Geometry second) {
-    return (first instanceof Lineal && second instanceof Lineal)
-        || Stream.of(first, second).anyMatch(shape -> shape.getClass() == GeometryCollection.class);
+  /** Whether it is empty, or a point with a NaN. */
+  static boolean isNowhere(Geometry shape) {
+    return shape.isEmpty()
+        || (shape instanceof Point point && Double.isNaN(point.getX() + point.getY()));
   }
 
-  /** ArrangementTest checks the matrix itself. */
-  private static boolean holdsExactly(String name, Geometry first, Geometry second) {
-    IntersectionMatrix matrix =
-        Arrangement.relate(new IndexedEdges(first), new IndexedEdges(second));
-    return switch (name) {
-      case "Intersects" -> matrix.isIntersects();
-      case "Contains" -> matrix.isContains();
-      case "ContainsProperly" -> matrix.matches("T**FF*FF*");
-      case "Within" -> matrix.isWithin();
-      case "Covers" -> matrix.isCovers();
-      case "CoveredBy" -> matrix.isCoveredBy();
-      case "Touches" -> matrix.isTouches(first.getDimension(), second.getDimension());
-      case "Overlaps" -> matrix.isOverlaps(first.getDimension(), second.getDimension());
-      case "Crosses" -> matrix.isCrosses(first.getDimension(), second.getDimension());
-      case "Equals" -> matrix.isEquals(first.getDimension(), second.getDimension());
-      default -> throw new IllegalArgumentException(name);
-    };
-  }
-
-  /**
-   * RelateNG errs where an area has one of its own vertices inside an edge, so edges are split
-   * there.
-   */
-  private Geometry noded(Geometry shape) {
-    if (!(shape instanceof Polygonal) || shape.getBoundary().getNumGeometries() < 2) {
-      return shape;
-    }
-    return noded.computeIfAbsent(
-        shape,
-        _ ->
-            new GeometryEditor()
-                .edit(
-                    shape,
-                    new GeometryEditor.CoordinateOperation() {
-                      @Override
-                      public Coordinate[] edit(Coordinate[] ring, Geometry unused) {
-                        return split(ring, shape.getCoordinates());
-                      }
-                    }));
-  }
-
-  private static Coordinate[] split(Coordinate[] ring, Coordinate[] vertices) {
-    CoordinateList split = new CoordinateList();
-    for (int end = 1; end < ring.length; end++) {
-      Coordinate from = ring[end - 1];
-      Coordinate to = ring[end];
-      Arrays.stream(vertices)
-          .filter(vertex -> PointLocation.isOnSegment(vertex, from, to))
-          .sorted(
-              from.compareTo(to) < 0
-                  ? Comparator.<Coordinate>naturalOrder()
-                  : Comparator.<Coordinate>reverseOrder())
-          .forEach(vertex -> split.add(vertex, false));
-    }
-    return split.toCoordinateArray();
-  }
-
-  private static TopologyPredicate test(String name) {
-    return switch (name) {
-      case "Intersects" -> RelatePredicate.intersects();
-      case "Contains" -> RelatePredicate.contains();
-      case "ContainsProperly" -> RelatePredicate.matches("T**FF*FF*");
-      case "Within" -> RelatePredicate.within();
-      case "Covers" -> RelatePredicate.covers();
-      case "CoveredBy" -> RelatePredicate.coveredBy();
-      case "Touches" -> RelatePredicate.touches();
-      case "Overlaps" -> RelatePredicate.overlaps();
-      case "Crosses" -> RelatePredicate.crosses();
-      case "Equals" -> RelatePredicate.equalsTopo();
-      default -> throw new IllegalArgumentException(name);
-    };
+  /** The same object each time. */
+  Geometry collect(Geometry first, Geometry second) {
+    return collected.computeIfAbsent(
+        new Question("collect", first, second),
+        _ -> first.getFactory().createGeometryCollection(new Geometry[] {first, second}));
   }
 
   /** PostGIS's {@code &&}, whose boxes are rounded outwards to single precision. */
   static boolean boxesMeet(Geometry first, Geometry second) {
-    return !first.isEmpty() && !second.isEmpty() && floatBox(first).intersects(floatBox(second));
+    return !isNowhere(first) && !isNowhere(second) && floatBox(first).intersects(floatBox(second));
   }
 
   private static Envelope floatBox(Geometry geometry) {
@@ -174,7 +94,12 @@ final class Predicates {
 
   /** Null if either is empty. */
   Double distance(Geometry first, Geometry second) {
-    return measure("plane", first, second, () -> first.distance(second));
+    return measure(
+        "plane",
+        first,
+        second,
+        () ->
+            holds("Intersects", first, second) ? 0 : RationalReferee.distanceApart(first, second));
   }
 
   /** Between points or multipoints, on WGS 84. Null if either is empty. */
@@ -188,7 +113,7 @@ final class Predicates {
   }
 
   private Double measure(String what, Geometry first, Geometry second, Supplier<Double> distance) {
-    return first.isEmpty() || second.isEmpty()
+    return isNowhere(first) || isNowhere(second)
         ? null
         : distances.computeIfAbsent(new Question(what, first, second), _ -> distance.get());
   }

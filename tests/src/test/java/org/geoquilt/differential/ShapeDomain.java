@@ -130,6 +130,16 @@ final class ShapeDomain {
     }
   }
 
+  /** One polygon, which overlaps many others. */
+  Geometry largeArea() {
+    while (true) {
+      Geometry shape = shape();
+      if (shape instanceof Polygon && shape.getEnvelopeInternal().getWidth() > 6 * unit()) {
+        return shape;
+      }
+    }
+  }
+
   Geometry line() {
     boolean giant = random.nextInt(12) == 0;
     while (true) {

@@ -1,19 +1,26 @@
 package org.geoquilt.peers;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.geoquilt.peers.ShapeTraits.hasVertexOn;
 import static org.geoquilt.peers.ShapeTraits.isCollection;
 import static org.geoquilt.peers.ShapeTraits.isOnePlace;
 import static org.geoquilt.peers.ShapeTraits.linework;
 
+import com.google.common.io.Resources;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URL;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.geoquilt.data.type.Dimensions;
+import org.geoquilt.geometry.RationalReferee;
 import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.IntersectionMatrix;
 import org.locationtech.jts.geom.LineString;
-import org.locationtech.jts.geom.Lineal;
 import org.locationtech.jts.geom.Point;
 import org.locationtech.jts.geom.Polygon;
 import org.locationtech.jts.geom.Puntal;
@@ -37,7 +44,7 @@ final class KnownDifferences {
           "concavehull hausdorffdistance issimple node pointonsurface removerepeatedpoints unaryunion");
 
   private static final List<Entry> ENTRIES =
-      Stream.of(failuresOfPostgis(), mistakesOfPostgis(), openQuestions(), refusals())
+      Stream.of(failuresOfPostgis(), mistakesOfPostgis(), openQuestions(), refusals(), examined())
           .flatMap(List::stream)
           .toList();
 
@@ -154,7 +161,7 @@ final class KnownDifferences {
             "PostGIS holds two points apart if only one has Z or M, but on geography only."),
         entry(
             "crosses overlaps relate",
-            given(ShapeTraits::hasMixedParts).and(given(ShapeTraits::hasEmptyPart).negate()),
+            given(ShapeTraits::hasMixedParts).and(KnownDifferences::isExact),
             "In a collection, GEOS 3.11 mixes up parts of different dimensions."),
         entry(
             "difference symdifference union",
@@ -228,14 +235,6 @@ final class KnownDifferences {
                     && r.call().any(ShapeTraits::hasTwoHeightsAtOnePlace),
             "PostGIS loses a line that returns to its start, at a tolerance of zero."),
         entry(
-            "offsetcurve clipbybox2d split buffer relate",
-            r -> r.call().any(shape -> shape instanceof Lineal && !shape.isSimple()),
-            "Of a line that crosses or retraces itself, GEOS 3.11 drops or repeats pieces."),
-        entry(
-            "intersection union symdifference",
-            given(ShapeTraits::crossesItself).and(r -> r.ours().state() == null),
-            "GEOS 3.11 first rounds the place where a line crosses itself, and so bends its edges."),
-        entry(
             "setsrid",
             r -> r.call().isOnGeography() && r.call().number(1) <= 0,
             "PostGIS makes a geography without an SRID, which it takes for 4326."),
@@ -248,10 +247,6 @@ final class KnownDifferences {
   /** Neither answer is wrong. */
   private static List<Entry> openQuestions() {
     return List.of(
-        entry(
-            "< <= > >=",
-            r -> r.ours().state() == null,
-            "Geometries sort by their bytes, not along a curve."),
         entry(
             PREDICATES
                 + " "
@@ -322,6 +317,35 @@ final class KnownDifferences {
             "geomfromgeojson",
             refuses("invalid GeoJSON"),
             "PostGIS reads coordinates of the wrong depth as zeros, or as empty."));
+  }
+
+  /** One entry for each line, so that each must still occur. */
+  private static List<Entry> examined() {
+    try {
+      URL file = Resources.getResource(KnownDifferences.class, "examined_differences.txt");
+      return Resources.readLines(file, UTF_8).stream()
+          .filter(line -> !line.isBlank() && !line.startsWith("--"))
+          .map(line -> entry(".*", r -> r.fingerprint().equals(line), line))
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Whether our answer to a predicate is that of exact arithmetic. */
+  private static boolean isExact(SweepResult result) {
+    List<Geometry> shapes = result.call().shapes();
+    IntersectionMatrix matrix = RationalReferee.relate(shapes.getFirst(), shapes.getLast());
+    List<SweepCall.Literal> arguments = result.call().arguments();
+    String ours = result.ours().text();
+    return switch (result.call().function()) {
+      case "st_crosses" -> ours.equals(RationalReferee.holds("Crosses", matrix) ? "t" : "f");
+      case "st_overlaps" -> ours.equals(RationalReferee.holds("Overlaps", matrix) ? "t" : "f");
+      default ->
+          arguments.getLast().constant().value() instanceof String pattern
+              ? ours.equals(matrix.matches(pattern.toUpperCase(Locale.ROOT)) ? "t" : "f")
+              : ours.equals(matrix.toString());
+    };
   }
 
   private static Entry entry(String functions, Predicate<SweepResult> applies, String reason) {

@@ -7,7 +7,6 @@ import org.geoquilt.data.type.GeometryType;
 import org.geoquilt.geometry.Geodesy;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
-import org.locationtech.jts.geom.LineString;
 import org.locationtech.jts.geom.Point;
 import org.locationtech.jts.geom.util.LinearComponentExtracter;
 
@@ -59,12 +58,6 @@ final class ShapeTraits {
   }
 
   /** Between vertices. */
-  static boolean crossesItself(Geometry shape) {
-    return shape instanceof LineString
-        && !List.of(shape.getCoordinates())
-            .containsAll(List.of(Dimensions.XY.force(shape).union().getCoordinates()));
-  }
-
   static Geometry withoutPointsOnLines(Geometry shape) {
     Geometry lines = linework(List.of(shape));
     return GeometryType.GEOMETRYCOLLECTION.collect(

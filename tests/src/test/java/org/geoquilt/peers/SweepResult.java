@@ -1,5 +1,8 @@
 package org.geoquilt.peers;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -227,10 +230,16 @@ record SweepResult(SweepCall call, Answer ours, Answer postgis) {
         : WktWriter.ordinate(Math.rint(ordinate * 1e10) / 1e10, 10).toLowerCase(Locale.ROOT);
   }
 
+  /** The call and our answer, as a line of {@code examined_differences.txt}. */
+  String fingerprint() {
+    return "%08x %s"
+        .formatted(Hashing.crc32().hashString(describe(ours), UTF_8).asInt(), call.sql());
+  }
+
   @Override
   public String toString() {
     return "%s%n  ours:    %s%n  PostGIS: %s"
-        .formatted(call.sql(), describe(ours), describe(postgis));
+        .formatted(fingerprint(), describe(ours), describe(postgis));
   }
 
   private static String describe(Answer answer) {

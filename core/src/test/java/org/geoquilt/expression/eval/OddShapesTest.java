@@ -2,6 +2,7 @@ package org.geoquilt.expression.eval;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -52,6 +53,11 @@ class OddShapesTest {
           st_node;MULTILINESTRING((0 0,2 1,4 1,6 0),(2 1,4 1,6 0,9 9)) | MULTILINESTRING((0 0,2 1),(2 1,4 1,6 0),(6 0,9 9))
           st_linelocatepoint;LINESTRING(5 5,5 5,5 5);POINT(7 7) | 0
           st_tileenvelope;3;3;3 | POLYGON((-5009377.085697312 0,-5009377.085697312 5009377.085697312,0 5009377.085697312,0 0,-5009377.085697312 0))
+          st_clipbybox2d;LINESTRING(1 1,11 6,1 1);BOX(0 0,4 4) | MULTILINESTRING((1 1,4 2.5),(4 2.5,1 1))
+          st_clipbybox2d;LINESTRING(1 1,3 3,1 3,3 1,9 1);BOX(0 0,4 4) | LINESTRING(1 1,3 3,1 3,3 1,4 1)
+          st_clipbybox2d;LINESTRING(-1 5,1 1,2 0,3 0,3 2,9 2,5 9);BOX(0 0,4 4) | MULTILINESTRING((0 3,1 1,2 0),(3 0,3 2,4 2))
+          st_distancesphere;POINT(7 95);POINT(7 85) | 0
+          st_distancespheroid;POINT(7 95);POINT(7 85) | 0
           st_centroid;geography LINESTRING(3 4,3 4) | POINT(3 4)
           st_snap;LINESTRING(0 0,0.2 0,5 0);POINT(0.3 0.1);1 | LINESTRING(0 0,0.3 0.1,5 0)
           st_relate;GEOMETRYCOLLECTION(POLYGON EMPTY,POINT(1 1));GEOMETRYCOLLECTION(POINT(9 1),POLYGON((2 2,3 2,3 4,2 2))) | FF0FFF212
@@ -104,6 +110,27 @@ class OddShapesTest {
         .hasMessageContaining("not supported");
     assertThatThrownBy(() -> TextFormat.parse(Type.BOX2D, "BOX3D(0 1 2,3 4 5)"))
         .hasMessageContaining("not supported");
+  }
+
+  @Test
+  void aDistanceOnTheSphereNeedsLongitudesAndLatitudes() {
+    Expr metres = Expressions.call("st_setsrid", parse("st_point;1;2"), Expressions.number("3857"));
+    assertThatThrownBy(() -> value(Expressions.call("st_distancesphere", metres, metres)))
+        .hasMessageContaining("Only lon/lat");
+  }
+
+  /** The areas are PostGIS's. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          st_buffer;geometry LINESTRING(5 13,-5 13,-22 7,-7 -6,-2 -12,8 -10,30 0);100;join=mitre | 51213.22
+          st_buffer;geometry POLYGON((12 6,-2 25,-7 4,-11 -7,-5 -10,7 -14,28 0,12 6));100;join=mitre | 64578.52
+          st_buffer;geometry LINESTRING(3 18,-2 14,-10 4,-26 -6,-5 -12,16 -20,27 0);100;join=bevel | 35888.40
+          """)
+  void aBufferKeepsTheCornersOfItsShape(String call, double area) {
+    assertThat(((Geometry) value(parse(call))).getArea()).isCloseTo(area, withinPercentage(0.1));
   }
 
   @Test
