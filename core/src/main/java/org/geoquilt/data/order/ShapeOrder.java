@@ -29,6 +29,12 @@ final class ShapeOrder {
           .thenComparingDouble(Box::maxX)
           .thenComparingDouble(Box::maxY);
 
+  private static final Comparator<Geometry> BY_CONTENTS =
+      Comparator.comparingInt(Geometry::getSRID)
+          .thenComparing(shape -> Dimensions.of(shape).hasZ())
+          .thenComparing(shape -> Dimensions.of(shape).hasM())
+          .thenComparing(ShapeOrder::contents, Arrays::compareUnsigned);
+
   /** In metres, more than the width of the world in Mercator's projection. */
   private static final double MERCATOR_SPAN = 0x1p26;
 
@@ -42,12 +48,7 @@ final class ShapeOrder {
       order = Long.compareUnsigned(position(type, left, one), position(type, right, other));
       order = order != 0 ? order : BY_SIDES.compare(one, other);
     }
-    order = order != 0 ? order : Arrays.compareUnsigned(contents(left), contents(right));
-    order = order != 0 ? order : Integer.compare(left.getSRID(), right.getSRID());
-    order =
-        order != 0
-            ? order
-            : Boolean.compare(Dimensions.of(left).hasZ(), Dimensions.of(right).hasZ());
+    order = order != 0 ? order : BY_CONTENTS.compare(left, right);
     return order != 0
         ? order
         : Arrays.compareUnsigned(BinaryFormat.write(type, left), BinaryFormat.write(type, right));
