@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.locationtech.jts.algorithm.Distance;
@@ -177,7 +178,7 @@ public final class RationalReferee {
   }
 
   /** Away from the other shape, a part that is alone shows all that it has at its extremes. */
-  private TreeSet<Fraction> stops(Envelope shared, boolean plain) {
+  private Set<Fraction> stops(Envelope shared, boolean plain) {
     TreeSet<Fraction> stops = new TreeSet<>();
     lineEnds.forEach(end -> stops.add(Fraction.of(end.from.x)));
     for (int part = 0; part < parts.size(); part++) {
@@ -200,7 +201,7 @@ public final class RationalReferee {
     return stops;
   }
 
-  private static void addCrossing(Edge one, Edge other, TreeSet<Fraction> stops) {
+  private static void addCrossing(Edge one, Edge other, Set<Fraction> stops) {
     if (one.from.x == one.to.x
         || other.from.x == other.to.x
         || !Envelope.intersects(one.from, one.to, other.from, other.to)) {
@@ -248,7 +249,8 @@ public final class RationalReferee {
     faces.addAll(facesBetween(right));
     for (Fraction y : heights) {
       matrix.setAtLeast(locate(0, x, y, faces, lines), locate(1, x, y, faces, lines), 0);
-      if (heights.higher(y) instanceof Fraction next) {
+      Fraction next = heights.higher(y);
+      if (next != null) {
         Fraction middle = y.plus(next).times(Fraction.of(0.5));
         matrix.setAtLeast(
             locate(0, x, middle, faces, lines), locate(1, x, middle, faces, lines), 1);

@@ -142,11 +142,16 @@ record SweepResult(SweepCall call, Answer ours, Answer postgis) {
   }
 
   static List<Geometry> shapes(Answer answer) {
-    return HEX_SHAPE
-        .matcher(answer.text())
-        .results()
-        .map(hex -> Ewkb.read(HexFormat.of().parseHex(hex.group())))
-        .toList();
+    return HEX_SHAPE.matcher(answer.text()).results().map(hex -> read(hex.group())).toList();
+  }
+
+  /** PostGIS gives a vertex without a height a Z of NaN, which we cannot hold. It is read as 0. */
+  private static Geometry read(String hex) {
+    try {
+      return Ewkb.read(HexFormat.of().parseHex(hex));
+    } catch (SqlException _) {
+      return Ewkb.read(HexFormat.of().parseHex(hex.replace("000000000000F87F", "0".repeat(16))));
+    }
   }
 
   /** The answer with each shape in it, which is hexadecimal, put in another form. */
@@ -156,8 +161,7 @@ record SweepResult(SweepCall call, Answer ours, Answer postgis) {
         .replaceAll(
             hex -> {
               try {
-                return Matcher.quoteReplacement(
-                    form.apply(Ewkb.read(HexFormat.of().parseHex(hex.group()))));
+                return Matcher.quoteReplacement(form.apply(read(hex.group())));
               } catch (SqlException e) {
                 return "malformed shape: " + e.getMessage();
               }

@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
@@ -63,7 +64,7 @@ class ExactAnswersTest {
   @Test
   void aDoubleAwayFromEdges() {
     AwkwardShapes shapes = new AwkwardShapes(random, 0, 0.1, true);
-    judge(() -> shapes.any() instanceof Geometry any && !any.isEmpty() ? any : shapes.shape());
+    judge(() -> Stream.generate(shapes::any).filter(any -> !any.isEmpty()).findAny().orElseThrow());
   }
 
   @Test

@@ -33,8 +33,8 @@ final class SridGuard {
     for (Expr condition : join.condition().conjuncts()) {
       if (condition instanceof Expr.Call call
           && call.function().equals("=")
-          && bySide(call.arguments()) instanceof List<Expr> operands) {
-        equalities.add(operands);
+          && bySide(call.arguments()) != null) {
+        equalities.add(bySide(call.arguments()));
       }
     }
   }
