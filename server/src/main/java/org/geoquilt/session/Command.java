@@ -1,10 +1,14 @@
 package org.geoquilt.session;
 
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.geoquilt.session.activity.SignalFunctions;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.parser.StatementParser;
 import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.sql.tree.TableName;
 
 /**
  * A statement to run.
@@ -13,27 +17,39 @@ import org.geoquilt.sql.statement.Statement;
  * @param text what the client sent, which may hold other statements too; cut if it is very long. It
  *     never holds a password
  * @param wording null for a statement that needs none
+ * @param inPublic the names that the statement has after {@code public.}
  */
-public record Command(Statement statement, String text, Wording wording) {
+public record Command(Statement statement, String text, Wording wording, Set<String> inPublic) {
   private static final int MAX_TEXT = 16_384;
 
   /** For a statement that needs no {@link Wording}. */
   public Command(Statement statement, String text) {
-    this(statement, text, null);
+    this(statement, text, null, Set.of());
   }
 
   /** At least one command. */
   public static List<Command> parse(String sql) {
     List<Command> commands =
         StatementParser.parse(
-            sql, (statement, tokens) -> new Command(statement, "", Wording.of(statement, tokens)));
+            sql,
+            (statement, tokens) ->
+                new Command(statement, "", Wording.of(statement, tokens), inPublic(tokens)));
     String text =
         commands.stream().anyMatch(each -> each.statement instanceof Statement.DefineUser)
             ? "-- withheld: it was sent with a statement that may hold a password"
             : sql.substring(0, Math.min(sql.length(), MAX_TEXT));
     return commands.isEmpty()
         ? List.of(new Command(null, text))
-        : commands.stream().map(each -> new Command(each.statement, text, each.wording)).toList();
+        : commands.stream()
+            .map(each -> new Command(each.statement, text, each.wording, each.inPublic))
+            .toList();
+  }
+
+  private static Set<String> inPublic(List<Token> tokens) {
+    return IntStream.range(2, tokens.size())
+        .filter(i -> tokens.get(i - 1).is(".") && tokens.get(i - 2).names(TableName.PUBLIC))
+        .mapToObj(i -> tokens.get(i).text())
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   /** Whether it would make its transaction a load, in the sense of {@code geoquilt.load_label}. */

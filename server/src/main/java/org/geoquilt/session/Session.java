@@ -287,6 +287,7 @@ public final class Session implements Backend.Target, AutoCloseable {
     Statement statement = command.statement();
     try (StatementContext context = context(command, parameters)) {
       transaction.run(statement, status != TransactionStatus.IDLE);
+      temporaryTables.requireLasting(command.inPublic(), context::snapshot);
       return switch (statement) {
         case null -> new StatementResult.Done("");
         // Nothing may stop a commit halfway, or fail it once it is made.

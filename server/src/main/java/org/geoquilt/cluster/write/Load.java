@@ -241,6 +241,14 @@ public final class Load implements AutoCloseable {
         PartSorter::appendTombstones);
   }
 
+  /**
+   * Says that the table's serial column gets a value, which the commit moves its counter past.
+   * Returns the greatest so far, or 0.
+   */
+  public long noteGivenSerial(long table, long value) {
+    return committer.noteGivenSerial(table, value);
+  }
+
   /** Says that a key of the table gets values that did not come from its counter. */
   public void noteChosenKeys(long table) {
     committer.noteChosenKeys(table);

@@ -1,7 +1,9 @@
 package org.geoquilt.cluster.write;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -64,6 +66,10 @@ final class LoadCommitter {
   private final LoadPreparation preparation;
   private final QuorumWriter writer;
   private final UniqueKeyCheck keys = new UniqueKeyCheck();
+
+  /** For each table, the greatest value that a client has given its serial column. */
+  private final Map<Long, Long> givenSerials = new HashMap<>();
+
   private final long began;
   private boolean mayBeVisible;
 
@@ -83,6 +89,12 @@ final class LoadCommitter {
     this.preparation = preparation;
     this.began = began;
     writer = new QuorumWriter(catalog, transport);
+  }
+
+  long noteGivenSerial(long table, long value) {
+    return value > 0
+        ? givenSerials.merge(table, value, Math::max)
+        : givenSerials.getOrDefault(table, 0L);
   }
 
   void noteChosenKeys(long table) {
@@ -256,6 +268,8 @@ final class LoadCommitter {
 
   /** The commit point. The quorum is checked again, against the very version that is followed. */
   private LoadRecord publish(List<StagedPart> staged, LoadRequest request) {
+    // Only now, since a counter never goes back; but before anybody can see the rows.
+    givenSerials.forEach((table, greatest) -> catalog.sequences().take(table, 0, greatest));
     mayBeVisible = true;
     try {
       return catalog.commit(

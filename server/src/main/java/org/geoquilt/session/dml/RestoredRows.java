@@ -75,7 +75,7 @@ public record RestoredRows(
             ids[row] += first;
           }
           Batch rows = lines.select(PlanBuilder.positions(1, columns.size()));
-          load.append(table.id(), SerialNumbers.fill(table, rows, sequences), ids);
+          load.append(table.id(), SerialNumbers.fill(load, table, rows, sequences), ids);
         });
   }
 
@@ -96,7 +96,7 @@ public record RestoredRows(
         context,
         checkpoint,
         lines -> {
-          Batch rows = SerialNumbers.fill(table, lines, sequences);
+          Batch rows = SerialNumbers.fill(load, table, lines, sequences);
           for (UnaryOperator<Batch> formula : formulas) {
             rows = formula.apply(rows);
           }

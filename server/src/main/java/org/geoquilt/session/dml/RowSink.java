@@ -65,7 +65,7 @@ final class RowSink {
     if (DuplicateKeys.arePossible(table, given)) {
       load.noteChosenKeys(table.id());
     }
-    Batch rows = checker.finish(SerialNumbers.fill(table, given, sequences));
+    Batch rows = checker.finish(SerialNumbers.fill(load, table, given, sequences));
     uncheckedColumns.forEach(column -> checker.requireStorable(rows, column));
     return rows;
   }

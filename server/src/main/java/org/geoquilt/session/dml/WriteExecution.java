@@ -250,7 +250,7 @@ final class WriteExecution {
     long wanted = changes.numbered() ? rows : 0;
     return table
         .serial()
-        .map(column -> SerialNumbers.take(table.id(), column, wanted, greatest, sequences))
+        .map(column -> SerialNumbers.take(load, table.id(), column, wanted, greatest, sequences))
         .orElse(0L);
   }
 

@@ -1,7 +1,11 @@
 package org.geoquilt.session.state;
 
+import com.google.common.collect.Sets;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
@@ -21,16 +25,21 @@ public final class TemporaryTables {
 
   private final String prefix =
       Table.TEMPORARY + Long.toHexString(ThreadLocalRandom.current().nextLong()) + "_";
-  private boolean used;
+
+  /** The names that it has given, whether or not their tables are still there. */
+  private final Set<String> names = new HashSet<>();
+
+  /** Those of its tables that {@link #named} has met. */
+  private final Set<Long> ids = new HashSet<>();
 
   public String storedName(String name) {
-    used = true;
+    names.add(name);
     return prefix + name;
   }
 
   /** The tables as the session names them. Names have no schema here, so none may mean two. */
   public Snapshot named(Snapshot stored) {
-    if (!used) {
+    if (names.isEmpty()) {
       return stored;
     }
     List<Table> own =
@@ -38,10 +47,32 @@ public final class TemporaryTables {
             .filter(this::isOwn)
             .map(table -> table.named(table.name().substring(prefix.length())))
             .toList();
+    own.forEach(table -> ids.add(table.id()));
     own.forEach(table -> requireNoNamesake(table.name(), stored));
     Stream<Table> others = stored.tables().stream().filter(table -> !isOwn(table));
     return new Snapshot(
         stored.version(), Stream.concat(own.stream(), others).toList(), stored.layout());
+  }
+
+  /**
+   * Throws if a name that was written with the schema public would find a temporary table.
+   *
+   * @param visible the tables, as {@link #named} gives them
+   */
+  public void requireLasting(Set<String> inPublic, Supplier<Snapshot> visible) {
+    for (String name : Sets.intersection(inPublic, names)) {
+      if (visible.get().table(name).filter(table -> ids.contains(table.id())).isPresent()) {
+        throw new SqlException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "public."
+                + name
+                + " cannot be named while the session has a temporary table \""
+                + name
+                + "\"",
+            "Leave out the schema, or drop the temporary table.",
+            null);
+      }
+    }
   }
 
   private static void requireNoNamesake(String name, Snapshot stored) {
@@ -55,7 +86,7 @@ public final class TemporaryTables {
   }
 
   public void dropAll(GatewayServices services) {
-    if (!used) {
+    if (names.isEmpty()) {
       return;
     }
     try (SnapshotPin pin = services.catalog().pin();

@@ -44,6 +44,7 @@ public final class Transaction implements AutoCloseable {
   private final AccessControl access;
   private final TransactionLabel ownLabel;
   private Instant started = Instant.now();
+  private boolean hadStatement;
 
   private final TransactionSnapshots snapshots;
 
@@ -77,6 +78,13 @@ public final class Transaction implements AutoCloseable {
 
   public AccessControl access() {
     return access;
+  }
+
+  /** The time of a statement that begins now. The first has that of the transaction. */
+  public Instant beginStatement() {
+    Instant now = hadStatement ? Instant.now() : started;
+    hadStatement = true;
+    return now;
   }
 
   public Instant started() {

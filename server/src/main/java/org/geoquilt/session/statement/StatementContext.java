@@ -1,5 +1,6 @@
 package org.geoquilt.session.statement;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -69,6 +70,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   private final SignalFunctions signals;
   private final ConfigFunctions config;
   private final SessionMemory memory;
+  private final Instant started;
   private final String text;
   private final List<Expr.Constant> parameters;
 
@@ -105,6 +107,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     this.explaining = statement instanceof Statement.Explain explain && !explain.analyze();
     this.memory = memory;
     this.defining = statement instanceof Statement.Definition;
+    this.started = transaction.beginStatement();
     this.text = text;
     this.parameters = parameters;
     transaction.beginStatement(statement);
@@ -165,7 +168,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     }
     return config
         .call(function, arguments)
-        .or(() -> new SessionFunctions(settings, transaction).call(function, arguments))
+        .or(() -> new SessionFunctions(settings, transaction, started).call(function, arguments))
         .or(() -> signals.call(function, arguments))
         .or(() -> database().call(function, arguments));
   }

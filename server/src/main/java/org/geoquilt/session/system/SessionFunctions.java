@@ -18,7 +18,8 @@ import org.geoquilt.session.state.Transaction;
  * Constant folding of functions such as {@code now()} and {@code current_setting}. They become
  * constants while planning, so every task sees one value.
  */
-public record SessionFunctions(Settings settings, Transaction transaction) {
+public record SessionFunctions(
+    Settings settings, Transaction transaction, Instant statementStarted) {
   public Optional<Expr> call(String function, List<Expr> arguments) {
     if (arguments.isEmpty()) {
       return Optional.ofNullable(withoutArguments(function));
@@ -40,7 +41,7 @@ public record SessionFunctions(Settings settings, Transaction transaction) {
     Instant now = transaction.started();
     return switch (function) {
       case "now", "current_timestamp", "transaction_timestamp" -> time(now, Type.TIMESTAMPTZ);
-      case "statement_timestamp", "clock_timestamp" -> time(Instant.now(), Type.TIMESTAMPTZ);
+      case "statement_timestamp", "clock_timestamp" -> time(statementTime(), Type.TIMESTAMPTZ);
       case "localtimestamp" -> atZone(now, Type.TIMESTAMP);
       case "current_date" -> atZone(now, Type.DATE);
       case "current_user", "session_user", "current_role", "user" ->
@@ -54,6 +55,11 @@ public record SessionFunctions(Settings settings, Transaction transaction) {
           new Constant("PostgreSQL " + Setting.SERVER_VERSION + " (Geoquilt)", Type.TEXT);
       default -> null;
     };
+  }
+
+  /** The shards of one result are computed by sessions that share only their transaction's time. */
+  private Instant statementTime() {
+    return settings.get(Setting.RESULT_SHARD).isEmpty() ? statementStarted : transaction.started();
   }
 
   private Expr currentSetting(List<Expr> arguments) {

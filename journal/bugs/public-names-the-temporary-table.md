@@ -1,0 +1,12 @@
+# public.t acted on a temporary table
+
+**Shown by** `public-names-the-temporary-table`: `DROP TABLE IF EXISTS public.result` dropped the temporary `result`.
+
+**Cause** Statements keep no schema, and a session sees its temporary tables among the lasting ones.
+
+**Fix** A command keeps the names that it has after `public.`, and is refused (0A000) if one is a temporary table of the session. No lasting table can
+have that name then.
+
+**Test** `SessionValuesTest.theSchemaPublicNeverMeansATemporaryTable`.
+
+**Cost** None. The session's catalogs still list its temporary tables in `public`.
